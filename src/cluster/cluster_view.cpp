@@ -1,0 +1,32 @@
+#include "cluster/cluster_view.h"
+
+namespace quorumfs {
+
+bool ClusterView::update_map(proto::ClusterMap map) {
+  if (map.version() <= map_->version()) return false;
+  map_ = std::make_shared<proto::ClusterMap>(std::move(map));
+  nodes_by_id_.clear();
+  for (const proto::NodeRecord& node : map_->nodes()) nodes_by_id_[node.node_id()] = &node;
+  changed_.notify_all();
+  return true;
+}
+
+const proto::NodeRecord* ClusterView::find_node(NodeId node_id) const {
+  const auto found = nodes_by_id_.find(node_id);
+  return found == nodes_by_id_.end() ? nullptr : found->second;
+}
+
+const proto::GroupRecord* ClusterView::find_group(GroupId group_id) const {
+  const uint32_t index = group_id == kControllerGroupId ? map_->groups_size() - 1 : group_id;
+  if (index >= static_cast<uint32_t>(map_->groups_size())) return nullptr;
+  const proto::GroupRecord& group = map_->groups(index);
+  return group.group_id() == group_id ? &group : nullptr;
+}
+
+std::optional<Peer> ClusterView::find_peer(NodeId node_id) const {
+  const proto::NodeRecord* node = find_node(node_id);
+  if (node == nullptr) return std::nullopt;
+  return Peer{node->address(), node_id};
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+
+#include "common/ids.h"
+#include "io/sync.h"
+#include "proto/cluster.pb.h"
+#include "rpc/method.h"
+
+namespace quorumfs {
+
+// A process's newest copy of the cluster map. Returned pointers and references are valid until the
+// caller next suspends; hold get_map() to keep a version for longer.
+class ClusterView {
+ public:
+  // Installs `map` if its version is higher, and then wakes the waiters of get_change_queue().
+  bool update_map(proto::ClusterMap map);
+
+  // Before the first update the map is empty, with version 0.
+  const std::shared_ptr<const proto::ClusterMap>& get_map() const { return map_; }
+  // These return null or nullopt for an id that this version of the map does not have.
+  const proto::NodeRecord* find_node(NodeId node_id) const;
+  const proto::GroupRecord* find_group(GroupId group_id) const;
+  std::optional<Peer> find_peer(NodeId node_id) const;
+
+  WaitQueue& get_change_queue() { return changed_; }
+
+  // Reports evidence that the map is old. Whatever feeds this view then fetches it early.
+  void request_refresh() { refresh_requested_.notify_all(); }
+  WaitQueue& get_refresh_queue() { return refresh_requested_; }
+
+ private:
+  std::shared_ptr<const proto::ClusterMap> map_ = std::make_shared<proto::ClusterMap>();
+  absl::flat_hash_map<NodeId, const proto::NodeRecord*> nodes_by_id_;
+  WaitQueue changed_;
+  WaitQueue refresh_requested_;
+};
+
+}  // namespace quorumfs

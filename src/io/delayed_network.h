@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "io/network.h"
+#include "io/runtime.h"
+
+namespace quorumfs {
+
+// Fault injection: wraps a Network and delays everything that is sent on its streams. It must
+// outlive them.
+class DelayedNetwork final : public Network {
+ public:
+  DelayedNetwork(Runtime& runtime, Network& transport) : runtime_(runtime), transport_(transport) {}
+
+  void set_delay(Duration delay) { delay_ = delay; }
+  Duration get_delay() const { return delay_; }
+
+  Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override;
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           AcceptHandler handler) override;
+
+ private:
+  class DelayedStream;
+
+  Runtime& runtime_;
+  Network& transport_;
+  Duration delay_{0};
+};
+
+}  // namespace quorumfs

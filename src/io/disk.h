@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "common/time.h"
+#include "io/key_value_store.h"
+#include "io/task.h"
+
+namespace quorumfs {
+
+// An open file. Thread-safe. All methods but write_durably() block; call them inside Disk::run().
+// A crash may drop or tear any write that was not followed by sync().
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns the number of bytes read, which is short only at the end of the file.
+  virtual Result<size_t> read(uint64_t offset, std::span<char> destination) = 0;
+  virtual Result<void> write(uint64_t offset, std::string_view bytes) = 0;
+  virtual Result<void> sync() = 0;
+  virtual Result<uint64_t> get_size() = 0;
+
+  // Writes and syncs without blocking the event loop. Requires OpenOptions::is_direct. If the
+  // task is cancelled, the write may still complete.
+  virtual Task<Result<void>> write_durably(uint64_t offset, Buffer bytes) = 0;
+};
+
+struct OpenOptions {
+  bool create = false;
+  // Bypasses the page cache. Offsets, lengths and memory must be kDirectIoAlignment-aligned.
+  bool is_direct = false;
+};
+
+struct DiskUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+// One directory tree that this process owns. Paths are relative to its root, which is "". Methods
+// that do not return a Task block and are thread-safe; call them inside run(), or at startup.
+// Creation, renaming and removal are durable after sync_directory() of the parent.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Runs `function` on a worker thread and returns its result. Cancellation waits for a function
+  // that has started, so it may capture by reference. It must not touch event loop state.
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> run(Function function) {
+    std::optional<std::invoke_result_t<Function>> result;
+    co_await run_on_worker([&] { result.emplace(function()); });
+    co_return std::move(*result);
+  }
+
+  // Errors: kNotFound if the file is absent and `options.create` is false.
+  virtual Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) = 0;
+  // Succeeds if the file is absent.
+  virtual Result<void> remove_file(const std::string& path) = 0;
+  virtual Result<void> rename_file(const std::string& old_path, const std::string& new_path) = 0;
+  // Succeeds if the directory exists. Durable on return.
+  virtual Result<void> create_directory(const std::string& path) = 0;
+  // Returns the sorted entry names.
+  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  virtual Result<void> sync_directory(const std::string& path) = 0;
+  virtual Result<DiskUsage> get_usage() = 0;
+  // Opens the store in the directory `path`, and creates it if it is absent.
+  virtual Result<std::unique_ptr<KeyValueStore>> open_key_value_store(const std::string& path) = 0;
+
+  Result<std::string> read_whole_file(const std::string& path);
+  // Replaces the contents of `path` atomically and durably.
+  Result<void> replace_file(const std::string& path, std::string_view contents);
+
+  // Fault injection: delays every later run() and write_durably().
+  void set_injected_delay(Duration delay) { injected_delay_ = delay; }
+  Duration get_injected_delay() const { return injected_delay_; }
+
+ protected:
+  virtual Task<void> run_on_worker(std::function<void()> function) = 0;
+
+ private:
+  Duration injected_delay_{0};
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace quorumfs {
+
+class KeyValueReader {
+ public:
+  // Returns false to stop the scan. The views are valid during the call only.
+  using Visitor = std::function<bool(std::string_view key, std::string_view value)>;
+
+  virtual ~KeyValueReader() = default;
+
+  virtual Result<std::optional<std::string>> get(std::string_view key) const = 0;
+  // Visits the keys in [begin, end) in ascending order. `visitor` must not modify the store.
+  virtual Result<void> scan(std::string_view begin, std::string_view end,
+                            const Visitor& visitor) const = 0;
+};
+
+struct KeyValueUpdate {
+  enum class Kind { kPut, kErase, kEraseRange };
+
+  Kind kind = Kind::kPut;
+  std::string_view key;
+  // The value for kPut, and the exclusive end key for kEraseRange.
+  std::string_view value;
+};
+
+// An ordered store without a write-ahead log: callers keep their own journal. After a crash it
+// holds a prefix of the batches that were written, which includes all before the last flush().
+// Thread-safe. Calls other than flush() normally work in memory and may run on the event loop.
+class KeyValueStore : public KeyValueReader {
+ public:
+  // Applies `updates` in order, atomically.
+  virtual Result<void> write(std::span<const KeyValueUpdate> updates) = 0;
+  // Returns a view that later writes do not change. It must not outlive the store.
+  virtual std::unique_ptr<KeyValueReader> create_snapshot() = 0;
+  // Makes all earlier writes durable. Blocks; call it inside Disk::run().
+  virtual Result<void> flush() = 0;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "io/task.h"
+
+namespace quorumfs {
+
+// What the peer of a connection has proved that it may do.
+enum class Access { kNone, kClient, kNode };
+
+// An ordered, reliable byte stream. Destroying it closes it and drops unsent bytes.
+class Stream {
+ public:
+  // Called from the event loop, never from inside a method of the stream. A receiver must not
+  // destroy the stream during these calls.
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    // `bytes` is valid during the call only.
+    virtual void handle_bytes(std::string_view bytes) = 0;
+    // The last call.
+    virtual void handle_close(const Error& error) = 0;
+  };
+
+  virtual ~Stream() = default;
+
+  virtual void start_receiving(Receiver& receiver) = 0;
+  // Sends `buffers` in order, and queues what the peer does not accept yet.
+  virtual void send(std::span<const Buffer> buffers) = 0;
+  virtual size_t get_queued_bytes() const = 0;
+  virtual std::string get_remote_address() const = 0;
+  // A network without authentication trusts every peer.
+  virtual Access get_peer_access() const { return Access::kNode; }
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // Returns host:port, with the assigned port if port 0 was requested.
+  virtual std::string get_address() const = 0;
+};
+
+// Addresses are host:port.
+class Network {
+ public:
+  using AcceptHandler = std::function<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Network() = default;
+
+  // May take arbitrarily long; the caller cancels it at its deadline.
+  virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address) = 0;
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                                   AcceptHandler handler) = 0;
+};
+
+}  // namespace quorumfs

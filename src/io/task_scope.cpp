@@ -1,0 +1,42 @@
+#include "io/task_scope.h"
+
+namespace quorumfs {
+
+// The outermost coroutine of a spawned task. It frees itself when it finishes.
+struct TaskScope::RootTask {
+  struct promise_type final : WorkItem {
+    promise_type(TaskScope& owner, Task<void>&) : scope(owner) {
+      membership.handle = std::coroutine_handle<promise_type>::from_promise(*this);
+      scope.members_.push_back(membership);
+      ++scope.task_count_;
+      scope.runtime_.schedule(*this);
+    }
+    ~promise_type() override {
+      if (--scope.task_count_ == 0) scope.became_empty_.notify_all();
+    }
+
+    RootTask get_return_object() { return {}; }
+    std::suspend_always initial_suspend() noexcept { return {}; }
+    std::suspend_never final_suspend() noexcept { return {}; }
+    void return_void() {}
+    void unhandled_exception() { std::terminate(); }
+    void run() override { membership.handle.resume(); }
+
+    TaskScope& scope;
+    Membership membership;
+  };
+};
+
+TaskScope::RootTask TaskScope::run_root_task(Task<void> task) { co_await task; }
+
+void TaskScope::spawn(Task<void> task) { run_root_task(std::move(task)); }
+
+void TaskScope::cancel_all() {
+  while (!members_.empty()) members_.back().handle.destroy();
+}
+
+Task<bool> TaskScope::join(Deadline deadline) {
+  return became_empty_.wait_until([this] { return task_count_ == 0; }, deadline);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,1 @@
+add_quorumfs_module(rpc quorumfs_io OpenSSL::SSL)

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <memory>
+
+#include "common/result.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "io/task.h"
+#include "rpc/method.h"
+
+namespace quorumfs {
+
+// Each lane has its own connection, so that large transfers do not delay small requests.
+enum class Lane { kLatency, kBulk };
+
+// Sends requests over connections that open on first use and close when idle. Frames that are
+// queued for one connection in one iteration of the event loop share a system call. It must
+// outlive its calls.
+class RpcClient {
+ public:
+  RpcClient(Runtime& runtime, Network& network);
+  ~RpcClient();
+
+  // Sends the request when the task starts, without retries. The arguments need not outlive the
+  // call. Cancelling the task drops the response; the request may still be delivered.
+  // Errors: the handler's; kNotSent (no connection, a full send queue, or another node at the
+  // address); kNoResponse (`deadline` passed or the connection broke).
+  template <typename Request, typename Response>
+  Task<Result<Envelope<Response>>> call_with_payload(const Peer& peer,
+                                                     Method<Request, Response> method,
+                                                     const Request& request, Buffer payload,
+                                                     Deadline deadline,
+                                                     Lane lane = Lane::kLatency) {
+    return parse_response<Response, Envelope<Response>>(
+        exchange(prepare_request(peer, method.id, request, std::move(payload), deadline, lane)));
+  }
+
+  template <typename Request, typename Response>
+  Task<Result<Response>> call(const Peer& peer, Method<Request, Response> method,
+                              const Request& request, Deadline deadline,
+                              Lane lane = Lane::kLatency) {
+    return parse_response<Response, Response>(
+        exchange(prepare_request(peer, method.id, request, {}, deadline, lane)));
+  }
+
+  // Sends a request that gets no response. It may be lost; those that arrive keep their order
+  // within one connection. Returns false if it was dropped at once.
+  template <typename Request, typename Response>
+  bool send(const Peer& peer, Method<Request, Response> method, const Request& request,
+            Buffer payload = {}, Lane lane = Lane::kLatency) {
+    return send_one_way(
+        prepare_request(peer, method.id, request, std::move(payload), kNoDeadline, lane));
+  }
+
+  Runtime& get_runtime() { return runtime_; }
+
+ private:
+  class Channel;
+  struct State;
+  struct OutgoingRequest {
+    std::shared_ptr<Channel> channel;
+    NodeId node_id;
+    uint16_t method_id;
+    Envelope<std::string> body;
+    Deadline deadline;
+  };
+
+  OutgoingRequest prepare_request(const Peer& peer, uint16_t method_id,
+                                  const google::protobuf::MessageLite& message, Buffer payload,
+                                  Deadline deadline, Lane lane);
+  static Task<Result<Envelope<Buffer>>> exchange(OutgoingRequest request);
+  static bool send_one_way(OutgoingRequest request);
+
+  template <typename Response, typename Output>
+  static Task<Result<Output>> parse_response(Task<Result<Envelope<Buffer>>> task) {
+    QFS_CO_ASSIGN_OR_RETURN(Envelope<Buffer> raw, co_await task);
+    Response response;
+    if (!response.ParseFromArray(raw.message.data(), static_cast<int>(raw.message.size()))) {
+      co_return make_error(ErrorCode::kNoResponse, "malformed {}", response.GetTypeName());
+    }
+    if constexpr (std::is_same_v<Response, Output>) {
+      co_return std::move(response);
+    } else {
+      co_return Output{std::move(response), std::move(raw.payload)};
+    }
+  }
+
+  Runtime& runtime_;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorumfs

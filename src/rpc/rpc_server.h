@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/result.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "io/task.h"
+#include "rpc/method.h"
+
+namespace quorumfs {
+
+struct RequestContext {
+  // When the caller stops waiting. Handlers are not cancelled then, nor when the caller
+  // disconnects; they pass it on to whatever they wait for.
+  Deadline deadline = kNoDeadline;
+  Buffer payload;
+  Access access = Access::kNode;
+};
+
+// Runs one task per request, started in arrival order. Requests beyond a memory limit are refused
+// with kOverloaded. Call stop() before destroying anything that a handler uses.
+class RpcServer {
+ public:
+  // Refuses requests that are addressed to another id than `node_id`.
+  RpcServer(Runtime& runtime, Network& network, NodeId node_id);
+  ~RpcServer();
+
+  // Returns the bound address.
+  Result<std::string> listen(const std::string& address);
+  // Closes all connections and cancels running handlers.
+  void stop();
+
+  // `handler` is called as handler(Request, RequestContext) and returns Task<Result<Response>>
+  // or Task<Result<Envelope<Response>>>. It lives as long as the server, so it may capture.
+  template <typename Request, typename Response, typename Handler>
+  void register_handler(Method<Request, Response> method, Handler handler) {
+    register_raw_handler(
+        method.id, method.name, method.required_access,
+        [handler = std::move(handler)](Buffer message, RequestContext context) -> RawTask {
+          Request request;
+          if (!request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+            co_return make_error(ErrorCode::kProtocolError, "malformed {}", request.GetTypeName());
+          }
+          QFS_CO_ASSIGN_OR_RETURN(auto response,
+                                  co_await handler(std::move(request), std::move(context)));
+          if constexpr (std::is_same_v<decltype(response), Response>) {
+            co_return Envelope<std::string>{response.SerializeAsString(), {}};
+          } else {
+            co_return Envelope<std::string>{response.message.SerializeAsString(),
+                                            std::move(response.payload)};
+          }
+        });
+  }
+
+ private:
+  using RawTask = Task<Result<Envelope<std::string>>>;
+  using RawHandler = std::function<RawTask(Buffer, RequestContext)>;
+  struct State;
+
+  void register_raw_handler(uint16_t method_id, const char* name, Access required_access,
+                            RawHandler handler);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorumfs

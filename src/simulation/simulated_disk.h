@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "io/disk.h"
+#include "io/runtime.h"
+
+namespace quorumfs {
+
+struct SimulatedFileData;
+struct SimulatedStoreData;
+
+// An in-memory Disk that distinguishes synced from unsynced state.
+class SimulatedDisk final : public Disk {
+ public:
+  struct Contents {
+    std::set<std::string> directories{""};
+    std::map<std::string, std::shared_ptr<SimulatedFileData>> files;
+    std::map<std::string, std::shared_ptr<SimulatedStoreData>> stores;
+  };
+
+  explicit SimulatedDisk(Runtime& runtime) : runtime_(runtime) {}
+
+  // The next four require that no file or store is open.
+  // Drops, keeps or tears each unsynced change at random, and clears an injected failure.
+  void lose_power();
+  void erase_contents();
+  // Returns a deep copy of what is durable, for restore_contents().
+  Contents copy_durable_contents() const;
+  void restore_contents(Contents contents);
+
+  // Flips one random bit in a non-empty file whose path starts with `path_prefix`. Returns false
+  // if there is none.
+  bool flip_random_bit(const std::string& path_prefix);
+  // Lets `operation_count` more modifications or syncs succeed; later ones fail with kIoError.
+  void fail_after(uint64_t operation_count) { remaining_operations_ = operation_count; }
+  void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+
+  Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) override;
+  Result<void> remove_file(const std::string& path) override;
+  Result<void> rename_file(const std::string& old_path, const std::string& new_path) override;
+  Result<void> create_directory(const std::string& path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Result<void> sync_directory(const std::string& path) override;
+  Result<DiskUsage> get_usage() override;
+  Result<std::unique_ptr<KeyValueStore>> open_key_value_store(const std::string& path) override;
+
+ private:
+  class SimulatedFile;
+
+  Task<void> run_on_worker(std::function<void()> function) override;
+  Task<void> wait_for_latency();
+  Result<void> count_operation();
+
+  Runtime& runtime_;
+  Contents contents_;
+  // The directory entries that are durable.
+  std::map<std::string, std::shared_ptr<SimulatedFileData>> synced_files_;
+  uint64_t remaining_operations_ = UINT64_MAX;
+  uint64_t capacity_bytes_ = uint64_t{64} << 30;
+};
+
+}  // namespace quorumfs

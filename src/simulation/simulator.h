@@ -1,0 +1,117 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <queue>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "io/runtime.h"
+#include "io/task_scope.h"
+#include "simulation/simulated_disk.h"
+
+namespace quorumfs {
+
+class Simulator;
+class SimulatedNetwork;
+
+// One machine: a Runtime, a network interface and disks. Its addresses are "<name>:<port>".
+class SimulatedHost final : public Runtime {
+ public:
+  SimulatedHost(Simulator& simulator, std::string name);
+  ~SimulatedHost() override;
+
+  const std::string& get_name() const { return name_; }
+  Simulator& get_simulator() { return simulator_; }
+  Network& get_network();
+  // Created on first use. To simulate power loss, destroy the objects that run on this host and
+  // call SimulatedDisk::lose_power().
+  SimulatedDisk& get_disk(int index = 0);
+
+  // A paused host runs nothing; input waits for it, and its clock keeps running.
+  void set_paused(bool is_paused);
+  void shift_wall_clock(Duration offset) { wall_clock_offset_ += offset; }
+  // Adds `delay` to everything that this host sends.
+  void set_network_delay(Duration delay) { network_delay_ = delay; }
+  Duration get_network_delay() const { return network_delay_; }
+
+  TimePoint get_time() const override;
+  int64_t get_wall_time_ns() const override;
+
+ private:
+  void request_wakeup(TimePoint due_time) override;
+  void handle_wakeup(TimePoint wakeup_time);
+
+  Simulator& simulator_;
+  std::string name_;
+  bool is_paused_ = false;
+  TimePoint next_wakeup_time_ = kNoDeadline;
+  Duration wall_clock_offset_{0};
+  Duration network_delay_{0};
+  std::unique_ptr<SimulatedNetwork> network_;
+  std::map<int, std::unique_ptr<SimulatedDisk>> disks_;
+};
+
+// Runs any number of hosts on one thread in virtual time, reproducibly from `seed`. It must
+// outlive everything that runs on its hosts.
+class Simulator {
+ public:
+  struct NetworkOptions {
+    // One-way; each transmission gets between half and one and a half times this.
+    Duration latency = 100us;
+    // Probability that a transmission is lost, and delays its stream by a retransmission timeout.
+    double loss_probability = 0;
+  };
+
+  explicit Simulator(uint64_t seed);
+  ~Simulator();
+
+  // Created on first use.
+  SimulatedHost& get_host(const std::string& name);
+  SimulatedHost* find_host(const std::string& name);
+
+  TimePoint get_time() const { return now_; }
+  std::mt19937_64& get_random_engine() { return random_engine_; }
+  NetworkOptions& get_network_options() { return network_options_; }
+
+  // Holds back traffic from `source` to `destination`, in that direction only.
+  void block_link(const std::string& source, const std::string& destination);
+  // Blocks both directions between `host_name` and every other existing host.
+  void isolate_host(const std::string& host_name);
+  void unblock_all_links() { blocked_links_.clear(); }
+  bool is_link_blocked(const std::string& source, const std::string& destination) const;
+
+  void run_for(Duration duration);
+  // Returns false if `predicate` did not hold within `timeout` of virtual time.
+  bool run_until(const std::function<bool()>& predicate, Duration timeout);
+
+  // Runs the simulation until `task` finishes on `host`. Aborts after an hour of virtual time.
+  template <typename T>
+  T run_task(SimulatedHost& host, Task<T> task) {
+    if constexpr (std::is_void_v<T>) {
+      TaskScope scope(host);
+      scope.spawn(std::move(task));
+      QFS_CHECK(run_until([&] { return scope.get_task_count() == 0; }, 1h));
+    } else {
+      std::optional<T> result;
+      run_task(host, detail::store_result(std::move(task), result));
+      return std::move(*result);
+    }
+  }
+
+  // Calls `action` at `due_time`, outside any host.
+  void schedule_event(TimePoint due_time, std::function<void()> action);
+
+ private:
+  TimePoint now_{24h};
+  std::mt19937_64 random_engine_;
+  NetworkOptions network_options_;
+  std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::multimap<TimePoint, std::function<void()>> events_;
+  std::map<std::string, std::unique_ptr<SimulatedHost>> hosts_;
+};
+
+}  // namespace quorumfs

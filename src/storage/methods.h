@@ -1,0 +1,21 @@
+#pragma once
+
+#include "proto/storage.pb.h"
+#include "rpc/method.h"
+
+namespace quorumfs {
+
+inline constexpr Method<proto::WriteShardRequest, proto::Empty> kWriteShard{200, "write_shard",
+                                                                            Access::kClient};
+inline constexpr Method<proto::ReadFragmentRequest, proto::Empty> kReadFragment{
+    201, "read_fragment", Access::kClient};
+inline constexpr Method<proto::GetDurableRangesRequest, proto::GetDurableRangesResponse>
+    kGetDurableRanges{202, "get_durable_ranges", Access::kClient};
+inline constexpr Method<proto::RebuildFragmentRequest, proto::Empty> kRebuildFragment{
+    203, "rebuild_fragment", Access::kNode};
+inline constexpr Method<proto::DeleteFragmentsRequest, proto::Empty> kDeleteFragments{
+    204, "delete_fragments", Access::kNode};
+inline constexpr Method<proto::ListFragmentsRequest, proto::ListFragmentsResponse> kListFragments{
+    205, "list_fragments", Access::kNode};
+
+}  // namespace quorumfs
