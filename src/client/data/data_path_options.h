@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace quorumfs {
+
+// Keys of the [client] section.
+struct DataPathOptions {
+  // Off, a write waits for all 14 shards. Only for measuring what the quorum gains.
+  bool use_write_quorum = true;
+  // Rotates to segments without the nodes that are slower than their peers, and reads around them.
+  bool use_avoidance = true;
+  // Writes a stripe again to another segment when its quorum is late.
+  bool use_hedged_writes = true;
+  // Fetches parity when a data shard is late.
+  bool use_hedged_reads = true;
+  // Keeps delivering the last two shards after the quorum. Off, backfill rebuilds them.
+  bool use_chasing = true;
+
+  // A segment is replaced once it holds this much data or has this age.
+  uint64_t segment_bytes = uint64_t{1} << 30;
+  Duration segment_age = 5min;
+  // Memory for stripes that wait for their quorum, for late shards, and for cached reads.
+  uint64_t write_buffer_bytes = 256 << 20;
+  uint64_t chase_buffer_bytes = 64 << 20;
+  uint64_t read_cache_bytes = 256 << 20;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("use_write_quorum", use_write_quorum);
+    visit("use_avoidance", use_avoidance);
+    visit("use_hedged_writes", use_hedged_writes);
+    visit("use_hedged_reads", use_hedged_reads);
+    visit("use_chasing", use_chasing);
+    visit("segment_bytes", segment_bytes);
+    visit("segment_age_ms", segment_age);
+    visit("write_buffer_bytes", write_buffer_bytes);
+    visit("chase_buffer_bytes", chase_buffer_bytes);
+    visit("read_cache_bytes", read_cache_bytes);
+  }
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,50 @@
+// Chooses the nodes of a segment from the cluster map. Pure functions of their arguments.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <span>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "common/stripe_geometry.h"
+#include "proto/cluster.pb.h"
+
+namespace quorumfs {
+
+// The node of each shard index.
+using SegmentNodes = std::array<NodeId, kShardCount>;
+using NodeIdSet = absl::flat_hash_set<NodeId>;
+
+// Returns true if `node` is up and accepts new fragments: a storage node, neither draining nor,
+// unless `may_use_reserve`, full.
+bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve = false);
+
+struct PlacementRequest {
+  // Equal seeds give equal node sets, and a change of the map replaces only the affected members.
+  uint64_t seed = 0;
+  // Nodes that are used only if too few others are writable; `slow_nodes` are used first.
+  NodeIdSet slow_nodes;
+  NodeIdSet unreachable_nodes;
+  // Nodes that reported kNoSpace, in addition to those that the map calls full.
+  NodeIdSet full_nodes;
+  bool may_use_reserve = false;
+};
+
+// Returns 14 distinct storage nodes, spread evenly over racks and weighted by free space. If
+// fewer than 14 are writable, draining, full or down nodes fill the set.
+// Errors: kNoSpace if fewer than 12 nodes have space; kUnavailable if the map has fewer than 14
+// storage nodes.
+Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
+                                          const PlacementRequest& request);
+
+// Returns a node for a fragment that must move: up, not draining and not in `excluded_nodes`,
+// preferably not full and in the rack that holds the fewest `member_nodes` (the segment's other
+// locations, which are never returned). Use the segment id as `seed` to spread repairs.
+// Errors: kUnavailable if there is no such node.
+Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
+                                        std::span<const NodeId> member_nodes,
+                                        const NodeIdSet& excluded_nodes, uint64_t seed);
+
+}  // namespace quorumfs

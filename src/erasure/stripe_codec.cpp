@@ -1,0 +1,107 @@
+#include "erasure/stripe_codec.h"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <cstring>
+
+#include "common/checksum.h"
+#include "erasure/reed_solomon.h"
+
+namespace quorumfs {
+namespace {
+
+// The cell's address seeds its checksum, so that a misplaced cell is detected like a damaged one.
+uint32_t compute_cell_checksum(SegmentId segment_id, int shard_index, uint64_t cell_offset,
+                               std::string_view cell_data) {
+  std::array<unsigned char, 17> address;
+  boost::endian::store_little_u64(address.data(), segment_id);
+  boost::endian::store_little_u64(address.data() + 8, cell_offset);
+  address[16] = shard_index;
+  const uint32_t seed =
+      compute_crc32c({reinterpret_cast<const char*>(address.data()), address.size()});
+  return compute_crc32c(cell_data, seed);
+}
+
+}  // namespace
+
+std::array<Buffer, kShardCount> encode_stripe(std::string_view data, SegmentId segment_id,
+                                              uint64_t fragment_offset) {
+  QFS_CHECK(!data.empty() && data.size() <= kMaxStripeLength);
+  const size_t shard_data_length = get_shard_data_length(data.size());
+  const size_t shard_length = get_shard_length(data.size());
+  Buffer storage = Buffer::allocate(shard_length * kShardCount);
+
+  // One row of cells at a time, so that checksums and parity read from the processor's cache.
+  for (size_t row = 0; row * kCellLength < shard_length; ++row) {
+    const size_t cell_data_length =
+        std::min<size_t>(kCellDataLength, shard_data_length - row * kCellDataLength);
+    std::array<char*, kShardCount> cells;
+    for (int i = 0; i < kShardCount; ++i) {
+      cells[i] = storage.get_mutable_data() + i * shard_length + row * kCellLength;
+    }
+    for (int i = 0; i < kDataShardCount; ++i) {
+      const size_t data_offset =
+          std::min(data.size(), i * shard_data_length + row * kCellDataLength);
+      const size_t copied_length = data.copy(cells[i], cell_data_length, data_offset);
+      std::memset(cells[i] + copied_length, 0, cell_data_length - copied_length);
+      boost::endian::store_little_u32(
+          reinterpret_cast<unsigned char*>(cells[i] + cell_data_length),
+          compute_cell_checksum(segment_id, i, fragment_offset + row * kCellLength,
+                                {cells[i], cell_data_length}));
+    }
+    encode_parity(cells, cell_data_length + kCellChecksumLength);
+  }
+
+  std::array<Buffer, kShardCount> shards;
+  for (int i = 0; i < kShardCount; ++i) {
+    shards[i] = storage.get_slice(i * shard_length, shard_length);
+  }
+  return shards;
+}
+
+absl::InlinedVector<CellRun, kDataShardCount> locate_cells(uint64_t fragment_offset,
+                                                           uint32_t stripe_length,
+                                                           Range data_range) {
+  QFS_CHECK(data_range.begin <= data_range.end && data_range.end <= stripe_length);
+  const uint64_t shard_data_length = get_shard_data_length(stripe_length);
+  const uint64_t shard_length = get_shard_length(stripe_length);
+  absl::InlinedVector<CellRun, kDataShardCount> runs;
+  for (uint64_t position = data_range.begin; position < data_range.end;) {
+    const uint64_t begin = position % shard_data_length;
+    const uint64_t length = std::min(shard_data_length - begin, data_range.end - position);
+    const uint64_t first_cell = begin / kCellDataLength;
+    const uint64_t last_cell = (begin + length - 1) / kCellDataLength;
+    runs.push_back({
+        .shard_index = static_cast<int>(position / shard_data_length),
+        .fragment_range = {fragment_offset + first_cell * kCellLength,
+                           fragment_offset + std::min(shard_length, (last_cell + 1) * kCellLength)},
+        .first_cell_offset = static_cast<uint32_t>(begin % kCellDataLength),
+        .data_length = static_cast<uint32_t>(length),
+    });
+    position += length;
+  }
+  return runs;
+}
+
+bool extract_cell_data(const CellRun& run, SegmentId segment_id, std::string_view cells,
+                       char* output) {
+  QFS_CHECK(cells.size() == run.fragment_range.get_length());
+  size_t remaining_length = run.data_length;
+  for (size_t offset = 0; offset < cells.size(); offset += kCellLength) {
+    const std::string_view cell = cells.substr(offset, kCellLength);
+    const std::string_view data = cell.substr(0, cell.size() - kCellChecksumLength);
+    const uint32_t stored_checksum = boost::endian::load_little_u32(
+        reinterpret_cast<const unsigned char*>(cell.data() + data.size()));
+    if (stored_checksum != compute_cell_checksum(segment_id, run.shard_index,
+                                                 run.fragment_range.begin + offset, data)) {
+      return false;
+    }
+    const size_t copied_length =
+        data.copy(output, remaining_length, offset == 0 ? run.first_cell_offset : 0);
+    output += copied_length;
+    remaining_length -= copied_length;
+  }
+  return true;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,41 @@
+// Converts between a stripe's data and its checksummed shards (common/stripe_geometry.h).
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <string_view>
+
+#include "common/buffer.h"
+#include "common/ids.h"
+#include "common/range_set.h"
+#include "common/stripe_geometry.h"
+
+namespace quorumfs {
+
+// Returns the 14 shards of the stripe at `fragment_offset`, as slices of one allocation. `data`
+// holds 1 to kMaxStripeLength bytes.
+std::array<Buffer, kShardCount> encode_stripe(std::string_view data, SegmentId segment_id,
+                                              uint64_t fragment_offset);
+
+// The consecutive whole cells of one data shard that hold a part of a stripe's data.
+struct CellRun {
+  int shard_index = 0;
+  Range fragment_range;
+  // The part: its offset in the first cell, and its length without checksums.
+  uint32_t first_cell_offset = 0;
+  uint32_t data_length = 0;
+};
+
+// Returns the runs that hold `data_range` of the stripe, in data order. `data_range` must lie
+// within `stripe_length`.
+absl::InlinedVector<CellRun, kDataShardCount> locate_cells(uint64_t fragment_offset,
+                                                           uint32_t stripe_length,
+                                                           Range data_range);
+
+// Verifies `cells`, the bytes of `run.fragment_range`, and copies `run.data_length` bytes to
+// `output`. Returns false, with `output` partly written, if a checksum does not match.
+[[nodiscard]] bool extract_cell_data(const CellRun& run, SegmentId segment_id,
+                                     std::string_view cells, char* output);
+
+}  // namespace quorumfs
