@@ -1,0 +1,1 @@
+add_quorumfs_module(replication quorumfs_cluster)

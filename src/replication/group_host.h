@@ -1,0 +1,107 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "io/disk.h"
+#include "replication/options.h"
+#include "replication/replica.h"
+#include "replication/routing_header.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+
+namespace quorumfs {
+
+// Where a group handler runs. With kLeader, a follower forwards the whole request.
+enum class Routing { kAnyReplica, kLeader };
+
+// All replicas of one node, with their shared journal and store in the directory "replication" of
+// `disk`. It follows the cluster map: it starts an empty replica of each group whose member_ids
+// name this node, and deletes the replica of each group whose member_ids do not.
+// Call RpcServer::stop() before destroying it.
+class GroupHost {
+ public:
+  // Must not call Replica::get_state_machine().
+  using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(Replica&)>;
+  using LeaderTask = std::function<Task<void>(Replica&)>;
+
+  GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcServer& rpc_server,
+            ClusterView& cluster_view, NodeId node_id, ReplicationOptions options,
+            StateMachineFactory state_machine_factory);
+  ~GroupHost();
+
+  // Spawns `task` whenever a replica of any group starts to lead, and cancels it when that ends.
+  // `task` lives as long as the host, so it may capture. Call it before start().
+  void add_leader_task(LeaderTask task);
+
+  // Serves `method` for the groups whose state machine is a `Machine`. Callers use GroupClient.
+  // `handler` is called as handler(Replica&, Machine&, Request, RequestContext) and returns
+  // Task<Result<Response>>. It lives as long as the RpcServer, so it may capture.
+  template <typename Machine, typename Request, typename Response, typename Handler>
+  void register_handler(Method<Request, Response> method, Routing routing, Handler handler) {
+    rpc_server_.register_handler(
+        method,
+        [this, method, routing, handler = std::move(handler)](
+            Request request, RequestContext context) -> Task<Result<Envelope<Response>>> {
+          QFS_CO_ASSIGN_OR_RETURN(const Route route, co_await route_request(context, routing));
+          if (route.leader) {
+            auto forwarded = co_await rpc_client_.call_with_payload(
+                *route.leader, method, request, route.forwarded_header, context.deadline);
+            if (forwarded) forwarded->payload = encode_leader_hint(route.leader->node_id);
+            co_return forwarded;
+          }
+          auto* machine = dynamic_cast<Machine*>(&route.replica->get_state_machine());
+          if (machine == nullptr) {
+            co_return make_error(ErrorCode::kInvalidArgument, "group_id={} does not serve {}",
+                                 route.replica->get_group_id(), method.name);
+          }
+          Result<Response> response =
+              co_await handler(*route.replica, *machine, std::move(request), std::move(context));
+          QFS_CO_ASSIGN_OR_RETURN(Buffer leader_hint, finish_request(*route.replica));
+          if (!response) co_return Failure(std::move(response.error()));
+          co_return Envelope<Response>{std::move(*response), std::move(leader_hint)};
+        });
+  }
+
+  // Recovers the replicas that are on the disk. Group requests fail with kUnavailable until then.
+  // Errors: kIoError, kCorruption, kNoSpace, kUnsupportedVersion, kInvalidArgument (options).
+  Task<Result<void>> start();
+
+  // Durably creates this node's replica of a new group, which votes at once. Every founder must
+  // get the same `voter_ids` and `initial_command`; the latter is applied first unless it is
+  // empty. Does nothing if the replica has state already. Only the bootstrap of a new cluster may
+  // call it.
+  Task<Result<void>> found_group(GroupId group_id, std::vector<NodeId> voter_ids,
+                                 std::string initial_command = {});
+
+  // Transfers every leadership to another node and stops campaigning, before a graceful stop.
+  // Returns false if a replica still leads at `deadline`.
+  Task<bool> hand_over_leaderships(Deadline deadline);
+
+  // Returns null if this node has no replica of the group. The result must not outlive the host.
+  std::shared_ptr<Replica> find_replica(GroupId group_id);
+  std::vector<proto::ReplicaStatus> get_statuses() const;
+  // After a disk error, every replica has stopped until the process restarts.
+  const std::optional<Error>& get_disk_error() const;
+
+ private:
+  class State;
+  struct Route {
+    std::shared_ptr<Replica> replica;
+    // Set if the request must be forwarded.
+    std::optional<Peer> leader;
+    Buffer forwarded_header;
+  };
+
+  Task<Result<Route>> route_request(const RequestContext& context, Routing routing);
+  // Returns the leader hint, or kOutcomeUnknown if `replica` stopped while the handler ran.
+  Result<Buffer> finish_request(Replica& replica);
+
+  RpcClient& rpc_client_;
+  RpcServer& rpc_server_;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorumfs

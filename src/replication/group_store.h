@@ -1,0 +1,41 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "io/key_value_store.h"
+
+namespace quorumfs {
+
+// The ordered key-value state of one replica. Only StateMachine::apply_command() modifies it; any
+// code on the event loop may read it. Recently used keys are served from memory, and a key that is
+// overwritten often reaches the disk rarely. A scan costs several times as much as a get.
+//
+// Methods do not fail. After a disk error a read finds nothing, and the node discards every result
+// that is computed from then on.
+class GroupStore {
+ public:
+  using Visitor = KeyValueReader::Visitor;
+
+  virtual ~GroupStore() = default;
+
+  // The view is valid until the next call of a method of this store, or the next suspension.
+  virtual std::optional<std::string_view> get_view(std::string_view key) const = 0;
+  // Visits the keys in [begin, end) in ascending order. An empty `end` is unbounded. `visitor` may
+  // read the store but must not modify it.
+  virtual void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const = 0;
+
+  virtual void put(std::string_view key, std::string value) = 0;
+  // Does nothing if `key` is absent.
+  virtual void erase(std::string_view key) = 0;
+
+  std::optional<std::string> get(std::string_view key) const;
+  // Parses the value of `key` into `record`. Returns false if `key` is absent.
+  bool get_record(std::string_view key, google::protobuf::MessageLite& record) const;
+  void put_record(std::string_view key, const google::protobuf::MessageLite& record);
+};
+
+}  // namespace quorumfs

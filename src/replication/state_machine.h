@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace quorumfs {
+
+struct ApplyContext {
+  // Increases with every command, with gaps. The same on every replica.
+  uint64_t log_index = 0;
+  // False if no proposer waits on this replica, so that the result will be discarded.
+  bool is_result_needed = true;
+};
+
+// The replicated logic of one group. All replicated state is in the replica's GroupStore, which the
+// replication layer persists and copies to other replicas; members may only cache it. The store
+// already holds the recovered state when the state machine is constructed.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies a committed command and returns the result for its proposer. The changes to the store
+  // are atomic, and must depend only on the store, `command` and `context.log_index`. It blocks
+  // the event loop, so its work must be bounded.
+  virtual std::string apply_command(std::string_view command, const ApplyContext& context) = 0;
+
+  // The store's contents were replaced by a snapshot. Cached state must be reloaded.
+  virtual void handle_snapshot_installed() {}
+  // This replica leads, and has applied every command of earlier leaders.
+  virtual void handle_leadership_gained() {}
+  // Called after the leader tasks (GroupHost::add_leader_task) were cancelled, but not on shutdown.
+  virtual void handle_leadership_lost() {}
+};
+
+}  // namespace quorumfs
