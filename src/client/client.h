@@ -1,0 +1,87 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/client_options.h"
+#include "client/file_types.h"
+#include "cluster/cluster_view.h"
+#include "common/buffer.h"
+#include "common/result.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "io/task.h"
+#include "rpc/rpc_client.h"
+
+namespace quorumfs {
+
+// One session with a cluster, with its own connections, cluster map and segments. Operations name
+// inodes; client/path_resolution.h maps paths to them. Any number may run concurrently, and each
+// may be cancelled; a cancelled mutation applies wholly or not at all. The client must outlive
+// them. It does not check permissions: a mount leaves that to the kernel. Not thread-safe.
+//
+// Errors of every mutation: kUnavailable and kOverloaded (not applied, and never will be);
+// kOutcomeUnknown (applied wholly or not at all).
+class Client {
+ public:
+  // Starts to fetch the cluster map from `seed_addresses` (host:port of any nodes).
+  Client(Runtime& runtime, Network& network, std::vector<std::string> seed_addresses,
+         ClientOptions options = {});
+  ~Client();
+
+  // Waits for the first cluster map. Call it before any other operation.
+  // Errors: kUnavailable, with the last reason.
+  Task<Result<void>> connect(Deadline deadline);
+
+  // Stores `data` (at most kMaxWriteLength bytes) at `offset`, which may be kAppendOffset, as one
+  // atomic write. Returns within ClientOptions::write_timeout. `data` must not change afterwards.
+  // Errors: kFileGone (final), kNoSpace, kFileTooLarge.
+  Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data);
+  // Returns up to `length` (at most kMaxWriteLength) bytes of one version of the file that includes
+  // every write acknowledged before the call. Short only at the end of the file.
+  // Errors: kFileGone, kUnavailable.
+  Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length);
+
+  // Errors: kNotFound, kNotDirectory, kNameTooLong.
+  Task<Result<FileAttributes>> look_up_entry(InodeId directory_id, std::string name);
+  // A `handle.generation` of 0 selects the current generation. Errors: kFileGone.
+  Task<Result<FileAttributes>> get_attributes(FileHandle handle);
+  Task<Result<FileAttributes>> set_attributes(FileHandle handle, AttributeChanges changes);
+  // Returns the entries after the name `start_after`, which is empty for the first page.
+  Task<Result<DirectoryPage>> read_directory(InodeId directory_id, std::string start_after,
+                                             bool include_attributes = false);
+  Task<Result<std::string>> read_symlink(InodeId inode_id);
+
+  Task<Result<FileAttributes>> create_file(InodeId directory_id, std::string name, CreateMode mode,
+                                           InodeTemplate inode = {});
+  Task<Result<FileAttributes>> create_directory(InodeId directory_id, std::string name,
+                                                InodeTemplate inode = {.mode = 0755});
+  Task<Result<FileAttributes>> create_symlink(InodeId directory_id, std::string name,
+                                              std::string target, InodeTemplate inode = {});
+  // Creates a FIFO, socket or device node, by the file type bits of `inode.mode`.
+  Task<Result<FileAttributes>> create_special_file(InodeId directory_id, std::string name,
+                                                   InodeTemplate inode);
+  Task<Result<FileAttributes>> create_hard_link(InodeId inode_id, InodeId directory_id,
+                                                std::string name);
+  // Removes an entry that is not a directory. Removal of the last link ends the generation.
+  Task<Result<void>> remove_file(InodeId directory_id, std::string name);
+  Task<Result<void>> remove_directory(InodeId directory_id, std::string name);
+  Task<Result<void>> rename_entry(InodeId old_directory_id, std::string old_name,
+                                  InodeId new_directory_id, std::string new_name,
+                                  RenameMode mode = RenameMode::kReplace);
+
+  // Computed from the cluster map, without a request.
+  FileSystemUsage get_usage() const;
+
+  Runtime& get_runtime();
+  ClusterView& get_cluster_view();
+  RpcClient& get_rpc_client();
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace quorumfs

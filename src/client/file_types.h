@@ -1,0 +1,105 @@
+// Arguments and results of Client's operations.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/time.h"
+
+namespace quorumfs {
+
+struct FileAttributes {
+  FileHandle handle;
+  // File type and permission bits, as in st_mode.
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t link_count = 0;
+  uint64_t device_number = 0;
+  uint64_t size = 0;
+  // Changes whenever the contents change.
+  uint64_t version = 0;
+  int64_t atime_ns = 0;
+  int64_t mtime_ns = 0;
+  int64_t ctime_ns = 0;
+  // Until then a directory's entry, mode and owner cannot change. In the past for other types.
+  TimePoint lease_expiry;
+
+  bool is_directory() const { return S_ISDIR(mode); }
+  bool is_regular_file() const { return S_ISREG(mode); }
+  bool is_symlink() const { return S_ISLNK(mode); }
+};
+
+// Properties of a new inode.
+struct InodeTemplate {
+  // Permission bits. Only Client::create_special_file() reads the file type bits.
+  uint32_t mode = 0644;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint64_t device_number = 0;
+};
+
+// What Client::create_file() does if the name exists.
+enum class CreateMode {
+  kOpenExisting,
+  // Fails with kAlreadyExists.
+  kExclusive,
+  // A POSIX truncation: other handles stay valid.
+  kTruncate,
+  // Empties the file and ends its generation: writes through other handles fail with kFileGone.
+  kRecreate,
+};
+
+enum class RenameMode { kReplace, kNoReplace };
+
+// As a timestamp in AttributeChanges, selects the server's time.
+inline constexpr int64_t kCurrentTime = INT64_MIN;
+
+struct AttributeChanges {
+  std::optional<uint32_t> mode;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<uint64_t> size;
+  std::optional<int64_t> atime_ns;
+  std::optional<int64_t> mtime_ns;
+};
+
+// As the offset of a write, selects the end of the file at the time of the commit.
+inline constexpr uint64_t kAppendOffset = UINT64_MAX;
+
+struct WriteResult {
+  // Where the data was placed.
+  uint64_t offset = 0;
+  // The file's size and version directly after this write.
+  uint64_t file_size = 0;
+  uint64_t version = 0;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  InodeId inode_id = 0;
+  // The file type bits of st_mode.
+  uint32_t file_type = 0;
+  // Present if requested, unless the inode is in another partition than the directory.
+  std::optional<FileAttributes> attributes;
+};
+
+struct DirectoryPage {
+  // Sorted by name, without "." and "..".
+  std::vector<DirectoryEntry> entries;
+  bool has_more = false;
+  InodeId parent_id = 0;
+};
+
+// Usable bytes, after the overhead of erasure coding.
+struct FileSystemUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,30 @@
+// Maps paths to inodes for the library and the command line. Paths start at the root of the file
+// system, with or without a leading slash; so do absolute symlink targets.
+#pragma once
+
+#include <string>
+
+#include "client/client.h"
+
+namespace quorumfs {
+
+enum class FinalSymlink { kFollow, kDoNotFollow };
+
+// Errors: kNotFound, kNotDirectory, kNameTooLong, kSymlinkLoop.
+Task<Result<FileAttributes>> resolve_path(Client& client, std::string path,
+                                          FinalSymlink final_symlink = FinalSymlink::kFollow);
+
+// The last component of a path, which need not exist, and its directory.
+struct EntryLocation {
+  InodeId directory_id = 0;
+  std::string name;
+};
+
+// Errors: as resolve_path(); kInvalidArgument if `path` is the root or ends in "." or "..".
+Task<Result<EntryLocation>> resolve_parent(Client& client, std::string path);
+
+// Creates the directory `path` and its missing ancestors. Succeeds if it exists.
+Task<Result<FileAttributes>> create_directories(Client& client, std::string path,
+                                                InodeTemplate inode = {.mode = 0755});
+
+}  // namespace quorumfs
