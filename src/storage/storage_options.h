@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace quorumfs {
+
+// The [storage] section. Sizes and limits apply to each disk unless they name the node.
+struct StorageOptions {
+  // Prewritten when a disk is formatted; an existing journal keeps its size. Also bounds the memory
+  // for shards that are not in their fragments yet. 16 MiB suits a local cluster, and 256 KiB a
+  // simulation.
+  uint64_t journal_bytes = 128 << 20;
+  // Longest time that a shard stays in the journal only.
+  Duration checkpoint_interval = 10s;
+  // Limits the bytes in fragments. 0 uses the whole file system.
+  uint64_t capacity_bytes = 0;
+  // Share of the capacity that client writes leave for rebuilds, compaction and checkpoints.
+  double reserved_percent = 5;
+  // Limits for the node. A scrub rate of 0 turns scrubbing off; a repair rate of 0 is unlimited.
+  uint64_t repair_bytes_per_second = 50 << 20;
+  uint64_t scrub_bytes_per_second = 20 << 20;
+  // Shortest time between the starts of two scrub passes over a disk.
+  Duration scrub_interval = 24h;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("journal_bytes", journal_bytes);
+    visit("checkpoint_interval_ms", checkpoint_interval);
+    visit("capacity_bytes", capacity_bytes);
+    visit("reserved_percent", reserved_percent);
+    visit("repair_bytes_per_second", repair_bytes_per_second);
+    visit("scrub_bytes_per_second", scrub_bytes_per_second);
+    visit("scrub_interval_ms", scrub_interval);
+  }
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "common/ids.h"
+#include "io/disk.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "storage/storage_options.h"
+
+namespace quorumfs {
+
+// Sums over the disks that work.
+struct StorageStatus {
+  uint64_t capacity_bytes = 0;
+  // Bytes in this node's fragments.
+  uint64_t used_bytes = 0;
+  // Bytes that client writes can still use.
+  uint64_t available_bytes = 0;
+  uint64_t fragment_count = 0;
+  // Client writes are refused: every disk is full or has failed.
+  bool is_full = false;
+  uint32_t disk_count = 0;
+  uint32_t failed_disk_count = 0;
+  // Random, and new after every start or loss of a disk: the node may hold less than it did.
+  uint64_t incarnation = 0;
+};
+
+// The storage role of one node: serves storage/methods.h from the directory "storage" of each
+// disk. Everything that it is given must outlive it; stop the RpcServer before destroying it.
+class StorageService {
+ public:
+  using DamageHandler = std::function<void(SegmentId segment_id)>;
+
+  // Formats empty disks, recovers the others and registers the handlers. A disk that cannot be
+  // recovered counts as failed. Blocks.
+  // Errors: kInvalidArgument (an option, or a disk of another node); kUnsupportedVersion; the
+  // error of the first disk if none works.
+  static Result<std::unique_ptr<StorageService>> open(Runtime& runtime, RpcServer& server,
+                                                      RpcClient& client, ClusterView& view,
+                                                      NodeId node_id,
+                                                      const std::vector<Disk*>& disks,
+                                                      const StorageOptions& options);
+  virtual ~StorageService() = default;
+
+  // Does not block.
+  virtual StorageStatus get_status() const = 0;
+
+  // `handler` is called after a read or the scrubber has dropped a corrupt range from the durable
+  // set of this node's fragment of a segment, so that its owner can be told.
+  virtual void set_damage_handler(DamageHandler handler) = 0;
+};
+
+}  // namespace quorumfs
