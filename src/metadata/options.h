@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace quorumfs {
+
+// The [metadata] section. docs/design/metadata.md explains each key.
+struct MetadataOptions {
+  // How long a file that was replaced by rename stays readable through open handles.
+  Duration replaced_file_retention = 1h;
+  // 0 grants no leases. A new leader waits this long, so it must be the same on all nodes.
+  Duration directory_lease = 1s;
+  // A client's flock and fcntl locks are released after this long without a renewal.
+  Duration lock_timeout = 10s;
+  // How long the sessions of an epoch are kept after it has ended.
+  Duration session_retention = 15min;
+  // Off: a write to a dead file takes a log entry like any other.
+  bool is_early_file_gone_enabled = true;
+  // Off: unlink competes with commits on equal terms.
+  bool is_commit_priority_enabled = true;
+  // Above this many commits per second, a partition creates the inodes of new files in less loaded
+  // partitions. 0 never does.
+  uint64_t spill_commit_rate = 2000;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("replaced_file_retention_ms", replaced_file_retention);
+    visit("directory_lease_ms", directory_lease);
+    visit("lock_timeout_ms", lock_timeout);
+    visit("session_retention_ms", session_retention);
+    visit("early_file_gone", is_early_file_gone_enabled);
+    visit("commit_priority", is_commit_priority_enabled);
+    visit("spill_commit_rate", spill_commit_rate);
+  }
+};
+
+}  // namespace quorumfs
