@@ -1,0 +1,59 @@
+#pragma once
+
+#include "cli/command.h"
+#include "cluster/cluster_view.h"
+#include "config/client_config.h"
+#include "io/event_loop.h"
+#include "replication/group_client.h"
+#include "rpc/rpc_client.h"
+
+namespace quorumfs {
+
+// What a command needs to talk to a cluster. For file access, construct a
+// Client(loop, network, config.seeds, config.options).
+struct ClusterConnection {
+  const ClientConfig& config;
+  EventLoop& loop;
+  Network& network;
+  RpcClient& rpc_client;
+  // Has a map, and is kept current.
+  ClusterView& view;
+  GroupClient& group_client;
+
+  Deadline get_deadline(Duration timeout) const { return loop.get_time() + timeout; }
+};
+
+using ConnectedFunction = std::function<Task<Result<void>>(ClusterConnection&)>;
+
+// Loads the configuration, fetches the cluster map and runs `function` on a new event loop.
+// Access::kNode selects admin_key_file.
+Result<void> run_with_connection(const std::string& config_path, Access access,
+                                 const ConnectedFunction& function);
+
+// A command that takes --config and runs as one coroutine.
+class ClusterCommand : public Command {
+ public:
+  void add_options(CLI::App& app) final {
+    add_config_option(app, config_path_);
+    add_command_options(app);
+  }
+  Result<void> run() final {
+    return run_with_connection(
+        config_path_, get_required_access(),
+        [this](ClusterConnection& cluster) { return run_on_cluster(cluster); });
+  }
+
+ protected:
+  virtual void add_command_options(CLI::App& app) = 0;
+  virtual Access get_required_access() const { return Access::kClient; }
+  virtual Task<Result<void>> run_on_cluster(ClusterConnection& cluster) = 0;
+
+ private:
+  std::string config_path_;
+};
+
+// Finds a node by name, address, hexadecimal id, or the index I of the name "node.I".
+// Errors: kNotFound; kInvalidArgument if several nodes match.
+Result<proto::NodeRecord> resolve_node(const proto::ClusterMap& map, const std::string& text);
+
+}  // namespace quorumfs

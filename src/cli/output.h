@@ -1,0 +1,23 @@
+// Formatting that the commands' reports share.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+
+namespace quorumfs {
+
+using Json = nlohmann::ordered_json;
+
+// Prints `report` to standard output. Bytes that are not UTF-8 become U+FFFD.
+void print_json(const Json& report);
+// Prints rows with aligned columns.
+void print_table(const std::vector<std::vector<std::string>>& rows);
+// Returns, for example, "1.5 GiB".
+std::string format_byte_count(uint64_t byte_count);
+// Returns 16 hexadecimal digits. JSON numbers cannot hold every 64-bit id.
+std::string format_id(uint64_t id);
+
+}  // namespace quorumfs

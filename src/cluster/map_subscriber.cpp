@@ -1,0 +1,108 @@
+#include "cluster/map_subscriber.h"
+
+#include <fmt/format.h>
+
+#include "cluster/map_update.h"
+#include "cluster/methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kLongPollDuration = 10s;
+constexpr Duration kResponseTimeout = 3s;
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 1s;
+constexpr Duration kMinRefreshInterval = 200ms;
+constexpr int kMaxRandomDrawCount = 8;
+
+Task<void> discard_result(Task<bool> task) { co_await task; }
+
+}  // namespace
+
+MapSubscriber::MapSubscriber(RpcClient& rpc_client, ClusterView& view,
+                             std::vector<std::string> seed_addresses)
+    : runtime_(rpc_client.get_runtime()),
+      rpc_client_(rpc_client),
+      view_(view),
+      seed_addresses_(std::move(seed_addresses)),
+      next_seed_index_(runtime_.get_random()),
+      scope_(runtime_) {
+  QFS_CHECK(!seed_addresses_.empty());
+  scope_.spawn(run_long_polls());
+}
+
+Task<Result<void>> MapSubscriber::wait_for_map(Deadline deadline) {
+  if (co_await view_.get_change_queue().wait_until(
+          [this] { return view_.get_map()->version() != 0; }, deadline)) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::kUnavailable, "none of the {} seeds returned a cluster map ({})",
+                       seed_addresses_.size(), latest_failure_);
+}
+
+Peer MapSubscriber::choose_source(bool prefer_seed) {
+  const auto& nodes = view_.get_map()->nodes();
+  for (int draw = 0; draw < kMaxRandomDrawCount && !prefer_seed && !nodes.empty(); ++draw) {
+    const proto::NodeRecord& node = nodes[runtime_.get_random_below(nodes.size())];
+    if (node.state() == proto::NODE_STATE_UP) return {node.address(), node.node_id()};
+  }
+  return {seed_addresses_[next_seed_index_++ % seed_addresses_.size()]};
+}
+
+// Returns whether `source` has a map that is as new as the view was.
+Task<bool> MapSubscriber::fetch_map(Peer source, Duration wait_duration) {
+  proto::GetClusterMapRequest request;
+  request.set_known_version(view_.get_map()->version());
+  request.set_wait_ms(wait_duration / 1ms);
+  Result<proto::ClusterMapUpdate> update = co_await rpc_client_.call(
+      source, kGetClusterMap, request, runtime_.get_time() + wait_duration + kResponseTimeout);
+  const uint64_t source_version = update ? update->map().version() : 0;
+  const Result<void> result =
+      update ? apply_map_update(view_, std::move(*update)) : Failure(update.error());
+  if (!result) {
+    latest_failure_ = fmt::format("{}: {}", source.address, format_error(result.error()));
+  } else if (source_version == 0) {
+    latest_failure_ = source.address + " is in no cluster yet; run `quorumfs cluster bootstrap`";
+  }
+  co_return result&& source_version != 0 && source_version >= request.known_version();
+}
+
+// Overlaps the requests, so that a paused seed costs one retry delay instead of a timeout.
+Task<void> MapSubscriber::fetch_first_map() {
+  TaskScope requests(runtime_);
+  for (size_t attempt = 0; view_.get_map()->version() == 0; ++attempt) {
+    requests.spawn(discard_result(fetch_map(choose_source(true), 0s)));
+    const size_t round_count = 1 + attempt / seed_addresses_.size();
+    const Duration delay = std::min<Duration>(kMinRetryDelay * round_count, kMaxRetryDelay);
+    co_await view_.get_change_queue().wait(runtime_.get_time() + runtime_.add_jitter(delay));
+  }
+}
+
+Task<void> MapSubscriber::run_long_polls() {
+  co_await fetch_first_map();
+  scope_.spawn(serve_refresh_requests());
+  Duration retry_delay = kMinRetryDelay;
+  for (uint64_t failure_count = 0;;) {
+    const Peer source = choose_source(failure_count++ % 2 == 1);
+    while (co_await fetch_map(source, runtime_.add_jitter(kLongPollDuration))) {
+      failure_count = 0;
+      retry_delay = kMinRetryDelay;
+      const proto::NodeRecord* node = view_.find_node(source.node_id);
+      // Leaving a seed spreads the subscribers over all nodes.
+      if (node == nullptr || node->state() != proto::NODE_STATE_UP) break;
+    }
+    co_await runtime_.sleep_for(runtime_.add_jitter(retry_delay));
+    retry_delay = std::min(retry_delay * 2, kMaxRetryDelay);
+  }
+}
+
+Task<void> MapSubscriber::serve_refresh_requests() {
+  TaskScope requests(runtime_);
+  while (true) {
+    co_await view_.get_refresh_queue().wait();
+    requests.spawn(discard_result(fetch_map(choose_source(false), 0s)));
+    co_await runtime_.sleep_for(runtime_.add_jitter(kMinRefreshInterval));
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,122 @@
+#include "cluster/map_update.h"
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+proto::ClusterMap copy_scalar_fields(const proto::ClusterMap& source) {
+  proto::ClusterMap map;
+  map.set_cluster_id(source.cluster_id());
+  map.set_version(source.version());
+  map.set_epoch(source.epoch());
+  map.set_partition_count(source.partition_count());
+  map.set_oldest_delta_base_version(source.oldest_delta_base_version());
+  return map;
+}
+
+Result<proto::ClusterMap> merge_delta(const proto::ClusterMap& base,
+                                      const proto::ClusterMap& delta) {
+  proto::ClusterMap map = copy_scalar_fields(delta);
+  *map.mutable_nodes() = base.nodes();
+  *map.mutable_groups() = base.groups();
+  for (const proto::NodeRecord& node : delta.nodes()) put_node_record(map, node);
+  for (const proto::GroupRecord& group : delta.groups()) {
+    const auto found =
+        std::ranges::find(*map.mutable_groups(), group.group_id(), &proto::GroupRecord::group_id);
+    if (found == map.mutable_groups()->end()) {
+      return make_error(ErrorCode::kProtocolError, "map delta has the unknown group_id={}",
+                        group.group_id());
+    }
+    *found = group;
+  }
+  return map;
+}
+
+}  // namespace
+
+proto::ClusterMapUpdate create_map_update(const proto::ClusterMap& map, uint64_t known_version) {
+  proto::ClusterMapUpdate update;
+  if (known_version == 0 || known_version < map.oldest_delta_base_version()) {
+    *update.mutable_map() = map;
+    return update;
+  }
+  update.set_base_version(known_version);
+  proto::ClusterMap& delta = *update.mutable_map() = copy_scalar_fields(map);
+  if (known_version >= map.version()) return update;
+  for (const proto::NodeRecord& node : map.nodes()) {
+    if (node.modified_version() > known_version) *delta.add_nodes() = node;
+  }
+  for (const proto::GroupRecord& group : map.groups()) {
+    if (group.modified_version() > known_version) *delta.add_groups() = group;
+  }
+  return update;
+}
+
+Task<proto::ClusterMapUpdate> wait_for_map_update(ClusterView& view, uint64_t known_version,
+                                                  Deadline deadline) {
+  co_await view.get_change_queue().wait_until(
+      [&] { return view.get_map()->version() > known_version; }, deadline);
+  co_return create_map_update(*view.get_map(), known_version);
+}
+
+Result<void> apply_map_update(ClusterView& view, proto::ClusterMapUpdate update) {
+  const proto::ClusterMap& current = *view.get_map();
+  proto::ClusterMap& map = *update.mutable_map();
+  if (current.version() != 0 && map.version() != 0 && map.cluster_id() != current.cluster_id()) {
+    return make_error(ErrorCode::kConflict, "expected a map of cluster {:016x}, actual {:016x}",
+                      current.cluster_id(), map.cluster_id());
+  }
+  if (map.version() <= current.version()) return {};
+  if (update.base_version() > current.version()) {
+    return make_error(ErrorCode::kProtocolError, "map delta has base_version={}, above version {}",
+                      update.base_version(), current.version());
+  }
+  if (update.base_version() != 0) {
+    QFS_ASSIGN_OR_RETURN(map, merge_delta(current, map));
+  }
+  QFS_RETURN_IF_ERROR(validate_map(map));
+  view.update_map(std::move(map));
+  return {};
+}
+
+Result<void> validate_map(const proto::ClusterMap& map) {
+  const uint32_t partition_count = map.partition_count();
+  if (partition_count == 0 || partition_count > kMaxPartitionCount ||
+      static_cast<uint32_t>(map.groups_size()) != partition_count + 1) {
+    return make_error(ErrorCode::kProtocolError, "map has partition_count={} and {} groups",
+                      partition_count, map.groups_size());
+  }
+  for (uint32_t index = 0; index <= partition_count; ++index) {
+    const proto::GroupRecord& group = map.groups(static_cast<int>(index));
+    const GroupId expected_id = index == partition_count ? kControllerGroupId : index;
+    if (group.group_id() != expected_id || group.member_ids().empty()) {
+      return make_error(ErrorCode::kProtocolError, "map lists no members of group_id={}",
+                        expected_id);
+    }
+  }
+  NodeId previous_id = 0;
+  for (const proto::NodeRecord& node : map.nodes()) {
+    if (node.node_id() <= previous_id) {
+      return make_error(ErrorCode::kProtocolError, "map has node_id={:016x} out of order",
+                        node.node_id());
+    }
+    previous_id = node.node_id();
+  }
+  if (previous_id == 0) return make_error(ErrorCode::kProtocolError, "map has no nodes");
+  return {};
+}
+
+void put_node_record(proto::ClusterMap& map, proto::NodeRecord node) {
+  auto& nodes = *map.mutable_nodes();
+  const auto index =
+      std::ranges::lower_bound(nodes, node.node_id(), {}, &proto::NodeRecord::node_id) -
+      nodes.begin();
+  if (index == nodes.size() || nodes[index].node_id() != node.node_id()) {
+    nodes.Add();
+    std::rotate(nodes.pointer_begin() + index, nodes.pointer_end() - 1, nodes.pointer_end());
+  }
+  nodes[index] = std::move(node);
+}
+
+}  // namespace quorumfs

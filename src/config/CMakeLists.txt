@@ -1,0 +1,1 @@
+add_quorumfs_module(config quorumfs_client PkgConfig::toml)

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/client_options.h"
+#include "common/result.h"
+#include "io/network.h"
+#include "io/runtime.h"
+
+namespace quorumfs {
+
+class ConfigReader;
+
+// The keys that clients and nodes share. Paths are absolute.
+struct ConnectionConfig {
+  // host:port of some nodes. Any one that answers is enough.
+  std::vector<std::string> seeds;
+  std::string key_file;
+  // Off: connections are authenticated, and then continue in clear text. That saves CPU time, but
+  // lets anyone on the path read and alter traffic, so use it on trusted networks only.
+  bool encrypt = true;
+  // host:port of this process's Prometheus endpoint. Empty disables it.
+  std::string metrics_address;
+};
+
+struct ClientConfig : ConnectionConfig {
+  // The node key, for administrative commands. Equals `key_file` unless it is configured.
+  std::string admin_key_file;
+  ClientOptions options;
+};
+
+// Errors: kInvalidArgument, with the file, line and key; system errors.
+Result<ClientConfig> load_client_config(const std::string& path);
+Result<ClientConfig> read_client_config(ConfigReader& reader);
+void read_connection_config(ConfigReader& reader, ConnectionConfig& config);
+
+// Reads the key file and returns an authenticating network over `transport`.
+Result<std::unique_ptr<Network>> create_configured_network(Runtime& runtime, Network& transport,
+                                                           const ConnectionConfig& config);
+
+}  // namespace quorumfs

@@ -1,0 +1,16 @@
+// Small files outside a node's disks: configuration, host lists and pid files. These calls block.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace quorumfs {
+
+// Errors: system errors; kTooLarge above 16 MiB.
+Result<std::string> read_text_file(const std::string& path);
+// Creates or replaces `path` atomically.
+Result<void> write_text_file(const std::string& path, std::string_view contents);
+
+}  // namespace quorumfs
