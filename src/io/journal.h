@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "io/disk.h"
 #include "io/journal_format.h"
@@ -87,7 +88,7 @@ class Journal {
   // The durable batches that were not released, oldest first.
   std::deque<JournalBatchEnd> written_batches_;
   std::deque<QueuedBatch> queued_batches_;
-  Buffer spare_buffer_;
+  std::vector<Buffer> spare_buffers_;
   uint64_t end_position_;
   uint64_t last_sequence_;
   uint64_t durable_sequence_;
