@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/cluster_view.h"
+#include "maintenance/options.h"
+#include "replication/group_client.h"
+#include "replication/group_host.h"
+
+namespace quorumfs {
+
+// Serves the segment tables of a node's partition replicas, and runs backfill, repair, reclamation
+// and compaction for the partitions that the node leads. It must outlive the GroupHost, and its
+// arguments must outlive it.
+class MaintenanceService {
+ public:
+  MaintenanceService(RpcClient& rpc_client, GroupClient& group_client, ClusterView& cluster_view,
+                     MaintenanceOptions options);
+  ~MaintenanceService();
+
+  // Registers the handlers and the leader task. Call it before GroupHost::start().
+  void register_with(GroupHost& group_host);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,17 @@
+// The methods of a partition leader's maintenance, called through GroupClient. kGetWriteAdmission
+// is in metadata/segment_methods.h, because clients call it.
+#pragma once
+
+#include "proto/segments.pb.h"
+#include "rpc/method.h"
+
+namespace quorumfs {
+
+inline constexpr Method<proto::Empty, proto::MaintenanceStatus> kGetMaintenanceStatus{
+    551, "get_maintenance_status", Access::kClient};
+inline constexpr Method<proto::WaitForBackfillRequest, proto::WaitForBackfillResponse>
+    kWaitForBackfill{552, "wait_for_backfill", Access::kClient};
+inline constexpr Method<proto::RunReclamationRequest, proto::RunReclamationResponse>
+    kRunReclamation{553, "run_reclamation", Access::kNode};
+
+}  // namespace quorumfs

@@ -1,0 +1,38 @@
+#include "metadata/segment_damage_reporter.h"
+
+#include "metadata/segment_methods.h"
+
+namespace quorumfs {
+
+namespace {
+constexpr Duration kCallTimeout = 5s;
+constexpr Duration kReportInterval = 1s;
+}  // namespace
+
+SegmentDamageReporter::SegmentDamageReporter(Runtime& runtime, GroupClient& group_client)
+    : runtime_(runtime), group_client_(group_client), tasks_(runtime) {}
+
+void SegmentDamageReporter::report_damage(SegmentId segment_id, bool has_checksum_mismatch) {
+  const auto [queue, is_new] =
+      queues_.try_emplace({get_segment_owner(segment_id), has_checksum_mismatch});
+  if (queue->second.size() < kMaxSegmentBatchLength) queue->second.insert(segment_id);
+  if (is_new) tasks_.spawn(deliver_reports(queue->first));
+}
+
+Task<void> SegmentDamageReporter::deliver_reports(QueueKey key) {
+  while (!queues_[key].empty()) {
+    const std::set<SegmentId> segment_ids = std::exchange(queues_[key], {});
+    proto::ReportDamageRequest request;
+    request.mutable_segment_ids()->Add(segment_ids.begin(), segment_ids.end());
+    request.set_has_checksum_mismatch(key.second);
+    const auto response = co_await group_client_.call(key.first, kReportDamage, std::move(request),
+                                                      runtime_.get_time() + kCallTimeout);
+    if (!response && response.error().code != ErrorCode::kInvalidArgument) {
+      for (const SegmentId segment_id : segment_ids) report_damage(segment_id, key.second);
+    }
+    co_await runtime_.sleep_for(runtime_.add_jitter(kReportInterval));
+  }
+  queues_.erase(key);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "io/task_scope.h"
+#include "replication/group_client.h"
+
+namespace quorumfs {
+
+// Delivers the damage reports of a storage node or a reader to the segments' owners, in batches
+// and with retries. Its arguments must outlive it.
+class SegmentDamageReporter {
+ public:
+  SegmentDamageReporter(Runtime& runtime, GroupClient& group_client);
+
+  // Returns at once. Beyond a limit on undelivered reports it drops this one; the owner's periodic
+  // sweep then finds the damage. `has_checksum_mismatch` is as in ReportDamageRequest.
+  void report_damage(SegmentId segment_id, bool has_checksum_mismatch = false);
+
+ private:
+  // The owner, and `has_checksum_mismatch`.
+  using QueueKey = std::pair<PartitionId, bool>;
+
+  Task<void> deliver_reports(QueueKey key);
+
+  Runtime& runtime_;
+  GroupClient& group_client_;
+  std::map<QueueKey, std::set<SegmentId>> queues_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

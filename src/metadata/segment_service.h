@@ -1,0 +1,27 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "proto/segments.pb.h"
+#include "replication/group_host.h"
+
+namespace quorumfs {
+
+// Serves the table's methods in metadata/segment_methods.h for every partition of `group_host`.
+// `cluster_view` must outlive the host.
+void register_segment_handlers(GroupHost& group_host, ClusterView& cluster_view);
+
+// Replicates `updates` to the segment table of `replica`, in batches and at background priority.
+// Errors: those of Replica::propose(); a prefix of `updates` may have been applied.
+Task<Result<void>> propose_segment_updates(Replica& replica,
+                                           std::vector<proto::SegmentUpdate> updates,
+                                           Deadline deadline);
+
+inline proto::SegmentUpdate make_segment_update(SegmentId segment_id) {
+  proto::SegmentUpdate update;
+  update.set_segment_id(segment_id);
+  return update;
+}
+
+}  // namespace quorumfs

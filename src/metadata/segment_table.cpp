@@ -1,0 +1,277 @@
+#include "metadata/segment_table.h"
+
+#include "common/key_encoding.h"
+#include "common/stripe_geometry.h"
+#include "metadata/segment_layout.h"
+
+namespace quorumfs {
+
+namespace {
+
+// Keys are a tag and big-endian integers.
+constexpr char kHeaderTag = 'h';     // -> SegmentTableHeader
+constexpr char kSegmentTag = 's';    // segment id -> SegmentRecord
+constexpr char kNodeTag = 'n';       // node id -> StorageNodeRecord
+constexpr char kFragmentTag = 'f';   // node id, segment id -> empty
+constexpr char kPendingTag = 'p';    // segment id -> empty
+constexpr char kMarkTag = 'm';       // segment id -> log index of the request
+constexpr char kCandidateTag = 'c';  // segment id -> empty
+
+}  // namespace
+
+bool is_segment_pending(const proto::SegmentRecord& record) {
+  return !record.is_sealed() || record.damage_stamp() != 0 ||
+         record.layout().locations_size() > kShardCount;
+}
+
+SegmentTable::SegmentTable(PartitionId partition_id, GroupStore& store)
+    : partition_id_(partition_id), store_(store) {}
+
+std::string SegmentTable::apply_command(std::string_view bytes, const ApplyContext& context) {
+  proto::SegmentCommand command;
+  if (!command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return {};
+  for (const proto::SegmentUpdate& update : command.updates()) {
+    apply_update(update, context.log_index);
+  }
+  proto::OpenSegmentResponse response;
+  if (command.has_open_segment()) {
+    response.set_segment_id(open_segment(command.open_segment(), context.log_index));
+  }
+  return response.SerializeAsString();
+}
+
+void SegmentTable::set_pending_observer(std::function<void(SegmentId)> observer) {
+  pending_observer_ = std::move(observer);
+}
+
+std::optional<proto::SegmentRecord> SegmentTable::find_segment(SegmentId segment_id) const {
+  proto::SegmentRecord record;
+  if (!store_.get_record(encode_key(kSegmentTag, segment_id), record)) return std::nullopt;
+  return record;
+}
+
+bool SegmentTable::is_reclaimed(SegmentId segment_id) const {
+  const proto::SegmentTableHeader header = get_header();
+  return get_segment_owner(segment_id) == partition_id_ &&
+         segment_id < make_segment_id(partition_id_, header.epoch(), header.next_counter()) &&
+         !store_.get_view(encode_key(kSegmentTag, segment_id));
+}
+
+uint64_t SegmentTable::get_segment_count() const { return get_header().segment_count(); }
+
+proto::StorageNodeRecord SegmentTable::get_node(NodeId node_id) const {
+  proto::StorageNodeRecord node;
+  store_.get_record(encode_key(kNodeTag, node_id), node);
+  return node;
+}
+
+std::map<NodeId, proto::StorageNodeRecord> SegmentTable::get_nodes() const {
+  std::map<NodeId, proto::StorageNodeRecord> nodes;
+  const std::string prefix = encode_key(kNodeTag);
+  store_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, std::string_view value) {
+    nodes[decode_key_integer<NodeId>(key, 1)].ParseFromArray(value.data(),
+                                                             static_cast<int>(value.size()));
+    return true;
+  });
+  return nodes;
+}
+
+std::vector<SegmentId> SegmentTable::list_segments(SegmentId start_id, size_t limit) const {
+  return list_index(encode_key(kSegmentTag), start_id, limit);
+}
+
+std::vector<SegmentId> SegmentTable::list_pending_segments(SegmentId start_id, size_t limit) const {
+  return list_index(encode_key(kPendingTag), start_id, limit);
+}
+
+std::vector<SegmentId> SegmentTable::list_node_segments(NodeId node_id, SegmentId start_id,
+                                                        size_t limit) const {
+  return list_index(encode_key(kFragmentTag, node_id), start_id, limit);
+}
+
+std::vector<SegmentId> SegmentTable::list_compaction_candidates(SegmentId start_id,
+                                                                size_t limit) const {
+  return list_index(encode_key(kCandidateTag), start_id, limit);
+}
+
+std::vector<SegmentTable::MarkRequest> SegmentTable::list_mark_requests(SegmentId start_id,
+                                                                        size_t limit) const {
+  std::vector<MarkRequest> requests;
+  store_.scan(encode_key(kMarkTag, start_id), get_prefix_end(encode_key(kMarkTag)),
+              [&](std::string_view key, std::string_view value) {
+                requests.push_back({decode_key_integer<SegmentId>(key, 1),
+                                    decode_key_integer<uint64_t>(value, 0)});
+                return requests.size() < limit;
+              });
+  return requests;
+}
+
+proto::SegmentTableHeader SegmentTable::get_header() const {
+  proto::SegmentTableHeader header;
+  store_.get_record(encode_key(kHeaderTag), header);
+  return header;
+}
+
+std::vector<SegmentId> SegmentTable::list_index(const std::string& prefix, SegmentId start_id,
+                                                size_t limit) const {
+  std::vector<SegmentId> segment_ids;
+  store_.scan(encode_key(prefix, start_id), get_prefix_end(prefix),
+              [&](std::string_view key, std::string_view) {
+                segment_ids.push_back(decode_key_integer<SegmentId>(key, prefix.size()));
+                return segment_ids.size() < limit;
+              });
+  return segment_ids;
+}
+
+SegmentId SegmentTable::open_segment(const proto::OpenSegmentRequest& request, uint64_t log_index) {
+  proto::SegmentTableHeader header = get_header();
+  if (request.min_epoch() > header.epoch()) {
+    header.set_epoch(request.min_epoch());
+    header.set_next_counter(0);
+  }
+  if (header.next_counter() >= kMaxSegmentCounter) return 0;
+  const SegmentId segment_id =
+      make_segment_id(partition_id_, header.epoch(), header.next_counter());
+  header.set_next_counter(header.next_counter() + 1);
+  header.set_segment_count(header.segment_count() + 1);
+  store_.put_record(encode_key(kHeaderTag), header);
+
+  proto::SegmentRecord record;
+  record.mutable_layout()->set_segment_id(segment_id);
+  for (int shard_index = 0; shard_index < request.node_ids_size(); ++shard_index) {
+    add_location(record, make_location(shard_index, request.node_ids(shard_index)));
+  }
+  store_segment(record);
+  store_.put(encode_key(kMarkTag, segment_id), encode_key(log_index));
+  if (pending_observer_) pending_observer_(segment_id);
+  return segment_id;
+}
+
+void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log_index) {
+  if (update.has_set_verified_node()) {
+    const NodeId node_id = update.set_verified_node().node_id();
+    proto::StorageNodeRecord node = get_node(node_id);
+    node.set_verified_incarnation(update.set_verified_node().incarnation());
+    if (node.fragment_count() > 0) store_.put_record(encode_key(kNodeTag, node_id), node);
+    return;
+  }
+  const SegmentId segment_id = update.segment_id();
+  std::optional<proto::SegmentRecord> record = find_segment(segment_id);
+  if (!record) return;
+  switch (update.change_case()) {
+    case proto::SegmentUpdate::kAddLocation:
+      add_location(*record, update.add_location());
+      break;
+    case proto::SegmentUpdate::kSeal:
+      seal_segment(*record, update.seal());
+      break;
+    case proto::SegmentUpdate::kRecordUsage:
+      if (update.record_usage().live_bytes() == 0) return delete_segment(*record);
+      record_usage(*record, update.record_usage());
+      break;
+    case proto::SegmentUpdate::kSetDebtTimestamps:
+      *record->mutable_debt_timestamps() = update.set_debt_timestamps().timestamps();
+      break;
+    case proto::SegmentUpdate::kReportDamage:
+      record->set_damage_stamp(log_index);
+      break;
+    case proto::SegmentUpdate::kRequestRewrite:
+      record->set_needs_rewrite(true);
+      store_.put(encode_key(kCandidateTag, segment_id), {});
+      break;
+    case proto::SegmentUpdate::kRequestMark:
+      return store_.put(encode_key(kMarkTag, segment_id), encode_key(log_index));
+    default:
+      return;
+  }
+  store_segment(*record);
+  if (update.has_report_damage() && pending_observer_) pending_observer_(segment_id);
+}
+
+void SegmentTable::add_location(proto::SegmentRecord& record,
+                                const proto::FragmentLocation& location) {
+  if (!is_location_allowed(record, location)) return;
+  LocationList& locations = *record.mutable_layout()->mutable_locations();
+  const auto existing = std::ranges::find_if(
+      locations, [&](const auto& other) { return is_same_location(other, location); });
+  if (existing == locations.end()) {
+    add_node_index_entry(location.node_id(), record.layout().segment_id());
+  } else {
+    locations.erase(existing);
+  }
+  *locations.Add() = location;
+}
+
+void SegmentTable::seal_segment(proto::SegmentRecord& record,
+                                const proto::SegmentUpdate::Seal& seal) {
+  const proto::SegmentLayout layout = record.layout();
+  if (!std::ranges::equal(layout.locations(), seal.checked_locations(), is_same_location)) return;
+  record.mutable_layout()->clear_locations();
+  for (const proto::FragmentLocation& location : layout.locations()) {
+    if (get_primary_node(layout, location.shard_index()) == location.node_id()) {
+      *record.mutable_layout()->add_locations() = location;
+    } else {
+      *record.add_retired_locations() = location;
+      remove_node_index_entry(location.node_id(), layout.segment_id());
+    }
+  }
+  record.set_is_sealed(true);
+  *record.mutable_sealed_ranges() = seal.ranges();
+  record.clear_debt_timestamps();
+  if (record.damage_stamp() == seal.resolved_damage_stamp()) record.set_damage_stamp(0);
+}
+
+void SegmentTable::record_usage(proto::SegmentRecord& record,
+                                const proto::SegmentUpdate::Usage& usage) {
+  const SegmentId segment_id = record.layout().segment_id();
+  if (record.live_bytes() != usage.live_bytes()) {
+    record.set_live_bytes(usage.live_bytes());
+    record.set_live_bytes_changed_ns(usage.time_ns());
+  }
+  const std::string mark_key = encode_key(kMarkTag, segment_id);
+  if (store_.get_view(mark_key) == encode_key(usage.mark_stamp())) store_.erase(mark_key);
+  if (usage.is_compaction_candidate()) store_.put(encode_key(kCandidateTag, segment_id), {});
+}
+
+void SegmentTable::delete_segment(const proto::SegmentRecord& record) {
+  const SegmentId segment_id = record.layout().segment_id();
+  for (const proto::FragmentLocation& location : record.layout().locations()) {
+    remove_node_index_entry(location.node_id(), segment_id);
+  }
+  for (const char tag : {kSegmentTag, kPendingTag, kMarkTag, kCandidateTag}) {
+    store_.erase(encode_key(tag, segment_id));
+  }
+  proto::SegmentTableHeader header = get_header();
+  header.set_segment_count(header.segment_count() - 1);
+  store_.put_record(encode_key(kHeaderTag), header);
+}
+
+void SegmentTable::store_segment(const proto::SegmentRecord& record) {
+  const SegmentId segment_id = record.layout().segment_id();
+  store_.put_record(encode_key(kSegmentTag, segment_id), record);
+  if (is_segment_pending(record)) {
+    store_.put(encode_key(kPendingTag, segment_id), {});
+  } else {
+    store_.erase(encode_key(kPendingTag, segment_id));
+  }
+}
+
+void SegmentTable::add_node_index_entry(NodeId node_id, SegmentId segment_id) {
+  store_.put(encode_key(kFragmentTag, node_id, segment_id), {});
+  proto::StorageNodeRecord node = get_node(node_id);
+  node.set_fragment_count(node.fragment_count() + 1);
+  store_.put_record(encode_key(kNodeTag, node_id), node);
+}
+
+void SegmentTable::remove_node_index_entry(NodeId node_id, SegmentId segment_id) {
+  store_.erase(encode_key(kFragmentTag, node_id, segment_id));
+  proto::StorageNodeRecord node = get_node(node_id);
+  node.set_fragment_count(node.fragment_count() - 1);
+  if (node.fragment_count() > 0) {
+    store_.put_record(encode_key(kNodeTag, node_id), node);
+  } else {
+    store_.erase(encode_key(kNodeTag, node_id));
+  }
+}
+
+}  // namespace quorumfs
