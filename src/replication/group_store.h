@@ -10,9 +10,10 @@
 
 namespace quorumfs {
 
-// The ordered key-value state of one replica. Only StateMachine::apply_command() modifies it; any
-// code on the event loop may read it. Recently used keys are served from memory, and a key that is
-// overwritten often reaches the disk rarely. A scan costs several times as much as a get.
+// The ordered key-value state of one replica. Only the StateMachine's apply_command() and
+// flush_to_store() modify it; any code on the event loop may read it. Changes are buffered, so a
+// key that is overwritten often reaches the disk rarely. A scan costs several times as much as a
+// get.
 //
 // Methods do not fail. After a disk error a read finds nothing, and the node discards every result
 // that is computed from then on.

@@ -25,7 +25,11 @@ class StateMachine {
   // the event loop, so its work must be bounded.
   virtual std::string apply_command(std::string_view command, const ApplyContext& context) = 0;
 
-  // The store's contents were replaced by a snapshot. Cached state must be reloaded.
+  // Puts the changes that apply_command() has kept in memory into the store. Called between
+  // commands, before the store is persisted or copied.
+  virtual void flush_to_store() {}
+  // The store's contents were replaced by a snapshot. Cached state, unflushed changes included,
+  // must be dropped.
   virtual void handle_snapshot_installed() {}
   // This replica leads, and has applied every command of earlier leaders.
   virtual void handle_leadership_gained() {}
