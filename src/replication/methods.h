@@ -1,5 +1,7 @@
 #pragma once
 
+#include "proto/common.pb.h"
+#include "proto/raft.pb.h"
 #include "proto/replication.pb.h"
 #include "rpc/method.h"
 
@@ -14,5 +16,21 @@ inline constexpr Method<proto::GetReplicaStatusesRequest, proto::GetReplicaStatu
 // response has `is_complete`.
 inline constexpr Method<proto::ReplaceVoterRequest, proto::ReplaceVoterResponse> kReplaceVoter{
     301, "replace_voter", Access::kNode};
+
+// Addressed to a node that the cluster map names as a member of the group. After an import or a
+// recovery, kReplaceVoter promotes each of the other members.
+inline constexpr Method<proto::ReadSnapshotRequest, proto::ReadSnapshotResponse> kReadSnapshot{
+    302, "read_snapshot", Access::kNode};
+inline constexpr Method<proto::ImportGroupRequest, proto::ImportGroupResponse> kImportGroup{
+    303, "import_group", Access::kNode};
+// Errors: kBusy if the replica knows a leader.
+inline constexpr Method<proto::RecoverGroupRequest, proto::Empty> kRecoverGroup{
+    304, "recover_group", Access::kNode};
+
+// Between replicas.
+inline constexpr Method<proto::RaftBatch, proto::Empty> kDeliverRaftBatch{310, "deliver_raft_batch",
+                                                                          Access::kNode};
+inline constexpr Method<proto::ForwardProposalRequest, proto::Empty> kForwardProposal{
+    311, "forward_proposal", Access::kNode};
 
 }  // namespace quorumfs

@@ -2,26 +2,41 @@
 
 #include <cstdint>
 
-#include "common/time.h"
+#include "common/result.h"
+#include "raft/options.h"
 
 namespace quorumfs {
 
 // The [replication] section. docs/design/replication.md explains each key.
-struct ReplicationOptions {
-  Duration heartbeat_interval = 50ms;
-  // A follower campaigns after between 1 and 1.5 times this without a message from the leader.
-  Duration election_timeout = 300ms;
+struct ReplicationOptions : raft::Options {
+  // Applies when the journal is created.
   uint64_t journal_bytes = 32 << 20;
-  // Memory for cached keys and values, shared by the replicas of the node.
-  uint64_t cache_bytes = 64 << 20;
+  // Disk space that is held in a file and given up when the node starts on a full disk.
+  uint64_t restart_reserve_bytes = 4 << 20;
+  // Per replica: changed records are written to the store once they reach this size.
+  uint64_t write_buffer_bytes = 1 << 20;
+  // Per replica: entries that are kept for a member that lags. Beyond that it needs a snapshot.
+  uint64_t retained_log_bytes = 16 << 20;
+  // Per replica: proposals beyond this many unapplied entries are refused with kOverloaded.
+  uint32_t max_pending_proposals = 8192;
+  // Per replica: background proposals beyond this many unapplied ones wait.
+  uint32_t max_background_proposals = 2;
+  bool is_leader_balancing_enabled = true;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
-    visit("heartbeat_interval_ms", heartbeat_interval);
-    visit("election_timeout_ms", election_timeout);
+    raft::Options::visit_fields(visit);
     visit("journal_bytes", journal_bytes);
-    visit("cache_bytes", cache_bytes);
+    visit("restart_reserve_bytes", restart_reserve_bytes);
+    visit("write_buffer_bytes", write_buffer_bytes);
+    visit("retained_log_bytes", retained_log_bytes);
+    visit("max_pending_proposals", max_pending_proposals);
+    visit("max_background_proposals", max_background_proposals);
+    visit("leader_balancing", is_leader_balancing_enabled);
   }
 };
+
+// Errors: kInvalidArgument, naming the key and its value.
+Result<void> validate_replication_options(const ReplicationOptions& options);
 
 }  // namespace quorumfs

@@ -1,0 +1,1 @@
+add_quorumfs_module(raft quorumfs_common Boost::headers)

@@ -1,0 +1,142 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <set>
+
+#include "raft/context.h"
+#include "raft/leader.h"
+#include "raft/recovery_poll.h"
+
+namespace quorumfs::raft {
+
+enum class Role { kFollower, kPreCandidate, kCandidate, kLeader };
+
+enum class StartMode {
+  // The replica has never existed before, so it votes at once.
+  kFounding,
+  // Its state may be older than what it has promised, so it recovers first.
+  kRestart,
+};
+
+// One replica's Raft protocol, without I/O, threads or a clock.
+//
+// The owner calls set_time() and any number of inputs, and then advance(). After that it persists
+// take_write(), sends take_messages(), applies the entries up to get_commit_index(), and calls
+// advance() again no later than get_next_deadline(). Messages may be lost, repeated or reordered.
+class Consensus {
+ public:
+  // `seed` must differ between starts.
+  Consensus(NodeId node_id, Options options, DurableState state, StartMode mode, uint64_t seed,
+            TimePoint now);
+  Consensus(const Consensus&) = delete;
+
+  void set_time(TimePoint now) { context_.now = now; }
+  void handle_message(NodeId sender_id, const Message& message);
+  // Reports that the oldest outstanding result of take_write() is durable.
+  void complete_write() { context_.state.complete_write(); }
+  // Returns an id; the read may proceed once get_confirmed_read() has that id or a higher one.
+  uint64_t request_read();
+  // Until `end_time`, this replica hands leadership over, and campaigns only if no other does.
+  void demote_until(TimePoint end_time);
+  // Replaces the log. The owner must replace the state machine, and make both durable before it
+  // next calls take_write(). Returns false, and does nothing, if the snapshot is not needed.
+  bool install_snapshot(const proto::SnapshotMetadata& snapshot);
+  // Frees entries up to `index`, which have been applied.
+  void discard_log_prefix(uint64_t index) { context_.state.discard_prefix(index); }
+
+  void advance();
+  std::optional<proto::RaftWrite> take_write() { return context_.state.take_write(); }
+  // Moves the messages that may be sent now into `messages`, which must be empty.
+  void take_messages(std::vector<OutgoingMessage>& messages);
+  TimePoint get_next_deadline() const;
+
+  const DurableState& get_state() const { return context_.state; }
+  const Log& get_log() const { return context_.get_log(); }
+  uint64_t get_term() const { return context_.state.get_term(); }
+  uint64_t get_commit_index() const { return context_.state.get_commit_index(); }
+  Role get_role() const { return role_; }
+  // 0 if unknown.
+  NodeId get_leader_id() const { return leader_id_; }
+  // Null unless this replica leads. Valid until the next input or advance().
+  Leader* get_leader() { return leader_ ? &*leader_ : nullptr; }
+  const Leader* get_leader() const { return leader_ ? &*leader_ : nullptr; }
+  bool is_recovering() const { return is_recovering_; }
+  // True if the leader no longer has the entries that this replica lacks.
+  bool needs_snapshot() const { return needs_snapshot_; }
+  ConfirmedRead get_confirmed_read() const { return confirmed_read_; }
+  // Every member has the entries up to this index.
+  uint64_t get_replicated_index() const;
+
+ private:
+  // What a follower knows about the current term's leader.
+  struct FollowerState {
+    // The log equals the leader's up to here.
+    uint64_t match_index = 0;
+    uint64_t acknowledged_index = 0;
+    uint64_t leader_commit_index = 0;
+    uint64_t replicated_index = 0;
+    uint64_t sequence = 0;
+    bool needs_response = false;
+  };
+
+  // consensus.cpp
+  void enter_term(uint64_t term);
+  void become_follower();
+  bool is_demoted() const { return context_.now < demotion_end_time_; }
+  bool has_live_leader() const;
+  void advance_leader();
+  // Returns true if it sent a request.
+  bool advance_reads();
+  void confirm_read(ConfirmedRead read);
+
+  // follower.cpp
+  void handle_append(NodeId sender_id, const Message& request);
+  bool append_entries(const Message& request);
+  void advance_follower();
+  Message& add_append_response(NodeId leader_id, uint64_t sequence, uint64_t log_index);
+
+  // election.cpp
+  Duration draw_duration(Duration minimum, Duration maximum);
+  void reset_election_timer(Duration timeout);
+  void handle_election_timeout();
+  LogPosition get_required_position() const;
+  bool can_campaign() const;
+  void start_campaign(Role role);
+  void advance_campaign();
+  void handle_pre_vote(NodeId sender_id, const Message& request);
+  void handle_vote(NodeId sender_id, const Message& request);
+  bool may_support(const Message& request, uint64_t election_term) const;
+  void handle_recovery_poll(NodeId sender_id, const Message& request);
+  void advance_recovery();
+
+  Context context_;
+  std::mt19937_64 random_engine_;
+  const uint64_t incarnation_;
+  Role role_ = Role::kFollower;
+  NodeId leader_id_ = 0;
+  std::optional<Leader> leader_;
+  FollowerState follower_;
+  bool needs_snapshot_ = false;
+
+  TimePoint election_time_;
+  // Until then the leader counts as live, and pre-votes and recovery polls are ignored.
+  TimePoint leader_expiry_time_;
+  TimePoint demotion_end_time_;
+  bool has_postponed_election_ = false;
+  int campaign_count_ = 0;
+  uint64_t campaign_sequence_;
+  std::set<NodeId> supporter_ids_;
+
+  bool is_recovering_;
+  RecoveryPoll::Bounds recovery_bounds_;
+  std::optional<RecoveryPoll> recovery_poll_;
+
+  // Ids start at a random value, so that a response to an earlier incarnation matches none.
+  uint64_t sent_read_id_;
+  uint64_t requested_read_id_;
+  ConfirmedRead confirmed_read_;
+  TimePoint read_retry_time_;
+};
+
+}  // namespace quorumfs::raft

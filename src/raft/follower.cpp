@@ -1,0 +1,90 @@
+// The part of Consensus that receives a leader's entries.
+#include "raft/consensus.h"
+
+namespace quorumfs::raft {
+
+void Consensus::handle_append(NodeId sender_id, const Message& request) {
+  if (request.term() < get_term()) {
+    // Tells the old leader about the newer term.
+    add_append_response(sender_id, 0, 0).set_is_rejected(true);
+    return;
+  }
+  if (leader_) return;
+  if (leader_id_ != sender_id) read_retry_time_ = {};
+  role_ = Role::kFollower;
+  leader_id_ = sender_id;
+  campaign_count_ = 0;
+  recovery_poll_.reset();
+  const Options& options = context_.options;
+  const Duration timeout = request.is_active() && options.active_election_timeout > 0s
+                               ? options.active_election_timeout
+                               : options.election_timeout;
+  reset_election_timer(timeout);
+  // Shorter than the timeout, because followers last heard from the leader at different times.
+  leader_expiry_time_ = context_.now + timeout * 2 / 3;
+
+  follower_.sequence = std::max(follower_.sequence, request.sequence());
+  follower_.leader_commit_index = std::max(follower_.leader_commit_index, request.commit_index());
+  follower_.replicated_index = request.replicated_index();
+  if (is_recovering_ && request.recovery_index() != 0 && request.incarnation() == incarnation_) {
+    // A quorum without this replica holds an entry that is newer than the restart. It refuses every
+    // candidate that this replica may have voted for, and the entry follows all it acknowledged.
+    recovery_bounds_.log_position = {request.term(), request.recovery_index()};
+    is_recovering_ = false;
+  }
+
+  if (!append_entries(request)) {
+    needs_snapshot_ = request.offers_snapshot();
+    const uint64_t last_index = get_log().get_last_index();
+    const uint64_t resend_index =
+        request.log_index() > last_index ? last_index : follower_.match_index;
+    add_append_response(sender_id, request.sequence(), resend_index).set_is_rejected(true);
+    return;
+  }
+  needs_snapshot_ = false;
+  follower_.needs_response |= request.needs_response();
+  if (request.transfers_leadership() && can_campaign() && !is_demoted()) {
+    start_campaign(Role::kCandidate);
+  }
+}
+
+bool Consensus::append_entries(const Message& request) {
+  DurableState& state = context_.state;
+  // These entries were committed in this term or an earlier one, so the leader has them.
+  follower_.match_index = std::max(follower_.match_index, get_commit_index());
+  uint64_t index = request.log_index();
+  if (index > follower_.match_index && !get_log().contains(get_log_position(request))) return false;
+  Result<std::vector<LogEntry>> entries = decode_entries(request.entries());
+  if (!entries) return false;
+  for (LogEntry& entry : *entries) {
+    if (++index <= follower_.match_index || get_log().contains({entry.term, index})) continue;
+    if (index <= get_log().get_last_index()) state.truncate(index);
+    state.append(std::move(entry));
+  }
+  follower_.match_index = std::max(follower_.match_index, index);
+  return true;
+}
+
+void Consensus::advance_follower() {
+  if (leader_id_ == 0) return;
+  DurableState& state = context_.state;
+  state.advance_commit_index(std::min(follower_.leader_commit_index, follower_.match_index));
+  const uint64_t durable_index = std::min(follower_.match_index, state.get_durable_index());
+  if (follower_.needs_response || durable_index > follower_.acknowledged_index) {
+    add_append_response(leader_id_, follower_.sequence, durable_index);
+    follower_.acknowledged_index = durable_index;
+    follower_.needs_response = false;
+  }
+}
+
+Message& Consensus::add_append_response(NodeId leader_id, uint64_t sequence, uint64_t log_index) {
+  Message& response = context_.add_message(leader_id, proto::RAFT_APPEND_RESPONSE);
+  response.set_sequence(sequence);
+  response.set_log_index(log_index);
+  response.set_incarnation(incarnation_);
+  response.set_is_recovering(is_recovering_);
+  response.set_is_demoted(is_demoted());
+  return response;
+}
+
+}  // namespace quorumfs::raft

@@ -1,0 +1,359 @@
+#include "raft/leader.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace quorumfs::raft {
+namespace {
+constexpr size_t kMaxPendingReads = 1024;
+// With this many demoted voters, the cause of slowness is not the leader, and it stays.
+constexpr int kDemotedVoterLimit = 3;
+constexpr int kActiveHeartbeatsPerTimeout = 4;
+}  // namespace
+
+Leader::Leader(Context& context) : context_(context), log_(context.get_log()) {
+  update_followers();
+  first_index_ = append_entry(EntryKind::kNoOperation, {});
+  schedule_heartbeat();
+}
+
+uint64_t Leader::append_entry(EntryKind kind, Buffer data) {
+  return context_.state.append({context_.state.get_term(), kind, std::move(data)});
+}
+
+uint64_t Leader::append_command(Buffer command) {
+  QFS_CHECK(!is_transferring());
+  last_command_time_ = context_.now;
+  if (!is_active_ && context_.options.active_election_timeout > 0s && !has_many_demoted_voters()) {
+    is_active_ = true;
+    schedule_heartbeat();
+  }
+  return append_entry(EntryKind::kCommand, std::move(command));
+}
+
+bool Leader::change_membership(NodeId node_id, MemberRole role) {
+  // A change needs a committed entry of this term, or it could compete with an uncommitted change
+  // of an earlier term.
+  const uint64_t required_index = std::max(first_index_, log_.get_membership_index());
+  if (is_transferring() || node_id == context_.node_id ||
+      context_.state.get_commit_index() < required_index) {
+    return false;
+  }
+  const Follower* follower = find_follower(node_id);
+  if (role == MemberRole::kVoter && (follower == nullptr || !is_healthy(*follower))) return false;
+  const Membership membership = assign_role(log_.get_membership(), node_id, role);
+  append_entry(EntryKind::kMembership, Buffer::copy_from(membership.SerializeAsString()));
+  update_followers();
+  return true;
+}
+
+bool Leader::start_transfer(NodeId target_id) {
+  // After an abandoned transfer, entries are accepted for a while.
+  if (context_.now < transfer_deadline_ + context_.options.election_timeout ||
+      std::ranges::count(get_transfer_targets(), target_id) == 0) {
+    return false;
+  }
+  transfer_target_id_ = target_id;
+  transfer_deadline_ = context_.now + context_.options.election_timeout;
+  find_follower(target_id)->needs_message = true;
+  return true;
+}
+
+void Leader::update_followers() {
+  const Membership& membership = log_.get_membership();
+  std::erase_if(followers_, [&](const Follower& follower) {
+    return !is_voter(membership, follower.node_id) && !is_learner(membership, follower.node_id);
+  });
+  for (const auto* node_ids : {&membership.voter_ids(), &membership.learner_ids()}) {
+    for (const NodeId node_id : *node_ids) {
+      if (node_id == context_.node_id) continue;
+      if (find_follower(node_id) == nullptr) {
+        followers_.push_back({.node_id = node_id,
+                              .next_index = log_.get_last_index() + 1,
+                              .restart_sequence = sequence_});
+      }
+      find_follower(node_id)->is_voter = is_voter(membership, node_id);
+    }
+  }
+}
+
+Leader::Follower* Leader::find_follower(NodeId node_id) {
+  const auto found = std::ranges::find(followers_, node_id, &Follower::node_id);
+  return found == followers_.end() ? nullptr : &*found;
+}
+
+void Leader::handle_append_response(NodeId sender_id, const Message& response) {
+  Follower* follower = find_follower(sender_id);
+  if (follower == nullptr || response.sequence() <= follower->restart_sequence ||
+      response.sequence() > sequence_ || response.log_index() > log_.get_last_index()) {
+    return;
+  }
+  if (response.incarnation() != follower->incarnation) {
+    // A restarted follower may have lost what it acknowledged before.
+    if (follower->incarnation != 0) follower->restart_sequence = sequence_;
+    follower->incarnation = response.incarnation();
+    follower->is_recovering = true;
+    follower->match_index = follower->acknowledged_sequence = follower->recovery_index = 0;
+  }
+  follower->is_recovering &= response.is_recovering();
+  follower->is_demoted = response.is_demoted();
+  follower->silent_time = 0s;
+  follower->acknowledged_sequence = std::max(follower->acknowledged_sequence, response.sequence());
+  network_delay_.report_progress(response.sequence(), context_.now,
+                                 context_.options.slow_leader_threshold);
+  if (follower->is_recovering && follower->recovery_index == 0 && !is_transferring()) {
+    follower->recovery_index = append_entry(EntryKind::kNoOperation, {});
+  }
+
+  auto& batches = follower->batches_in_flight;
+  if (!response.is_rejected()) {
+    follower->match_index = std::max(follower->match_index, response.log_index());
+    follower->next_index = std::max(follower->next_index, follower->match_index + 1);
+    batches.erase(batches.begin(), std::ranges::upper_bound(batches, follower->match_index));
+  } else if (response.sequence() > follower->rejection_sequence) {
+    const bool was_offered_snapshot = follower->next_index <= log_.get_base().index;
+    follower->rejection_sequence = sequence_;
+    follower->next_index = std::max(follower->match_index, response.log_index()) + 1;
+    follower->needs_message |= !was_offered_snapshot;
+    batches.clear();
+  }
+}
+
+void Leader::add_read(NodeId requester_id, uint64_t read_id) {
+  // The requester repeats a read that is dropped.
+  if (pending_reads_.size() >= kMaxPendingReads) return;
+  pending_reads_.push_back({requester_id, read_id, sequence_ + 1});
+}
+
+void Leader::advance() {
+  if (is_transferring() && context_.now >= transfer_deadline_) transfer_target_id_ = 0;
+  if (context_.now >= heartbeat_time_) handle_heartbeat_timer();
+  advance_commit_index();
+  confirm_reads();
+  send_messages();
+}
+
+TimePoint Leader::get_next_deadline() const { return std::min(heartbeat_time_, lazy_send_time_); }
+
+Duration Leader::get_heartbeat_interval() const {
+  const Options& options = context_.options;
+  if (!is_active_) return options.heartbeat_interval;
+  return std::min(options.heartbeat_interval,
+                  options.active_election_timeout / kActiveHeartbeatsPerTimeout);
+}
+
+// Aligned to the clock, so that the heartbeats of a node's groups share messages.
+void Leader::schedule_heartbeat() {
+  const Duration interval = get_heartbeat_interval();
+  heartbeat_time_ = context_.now - context_.now.time_since_epoch() % interval + interval;
+}
+
+void Leader::handle_heartbeat_timer() {
+  const Options& options = context_.options;
+  const Duration interval = get_heartbeat_interval();
+  const bool was_active = is_active_;
+  is_active_ &= context_.now - last_command_time_ < options.active_election_timeout &&
+                !has_many_demoted_voters();
+  int responsive_count = 1;
+  for (Follower& follower : followers_) {
+    follower.needs_message |=
+        was_active != is_active_ || context_.now - follower.last_send_time >= interval / 2;
+    follower.silent_time += interval;
+    follower.lagging_time += interval;
+    if (follower.match_index >= follower.catch_up_index) {
+      follower.catch_up_index = context_.state.get_commit_index();
+      follower.lagging_time = 0s;
+    }
+    responsive_count +=
+        follower.is_in_quorums() && follower.silent_time <= options.election_timeout;
+  }
+  has_quorum_ = responsive_count >= get_quorum_size(log_.get_membership());
+  schedule_heartbeat();
+}
+
+uint64_t Leader::get_quorum_value(uint64_t Follower::* member, uint64_t own_value) const {
+  absl::InlinedVector<uint64_t, 16> values{own_value};
+  for (const Follower& follower : followers_) {
+    if (follower.is_voter) values.push_back(follower.is_recovering ? 0 : follower.*member);
+  }
+  const auto quorum_value = values.begin() + get_quorum_size(log_.get_membership()) - 1;
+  std::ranges::nth_element(values, quorum_value, std::greater());
+  return *quorum_value;
+}
+
+void Leader::advance_commit_index() {
+  DurableState& state = context_.state;
+  const uint64_t old_commit_index = state.get_commit_index();
+  const uint64_t quorum_index = get_quorum_value(&Follower::match_index, state.get_durable_index());
+  // Entries of earlier terms are never committed by counting replicas.
+  if (quorum_index >= first_index_) state.advance_commit_index(quorum_index);
+
+  replicated_index_ = state.get_commit_index();
+  for (Follower& follower : followers_) {
+    replicated_index_ = std::min(replicated_index_, follower.match_index);
+    follower.needs_message |= follower.recovery_index > old_commit_index &&
+                              follower.recovery_index <= state.get_commit_index();
+  }
+  // Measured from the commit, so that it compares this disk with the followers' disks.
+  if (state.get_commit_index() > old_commit_index) {
+    disk_delay_.start_sample(state.get_commit_index(), context_.now);
+  }
+  disk_delay_.report_progress(state.get_durable_index(), context_.now,
+                              context_.options.slow_leader_threshold);
+}
+
+void Leader::confirm_reads() {
+  const uint64_t commit_index = context_.state.get_commit_index();
+  if (pending_reads_.empty() || commit_index < first_index_) return;
+  const uint64_t sequence = get_quorum_value(&Follower::acknowledged_sequence, UINT64_MAX);
+  for (; !pending_reads_.empty() && pending_reads_.front().sequence <= sequence;
+       pending_reads_.pop_front()) {
+    const PendingRead& read = pending_reads_.front();
+    if (read.requester_id == context_.node_id) {
+      confirmed_read_ = {read.read_id, commit_index};
+    } else if (Follower* follower = find_follower(read.requester_id)) {
+      follower->needs_message |= follower->next_index <= commit_index;
+      Message& response = context_.add_message(read.requester_id, proto::RAFT_READ_INDEX_RESPONSE);
+      response.set_sequence(read.read_id);
+      response.set_log_index(commit_index);
+    }
+  }
+}
+
+// An eager follower that falls behind a lazy one trades roles with it.
+void Leader::select_eager_followers() {
+  std::ranges::sort(followers_, std::greater(), [](const Follower& follower) {
+    return std::tuple(follower.is_in_quorums(), follower.match_index,
+                      follower.acknowledged_sequence, follower.is_eager, follower.node_id);
+  });
+  int remaining_count = get_quorum_size(log_.get_membership());
+  for (Follower& follower : followers_) follower.is_eager = remaining_count-- > 0;
+}
+
+bool Leader::can_send_entries(const Follower& follower) const {
+  return follower.next_index > log_.get_base().index &&
+         follower.next_index <= log_.get_last_index() &&
+         (follower.batches_in_flight.size() < context_.options.max_batches_in_flight ||
+          (follower.node_id == transfer_target_id_ && follower.needs_message));
+}
+
+void Leader::send_messages() {
+  const bool is_lazy_send_due = context_.now >= lazy_send_time_;
+  if (is_lazy_send_due) {
+    lazy_send_time_ = kNoDeadline;
+    select_eager_followers();
+  }
+  const bool includes_lazy_followers =
+      is_lazy_send_due || context_.options.lazy_follower_delay == 0s;
+  // One read round is in flight at a time. A round that stalls is extended to the lazy followers.
+  const bool starts_read_round =
+      !pending_reads_.empty() &&
+      (is_lazy_send_due || pending_reads_.front().sequence > read_round_sequence_);
+
+  const size_t old_message_count = context_.outbox.size();
+  bool has_deferred_work = false;
+  for (Follower& follower : followers_) {
+    const bool has_entries = can_send_entries(follower);
+    const bool is_in_read_round = starts_read_round && follower.is_in_quorums();
+    if (!follower.needs_message && !has_entries && !is_in_read_round) continue;
+    if (follower.needs_message || follower.is_eager || includes_lazy_followers ||
+        follower.node_id == transfer_target_id_) {
+      send_append(follower, has_entries, is_in_read_round || !has_entries);
+    } else {
+      has_deferred_work = true;
+    }
+  }
+  const int quorum_size = get_quorum_size(log_.get_membership());
+  if (const int sent_count = context_.outbox.size() - old_message_count; sent_count > 0) {
+    ++sequence_;
+    // Fewer messages might all go to failed followers.
+    if (sent_count >= quorum_size) network_delay_.start_sample(sequence_, context_.now);
+    if (starts_read_round) read_round_sequence_ = sequence_;
+    // The timer also triggers the first selection, while every follower is still eager.
+    has_deferred_work |= followers_.back().is_eager && !includes_lazy_followers &&
+                         std::ssize(followers_) > quorum_size;
+  }
+  if (has_deferred_work && lazy_send_time_ == kNoDeadline) {
+    lazy_send_time_ = context_.now + context_.options.lazy_follower_delay;
+  }
+}
+
+void Leader::send_append(Follower& follower, bool includes_entries, bool needs_response) {
+  const uint64_t commit_index = context_.state.get_commit_index();
+  const uint64_t previous_index = std::max(follower.next_index - 1, log_.get_base().index);
+  Message& message = context_.add_message(follower.node_id, proto::RAFT_APPEND);
+  set_log_position(message, {log_.get_term(previous_index), previous_index});
+  message.set_sequence(sequence_ + 1);
+  message.set_commit_index(commit_index);
+  message.set_replicated_index(replicated_index_);
+  message.set_needs_response(needs_response);
+  message.set_is_active(is_active_);
+  message.set_offers_snapshot(previous_index >= follower.next_index);
+  if (includes_entries) {
+    const uint64_t last_index = log_.encode_entries(
+        follower.next_index, context_.options.max_batch_bytes, *message.mutable_entries());
+    follower.batches_in_flight.push_back(last_index);
+    follower.next_index = last_index + 1;
+  }
+  if (follower.is_recovering && follower.recovery_index != 0 &&
+      follower.recovery_index <= commit_index) {
+    message.set_incarnation(follower.incarnation);
+    message.set_recovery_index(follower.recovery_index);
+  }
+  message.set_transfers_leadership(follower.node_id == transfer_target_id_ &&
+                                   follower.next_index > log_.get_last_index());
+  follower.needs_message = false;
+  follower.last_send_time = context_.now;
+}
+
+bool Leader::is_healthy(const Follower& follower) const {
+  const Duration timeout = context_.options.election_timeout;
+  return !follower.is_recovering && follower.match_index >= first_index_ &&
+         follower.silent_time <= timeout && follower.lagging_time <= timeout;
+}
+
+bool Leader::has_many_demoted_voters() const {
+  return std::ranges::count_if(followers_, [&](const Follower& follower) {
+           return follower.is_demoted && is_healthy(follower);
+         }) >= kDemotedVoterLimit;
+}
+
+bool Leader::has_follower_catching_up() const {
+  return std::ranges::any_of(followers_, [&](const Follower& follower) {
+    return !is_healthy(follower) && follower.silent_time <= context_.options.election_timeout;
+  });
+}
+
+bool Leader::is_slow() const {
+  const Duration threshold = context_.options.slow_leader_threshold;
+  return threshold > 0s &&
+         (network_delay_.is_slow(context_.now, threshold) ||
+          disk_delay_.is_slow(context_.now, threshold)) &&
+         !has_many_demoted_voters();
+}
+
+std::vector<NodeId> Leader::get_healthy_voters() const {
+  std::vector<NodeId> node_ids{context_.node_id};
+  for (const Follower& follower : followers_) {
+    if (follower.is_voter && is_healthy(follower)) node_ids.push_back(follower.node_id);
+  }
+  return node_ids;
+}
+
+std::vector<NodeId> Leader::get_transfer_targets() const {
+  std::vector<const Follower*> candidates;
+  for (const Follower& follower : followers_) {
+    if (follower.is_voter && !follower.is_demoted && is_healthy(follower)) {
+      candidates.push_back(&follower);
+    }
+  }
+  std::ranges::sort(candidates, std::greater(), [](const Follower* follower) {
+    return std::tuple(follower->match_index, follower->acknowledged_sequence, follower->node_id);
+  });
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(candidates.size());
+  for (const Follower* follower : candidates) node_ids.push_back(follower->node_id);
+  return node_ids;
+}
+
+}  // namespace quorumfs::raft

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <vector>
+
+#include "raft/context.h"
+#include "raft/delay_detector.h"
+
+namespace quorumfs::raft {
+
+// A read barrier: every entry that was committed before read `read_id` began is at or below
+// `index`.
+struct ConfirmedRead {
+  uint64_t read_id = 0;
+  uint64_t index = 0;
+};
+
+// The state of a replica for one term as leader: replication, commitment, read barriers and
+// leadership transfer.
+class Leader {
+ public:
+  // Appends the term's first entry.
+  explicit Leader(Context& context);
+
+  // Returns the entry's index. Requires !is_transferring().
+  uint64_t append_command(Buffer command);
+  // Appends a membership in which `node_id` has `role`. Returns false, and does nothing, during a
+  // transfer or another change, for the leader itself, and for the promotion of a node that is not
+  // a healthy learner.
+  bool change_membership(NodeId node_id, MemberRole role);
+  // Stops accepting entries and makes `target_id` campaign. Abandoned after an election timeout.
+  // Returns false unless `target_id` is in get_transfer_targets() and no transfer is recent.
+  bool start_transfer(NodeId target_id);
+
+  void handle_append_response(NodeId sender_id, const Message& response);
+  // `requester_id` may be the leader itself; see get_confirmed_read().
+  void add_read(NodeId requester_id, uint64_t read_id);
+  // Handles timers, advances the commit index and queues messages.
+  void advance();
+  TimePoint get_next_deadline() const;
+
+  ConfirmedRead get_confirmed_read() const { return confirmed_read_; }
+  uint64_t get_first_index() const { return first_index_; }
+  // Every member has the entries up to this index.
+  uint64_t get_replicated_index() const { return replicated_index_; }
+  bool is_transferring() const { return transfer_target_id_ != 0; }
+  bool has_follower_catching_up() const;
+  // False once a quorum has been silent for an election timeout.
+  bool has_quorum() const { return has_quorum_; }
+  // True if this replica's network or disk is slow and another one is likely to do better.
+  bool is_slow() const;
+  // Returns the voters, this one included, that respond and keep up.
+  std::vector<NodeId> get_healthy_voters() const;
+  // Returns the healthy voters that are willing to lead, best first.
+  std::vector<NodeId> get_transfer_targets() const;
+
+ private:
+  struct Follower {
+    NodeId node_id = 0;
+    bool is_voter = false;
+    // Gets entries and read rounds without delay.
+    bool is_eager = true;
+    bool is_demoted = false;
+    bool is_recovering = false;
+    bool needs_message = false;
+    uint64_t incarnation = 0;
+    uint64_t match_index = 0;
+    uint64_t next_index = 0;
+    // The last index of each unacknowledged batch.
+    absl::InlinedVector<uint64_t, 4> batches_in_flight;
+    uint64_t acknowledged_sequence = 0;
+    // Responses up to these sequences predate the last restart or rejection.
+    uint64_t restart_sequence = 0;
+    uint64_t rejection_sequence = 0;
+    // The entry whose commitment ends the follower's recovery, or 0.
+    uint64_t recovery_index = 0;
+    uint64_t catch_up_index = 0;
+    TimePoint last_send_time;
+    // Counted in heartbeat intervals, so that a pause of the leader does not add to them.
+    Duration silent_time{0};
+    Duration lagging_time{0};
+
+    bool is_in_quorums() const { return is_voter && !is_recovering; }
+  };
+  struct PendingRead {
+    NodeId requester_id;
+    uint64_t read_id;
+    // Confirmed once a quorum has acknowledged this sequence.
+    uint64_t sequence;
+  };
+
+  uint64_t append_entry(EntryKind kind, Buffer data);
+  void update_followers();
+  Follower* find_follower(NodeId node_id);
+  bool is_healthy(const Follower& follower) const;
+  bool has_many_demoted_voters() const;
+  // Returns the highest value that a quorum has reached, given the leader's own.
+  uint64_t get_quorum_value(uint64_t Follower::* member, uint64_t own_value) const;
+  Duration get_heartbeat_interval() const;
+  void schedule_heartbeat();
+
+  void handle_heartbeat_timer();
+  void select_eager_followers();
+  void advance_commit_index();
+  void confirm_reads();
+  void send_messages();
+  bool can_send_entries(const Follower& follower) const;
+  void send_append(Follower& follower, bool includes_entries, bool needs_response);
+
+  Context& context_;
+  const Log& log_;
+  // Ordered by select_eager_followers(), best first.
+  std::vector<Follower> followers_;
+  uint64_t first_index_ = 0;
+  uint64_t replicated_index_ = 0;
+  // Carried by appends; incremented for each set of them.
+  uint64_t sequence_ = 0;
+  bool has_quorum_ = true;
+
+  std::deque<PendingRead> pending_reads_;
+  uint64_t read_round_sequence_ = 0;
+  ConfirmedRead confirmed_read_;
+
+  bool is_active_ = false;
+  TimePoint last_command_time_;
+  TimePoint heartbeat_time_;
+  TimePoint lazy_send_time_ = kNoDeadline;
+
+  NodeId transfer_target_id_ = 0;
+  TimePoint transfer_deadline_ = TimePoint::min();
+  DelayDetector network_delay_;
+  DelayDetector disk_delay_;
+};
+
+}  // namespace quorumfs::raft

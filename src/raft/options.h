@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace quorumfs::raft {
+
+// docs/design/replication.md explains each key.
+struct Options {
+  Duration heartbeat_interval = 50ms;
+  // A follower campaigns after between 1 and 1.5 times this without a message from the leader.
+  Duration election_timeout = 300ms;
+  // Replaces `election_timeout` while the group receives proposals. 0 disables that.
+  Duration active_election_timeout = 60ms;
+  // A leader whose network or disk is repeatedly slower than this hands over. 0 disables that.
+  Duration slow_leader_threshold = 50ms;
+  // How long a replica that was slow or was deposed avoids leadership.
+  Duration demotion_period = 10s;
+  // Followers beyond a quorum and one spare get entries in batches this far apart. With 0, every
+  // follower gets them at once.
+  Duration lazy_follower_delay = 4ms;
+  uint32_t max_batches_in_flight = 2;
+  uint64_t max_batch_bytes = 512 << 10;
+
+  template <typename Visitor>
+  void visit_fields(Visitor& visit) {
+    visit("heartbeat_interval_ms", heartbeat_interval);
+    visit("election_timeout_ms", election_timeout);
+    visit("active_election_timeout_ms", active_election_timeout);
+    visit("slow_leader_threshold_ms", slow_leader_threshold);
+    visit("demotion_period_ms", demotion_period);
+    visit("lazy_follower_delay_ms", lazy_follower_delay);
+    visit("max_batches_in_flight", max_batches_in_flight);
+    visit("max_batch_bytes", max_batch_bytes);
+  }
+};
+
+}  // namespace quorumfs::raft

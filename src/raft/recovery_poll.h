@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "raft/context.h"
+
+namespace quorumfs::raft {
+
+// Lets a restarted replica, whose disk may be old, learn a bound on what it promised before, when
+// the group has no leader. It asks enough other voters that one of them was in every quorum that
+// this replica was in (5 of the other 8), twice:
+//
+// 1. For their highest term T. This replica cannot have voted in a term above T + 1, because a
+//    candidate first needs pre-votes from a quorum that is in the term before its own.
+// 2. To enter term T + 1 and report their last log position. No leader can use an acknowledgement
+//    from before the restart after that, so the highest position covers every committed entry.
+class RecoveryPoll {
+ public:
+  struct Bounds {
+    // The replica must not vote in this term or an earlier one.
+    uint64_t fenced_term = 0;
+    // The replica must not vote for a log that ends before this.
+    LogPosition log_position;
+  };
+
+  // `first_sequence` is random. With a non-zero `fenced_term`, only the second phase runs.
+  RecoveryPoll(Context& context, uint64_t first_sequence, uint64_t fenced_term);
+
+  void handle_response(NodeId sender_id, const Message& response);
+  // Sends requests when they are due, and returns the result once there is one.
+  std::optional<Bounds> advance();
+  TimePoint get_next_deadline() const { return send_time_; }
+
+ private:
+  void start_phase();
+  bool is_phase_complete() const;
+  void send_requests();
+
+  Context& context_;
+  uint64_t sequence_;
+  uint64_t fenced_term_;
+  TimePoint send_time_;
+  TimePoint phase_start_time_;
+  // Whether each voter that has responded in this phase is recovering too.
+  std::map<NodeId, bool> responses_;
+  // Those of the most recent log so far; this replica's own may be old.
+  LogPosition highest_position_;
+  std::vector<Membership> memberships_;
+};
+
+}  // namespace quorumfs::raft

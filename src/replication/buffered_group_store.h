@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "replication/group_store.h"
+#include "replication/replica_storage.h"
+
+namespace quorumfs {
+
+// A replica's records in the shared key-value store, under a write-back buffer.
+class BufferedGroupStore final : public GroupStore {
+ public:
+  BufferedGroupStore(ReplicaStorage& storage, uint64_t data_id);
+
+  std::optional<std::string_view> get_view(std::string_view key) const override;
+  void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
+  void put(std::string_view key, std::string value) override;
+  void erase(std::string_view key) override;
+
+  // Returns the approximate memory of the changes since begin_flush().
+  uint64_t get_buffered_bytes() const { return buffered_bytes_; }
+  // Returns the buffered changes. Their views stay valid, on any thread, until end_flush().
+  std::vector<KeyValueUpdate> begin_flush();
+  // Reports that the key-value store has the result of begin_flush().
+  void end_flush() { flushing_changes_.clear(); }
+  // Drops the buffered changes and switches to other records. Not during a flush.
+  void reset(uint64_t data_id);
+
+ private:
+  // Keyed with the prefix. A value of nullopt is an erasure.
+  using Changes = absl::btree_map<std::string, std::optional<std::string>, std::less<>>;
+  class ChangeCursor;
+
+  // The result is valid until the next call.
+  std::string_view add_prefix(std::string_view key) const;
+  void set_value(std::string_view key, std::optional<std::string> value);
+
+  ReplicaStorage& storage_;
+  std::string prefix_;
+  Changes changes_;
+  Changes flushing_changes_;
+  uint64_t buffered_bytes_ = 0;
+  mutable std::string key_buffer_;
+  mutable std::optional<std::string> value_buffer_;
+};
+
+}  // namespace quorumfs

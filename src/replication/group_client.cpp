@@ -1,0 +1,306 @@
+#include "replication/group_client.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <map>
+
+#include "io/task_scope.h"
+#include "replication/routing_header.h"
+
+namespace quorumfs {
+namespace {
+
+// Each call earns a fraction of a token, and each early retry or hedge spends one.
+constexpr double kMaxTokenCount = 50;
+constexpr double kTokensPerCall = 0.1;
+constexpr double kTokensPerSecond = 5;
+// The first hedge follows after this multiple of the group's mean latency; later delays double.
+constexpr int kHedgeLatencyFactor = 4;
+constexpr Duration kMinHedgeDelay = 15ms;
+constexpr Duration kMaxHedgeDelay = 100ms;
+constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kMaxRetryDelay = 100ms;
+// An attempt this close to the deadline could only turn a definite error into kOutcomeUnknown.
+constexpr Duration kFinalAttemptMargin = 50ms;
+// A node that left an attempt unanswered is tried last for this long.
+constexpr Duration kSuspicionPeriod = 2s;
+
+enum class Outcome {
+  // A response, or an error that holds for every attempt.
+  kFinal,
+  // Not worth retrying, but says nothing about other attempts.
+  kFinalForAttempt,
+  kNoEffect,
+  kUnknown,
+};
+
+Outcome classify_error(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kOverloaded:
+    case ErrorCode::kNotLeader:
+    case ErrorCode::kNotSent:
+      return Outcome::kNoEffect;
+    case ErrorCode::kOutcomeUnknown:
+    case ErrorCode::kNoResponse:
+    case ErrorCode::kDeadlineExceeded:
+      return Outcome::kUnknown;
+    case ErrorCode::kSessionExpired:
+    case ErrorCode::kProtocolError:
+    case ErrorCode::kUnsupportedVersion:
+    case ErrorCode::kUnauthenticated:
+      return Outcome::kFinalForAttempt;
+    default:
+      return Outcome::kFinal;
+  }
+}
+
+struct GroupState {
+  NodeId leader_id = 0;
+  Duration mean_latency = kMinHedgeDelay / kHedgeLatencyFactor;
+  Buffer routing_header;
+};
+
+}  // namespace
+
+struct GroupClient::State {
+  ClusterView& cluster_view;
+  GroupClientOptions options;
+  Runtime& runtime;
+  // Spreads clients over the replicas.
+  uint64_t replica_offset;
+  prometheus::Counter& retry_counter;
+  std::map<GroupId, GroupState> groups;
+  absl::flat_hash_map<NodeId, TimePoint> suspicion_end_times;
+  double token_count = kMaxTokenCount;
+  TimePoint refill_time;
+
+  bool take_token() {
+    const TimePoint now = runtime.get_time();
+    const double earned_count =
+        to_seconds(now - std::exchange(refill_time, now)) * kTokensPerSecond;
+    token_count = std::min(kMaxTokenCount, token_count + earned_count);
+    if (token_count < 1) return !options.is_retry_budget_enabled;
+    --token_count;
+    return true;
+  }
+
+  bool is_suspected(NodeId node_id) const {
+    const auto found = suspicion_end_times.find(node_id);
+    return found != suspicion_end_times.end() && found->second > runtime.get_time();
+  }
+};
+
+// The attempts of one call. At most one is outstanding per node.
+class GroupClient::Call {
+ public:
+  Call(State& client, GroupId group_id, const Attempt& attempt, Deadline deadline,
+       GroupCallOptions options)
+      : client_(client),
+        runtime_(client.runtime),
+        group_id_(group_id),
+        group_(client.groups[group_id]),
+        attempt_(attempt),
+        deadline_(deadline),
+        options_(options),
+        attempts_(runtime_) {
+    if (group_.routing_header.empty()) group_.routing_header = encode_routing_header({group_id});
+    client.token_count = std::min(kMaxTokenCount, client.token_count + kTokensPerCall);
+  }
+
+  Task<Result<void>> run() {
+    for (TimePoint now = runtime_.get_time(); !result_ && now < deadline_;
+         now = runtime_.get_time()) {
+      if (now >= next_attempt_time_) {
+        if (attempt_count_ > 0 && !may_have_effect() && deadline_ - now < kFinalAttemptMargin)
+          break;
+        start_attempt_if_allowed(now);
+      }
+      co_await attempt_ended_.wait(std::min(deadline_, next_attempt_time_));
+    }
+    if (result_) co_return std::move(*result_);
+    co_return make_deadline_error();
+  }
+
+ private:
+  struct Target {
+    NodeId node_id = 0;
+    int attempt_count = 0;
+    bool is_outstanding = false;
+  };
+
+  bool may_have_effect() const { return has_unknown_attempt_ || outstanding_count_ > 0; }
+
+  Target* find_target(NodeId node_id) {
+    const auto found = std::ranges::find(targets_, node_id, &Target::node_id);
+    return found == targets_.end() ? nullptr : &*found;
+  }
+
+  // Prefers the leader, then nodes that are not suspected, and rotates over the others.
+  NodeId select_node() {
+    const bool prefers_leader = !options_.prefers_any_replica || attempt_count_ > 0;
+    if (prefers_leader && attempt_count_ == 0 && group_.leader_id != 0 &&
+        client_.cluster_view.find_node(group_.leader_id) != nullptr) {
+      return group_.leader_id;
+    }
+    const proto::GroupRecord* record = client_.cluster_view.find_group(group_id_);
+    NodeId best_id = 0;
+    int best_cost = INT_MAX;
+    for (int i = 0; record != nullptr && i < record->member_ids_size(); ++i) {
+      const NodeId node_id =
+          record->member_ids((client_.replica_offset + i) % record->member_ids_size());
+      const proto::NodeRecord* node = client_.cluster_view.find_node(node_id);
+      const Target* target = find_target(node_id);
+      if (node == nullptr || (target != nullptr && target->is_outstanding)) continue;
+      const bool is_suspected =
+          node->state() != proto::NODE_STATE_UP || client_.is_suspected(node_id);
+      const int cost = (target != nullptr ? 2 * target->attempt_count : 0) + 3 * is_suspected -
+                       (prefers_leader && node_id == group_.leader_id);
+      if (cost < best_cost) std::tie(best_id, best_cost) = std::pair(node_id, cost);
+    }
+    return best_id;
+  }
+
+  void start_attempt_if_allowed(TimePoint now) {
+    const GroupClientOptions& options = client_.options;
+    // Without a token, one attempt per half `attempt_timeout` still finds a new leader in time.
+    const TimePoint free_attempt_time = last_attempt_time_ + options.attempt_timeout / 2;
+    if (attempt_count_ > 0 && now < free_attempt_time && !client_.take_token()) {
+      next_attempt_time_ = free_attempt_time;
+      return;
+    }
+    const NodeId node_id = select_node();
+    if (node_id == 0 || attempt_count_ == kVoterCount / 2) client_.cluster_view.request_refresh();
+    if (node_id == 0) {
+      next_attempt_time_ = now + kMaxRetryDelay;
+      return;
+    }
+    if (attempt_count_ > 0) client_.retry_counter.Increment();
+    if (find_target(node_id) == nullptr) targets_.push_back({node_id});
+    Target& target = *find_target(node_id);
+    ++target.attempt_count;
+    target.is_outstanding = true;
+    attempts_.spawn(run_attempt(*client_.cluster_view.find_peer(node_id), now));
+
+    const Duration hedge_delay =
+        std::max(kMinHedgeDelay, kHedgeLatencyFactor * group_.mean_latency) *
+        (1 << std::min(outstanding_count_, 4));
+    const bool is_hedged = options.is_hedging_enabled && !options_.is_long_running;
+    next_attempt_time_ =
+        now + (is_hedged ? std::min(hedge_delay, kMaxHedgeDelay) : options.attempt_timeout);
+    last_attempt_time_ = now;
+    ++attempt_count_;
+    ++outstanding_count_;
+  }
+
+  Task<void> run_attempt(Peer peer, TimePoint start_time) {
+    const NodeId node_id = peer.node_id;
+    Result<Buffer> hint = co_await attempt_(std::move(peer), group_.routing_header);
+    if (result_) co_return;
+    find_target(node_id)->is_outstanding = false;
+    --outstanding_count_;
+    attempt_ended_.notify_one();
+    if (!hint) co_return handle_error(node_id, std::move(hint.error()));
+    const NodeId leader_id = decode_leader_hint(*hint);
+    group_.leader_id = leader_id != 0 ? leader_id : node_id;
+    if (!options_.is_long_running) {
+      const Duration latency = std::min(runtime_.get_time() - start_time, kMaxHedgeDelay);
+      group_.mean_latency += (latency - group_.mean_latency) / 16;
+    }
+    if (attempt_count_ > 1) update_suspicions(node_id);
+    result_.emplace();
+  }
+
+  // Suspects the nodes that were asked before `responder_id` and have not answered.
+  void update_suspicions(NodeId responder_id) {
+    client_.suspicion_end_times.erase(responder_id);
+    for (const Target& target : targets_) {
+      if (target.node_id == responder_id) break;
+      if (target.is_outstanding) suspect_node(target.node_id);
+    }
+  }
+
+  void suspect_node(NodeId node_id) {
+    client_.suspicion_end_times[node_id] = runtime_.get_time() + kSuspicionPeriod;
+  }
+
+  void handle_error(NodeId node_id, Error error) {
+    const Outcome outcome = classify_error(error.code);
+    if (outcome == Outcome::kFinalForAttempt && may_have_effect() && !options_.is_read_only) {
+      result_ = make_error(ErrorCode::kOutcomeUnknown, "group_id={}: an attempt is unanswered; {}",
+                           group_id_, format_error(error));
+      return;
+    }
+    if (outcome == Outcome::kFinal || outcome == Outcome::kFinalForAttempt) {
+      result_ = Failure(std::move(error));
+      return;
+    }
+    has_unknown_attempt_ |= outcome == Outcome::kUnknown;
+    if (error.code == ErrorCode::kNotSent || error.code == ErrorCode::kNoResponse) {
+      suspect_node(node_id);
+    }
+    const bool is_overloaded = error.code == ErrorCode::kOverloaded;
+    if (!is_overloaded && group_.leader_id == node_id) group_.leader_id = 0;
+    last_error_ = std::move(error);
+    retry_delay_ = std::clamp(2 * retry_delay_, is_overloaded ? kMinHedgeDelay : kMinRetryDelay,
+                              kMaxRetryDelay);
+    const Duration delay = client_.options.is_retry_budget_enabled ? retry_delay_ : kMinRetryDelay;
+    const TimePoint retry_time = runtime_.get_time() + runtime_.add_jitter(delay);
+    next_attempt_time_ = is_overloaded ? retry_time : std::min(next_attempt_time_, retry_time);
+  }
+
+  Failure make_deadline_error() const {
+    ErrorCode code = ErrorCode::kUnavailable;
+    if (last_error_ && last_error_->code == ErrorCode::kOverloaded) code = ErrorCode::kOverloaded;
+    if (may_have_effect() && !options_.is_read_only) code = ErrorCode::kOutcomeUnknown;
+    return make_error(code, "group_id={}: no result from {} attempts before the deadline{}",
+                      group_id_, attempt_count_,
+                      last_error_ ? "; last error: " + format_error(*last_error_) : "");
+  }
+
+  State& client_;
+  Runtime& runtime_;
+  const GroupId group_id_;
+  GroupState& group_;
+  const Attempt& attempt_;
+  const Deadline deadline_;
+  const GroupCallOptions options_;
+  // In the order of their first attempts.
+  absl::InlinedVector<Target, 4> targets_;
+  int attempt_count_ = 0;
+  int outstanding_count_ = 0;
+  bool has_unknown_attempt_ = false;
+  TimePoint last_attempt_time_;
+  TimePoint next_attempt_time_;
+  Duration retry_delay_{0};
+  std::optional<Error> last_error_;
+  std::optional<Result<void>> result_;
+  WaitQueue attempt_ended_;
+  TaskScope attempts_;
+};
+
+GroupClient::GroupClient(RpcClient& rpc_client, ClusterView& cluster_view,
+                         GroupClientOptions options)
+    : rpc_client_(rpc_client) {
+  Runtime& runtime = rpc_client.get_runtime();
+  state_ = std::make_unique<State>(
+      cluster_view, options, runtime, runtime.get_random() >> 1,
+      runtime.get_metrics().get_counter("group_call_retries_total",
+                                        "Retries and hedges of requests to Raft groups"));
+}
+
+GroupClient::~GroupClient() = default;
+
+NodeId GroupClient::get_presumed_leader(GroupId group_id) const {
+  const auto found = state_->groups.find(group_id);
+  return found == state_->groups.end() ? 0 : found->second.leader_id;
+}
+
+Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& attempt,
+                                             Deadline deadline, GroupCallOptions options) {
+  Call call(*state_, group_id, attempt, deadline, options);
+  co_return co_await call.run();
+}
+
+}  // namespace quorumfs

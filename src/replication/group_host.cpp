@@ -1,0 +1,238 @@
+#include "replication/group_host.h"
+
+#include "replication/methods.h"
+#include "replication/replica_set.h"
+#include "replication/snapshot_server.h"
+#include "replication/voter_replacement.h"
+
+namespace quorumfs {
+namespace {
+constexpr Duration kHousekeepingInterval = 1s;
+constexpr Duration kHandOverPollInterval = 5ms;
+}  // namespace
+
+class GroupHost::State {
+ public:
+  State(Runtime& runtime, Disk& disk, RpcClient& rpc_client, ClusterView& cluster_view,
+        NodeId node_id, ReplicationOptions options, StateMachineFactory state_machine_factory)
+      : storage(runtime, disk, [this] { environment.runtime.schedule(stop_callback_); }),
+        batcher(rpc_client, cluster_view, node_id),
+        environment{runtime, rpc_client, cluster_view, storage,
+                    batcher, node_id,    options,      std::move(state_machine_factory)},
+        replicas(environment),
+        snapshot_server(runtime, storage),
+        tasks(runtime) {}
+
+  void register_handlers(RpcServer& rpc_server);
+  std::vector<proto::ReplicaStatus> get_statuses() const;
+  Task<void> run_housekeeping();
+
+  ReplicaStorage storage;
+  MessageBatcher batcher;
+  ReplicaEnvironment environment;
+  ReplicaSet replicas;
+  SnapshotServer snapshot_server;
+  TaskScope tasks;
+
+ private:
+  Task<Result<proto::Empty>> deliver_batch(proto::RaftBatch batch);
+  Task<Result<Envelope<proto::Empty>>> propose_forwarded_command(
+      proto::ForwardProposalRequest request, RequestContext context);
+  void balance_leaders();
+  void update_gauges();
+
+  // The number of groups that each peer leads, as it last reported.
+  absl::flat_hash_map<NodeId, uint32_t> leader_counts_;
+  Callback stop_callback_{[this] { replicas.stop_replicas(); }};
+};
+
+void GroupHost::State::register_handlers(RpcServer& rpc_server) {
+  rpc_server.register_handler(kDeliverRaftBatch, [this](proto::RaftBatch batch, RequestContext) {
+    return deliver_batch(std::move(batch));
+  });
+  rpc_server.register_handler(kForwardProposal, [this](auto request, RequestContext context) {
+    return propose_forwarded_command(std::move(request), std::move(context));
+  });
+  rpc_server.register_handler(
+      kGetReplicaStatuses,
+      [this](auto, RequestContext) -> Task<Result<proto::GetReplicaStatusesResponse>> {
+        proto::GetReplicaStatusesResponse response;
+        for (auto& status : get_statuses()) *response.add_replicas() = std::move(status);
+        co_return response;
+      });
+  rpc_server.register_handler(
+      kReadSnapshot,
+      [this](auto request, RequestContext context) -> Task<Result<proto::ReadSnapshotResponse>> {
+        QFS_CO_ASSIGN_OR_RETURN(const auto replica, replicas.get_replica(request.group_id()));
+        co_return co_await snapshot_server.read_page(*replica, request, context.deadline);
+      });
+  rpc_server.register_handler(kImportGroup, [this](auto request, RequestContext) {
+    return replicas.import_records(std::move(request));
+  });
+  rpc_server.register_handler(
+      kRecoverGroup, [this](auto request, RequestContext) -> Task<Result<proto::Empty>> {
+        QFS_CO_RETURN_IF_ERROR(co_await replicas.recover_group(request.group_id()));
+        co_return proto::Empty();
+      });
+}
+
+Task<Result<proto::Empty>> GroupHost::State::deliver_batch(proto::RaftBatch batch) {
+  if (environment.cluster_view.find_node(batch.sender_id()) != nullptr) {
+    leader_counts_[batch.sender_id()] = batch.leader_count();
+  }
+  for (const proto::RaftMessage& message : batch.messages()) {
+    replicas.deliver_message(batch.sender_id(), message);
+  }
+  co_return proto::Empty();
+}
+
+Task<Result<Envelope<proto::Empty>>> GroupHost::State::propose_forwarded_command(
+    proto::ForwardProposalRequest request, RequestContext context) {
+  QFS_CO_ASSIGN_OR_RETURN(const auto replica, replicas.get_replica(request.group_id()));
+  const Priority priority = request.is_background() ? Priority::kBackground : Priority::kForeground;
+  // The copy keeps the log from holding on to the whole receive buffer.
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::string result,
+      co_await replica->propose_as_leader(Buffer::copy_from(context.payload.get_view()),
+                                          context.deadline, priority));
+  co_return Envelope<proto::Empty>{{}, Buffer::copy_from(result)};
+}
+
+std::vector<proto::ReplicaStatus> GroupHost::State::get_statuses() const {
+  std::vector<proto::ReplicaStatus> statuses;
+  for (const auto& [group_id, replica] : replicas.get_replicas()) {
+    statuses.push_back(replica->get_status());
+  }
+  return statuses;
+}
+
+Task<void> GroupHost::State::run_housekeeping() {
+  Runtime& runtime = environment.runtime;
+  while (true) {
+    update_gauges();
+    co_await runtime.sleep_for(runtime.add_jitter(kHousekeepingInterval));
+    snapshot_server.drop_expired_snapshots();
+    if (environment.options.is_leader_balancing_enabled) balance_leaders();
+  }
+}
+
+// Moves one leadership to the peer that leads the fewest groups, if that is at least two fewer.
+void GroupHost::State::balance_leaders() {
+  if (batcher.get_leader_count() < 2) return;
+  uint32_t lowest_count = batcher.get_leader_count() - 1;
+  RaftReplica* moved_replica = nullptr;
+  NodeId target_id = 0;
+  for (const auto& [group_id, replica] : replicas.get_replicas()) {
+    const raft::Leader* leader = replica->get_consensus().get_leader();
+    if (leader == nullptr || !replica->is_leader()) continue;
+    for (const NodeId node_id : leader->get_transfer_targets()) {
+      const auto count = leader_counts_.find(node_id);
+      if (count == leader_counts_.end() || count->second >= lowest_count) continue;
+      lowest_count = count->second;
+      moved_replica = replica.get();
+      target_id = node_id;
+    }
+  }
+  if (moved_replica != nullptr) {
+    moved_replica->update_consensus().get_leader()->start_transfer(target_id);
+  }
+}
+
+void GroupHost::State::update_gauges() {
+  const auto set_gauge = [&](const std::string& name, const std::string& help, double value) {
+    environment.runtime.get_metrics().get_gauge(name, help).Set(value);
+  };
+  const ReplicaSet::Replicas& all_replicas = replicas.get_replicas();
+  set_gauge("raft_replicas", "Replicas on this node", all_replicas.size());
+  set_gauge("raft_leaders", "Groups that this node leads", batcher.get_leader_count());
+  set_gauge("raft_leaderless_replicas", "Replicas that know no leader",
+            std::ranges::count_if(
+                all_replicas, [](const auto& item) { return item.second->get_leader_id() == 0; }));
+  set_gauge("raft_disk_failed", "1 after a disk error has stopped this node's replicas",
+            storage.get_failure().has_value());
+}
+
+GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcServer& rpc_server,
+                     ClusterView& cluster_view, NodeId node_id, ReplicationOptions options,
+                     StateMachineFactory state_machine_factory)
+    : rpc_client_(rpc_client),
+      rpc_server_(rpc_server),
+      state_(std::make_unique<State>(runtime, disk, rpc_client, cluster_view, node_id, options,
+                                     std::move(state_machine_factory))) {
+  state_->register_handlers(rpc_server);
+  register_handler<StateMachine>(
+      kReplaceVoter, Routing::kLeader,
+      [this](Replica& replica, StateMachine&, auto request, RequestContext context) {
+        return replace_voter(static_cast<RaftReplica&>(replica), state_->environment,
+                             std::move(request), context.deadline);
+      });
+}
+
+GroupHost::~GroupHost() = default;
+
+void GroupHost::add_leader_task(LeaderTask task) {
+  state_->environment.leader_tasks.push_back(std::move(task));
+}
+
+Task<Result<void>> GroupHost::start() {
+  QFS_CO_RETURN_IF_ERROR(validate_replication_options(state_->environment.options));
+  QFS_CO_RETURN_IF_ERROR(state_->replicas.open());
+  state_->tasks.spawn(state_->run_housekeeping());
+  co_return Result<void>();
+}
+
+Task<Result<void>> GroupHost::found_group(GroupId group_id, std::vector<NodeId> voter_ids,
+                                          std::string initial_command) {
+  return state_->replicas.found_group(group_id, std::move(voter_ids), std::move(initial_command));
+}
+
+Task<bool> GroupHost::hand_over_leaderships(Deadline deadline) {
+  Runtime& runtime = state_->environment.runtime;
+  state_->replicas.avoid_leadership();
+  const auto is_handing_over = [](const auto& item) {
+    return !item.second->is_stopped() && !item.second->has_handed_over();
+  };
+  while (std::ranges::any_of(state_->replicas.get_replicas(), is_handing_over)) {
+    if (runtime.get_time() >= deadline) co_return false;
+    co_await runtime.sleep_for(kHandOverPollInterval);
+  }
+  co_return true;
+}
+
+std::shared_ptr<Replica> GroupHost::find_replica(GroupId group_id) {
+  return state_->replicas.get_replica(group_id).value_or(nullptr);
+}
+
+std::vector<proto::ReplicaStatus> GroupHost::get_statuses() const { return state_->get_statuses(); }
+
+const std::optional<Error>& GroupHost::get_disk_error() const {
+  return state_->storage.get_failure();
+}
+
+Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& context,
+                                                        Routing routing) {
+  QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(context.payload));
+  QFS_CO_ASSIGN_OR_RETURN(auto replica, state_->replicas.get_replica(header.group_id));
+  if (routing == Routing::kAnyReplica) co_return Route{std::move(replica)};
+  QFS_CO_ASSIGN_OR_RETURN(const NodeId leader_id,
+                          co_await replica->wait_for_leader(context.deadline));
+  if (leader_id == state_->environment.node_id) co_return Route{std::move(replica)};
+  std::optional<Peer> leader = state_->environment.cluster_view.find_peer(leader_id);
+  if (header.is_forwarded || !leader) {
+    co_return make_error(ErrorCode::kNotLeader, "node_id={:016x} does not lead group_id={}",
+                         state_->environment.node_id, header.group_id);
+  }
+  co_return Route{std::move(replica), std::move(leader),
+                  encode_routing_header({header.group_id, true})};
+}
+
+Result<Buffer> GroupHost::finish_request(Replica& replica) {
+  if (static_cast<RaftReplica&>(replica).is_stopped()) {
+    return make_error(ErrorCode::kOutcomeUnknown, "the replica of group_id={} has stopped",
+                      replica.get_group_id());
+  }
+  const NodeId leader_id = replica.get_leader_id();
+  return encode_leader_hint(leader_id == state_->environment.node_id ? 0 : leader_id);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,43 @@
+#include "replication/message_batcher.h"
+
+#include "replication/methods.h"
+
+namespace quorumfs {
+namespace {
+// Keeps a batch, with its last message, below kMaxMessageBytes.
+constexpr size_t kMaxBatchEntryBytes = 1 << 20;
+}  // namespace
+
+MessageBatcher::MessageBatcher(RpcClient& rpc_client, ClusterView& cluster_view, NodeId node_id)
+    : rpc_client_(rpc_client),
+      cluster_view_(cluster_view),
+      node_id_(node_id),
+      batch_counter_(rpc_client.get_runtime().get_metrics().get_counter(
+          "raft_sent_batches_total", "Batches of Raft messages sent to other nodes")) {}
+
+void MessageBatcher::send_message(NodeId destination, proto::RaftMessage message) {
+  PendingBatch& pending = pending_batches_[destination];
+  pending.entry_bytes += message.entries().size();
+  *pending.batch.add_messages() = std::move(message);
+  if (pending.entry_bytes >= kMaxBatchEntryBytes) {
+    send_batch(destination, pending);
+    pending_batches_.erase(destination);
+  }
+  rpc_client_.get_runtime().schedule_when_idle(send_callback_);
+}
+
+void MessageBatcher::send_batch(NodeId destination, PendingBatch& pending) {
+  const std::optional<Peer> peer = cluster_view_.find_peer(destination);
+  if (!peer) return cluster_view_.request_refresh();
+  pending.batch.set_sender_id(node_id_);
+  pending.batch.set_leader_count(leader_count_);
+  rpc_client_.send(*peer, kDeliverRaftBatch, pending.batch);
+  batch_counter_.Increment();
+}
+
+void MessageBatcher::send_batches() {
+  for (auto& [destination, pending] : pending_batches_) send_batch(destination, pending);
+  pending_batches_.clear();
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,249 @@
+// The part of RaftReplica that drives the consensus and the state machine.
+#include "replication/raft_replica.h"
+
+#include "common/log.h"
+
+namespace quorumfs {
+namespace {
+
+// Bounds the time for which applying blocks the event loop.
+constexpr uint64_t kMaxEntriesPerApply = 256;
+// A follower without readers applies once this many entries, or this much time, have accumulated.
+constexpr uint64_t kLazyApplyEntryCount = 64;
+constexpr Duration kLazyApplyDelay = 20ms;
+// Applying pauses at this multiple of write_buffer_bytes, until the store has caught up.
+constexpr uint64_t kWriteBufferLimitFactor = 16;
+// Multiplies retained_log_bytes while a follower is catching up, which may need a snapshot first.
+constexpr uint64_t kCatchUpRetentionFactor = 16;
+
+raft::Options get_raft_options(const ReplicationOptions& options, GroupId group_id) {
+  raft::Options result = options;
+  // No write waits for the controller, so a stable leader is worth more than a fast failover.
+  if (group_id == kControllerGroupId) result.active_election_timeout = 0s;
+  return result;
+}
+
+std::string_view get_role_name(const raft::Consensus& consensus, NodeId node_id) {
+  if (consensus.get_role() == raft::Role::kLeader) return "leader";
+  if (consensus.get_role() != raft::Role::kFollower) return "candidate";
+  if (consensus.is_recovering()) return "recovering";
+  return raft::is_voter(consensus.get_log().get_membership(), node_id) ? "follower" : "learner";
+}
+
+}  // namespace
+
+RaftReplica::RaftReplica(ReplicaEnvironment& environment, StoredReplica stored,
+                         raft::StartMode mode)
+    : environment_(environment),
+      runtime_(environment.runtime),
+      descriptor_(std::move(stored.descriptor)),
+      consensus_(environment.node_id, get_raft_options(environment.options, descriptor_.group_id()),
+                 std::move(stored.raft_state), mode, runtime_.get_random(), runtime_.get_time()),
+      store_(environment.storage, descriptor_.data_id()),
+      applied_index_(descriptor_.applied().last_index()),
+      write_number_(descriptor_.write_number()),
+      background_slots_(environment.options.max_background_proposals),
+      proposal_counter_(runtime_.get_metrics().get_counter(
+          "raft_proposals_total", "Commands that this node appended as a leader")),
+      leader_tasks_(runtime_),
+      tasks_(runtime_) {
+  // Replayed journal records are not in the stored descriptor yet.
+  descriptor_.clear_write_number();
+}
+
+RaftReplica::~RaftReplica() {
+  stop();
+  state_machine_.reset();
+  if (erases_records_) environment_.storage.erase_data(descriptor_.data_id());
+}
+
+void RaftReplica::resume() {
+  state_machine_ = environment_.state_machine_factory(*this);
+  tasks_.spawn(complete_journal_writes());
+  update_consensus();
+}
+
+void RaftReplica::initialize(std::string_view initial_command) {
+  is_descriptor_durable_ = false;
+  resume();
+  if (!initial_command.empty()) {
+    state_machine_->apply_command(initial_command, {applied_index_, false});
+  }
+  tasks_.spawn(persist_initial_state());
+}
+
+void RaftReplica::stop() {
+  is_stopped_ = true;
+  leader_tasks_.cancel_all();
+  tasks_.cancel_all();
+  if (is_leader()) environment_.batcher.adjust_leader_count(-1);
+  leadership_term_ = 0;
+  abandon_proposals("the replica stopped");
+  leader_changed_.notify_all();
+  read_progressed_.notify_all();
+  descriptor_persisted_.notify_all();
+}
+
+raft::Consensus& RaftReplica::update_consensus() {
+  consensus_.set_time(runtime_.get_time());
+  runtime_.schedule_when_idle(advance_callback_);
+  return consensus_;
+}
+
+void RaftReplica::handle_message(NodeId sender_id, const proto::RaftMessage& message) {
+  if (!is_stopped()) update_consensus().handle_message(sender_id, message);
+}
+
+void RaftReplica::advance() {
+  if (is_stopped()) return;
+  const uint64_t old_read_id = consensus_.get_confirmed_read().read_id;
+  consensus_.set_time(runtime_.get_time());
+  consensus_.advance();
+  write_journal();
+  send_messages();
+  if (consensus_.get_confirmed_read().read_id != old_read_id) read_progressed_.notify_all();
+  schedule_apply();
+  discard_applied_entries();
+  update_leadership();
+  if (consensus_.needs_snapshot() && !is_fetching_snapshot_ && is_descriptor_durable_) {
+    is_fetching_snapshot_ = true;
+    tasks_.spawn(replace_state_from_leader());
+  }
+  // A timer that fires early only causes another call, so it is not moved for each heartbeat.
+  const TimePoint deadline = consensus_.get_next_deadline();
+  if (!timer_.is_scheduled() || deadline < timer_.get_due_time()) {
+    runtime_.schedule_at(timer_, deadline);
+  }
+}
+
+void RaftReplica::send_messages() {
+  consensus_.take_messages(outgoing_messages_);
+  // Until then, a restart would forget even the lineage.
+  if (is_descriptor_durable_) {
+    for (auto& [destination, message] : outgoing_messages_) {
+      message.set_group_id(get_group_id());
+      message.set_lineage(descriptor_.lineage());
+      environment_.batcher.send_message(destination, std::move(message));
+    }
+  }
+  outgoing_messages_.clear();
+}
+
+void RaftReplica::schedule_apply() {
+  const uint64_t backlog = consensus_.get_commit_index() - applied_index_;
+  if (backlog == 0 || apply_callback_.is_scheduled()) return;
+  const TimePoint now = runtime_.get_time();
+  if (consensus_.get_leader() != nullptr || !pending_proposals_.empty() ||
+      applied_index_ < consensus_.get_confirmed_read().index) {
+    apply_entries();
+  } else if (backlog >= kLazyApplyEntryCount || now - last_apply_time_ >= kLazyApplyDelay) {
+    // A timer, so that acknowledgements and journal writes leave first.
+    runtime_.schedule_at(apply_callback_, now);
+  }
+}
+
+void RaftReplica::apply_entries() {
+  const uint64_t write_buffer_bytes = environment_.options.write_buffer_bytes;
+  const uint64_t last_index =
+      std::min(consensus_.get_commit_index(), applied_index_ + kMaxEntriesPerApply);
+  while (applied_index_ < last_index && !is_stopped() &&
+         store_.get_buffered_bytes() < kWriteBufferLimitFactor * write_buffer_bytes) {
+    apply_entry(++applied_index_);
+  }
+  if (is_stopped()) return;
+  last_apply_time_ = runtime_.get_time();
+  read_progressed_.notify_all();
+  if (applied_index_ == last_index && last_index < consensus_.get_commit_index()) {
+    runtime_.schedule_at(apply_callback_, last_apply_time_);
+  }
+  if (store_.get_buffered_bytes() >= write_buffer_bytes && !is_flushing_write_buffer_) {
+    is_flushing_write_buffer_ = true;
+    tasks_.spawn(flush_write_buffer());
+  }
+  if (consensus_.get_leader() != nullptr && !is_leader()) update_consensus();
+}
+
+void RaftReplica::apply_entry(uint64_t index) {
+  const raft::LogEntry entry = consensus_.get_log().get_entry(index);
+  const raft::LogPosition position{entry.term, index};
+  // Terms never decrease along the log, so these proposals can no longer be committed.
+  while (!pending_proposals_.empty() && pending_proposals_.front().position < position) {
+    complete_proposal(make_error(ErrorCode::kUnavailable,
+                                 "group_id={}: a new leader discarded the command",
+                                 get_group_id()));
+  }
+  if (entry.kind != raft::EntryKind::kCommand) return;
+  const bool is_result_needed =
+      !pending_proposals_.empty() && pending_proposals_.front().position == position;
+  std::string result =
+      state_machine_->apply_command(entry.data.get_view(), {index, is_result_needed});
+  if (is_result_needed && !is_stopped()) complete_proposal(std::move(result));
+}
+
+void RaftReplica::discard_applied_entries() {
+  const raft::Log& log = consensus_.get_log();
+  const raft::Leader* leader = consensus_.get_leader();
+  uint64_t retained_bytes = environment_.options.retained_log_bytes;
+  if (leader != nullptr && log.get_bytes_after(log.get_base().index) > retained_bytes &&
+      leader->has_follower_catching_up()) {
+    retained_bytes *= kCatchUpRetentionFactor;
+  }
+  const uint64_t index =
+      std::max(consensus_.get_replicated_index(), log.find_suffix_start(retained_bytes));
+  consensus_.discard_log_prefix(std::min(index, applied_index_));
+}
+
+void RaftReplica::update_leadership() {
+  const raft::Leader* leader = consensus_.get_leader();
+  const std::tuple current_leader(get_term(), get_leader_id(),
+                                  leader != nullptr && leader->is_transferring());
+  if (current_leader != announced_leader_) {
+    announced_leader_ = current_leader;
+    leader_changed_.notify_all();
+  }
+  if (is_leader() && (leader == nullptr || leadership_term_ != get_term())) {
+    QFS_LOG_INFO("group_id={}: no longer the leader of term={}", get_group_id(), leadership_term_);
+    leadership_term_ = 0;
+    environment_.batcher.adjust_leader_count(-1);
+    leader_tasks_.cancel_all();
+    state_machine_->handle_leadership_lost();
+  }
+  if (!is_leader() && leader != nullptr && applied_index_ >= leader->get_first_index() &&
+      !is_stopped()) {
+    QFS_LOG_INFO("group_id={}: the leader of term={}", get_group_id(), get_term());
+    leadership_term_ = get_term();
+    environment_.batcher.adjust_leader_count(1);
+    runtime_.get_metrics()
+        .get_counter("raft_leaderships_total",
+                     "Terms in which a replica of this node became leader")
+        .Increment();
+    state_machine_->handle_leadership_gained();
+    for (const auto& task : environment_.leader_tasks) leader_tasks_.spawn(task(*this));
+    leader_changed_.notify_all();
+  }
+}
+
+proto::ReplicaStatus RaftReplica::get_status() const {
+  const raft::Log& log = consensus_.get_log();
+  proto::ReplicaStatus status;
+  status.set_group_id(get_group_id());
+  status.set_lineage(descriptor_.lineage());
+  status.set_term(get_term());
+  status.set_last_index(log.get_last_index());
+  status.set_last_term(log.get_last_position().term);
+  status.set_commit_index(consensus_.get_commit_index());
+  status.set_applied_index(applied_index_);
+  *status.mutable_membership() = log.get_membership();
+  if (is_stopped()) {
+    status.set_role("stopped");
+    return status;
+  }
+  status.set_role(std::string(get_role_name(consensus_, environment_.node_id)));
+  status.set_leader_id(get_leader_id());
+  if (const raft::Leader* leader = consensus_.get_leader()) {
+    for (const NodeId node_id : leader->get_healthy_voters()) status.add_healthy_voter_ids(node_id);
+  }
+  return status;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,150 @@
+#pragma once
+
+#include <deque>
+
+#include "raft/consensus.h"
+#include "replication/buffered_group_store.h"
+#include "replication/group_host.h"
+#include "replication/message_batcher.h"
+
+namespace quorumfs {
+
+// What the replicas of one node share.
+struct ReplicaEnvironment {
+  Runtime& runtime;
+  RpcClient& rpc_client;
+  ClusterView& cluster_view;
+  ReplicaStorage& storage;
+  MessageBatcher& batcher;
+  NodeId node_id;
+  ReplicationOptions options;
+  GroupHost::StateMachineFactory state_machine_factory;
+  std::deque<GroupHost::LeaderTask> leader_tasks;
+};
+
+// Connects one group's raft::Consensus to the journal, the network and the state machine.
+class RaftReplica final : public Replica {
+ public:
+  RaftReplica(ReplicaEnvironment& environment, StoredReplica stored, raft::StartMode mode);
+  ~RaftReplica() override;
+
+  // Starts a replica that was read from the disk.
+  void resume();
+  // Starts a replica that is not on the disk yet. It acknowledges nothing until it is.
+  void initialize(std::string_view initial_command);
+  // Ends all activity and fails all waiting calls.
+  void stop();
+  // Running handlers may read the records until then. No stored descriptor may refer to them.
+  void erase_records_on_destruction() { erases_records_ = true; }
+  bool is_stopped() const { return is_stopped_ || environment_.storage.get_failure(); }
+
+  GroupId get_group_id() const override { return descriptor_.group_id(); }
+  Runtime& get_runtime() override { return runtime_; }
+  GroupStore& get_store() override { return store_; }
+  StateMachine& get_state_machine() override { return *state_machine_; }
+  Task<Result<std::string>> propose(std::string command, Deadline deadline,
+                                    Priority priority) override;
+  Task<Result<void>> wait_for_read_barrier(Deadline deadline) override;
+  bool is_leader() const override { return leadership_term_ != 0; }
+  NodeId get_leader_id() const override { return consensus_.get_leader_id(); }
+  uint64_t get_term() const override { return consensus_.get_term(); }
+  proto::ReplicaStatus get_status() const override;
+
+  void handle_message(NodeId sender_id, const proto::RaftMessage& message);
+  // Like propose(), but fails with kNotLeader instead of forwarding.
+  Task<Result<std::string>> propose_as_leader(Buffer command, Deadline deadline, Priority priority);
+  // Returns the leader's id, which is this node's only if is_leader(). Waits a short time for one.
+  // Errors: kUnavailable.
+  Task<Result<NodeId>> wait_for_leader(Deadline deadline);
+  // True if this replica does not lead, and has answered the proposals that it appended.
+  bool has_handed_over() const {
+    return consensus_.get_leader() == nullptr && pending_proposals_.empty();
+  }
+  // Returns the consensus for an input, and schedules the processing of its effects.
+  raft::Consensus& update_consensus();
+  const raft::Consensus& get_consensus() const { return consensus_; }
+  const proto::ReplicaDescriptor& get_descriptor() const { return descriptor_; }
+
+  // Writes the descriptor and the buffered records to the store, if they have changed. They are
+  // durable after the store's next flush.
+  Task<Result<void>> save_state();
+  // Does so unconditionally. Requires ReplicaStorage::lock_descriptors().
+  Task<Result<void>> write_descriptor();
+  // Returns once the state from initialize() is durable.
+  Task<Result<void>> wait_until_initialized();
+
+ private:
+  struct PendingProposal : ListHook {
+    raft::LogPosition position;
+    std::optional<Result<std::string>> result;
+    WaitQueue completed;
+  };
+
+  // raft_replica.cpp
+  void advance();
+  void send_messages();
+  void schedule_apply();
+  void apply_entries();
+  void apply_entry(uint64_t index);
+  void discard_applied_entries();
+  void update_leadership();
+
+  // raft_replica_requests.cpp
+  Failure make_unavailable_error() const;
+  Deadline get_leader_wait_deadline(Deadline deadline) const;
+  Task<Result<std::string>> forward_proposal(Buffer command, Deadline deadline, Priority priority);
+  Task<void> wait_for_leader_change(uint64_t term);
+  bool is_overloaded() const;
+  void complete_proposal(Result<std::string> result);
+  void abandon_proposals(std::string_view reason);
+
+  // raft_replica_persistence.cpp
+  void write_journal();
+  Task<void> complete_journal_writes();
+  Task<void> flush_write_buffer();
+  Task<void> persist_initial_state();
+  Task<void> replace_state_from_leader();
+  Task<Result<void>> fetch_and_install_snapshot();
+
+  ReplicaEnvironment& environment_;
+  Runtime& runtime_;
+  // Without raft_state. `applied` and `write_number` are those of the last save.
+  proto::ReplicaDescriptor descriptor_;
+  raft::Consensus consensus_;
+  BufferedGroupStore store_;
+  uint64_t applied_index_;
+  uint64_t write_number_;
+  bool is_stopped_ = false;
+  bool erases_records_ = false;
+  // Journal records are held back until the descriptor that they continue is durable.
+  bool is_descriptor_durable_ = true;
+  bool is_flushing_write_buffer_ = false;
+  bool is_fetching_snapshot_ = false;
+  // The journal sequence of each outstanding write.
+  std::deque<uint64_t> journal_sequences_;
+  std::vector<raft::OutgoingMessage> outgoing_messages_;
+  TimePoint last_apply_time_;
+
+  // The term in which the state machine was told that it leads, or 0.
+  uint64_t leadership_term_ = 0;
+  // The term, the leader and whether it is transferring, as last announced to `leader_changed_`.
+  std::tuple<uint64_t, NodeId, bool> announced_leader_;
+  // Ordered by position.
+  IntrusiveList<PendingProposal> pending_proposals_;
+  Semaphore background_slots_;
+  uint32_t background_proposal_count_ = 0;
+  prometheus::Counter& proposal_counter_;
+
+  WaitQueue leader_changed_;
+  WaitQueue read_progressed_;
+  WaitQueue journal_written_;
+  WaitQueue descriptor_persisted_;
+  Callback advance_callback_{[this] { advance(); }};
+  Callback timer_{[this] { update_consensus(); }};
+  Callback apply_callback_{[this] { apply_entries(); }};
+  std::unique_ptr<StateMachine> state_machine_;
+  TaskScope leader_tasks_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

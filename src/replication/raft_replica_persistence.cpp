@@ -1,0 +1,150 @@
+// The part of RaftReplica that writes to the disk and installs snapshots.
+#include <absl/cleanup/cleanup.h>
+
+#include "common/log.h"
+#include "replication/methods.h"
+#include "replication/raft_replica.h"
+
+namespace quorumfs {
+namespace {
+
+// Changes accumulate in the log while this many writes wait for a slow disk.
+constexpr size_t kMaxOutstandingWrites = 16;
+// Applied entries that a descriptor keeps, so that after a restart of the whole group a replica
+// that is slightly behind needs no snapshot.
+constexpr uint64_t kSavedLogBytes = 256 << 10;
+constexpr Duration kSnapshotPageTimeout = 10s;
+constexpr Duration kSnapshotRetryDelay = 200ms;
+
+}  // namespace
+
+void RaftReplica::write_journal() {
+  while (is_descriptor_durable_ && journal_sequences_.size() < kMaxOutstandingWrites) {
+    const std::optional<proto::RaftWrite> write = consensus_.take_write();
+    if (!write) return;
+    journal_sequences_.push_back(
+        environment_.storage.append_write(descriptor_.instance_id(), ++write_number_, *write));
+    journal_written_.notify_one();
+  }
+}
+
+Task<void> RaftReplica::complete_journal_writes() {
+  while (true) {
+    while (journal_sequences_.empty()) co_await journal_written_.wait();
+    if (!co_await environment_.storage.wait_until_durable(journal_sequences_.front())) co_return;
+    journal_sequences_.pop_front();
+    update_consensus().complete_write();
+  }
+}
+
+Task<Result<void>> RaftReplica::save_state() {
+  const auto lock = co_await environment_.storage.lock_descriptors();
+  const bool is_unchanged = is_descriptor_durable_ && descriptor_.write_number() == write_number_ &&
+                            descriptor_.applied().last_index() == applied_index_ &&
+                            store_.get_buffered_bytes() == 0;
+  if (is_stopped() || is_unchanged) co_return environment_.storage.check_result({});
+  co_return co_await write_descriptor();
+}
+
+Task<Result<void>> RaftReplica::write_descriptor() {
+  state_machine_->flush_to_store();
+  const raft::Log& log = consensus_.get_log();
+  descriptor_.set_write_number(write_number_);
+  proto::SnapshotMetadata& applied = *descriptor_.mutable_applied();
+  applied.set_last_index(applied_index_);
+  applied.set_last_term(log.get_term(applied_index_));
+  applied.set_source_term(get_term());
+  *applied.mutable_membership() = log.get_memberships_from(applied_index_).front();
+  *descriptor_.mutable_raft_state() = consensus_.get_state().to_proto(
+      std::min(applied_index_, log.find_suffix_start(kSavedLogBytes)));
+  const std::string descriptor_key = get_descriptor_key(get_group_id());
+  const std::string descriptor_value = descriptor_.SerializeAsString();
+  descriptor_.clear_raft_state();
+
+  std::vector<KeyValueUpdate> updates = store_.begin_flush();
+  updates.push_back({.key = descriptor_key, .value = descriptor_value});
+  QFS_CO_RETURN_IF_ERROR(co_await environment_.storage.write_updates(std::move(updates)));
+  store_.end_flush();
+  co_return Result<void>();
+}
+
+Task<void> RaftReplica::flush_write_buffer() {
+  std::ignore = co_await save_state();
+  is_flushing_write_buffer_ = false;
+  // Applying may have paused.
+  runtime_.schedule(apply_callback_);
+}
+
+Task<void> RaftReplica::persist_initial_state() {
+  if (!co_await save_state() || !co_await environment_.storage.flush_store()) co_return;
+  is_descriptor_durable_ = true;
+  descriptor_persisted_.notify_all();
+  update_consensus();
+}
+
+Task<Result<void>> RaftReplica::wait_until_initialized() {
+  co_await descriptor_persisted_.wait_until(
+      [this] { return is_descriptor_durable_ || is_stopped(); });
+  QFS_CO_RETURN_IF_ERROR(environment_.storage.check_result({}));
+  if (!is_descriptor_durable_) co_return make_unavailable_error();
+  co_return Result<void>();
+}
+
+Task<void> RaftReplica::replace_state_from_leader() {
+  if (const Result<void> result = co_await fetch_and_install_snapshot(); !result) {
+    QFS_LOG_WARNING("group_id={}: cannot install a snapshot: {}", get_group_id(),
+                    format_error(result.error()));
+  }
+  co_await runtime_.sleep_for(kSnapshotRetryDelay);
+  is_fetching_snapshot_ = false;
+}
+
+// The records are staged under a new data id, so that one descriptor write switches to them.
+Task<Result<void>> RaftReplica::fetch_and_install_snapshot() {
+  ReplicaStorage& storage = environment_.storage;
+  const std::optional<Peer> leader = environment_.cluster_view.find_peer(get_leader_id());
+  if (!leader) co_return make_unavailable_error();
+  const uint64_t data_id = runtime_.get_random();
+  absl::Cleanup erase_staged_records = [&] { storage.erase_data(data_id); };
+  proto::ReadSnapshotRequest request;
+  request.set_group_id(get_group_id());
+  proto::ReadSnapshotResponse page;
+  do {
+    QFS_CO_ASSIGN_OR_RETURN(page, co_await environment_.rpc_client.call(
+                                      *leader, kReadSnapshot, request,
+                                      runtime_.get_time() + kSnapshotPageTimeout, Lane::kBulk));
+    if (page.lineage() != descriptor_.lineage()) {
+      co_return make_error(ErrorCode::kConflict, "expected lineage={}, actual {}",
+                           descriptor_.lineage(), page.lineage());
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await storage.write_records(data_id, page.records()));
+    request.set_snapshot_id(page.snapshot_id());
+    request.set_start_key(page.next_key());
+  } while (!page.next_key().empty());
+
+  auto lock = co_await storage.lock_descriptors();
+  if (!update_consensus().install_snapshot(page.metadata())) co_return Result<void>();
+  std::move(erase_staged_records).Cancel();
+  is_descriptor_durable_ = false;
+  const uint64_t old_data_id = descriptor_.data_id();
+  descriptor_.set_data_id(data_id);
+  store_.reset(data_id);
+  applied_index_ = page.metadata().last_index();
+  abandon_proposals("a snapshot replaced the log");
+  state_machine_->handle_snapshot_installed();
+  read_progressed_.notify_all();
+  QFS_CO_RETURN_IF_ERROR(co_await write_descriptor());
+  storage.erase_data(old_data_id);
+  lock.reset();
+  QFS_CO_RETURN_IF_ERROR(co_await storage.flush_store());
+  is_descriptor_durable_ = true;
+  update_consensus();
+  QFS_LOG_INFO("group_id={}: installed a snapshot with last_index={}", get_group_id(),
+               page.metadata().last_index());
+  runtime_.get_metrics()
+      .get_counter("raft_installed_snapshots_total", "Snapshots that replaced a replica's state")
+      .Increment();
+  co_return Result<void>();
+}
+
+}  // namespace quorumfs

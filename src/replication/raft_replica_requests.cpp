@@ -1,0 +1,189 @@
+// The part of RaftReplica that serves proposals and read barriers.
+#include <absl/cleanup/cleanup.h>
+
+#include "replication/methods.h"
+#include "replication/raft_replica.h"
+
+namespace quorumfs {
+namespace {
+
+// Covers an election. The caller then tries another replica, in case this one is cut off.
+constexpr Duration kMaxLeaderWait = 500ms;
+constexpr Duration kMaxReadWait = 2s;
+// How long a forwarded proposal still waits for a leader that has been replaced.
+constexpr Duration kForwardingGracePeriod = 10ms;
+constexpr uint64_t kMaxPendingProposalBytes = 4 * kMaxCommandBytes;
+constexpr uint32_t kMaxWaitingBackgroundProposals = 256;
+
+Result<void> check_command_size(size_t size) {
+  if (size <= kMaxCommandBytes) return {};
+  return make_error(ErrorCode::kTooLarge, "command of {} bytes exceeds the limit of {}", size,
+                    kMaxCommandBytes);
+}
+
+}  // namespace
+
+Failure RaftReplica::make_unavailable_error() const {
+  return make_error(ErrorCode::kUnavailable, "group_id={}: node_id={:016x} {}", get_group_id(),
+                    environment_.node_id,
+                    is_stopped() ? "has stopped its replica" : "reaches no leader with a quorum");
+}
+
+// Leaves time for the refusal to reach the caller, so that it knows that nothing was applied.
+Deadline RaftReplica::get_leader_wait_deadline(Deadline deadline) const {
+  const TimePoint now = runtime_.get_time();
+  return now + std::min(kMaxLeaderWait, (deadline - now) / 2);
+}
+
+Task<Result<NodeId>> RaftReplica::wait_for_leader(Deadline deadline) {
+  const Deadline wait_deadline = get_leader_wait_deadline(deadline);
+  while (!is_stopped()) {
+    const NodeId leader_id = get_leader_id();
+    if (leader_id == environment_.node_id ? is_leader() : leader_id != 0) co_return leader_id;
+    if (!co_await leader_changed_.wait(wait_deadline)) break;
+  }
+  co_return make_unavailable_error();
+}
+
+Task<Result<std::string>> RaftReplica::propose(std::string command, Deadline deadline,
+                                               Priority priority) {
+  QFS_CO_RETURN_IF_ERROR(check_command_size(command.size()));
+  const Buffer shared_command = Buffer::copy_from(command);
+  const Deadline wait_deadline = get_leader_wait_deadline(deadline);
+  while (!is_stopped()) {
+    const auto leader = announced_leader_;
+    if (get_leader_id() != 0) {
+      Result<std::string> result =
+          co_await (consensus_.get_leader() != nullptr
+                        ? propose_as_leader(shared_command, deadline, priority)
+                        : forward_proposal(shared_command, deadline, priority));
+      if (!has_error(result, ErrorCode::kNotLeader)) co_return result;
+    }
+    if (leader == announced_leader_ && !co_await leader_changed_.wait(wait_deadline)) break;
+  }
+  co_return make_unavailable_error();
+}
+
+bool RaftReplica::is_overloaded() const {
+  const raft::Log& log = consensus_.get_log();
+  const uint64_t max_count = environment_.options.max_pending_proposals;
+  // The leader does not wait for its own disk, so that has a larger limit of its own.
+  const uint64_t durable_index = consensus_.get_state().get_durable_index();
+  return log.get_last_index() - applied_index_ >= max_count ||
+         log.get_bytes_after(applied_index_) >= kMaxPendingProposalBytes ||
+         log.get_bytes_after(durable_index) >= 4 * kMaxPendingProposalBytes;
+}
+
+Task<Result<std::string>> RaftReplica::propose_as_leader(Buffer command, Deadline deadline,
+                                                         Priority priority) {
+  QFS_CO_RETURN_IF_ERROR(check_command_size(command.size()));
+  const bool is_background = priority == Priority::kBackground;
+  background_proposal_count_ += is_background;
+  const absl::Cleanup end_proposal = [&] { background_proposal_count_ -= is_background; };
+  std::optional<Semaphore::Permit> background_slot;
+  if (is_background && background_proposal_count_ <= kMaxWaitingBackgroundProposals) {
+    background_slot = co_await background_slots_.acquire(1, get_leader_wait_deadline(deadline));
+  }
+  while (!is_stopped() && consensus_.get_leader() != nullptr &&
+         consensus_.get_leader()->is_transferring()) {
+    if (!co_await leader_changed_.wait(get_leader_wait_deadline(deadline))) {
+      co_return make_unavailable_error();
+    }
+  }
+  if (is_stopped() || consensus_.get_leader() == nullptr) {
+    co_return make_error(ErrorCode::kNotLeader, "node_id={:016x} does not lead group_id={}",
+                         environment_.node_id, get_group_id());
+  }
+  if ((is_background && !background_slot) || is_overloaded()) {
+    runtime_.get_metrics()
+        .get_counter("raft_refused_proposals_total", "Proposals refused because of overload")
+        .Increment();
+    co_return make_error(ErrorCode::kOverloaded, "group_id={} has {} unapplied entries",
+                         get_group_id(), consensus_.get_log().get_last_index() - applied_index_);
+  }
+
+  PendingProposal proposal;
+  proposal.position = {get_term(),
+                       update_consensus().get_leader()->append_command(std::move(command))};
+  pending_proposals_.push_back(proposal);
+  proposal_counter_.Increment();
+  co_await proposal.completed.wait(deadline);
+  if (proposal.result) co_return std::move(*proposal.result);
+  co_return make_error(ErrorCode::kOutcomeUnknown,
+                       "group_id={}: log_index={} was not committed before the deadline",
+                       get_group_id(), proposal.position.index);
+}
+
+void RaftReplica::complete_proposal(Result<std::string> result) {
+  PendingProposal& proposal = pending_proposals_.front();
+  pending_proposals_.pop_front();
+  proposal.result = std::move(result);
+  proposal.completed.notify_one();
+}
+
+void RaftReplica::abandon_proposals(std::string_view reason) {
+  while (!pending_proposals_.empty()) {
+    complete_proposal(
+        make_error(ErrorCode::kOutcomeUnknown, "group_id={}: {}", get_group_id(), reason));
+  }
+}
+
+// Returns once a later term has a leader, so that a retry can succeed.
+Task<void> RaftReplica::wait_for_leader_change(uint64_t term) {
+  while (!is_stopped() && (get_term() == term || get_leader_id() == 0)) {
+    co_await leader_changed_.wait();
+  }
+  co_await runtime_.sleep_for(kForwardingGracePeriod);
+}
+
+Task<Result<std::string>> RaftReplica::forward_proposal(Buffer command, Deadline deadline,
+                                                        Priority priority) {
+  const std::optional<Peer> leader = environment_.cluster_view.find_peer(get_leader_id());
+  if (!leader) co_return make_unavailable_error();
+  proto::ForwardProposalRequest request;
+  request.set_group_id(get_group_id());
+  request.set_is_background(priority == Priority::kBackground);
+
+  std::optional<Result<Envelope<proto::Empty>>> response;
+  Event has_ended;
+  const auto call_leader = [&]() -> Task<void> {
+    response = co_await environment_.rpc_client.call_with_payload(*leader, kForwardProposal,
+                                                                  request, command, deadline);
+    has_ended.set();
+  };
+  const auto watch_leader = [&, term = get_term()]() -> Task<void> {
+    co_await wait_for_leader_change(term);
+    has_ended.set();
+  };
+  TaskScope scope(runtime_);
+  scope.spawn(call_leader());
+  scope.spawn(watch_leader());
+  co_await has_ended.wait();
+
+  if (response && *response) co_return std::string((*response)->payload.get_view());
+  Error error = response ? response->error() : Error{ErrorCode::kNoResponse, "leader changed"};
+  if (error.code == ErrorCode::kNotSent) error.code = ErrorCode::kNotLeader;
+  if (error.code != ErrorCode::kNotLeader && error.code != ErrorCode::kUnavailable &&
+      error.code != ErrorCode::kOverloaded) {
+    error.code = ErrorCode::kOutcomeUnknown;
+  }
+  co_return Failure(std::move(error));
+}
+
+Task<Result<void>> RaftReplica::wait_for_read_barrier(Deadline deadline) {
+  if (is_stopped()) co_return make_unavailable_error();
+  // Bounds the wait of a caller without a deadline, and the number of waiters.
+  deadline = std::min(deadline, runtime_.get_time() + kMaxReadWait);
+  const uint64_t read_id = update_consensus().request_read();
+  while (!is_stopped() && consensus_.get_confirmed_read().read_id < read_id) {
+    if (!co_await read_progressed_.wait(deadline)) co_return make_unavailable_error();
+  }
+  const uint64_t read_index = consensus_.get_confirmed_read().index;
+  while (!is_stopped() && applied_index_ < read_index) {
+    if (!co_await read_progressed_.wait(deadline)) co_return make_unavailable_error();
+  }
+  if (is_stopped()) co_return make_unavailable_error();
+  co_return Result<void>();
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,264 @@
+#include "replication/replica_set.h"
+
+#include <set>
+
+#include "common/log.h"
+
+namespace quorumfs {
+namespace {
+
+// The base is not 0, so that an empty replica always starts from a snapshot.
+proto::RaftState make_initial_state(raft::Membership membership, uint64_t base_index) {
+  proto::RaftState state;
+  state.set_term(1);
+  state.set_base_term(1);
+  state.set_base_index(base_index);
+  *state.mutable_base_membership() = std::move(membership);
+  return state;
+}
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(ReplicaEnvironment& environment)
+    : environment_(environment), storage_(environment.storage), tasks_(environment.runtime) {}
+
+// Leader tasks may refer to other replicas, so all stop before any is destroyed.
+ReplicaSet::~ReplicaSet() { stop_replicas(); }
+
+Result<void> ReplicaSet::open() {
+  QFS_ASSIGN_OR_RETURN(std::vector<StoredReplica> stored_replicas,
+                       storage_.open(environment_.options));
+  for (StoredReplica& stored : stored_replicas) {
+    const GroupId group_id = stored.descriptor.group_id();
+    if (stored.has_lost_writes) {
+      QFS_LOG_WARNING("group_id={}: the journal is damaged after last_index={}", group_id,
+                      stored.raft_state.get_log().get_last_index());
+      start_new_replica(std::move(stored), raft::StartMode::kRestart);
+    } else {
+      replicas_[group_id] =
+          std::make_shared<RaftReplica>(environment_, std::move(stored), raft::StartMode::kRestart);
+      replicas_[group_id]->resume();
+    }
+  }
+  is_open_ = true;
+  tasks_.spawn(follow_cluster_map());
+  tasks_.spawn(run_checkpoints());
+  return {};
+}
+
+void ReplicaSet::stop_replicas() {
+  tasks_.cancel_all();
+  for (const auto& [group_id, replica] : replicas_) replica->stop();
+}
+
+Result<std::shared_ptr<RaftReplica>> ReplicaSet::get_replica(GroupId group_id) const {
+  const auto found = replicas_.find(group_id);
+  if (found != replicas_.end() && !found->second->is_stopped()) return found->second;
+  return make_error(ErrorCode::kUnavailable, "node_id={:016x} runs no replica of group_id={}",
+                    environment_.node_id, group_id);
+}
+
+void ReplicaSet::deliver_message(NodeId sender_id, const proto::RaftMessage& message) {
+  const auto found = replicas_.find(message.group_id());
+  if (found == replicas_.end()) return environment_.cluster_view.request_refresh();
+  const uint64_t lineage = found->second->get_descriptor().lineage();
+  if (message.lineage() == lineage) {
+    found->second->handle_message(sender_id, message);
+  } else if (message.lineage() > lineage && !found->second->is_stopped()) {
+    QFS_LOG_WARNING("group_id={}: lineage={} of node_id={:016x} supersedes this replica",
+                    message.group_id(), message.lineage(), sender_id);
+    start_empty_replica(message.group_id(), message.lineage());
+  }
+}
+
+void ReplicaSet::avoid_leadership() {
+  avoids_leadership_ = true;
+  for (const auto& [group_id, replica] : replicas_) {
+    replica->update_consensus().demote_until(kNoDeadline);
+  }
+}
+
+StoredReplica ReplicaSet::make_stored_replica(GroupId group_id, uint64_t lineage,
+                                              const proto::RaftState& state) {
+  proto::ReplicaDescriptor descriptor;
+  descriptor.set_group_id(group_id);
+  descriptor.set_lineage(lineage);
+  descriptor.set_instance_id(environment_.runtime.get_random());
+  descriptor.set_data_id(environment_.runtime.get_random());
+  descriptor.mutable_applied()->set_last_index(state.base_index());
+  return {std::move(descriptor), raft::DurableState::from_proto(state).value()};
+}
+
+std::shared_ptr<RaftReplica> ReplicaSet::start_new_replica(StoredReplica stored,
+                                                           raft::StartMode mode,
+                                                           std::string_view initial_command) {
+  auto replica = std::make_shared<RaftReplica>(environment_, std::move(stored), mode);
+  const auto old_replica = std::exchange(replicas_[replica->get_group_id()], replica);
+  if (old_replica) old_replica->stop();
+  replica->initialize(initial_command);
+  if (avoids_leadership_) replica->update_consensus().demote_until(kNoDeadline);
+  if (old_replica &&
+      old_replica->get_descriptor().data_id() != replica->get_descriptor().data_id()) {
+    tasks_.spawn(erase_replaced_replica(old_replica, replica));
+  }
+  return replica;
+}
+
+// Even an empty replica recovers first: the disk may have lost an earlier one.
+void ReplicaSet::start_empty_replica(GroupId group_id, uint64_t lineage) {
+  start_new_replica(make_stored_replica(group_id, lineage, {}), raft::StartMode::kRestart);
+}
+
+Task<void> ReplicaSet::erase_replaced_replica(std::shared_ptr<RaftReplica> old_replica,
+                                              std::shared_ptr<RaftReplica> new_replica) {
+  if (co_await new_replica->wait_until_initialized()) old_replica->erase_records_on_destruction();
+}
+
+Task<Result<void>> ReplicaSet::delete_replica(GroupId group_id) {
+  QFS_LOG_INFO("group_id={}: deleting the replica", group_id);
+  const std::shared_ptr<RaftReplica> replica = std::move(replicas_.extract(group_id).mapped());
+  replica->stop();
+  const auto lock = co_await storage_.lock_descriptors();
+  const std::string key = get_descriptor_key(group_id);
+  std::vector<KeyValueUpdate> updates{{KeyValueUpdate::Kind::kErase, key}};
+  QFS_CO_RETURN_IF_ERROR(co_await storage_.write_updates(std::move(updates)));
+  replica->erase_records_on_destruction();
+  co_return Result<void>();
+}
+
+Task<void> ReplicaSet::follow_cluster_map() {
+  ClusterView& cluster_view = environment_.cluster_view;
+  while (true) {
+    const std::shared_ptr<const proto::ClusterMap> map = cluster_view.get_map();
+    for (const proto::GroupRecord& group : map->groups()) {
+      const bool is_member = std::ranges::count(group.member_ids(), environment_.node_id) > 0;
+      if (is_member == replicas_.contains(group.group_id())) continue;
+      if (is_member) {
+        start_empty_replica(group.group_id(), 0);
+      } else if (!co_await delete_replica(group.group_id())) {
+        co_return;
+      }
+    }
+    if (map == cluster_view.get_map()) co_await cluster_view.get_change_queue().wait();
+  }
+}
+
+Task<void> ReplicaSet::run_checkpoints() {
+  Journal& journal = storage_.get_journal();
+  while (true) {
+    co_await journal.wait_until_checkpoint_needed();
+    const uint64_t sequence = journal.get_last_sequence();
+    const Replicas replicas = replicas_;
+    for (const auto& [group_id, replica] : replicas) {
+      if (!co_await replica->save_state()) co_return;
+    }
+    if (!co_await storage_.flush_store() ||
+        !storage_.check_result(co_await journal.release_records(sequence))) {
+      co_return;
+    }
+  }
+}
+
+Task<Result<void>> ReplicaSet::found_group(GroupId group_id, std::vector<NodeId> voter_ids,
+                                           std::string initial_command) {
+  if (!is_open_) co_return make_error(ErrorCode::kUnavailable, "the group host has not started");
+  QFS_CO_RETURN_IF_ERROR(storage_.check_result({}));
+  if (std::ranges::count(voter_ids, environment_.node_id) != 1 ||
+      std::set(voter_ids.begin(), voter_ids.end()).size() != voter_ids.size()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "voter_ids of group_id={} must be distinct and contain node_id={:016x}",
+                         group_id, environment_.node_id);
+  }
+  // The cluster map may have arrived first and started an empty replica.
+  std::shared_ptr<RaftReplica> replica = get_replica(group_id).value_or(nullptr);
+  if (!replica || (replica->get_consensus().get_log().get_last_index() == 0 &&
+                   replica->get_consensus().is_recovering())) {
+    const proto::RaftState state = make_initial_state(raft::make_membership(voter_ids), 1);
+    replica = start_new_replica(make_stored_replica(group_id, 0, state), raft::StartMode::kFounding,
+                                initial_command);
+  }
+  co_return co_await replica->wait_until_initialized();
+}
+
+Result<raft::Membership> ReplicaSet::make_recovery_membership(GroupId group_id) const {
+  const proto::GroupRecord* group = environment_.cluster_view.find_group(group_id);
+  if (group == nullptr) {
+    return make_error(ErrorCode::kNotFound, "group_id={} is not in the cluster map", group_id);
+  }
+  raft::Membership membership;
+  *membership.mutable_learner_ids() = group->member_ids();
+  return raft::assign_role(membership, environment_.node_id, raft::MemberRole::kVoter);
+}
+
+// The wall clock orders two recoveries of which the second does not know the first.
+uint64_t ReplicaSet::get_next_lineage(const RaftReplica& replica) const {
+  return std::max<int64_t>(replica.get_descriptor().lineage() + 1,
+                           environment_.runtime.get_wall_time_ns() / 1'000'000'000);
+}
+
+Task<Result<proto::ImportGroupResponse>> ReplicaSet::import_records(
+    proto::ImportGroupRequest request) {
+  const GroupId group_id = request.group_id();
+  QFS_CO_RETURN_IF_ERROR(get_replica(group_id));
+  auto lock = co_await storage_.lock_descriptors();
+  uint64_t& current_id = import_ids_[group_id];
+  if (request.import_id() == 0) {
+    if (current_id != 0) storage_.erase_data(current_id);
+    current_id = environment_.runtime.get_random() | 1;
+  } else if (request.import_id() != current_id) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "import_id={:016x} of group_id={} is not in progress", request.import_id(),
+                         group_id);
+  }
+  proto::ImportGroupResponse response;
+  response.set_import_id(current_id);
+  QFS_CO_RETURN_IF_ERROR(co_await storage_.write_records(current_id, request.records()));
+  if (!request.is_last()) co_return response;
+
+  QFS_CO_ASSIGN_OR_RETURN(const auto old_replica, get_replica(group_id));
+  QFS_CO_ASSIGN_OR_RETURN(raft::Membership membership, make_recovery_membership(group_id));
+  const uint64_t last_index =
+      std::max(request.last_index(), old_replica->get_consensus().get_log().get_last_index());
+  StoredReplica stored = make_stored_replica(group_id, get_next_lineage(*old_replica),
+                                             make_initial_state(membership, last_index + 1));
+  stored.descriptor.set_data_id(std::exchange(current_id, 0));
+  QFS_LOG_WARNING("group_id={}: replacing the state with imported records", group_id);
+  const auto replica = start_new_replica(std::move(stored), raft::StartMode::kFounding);
+  lock.reset();
+  QFS_CO_RETURN_IF_ERROR(co_await replica->wait_until_initialized());
+  co_return response;
+}
+
+Task<Result<void>> ReplicaSet::recover_group(GroupId group_id) {
+  QFS_CO_ASSIGN_OR_RETURN(const auto old_replica, get_replica(group_id));
+  auto lock = co_await storage_.lock_descriptors();
+  const raft::Consensus& consensus = old_replica->get_consensus();
+  if (consensus.get_leader_id() != 0 || old_replica->is_stopped()) {
+    co_return make_error(ErrorCode::kBusy, "group_id={} has a leader, node_id={:016x}", group_id,
+                         consensus.get_leader_id());
+  }
+  if (consensus.get_log().get_last_index() == 0) {
+    co_return make_error(ErrorCode::kNotFound, "the replica of group_id={} is empty", group_id);
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const raft::Membership membership, make_recovery_membership(group_id));
+  old_replica->stop();
+  QFS_CO_RETURN_IF_ERROR(co_await old_replica->write_descriptor());
+
+  const proto::ReplicaDescriptor& old_descriptor = old_replica->get_descriptor();
+  proto::RaftState state = consensus.get_state().to_proto(old_descriptor.applied().last_index());
+  state.set_term(state.term() + 1);
+  state.set_voted_for(0);
+  raft::encode_entry({state.term(), raft::EntryKind::kMembership,
+                      Buffer::copy_from(membership.SerializeAsString())},
+                     *state.mutable_entries());
+  state.set_commit_index(consensus.get_log().get_last_index() + 1);
+  StoredReplica stored = make_stored_replica(group_id, get_next_lineage(*old_replica), state);
+  stored.descriptor.set_data_id(old_descriptor.data_id());
+  QFS_LOG_WARNING("group_id={}: recovering as the only voter, with last_index={}", group_id,
+                  consensus.get_log().get_last_index());
+  const auto replica = start_new_replica(std::move(stored), raft::StartMode::kFounding);
+  lock.reset();
+  co_return co_await replica->wait_until_initialized();
+}
+
+}  // namespace quorumfs

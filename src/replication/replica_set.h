@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "replication/raft_replica.h"
+
+namespace quorumfs {
+
+// Creates, replaces and deletes the replicas of a node, and checkpoints their journal.
+class ReplicaSet {
+ public:
+  using Replicas = std::map<GroupId, std::shared_ptr<RaftReplica>>;
+
+  explicit ReplicaSet(ReplicaEnvironment& environment);
+  ~ReplicaSet();
+
+  // Recovers the replicas from the disk, and then follows the cluster map. Blocks.
+  Result<void> open();
+  void stop_replicas();
+
+  const Replicas& get_replicas() const { return replicas_; }
+  // Errors: kUnavailable if the node has no running replica of the group.
+  Result<std::shared_ptr<RaftReplica>> get_replica(GroupId group_id) const;
+
+  // A message of a higher lineage replaces the replica with an empty one.
+  void deliver_message(NodeId sender_id, const proto::RaftMessage& message);
+  // Demotes all present and future replicas.
+  void avoid_leadership();
+
+  // See GroupHost::found_group(), kImportGroup and kRecoverGroup.
+  Task<Result<void>> found_group(GroupId group_id, std::vector<NodeId> voter_ids,
+                                 std::string initial_command);
+  Task<Result<proto::ImportGroupResponse>> import_records(proto::ImportGroupRequest request);
+  Task<Result<void>> recover_group(GroupId group_id);
+
+ private:
+  StoredReplica make_stored_replica(GroupId group_id, uint64_t lineage,
+                                    const proto::RaftState& state);
+  std::shared_ptr<RaftReplica> start_new_replica(StoredReplica stored, raft::StartMode mode,
+                                                 std::string_view initial_command = {});
+  void start_empty_replica(GroupId group_id, uint64_t lineage);
+  // Returns a membership with this node as the only voter and the map's other members as learners.
+  Result<raft::Membership> make_recovery_membership(GroupId group_id) const;
+  uint64_t get_next_lineage(const RaftReplica& replica) const;
+  static Task<void> erase_replaced_replica(std::shared_ptr<RaftReplica> old_replica,
+                                           std::shared_ptr<RaftReplica> new_replica);
+  Task<Result<void>> delete_replica(GroupId group_id);
+  Task<void> follow_cluster_map();
+  Task<void> run_checkpoints();
+
+  ReplicaEnvironment& environment_;
+  ReplicaStorage& storage_;
+  Replicas replicas_;
+  // The data id of each unfinished import, which is also its import id.
+  std::map<GroupId, uint64_t> import_ids_;
+  bool is_open_ = false;
+  bool avoids_leadership_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,216 @@
+#include "replication/replica_storage.h"
+
+#include <set>
+
+#include "common/key_encoding.h"
+#include "common/log.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr char kDirectory[] = "replication";
+constexpr char kJournalPath[] = "replication/journal";
+constexpr char kStorePath[] = "replication/store";
+constexpr char kReservePath[] = "replication/reserve";
+
+constexpr std::string_view kFormatVersion = "1";
+constexpr std::string_view kFormatVersionKey = "V";
+constexpr char kDescriptorTag = 'D';
+constexpr char kDataTag = 'S';
+
+// A journal record is the instance id, the write number and these flags, followed by a part of a
+// RaftWrite. The parts of one write are consecutive records.
+constexpr size_t kRecordHeaderBytes = 17;
+constexpr uint8_t kFirstPartFlag = 1;
+constexpr uint8_t kLastPartFlag = 2;
+
+}  // namespace
+
+std::string get_descriptor_key(GroupId group_id) { return encode_key(kDescriptorTag, group_id); }
+
+std::string get_data_prefix(uint64_t data_id) { return encode_key(kDataTag, data_id); }
+
+ReplicaStorage::ReplicaStorage(Runtime& runtime, Disk& disk, std::function<void()> failure_handler)
+    : runtime_(runtime), disk_(disk), failure_handler_(std::move(failure_handler)) {}
+
+Result<std::vector<StoredReplica>> ReplicaStorage::open(const ReplicationOptions& options) {
+  QFS_RETURN_IF_ERROR(disk_.create_directory(kDirectory));
+  QFS_RETURN_IF_ERROR(update_restart_reserve(options.restart_reserve_bytes));
+  QFS_ASSIGN_OR_RETURN(store_, disk_.open_key_value_store(kStorePath));
+  QFS_RETURN_IF_ERROR(check_format_version());
+  QFS_ASSIGN_OR_RETURN(ReplicasByInstance replicas, read_descriptors());
+  QFS_RETURN_IF_ERROR(open_journal(options.journal_bytes, replicas));
+  QFS_RETURN_IF_ERROR(erase_unreferenced_data(replicas));
+  std::vector<StoredReplica> result;
+  result.reserve(replicas.size());
+  for (auto& [instance_id, replica] : replicas) result.push_back(std::move(replica));
+  return result;
+}
+
+// Opening the store writes a few files, which would fail on a full disk.
+Result<void> ReplicaStorage::update_restart_reserve(uint64_t reserve_bytes) {
+  QFS_ASSIGN_OR_RETURN(const DiskUsage usage, disk_.get_usage());
+  if (usage.available_bytes < reserve_bytes) {
+    QFS_LOG_WARNING("available_bytes={}: releasing {}", usage.available_bytes, kReservePath);
+    return disk_.remove_file(kReservePath);
+  }
+  if (reserve_bytes == 0 || usage.available_bytes < 4 * reserve_bytes) return {};
+  QFS_ASSIGN_OR_RETURN(const auto file, disk_.open_file(kReservePath, {.create = true}));
+  QFS_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  if (size >= reserve_bytes) return {};
+  return file->write(size, std::string(reserve_bytes - size, '\0'));
+}
+
+Result<void> ReplicaStorage::check_format_version() {
+  QFS_ASSIGN_OR_RETURN(const std::optional<std::string> version, store_->get(kFormatVersionKey));
+  if (!version) {
+    const KeyValueUpdate update{.key = kFormatVersionKey, .value = kFormatVersion};
+    return store_->write({&update, 1});
+  }
+  if (*version == kFormatVersion) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "{} has format version {}; this release reads version {}", kStorePath, *version,
+                    kFormatVersion);
+}
+
+Result<ReplicaStorage::ReplicasByInstance> ReplicaStorage::read_descriptors() {
+  std::vector<std::string> values;
+  const std::string prefix = encode_key(kDescriptorTag);
+  QFS_RETURN_IF_ERROR(
+      store_->scan(prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view value) {
+        values.emplace_back(value);
+        return true;
+      }));
+  ReplicasByInstance replicas;
+  for (const std::string& value : values) {
+    proto::ReplicaDescriptor descriptor;
+    if (!descriptor.ParseFromString(value)) {
+      return make_error(ErrorCode::kCorruption, "{} has a malformed descriptor", kStorePath);
+    }
+    QFS_ASSIGN_OR_RETURN(auto state, raft::DurableState::from_proto(descriptor.raft_state()));
+    descriptor.clear_raft_state();
+    replicas.emplace(descriptor.instance_id(), StoredReplica{descriptor, std::move(state)});
+  }
+  return replicas;
+}
+
+Result<void> ReplicaStorage::open_journal(uint64_t journal_bytes, ReplicasByInstance& replicas) {
+  std::string encoded_write;
+  bool has_first_part = false;
+  const auto replay_record = [&](const JournalRecord& journal_record) -> Result<void> {
+    const std::string_view record = journal_record.bytes;
+    if (record.size() < kRecordHeaderBytes) {
+      return make_error(ErrorCode::kCorruption, "{} has a record of {} bytes", kJournalPath,
+                        record.size());
+    }
+    const auto found = replicas.find(decode_key_integer<uint64_t>(record, 0));
+    const auto write_number = decode_key_integer<uint64_t>(record, 8);
+    const auto flags = decode_key_integer<uint8_t>(record, 16);
+    if (journal_record.follows_gap) has_first_part = false;
+    if (found == replicas.end()) return {};
+    proto::ReplicaDescriptor& descriptor = found->second.descriptor;
+    if (write_number <= descriptor.write_number()) return {};
+    if ((flags & kFirstPartFlag) != 0) {
+      has_first_part = true;
+      encoded_write.clear();
+    }
+    found->second.has_lost_writes |=
+        !has_first_part || write_number != descriptor.write_number() + 1;
+    if (found->second.has_lost_writes) {
+      descriptor.set_write_number(write_number);
+      return {};
+    }
+    encoded_write += record.substr(kRecordHeaderBytes);
+    if ((flags & kLastPartFlag) == 0) return {};
+    proto::RaftWrite write;
+    if (!write.ParseFromString(encoded_write)) {
+      return make_error(ErrorCode::kCorruption, "{}: write_number={} of group_id={} is malformed",
+                        kJournalPath, write_number, descriptor.group_id());
+    }
+    descriptor.set_write_number(write_number);
+    return found->second.raft_state.replay_write(write);
+  };
+  QFS_ASSIGN_OR_RETURN(journal_,
+                       Journal::open(runtime_, disk_, kJournalPath, journal_bytes, replay_record));
+  return {};
+}
+
+Result<void> ReplicaStorage::erase_unreferenced_data(const ReplicasByInstance& replicas) {
+  std::set<uint64_t> referenced_ids;
+  for (const auto& [instance_id, replica] : replicas) {
+    referenced_ids.insert(replica.descriptor.data_id());
+  }
+  std::string begin = encode_key(kDataTag);
+  const std::string end = get_prefix_end(begin);
+  while (true) {
+    std::optional<uint64_t> data_id;
+    QFS_RETURN_IF_ERROR(store_->scan(begin, end, [&](std::string_view key, std::string_view) {
+      data_id = decode_key_integer<uint64_t>(key, 1);
+      return false;
+    }));
+    if (!data_id) return check_result({});
+    if (!referenced_ids.contains(*data_id)) erase_data(*data_id);
+    begin = get_prefix_end(get_data_prefix(*data_id));
+  }
+}
+
+uint64_t ReplicaStorage::append_write(uint64_t instance_id, uint64_t write_number,
+                                      const proto::RaftWrite& write) {
+  write.SerializeToString(&write_buffer_);
+  std::string_view remaining = write_buffer_;
+  const size_t max_part_bytes = journal_->get_max_record_bytes() - kRecordHeaderBytes;
+  for (uint8_t flags = kFirstPartFlag;; flags = 0) {
+    const std::string_view part = remaining.substr(0, max_part_bytes);
+    remaining.remove_prefix(part.size());
+    if (remaining.empty()) flags |= kLastPartFlag;
+    const uint64_t sequence =
+        journal_->append_record({encode_key(instance_id), encode_key(write_number, flags), part});
+    if (remaining.empty()) return sequence;
+  }
+}
+
+Task<Result<void>> ReplicaStorage::wait_until_durable(uint64_t sequence) {
+  co_return check_result(co_await journal_->wait_until_durable(sequence));
+}
+
+Task<Result<void>> ReplicaStorage::write_updates(std::vector<KeyValueUpdate> updates) {
+  QFS_CO_RETURN_IF_ERROR(check_result({}));
+  co_return check_result(co_await disk_.run([&] { return store_->write(updates); }));
+}
+
+Task<Result<void>> ReplicaStorage::write_records(
+    uint64_t data_id, const google::protobuf::RepeatedPtrField<proto::KeyValueRecord>& records) {
+  const std::string prefix = get_data_prefix(data_id);
+  std::vector<std::string> keys;
+  std::vector<KeyValueUpdate> updates;
+  keys.reserve(records.size());
+  for (const proto::KeyValueRecord& record : records) {
+    updates.push_back({.key = keys.emplace_back(prefix + record.key()), .value = record.value()});
+  }
+  co_return co_await write_updates(std::move(updates));
+}
+
+Task<Result<void>> ReplicaStorage::flush_store() {
+  QFS_CO_RETURN_IF_ERROR(check_result({}));
+  co_return check_result(co_await disk_.run([this] { return store_->flush(); }));
+}
+
+void ReplicaStorage::erase_data(uint64_t data_id) {
+  if (failure_) return;
+  const std::string begin = get_data_prefix(data_id);
+  const std::string end = get_prefix_end(begin);
+  const KeyValueUpdate update{KeyValueUpdate::Kind::kEraseRange, begin, end};
+  std::ignore = check_result(store_->write({&update, 1}));
+}
+
+Result<void> ReplicaStorage::check_result(Result<void> result) {
+  if (!result && !failure_) {
+    failure_ = std::move(result.error());
+    QFS_LOG_ERROR("stopping all replicas after a disk error: {}", format_error(*failure_));
+    failure_handler_();
+  }
+  if (failure_) return Failure(*failure_);
+  return {};
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "common/ids.h"
+#include "io/journal.h"
+#include "proto/raft.pb.h"
+#include "raft/durable_state.h"
+#include "replication/options.h"
+
+namespace quorumfs {
+
+std::string get_descriptor_key(GroupId group_id);
+// The keys of a state machine's records are this prefix followed by the state machine's key.
+std::string get_data_prefix(uint64_t data_id);
+
+struct StoredReplica {
+  // Its raft_state is superseded by `raft_state`.
+  proto::ReplicaDescriptor descriptor;
+  raft::DurableState raft_state;
+  // The journal was damaged, so `raft_state` is older than it was. The descriptor's write_number
+  // covers the unusable records, and must be durable before the replica writes new ones.
+  bool has_lost_writes = false;
+};
+
+// The journal and the key-value store that a node's replicas share. The first error of either is
+// permanent. docs/design/replication.md describes the formats.
+class ReplicaStorage {
+ public:
+  // `failure_handler` is called once, inside the call that detects the error.
+  ReplicaStorage(Runtime& runtime, Disk& disk, std::function<void()> failure_handler);
+
+  // Returns each replica's descriptor with its journal records replayed. Blocks.
+  Result<std::vector<StoredReplica>> open(const ReplicationOptions& options);
+
+  // Returns the sequence number for wait_until_durable().
+  uint64_t append_write(uint64_t instance_id, uint64_t write_number, const proto::RaftWrite& write);
+  Task<Result<void>> wait_until_durable(uint64_t sequence);
+  Journal& get_journal() { return *journal_; }
+
+  KeyValueStore& get_store() { return *store_; }
+  Disk& get_disk() { return disk_; }
+  // Held while a descriptor is built and written, so that descriptors are written in order.
+  Task<std::optional<Semaphore::Permit>> lock_descriptors() { return descriptor_mutex_.acquire(); }
+  // These three run on a worker thread.
+  Task<Result<void>> write_updates(std::vector<KeyValueUpdate> updates);
+  Task<Result<void>> write_records(
+      uint64_t data_id, const google::protobuf::RepeatedPtrField<proto::KeyValueRecord>& records);
+  Task<Result<void>> flush_store();
+  // Erases records that no descriptor refers to. It is not durable; open() repeats it.
+  void erase_data(uint64_t data_id);
+
+  // Records the error of `result`, if it has one.
+  Result<void> check_result(Result<void> result);
+  const std::optional<Error>& get_failure() const { return failure_; }
+
+ private:
+  using ReplicasByInstance = std::map<uint64_t, StoredReplica>;
+
+  Result<void> update_restart_reserve(uint64_t reserve_bytes);
+  Result<void> check_format_version();
+  Result<ReplicasByInstance> read_descriptors();
+  Result<void> open_journal(uint64_t journal_bytes, ReplicasByInstance& replicas);
+  Result<void> erase_unreferenced_data(const ReplicasByInstance& replicas);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  std::function<void()> failure_handler_;
+  std::unique_ptr<KeyValueStore> store_;
+  std::unique_ptr<Journal> journal_;
+  Semaphore descriptor_mutex_{1};
+  std::string write_buffer_;
+  std::optional<Error> failure_;
+};
+
+}  // namespace quorumfs

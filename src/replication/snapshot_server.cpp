@@ -1,0 +1,85 @@
+#include "replication/snapshot_server.h"
+
+#include "common/key_encoding.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kMaxSnapshotCount = 64;
+constexpr Duration kSnapshotLifetime = 30s;
+constexpr size_t kPageBytes = 256 << 10;
+constexpr size_t kRecordOverheadBytes = 16;
+
+Result<void> fill_page(const KeyValueReader& reader, uint64_t data_id, std::string_view start_key,
+                       proto::ReadSnapshotResponse& page) {
+  const std::string prefix = get_data_prefix(data_id);
+  size_t byte_count = 0;
+  return reader.scan(encode_key(prefix, start_key), get_prefix_end(prefix),
+                     [&](std::string_view key, std::string_view value) {
+                       key.remove_prefix(prefix.size());
+                       if (byte_count >= kPageBytes) {
+                         page.set_next_key(std::string(key));
+                         return false;
+                       }
+                       proto::KeyValueRecord& record = *page.add_records();
+                       record.set_key(std::string(key));
+                       record.set_value(std::string(value));
+                       byte_count += key.size() + value.size() + kRecordOverheadBytes;
+                       return true;
+                     });
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> SnapshotServer::create_snapshot(RaftReplica& replica) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.save_state());
+  if (snapshots_.size() >= kMaxSnapshotCount) {
+    co_return make_error(ErrorCode::kOverloaded, "{} snapshots are open", snapshots_.size());
+  }
+  auto snapshot = std::make_shared<Snapshot>();
+  snapshot->reader = storage_.get_store().create_snapshot();
+  QFS_CO_ASSIGN_OR_RETURN(const std::optional<std::string> value,
+                          snapshot->reader->get(get_descriptor_key(replica.get_group_id())));
+  if (!value || !snapshot->descriptor.ParseFromString(*value) || replica.is_stopped()) {
+    co_return make_error(ErrorCode::kUnavailable, "the replica of group_id={} has stopped",
+                         replica.get_group_id());
+  }
+  snapshot->descriptor.clear_raft_state();
+  const uint64_t snapshot_id = runtime_.get_random() | 1;
+  snapshots_[snapshot_id] = std::move(snapshot);
+  co_return snapshot_id;
+}
+
+Task<Result<proto::ReadSnapshotResponse>> SnapshotServer::read_page(
+    RaftReplica& replica, proto::ReadSnapshotRequest request, Deadline deadline) {
+  uint64_t snapshot_id = request.snapshot_id();
+  if (snapshot_id == 0) {
+    if (request.is_linearizable()) {
+      QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+    }
+    QFS_CO_ASSIGN_OR_RETURN(snapshot_id, co_await create_snapshot(replica));
+  }
+  const auto found = snapshots_.find(snapshot_id);
+  if (found == snapshots_.end() || found->second->descriptor.group_id() != request.group_id()) {
+    co_return make_error(ErrorCode::kNotFound, "snapshot_id={:016x} of group_id={} has expired",
+                         snapshot_id, request.group_id());
+  }
+  const std::shared_ptr<Snapshot> snapshot = found->second;
+  snapshot->expiry_time = runtime_.get_time() + kSnapshotLifetime;
+  proto::ReadSnapshotResponse page;
+  page.set_snapshot_id(snapshot_id);
+  page.set_lineage(snapshot->descriptor.lineage());
+  *page.mutable_metadata() = snapshot->descriptor.applied();
+  QFS_CO_RETURN_IF_ERROR(storage_.check_result(co_await storage_.get_disk().run([&] {
+    return fill_page(*snapshot->reader, snapshot->descriptor.data_id(), request.start_key(), page);
+  })));
+  if (page.next_key().empty()) snapshots_.erase(snapshot_id);
+  co_return page;
+}
+
+void SnapshotServer::drop_expired_snapshots() {
+  std::erase_if(snapshots_,
+                [&](const auto& item) { return item.second->expiry_time <= runtime_.get_time(); });
+}
+
+}  // namespace quorumfs

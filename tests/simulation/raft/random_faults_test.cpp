@@ -1,0 +1,210 @@
+// Random faults, reproducible from a seed. QUORUMFS_FIRST_SEED and QUORUMFS_SEED_COUNT select the
+// seeds.
+#include <gtest/gtest.h>
+
+#include "raft_cluster.h"
+#include "support/seeds.h"
+
+namespace quorumfs::raft {
+namespace {
+
+constexpr int kMinVoterCount = 3;
+
+class RandomFaultRun {
+ public:
+  explicit RandomFaultRun(uint64_t seed)
+      : voter_count_(kMinVoterCount + 2 * (seed % 4)),
+        node_count_(voter_count_ + 2),
+        cluster_(seed, voter_count_, node_count_, make_options(seed)),
+        old_disks_(node_count_ + 1) {}
+
+  void inject_faults(int step_count) {
+    for (int step = 0; step < step_count; ++step) {
+      for (NodeId node_id = 1; node_id <= node_count_; ++node_id) {
+        if (cluster_.draw_event(0.7)) cluster_.propose(node_id);
+        if (cluster_.draw_event(0.1)) cluster_.start_read(node_id);
+        if (!is_running(node_id) && cluster_.draw_event(0.1)) cluster_.start(node_id);
+      }
+      if (cluster_.draw_event(0.25)) inject_fault();
+      cluster_.run_for(1us * cluster_.draw_below(cluster_.draw_event(0.5) ? 1'000 : 80'000));
+    }
+  }
+
+  // Without faults, every member must catch up and confirm a read.
+  bool converge() {
+    cluster_.network = {};
+    cluster_.blocked_links.clear();
+    for (NodeId node_id = 1; node_id <= node_count_; ++node_id) {
+      cluster_.get_node(node_id).send_delay = 0s;
+      cluster_.get_node(node_id).disk_latency = 300us;
+      if (!is_running(node_id)) cluster_.start(node_id);
+    }
+    cluster_.run_for(5s);
+    const NodeId leader_id = cluster_.find_leader();
+    if (leader_id == 0) return false;
+    const uint64_t old_commit_index = cluster_.get_commit_index();
+    cluster_.propose(leader_id);
+    const Membership membership = get_consensus(leader_id).get_log().get_membership();
+    for (const NodeId node_id : membership.voter_ids()) cluster_.start_read(node_id);
+    cluster_.run_for(500ms);
+    return std::ranges::all_of(membership.voter_ids(), [&](NodeId node_id) {
+      const RaftCluster::Node& node = cluster_.get_node(node_id);
+      return node.applied_index > old_commit_index && node.pending_reads.empty() &&
+             !node.consensus->is_recovering();
+    });
+  }
+
+  RaftCluster& get_cluster() { return cluster_; }
+  int get_rollback_count() const { return rollback_count_; }
+
+ private:
+  static Options make_options(uint64_t seed) {
+    Options options;
+    if (seed % 3 == 0) options.max_batch_bytes = 1;
+    if (seed % 5 == 0) options.lazy_follower_delay = 0s;
+    if (seed % 7 < 4) options.demotion_period = 300ms;
+    return options;
+  }
+
+  bool is_running(NodeId node_id) { return cluster_.get_node(node_id).consensus != nullptr; }
+  Consensus& get_consensus(NodeId node_id) { return *cluster_.get_node(node_id).consensus; }
+  NodeId draw_node() { return 1 + cluster_.draw_below(node_count_); }
+  NodeId draw_node_or_leader() {
+    const NodeId leader_id = cluster_.find_leader();
+    return leader_id != 0 && cluster_.draw_event(0.3) ? leader_id : draw_node();
+  }
+
+  void inject_fault() {
+    const NodeId node_id = draw_node_or_leader();
+    RaftCluster::Node& node = cluster_.get_node(node_id);
+    switch (cluster_.draw_below(16)) {
+      case 0:
+        return cluster_.crash(node_id);
+      case 1:
+        if (cluster_.draw_event(0.2)) {
+          for (NodeId id = 1; id <= node_count_; ++id) cluster_.crash(id);
+        }
+        return;
+      case 2:
+      case 3:
+        return roll_back_disk(node_id);
+      case 4:
+        old_disks_[node_id] = node.disk;
+        return;
+      case 5:
+        return partition_network();
+      case 6:
+      case 7:
+        return cluster_.blocked_links.clear();
+      case 8:
+        node.pause_end_time = std::max<TimePoint>(
+            node.pause_end_time, cluster_.get_time() + 1ms * cluster_.draw_below(1000));
+        return;
+      case 9:
+        node.disk_latency = cluster_.draw_event(0.3) ? 100ms : 300us;
+        node.send_delay = cluster_.draw_event(0.3) ? 100ms : 0ms;
+        return;
+      case 10:
+        cluster_.network = {.loss_probability = 0.1 * cluster_.draw_below(3),
+                            .duplication_probability = 0.05,
+                            .delay_probability = 0.05 * cluster_.draw_below(3)};
+        return;
+      case 11:
+        return cluster_.compact_log(node_id);
+      case 12:
+        return update_leader([&](Leader& leader, auto&) { leader.start_transfer(draw_node()); });
+      default:
+        return change_membership();
+    }
+  }
+
+  void partition_network() {
+    const uint64_t side_mask = cluster_.draw_below(1 << (node_count_ + 1));
+    const bool is_one_way = cluster_.draw_event(0.3);
+    cluster_.blocked_links.clear();
+    for (NodeId source = 1; source <= node_count_; ++source) {
+      for (NodeId destination = 1; destination <= node_count_; ++destination) {
+        if ((side_mask >> source & 1) <= (side_mask >> destination & 1)) continue;
+        cluster_.blocked_links.insert({source, destination});
+        if (!is_one_way) cluster_.blocked_links.insert({destination, source});
+      }
+    }
+  }
+
+  // One disk is old at a time: the next rollback waits until the last one's node has caught up.
+  void roll_back_disk(NodeId node_id) {
+    if (rolled_back_id_ != 0 && rolled_back_id_ != node_id) {
+      if (!is_running(rolled_back_id_)) return;
+      const Consensus& consensus = get_consensus(rolled_back_id_);
+      const uint64_t durable_commit_index =
+          std::min(consensus.get_commit_index(), consensus.get_state().get_durable_index());
+      if (consensus.is_recovering() || durable_commit_index <= rollback_index_) return;
+    }
+    const NodeId leader_id = cluster_.find_leader();
+    // An empty disk has no membership to poll, so it needs a leader that the others can elect.
+    if (old_disks_[node_id].state.base_index() == 0 && leader_id == 0) return;
+    for (NodeId id = 1; id <= node_count_; ++id) {
+      if (!is_running(id)) continue;
+      rollback_index_ = std::max(rollback_index_, get_consensus(id).get_log().get_last_index());
+    }
+    rolled_back_id_ = node_id;
+    ++rollback_count_;
+    cluster_.crash(node_id);
+    cluster_.get_node(node_id).disk = old_disks_[node_id];
+    cluster_.start(node_id);
+  }
+
+  void update_leader(const std::function<void(Leader&, const Membership&)>& input) {
+    const NodeId leader_id = cluster_.find_leader();
+    if (leader_id == 0 || cluster_.get_node(leader_id).pause_end_time > cluster_.get_time()) return;
+    cluster_.update_node(leader_id, [&](Consensus& consensus) {
+      input(*consensus.get_leader(), consensus.get_log().get_membership());
+    });
+  }
+
+  void change_membership() {
+    update_leader([&](Leader& leader, const Membership& membership) {
+      const NodeId node_id = membership.learner_ids().empty() || cluster_.draw_event(0.3)
+                                 ? draw_node()
+                                 : membership.learner_ids(0);
+      if (!is_voter(membership, node_id)) {
+        leader.change_membership(
+            node_id, is_learner(membership, node_id) ? MemberRole::kVoter : MemberRole::kLearner);
+      } else if (membership.voter_ids_size() > std::max(kMinVoterCount, voter_count_ - 1)) {
+        leader.change_membership(node_id, MemberRole::kNone);
+      }
+    });
+  }
+
+  const int voter_count_;
+  const int node_count_;
+  RaftCluster cluster_;
+  std::vector<RaftCluster::Disk> old_disks_;
+  NodeId rolled_back_id_ = 0;
+  uint64_t rollback_index_ = 0;
+  int rollback_count_ = 0;
+};
+
+TEST(RandomFaultsTest, GroupStaysSafeAndConverges) {
+  uint64_t commit_count = 0;
+  uint64_t read_count = 0;
+  uint64_t snapshot_count = 0;
+  uint64_t rollback_count = 0;
+  for (const uint64_t seed : get_test_seeds(100)) {
+    SCOPED_TRACE(fmt::format("QUORUMFS_FIRST_SEED={}", seed));
+    RandomFaultRun run(seed);
+    ASSERT_NO_THROW(run.inject_faults(1500));
+    bool has_converged = false;
+    ASSERT_NO_THROW(has_converged = run.converge());
+    ASSERT_TRUE(has_converged);
+    commit_count += run.get_cluster().get_commit_index();
+    read_count += run.get_cluster().get_confirmed_read_count();
+    snapshot_count += run.get_cluster().get_snapshot_count();
+    rollback_count += run.get_rollback_count();
+  }
+  fmt::print("commits={} reads={} snapshots={} rollbacks={}\n", commit_count, read_count,
+             snapshot_count, rollback_count);
+}
+
+}  // namespace
+}  // namespace quorumfs::raft
