@@ -17,6 +17,10 @@ namespace quorumfs {
 using SegmentNodes = std::array<NodeId, kShardCount>;
 using NodeIdSet = absl::flat_hash_set<NodeId>;
 
+// Seeds are reduced to this many node sets (copysets), which bounds the number of 5-node
+// combinations whose simultaneous loss destroys data.
+inline constexpr uint64_t kCopysetCount = 4096;
+
 // Returns true if `node` is up and accepts new fragments: a storage node, neither draining nor,
 // unless `may_use_reserve`, full.
 bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve = false);
@@ -24,8 +28,11 @@ bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve = fals
 struct PlacementRequest {
   // Equal seeds give equal node sets, and a change of the map replaces only the affected members.
   uint64_t seed = 0;
-  // Nodes that are used only if too few others are writable; `slow_nodes` are used first.
+  // Used only if the others are too few or in too few racks: first `overlapping_nodes`, which the
+  // client's other segment has, then `slow_nodes`.
+  NodeIdSet overlapping_nodes;
   NodeIdSet slow_nodes;
+  // Used only if fewer than 14 others are up.
   NodeIdSet unreachable_nodes;
   // Nodes that reported kNoSpace, in addition to those that the map calls full.
   NodeIdSet full_nodes;

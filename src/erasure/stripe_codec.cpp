@@ -29,7 +29,8 @@ std::array<Buffer, kShardCount> encode_stripe(std::string_view data, SegmentId s
   QFS_CHECK(!data.empty() && data.size() <= kMaxStripeLength);
   const size_t shard_data_length = get_shard_data_length(data.size());
   const size_t shard_length = get_shard_length(data.size());
-  Buffer storage = Buffer::allocate(shard_length * kShardCount);
+  std::array<Buffer, kShardCount> shards;
+  for (Buffer& shard : shards) shard = Buffer::allocate(shard_length);
 
   // One row of cells at a time, so that checksums and parity read from the processor's cache.
   for (size_t row = 0; row * kCellLength < shard_length; ++row) {
@@ -37,7 +38,7 @@ std::array<Buffer, kShardCount> encode_stripe(std::string_view data, SegmentId s
         std::min<size_t>(kCellDataLength, shard_data_length - row * kCellDataLength);
     std::array<char*, kShardCount> cells;
     for (int i = 0; i < kShardCount; ++i) {
-      cells[i] = storage.get_mutable_data() + i * shard_length + row * kCellLength;
+      cells[i] = shards[i].get_mutable_data() + row * kCellLength;
     }
     for (int i = 0; i < kDataShardCount; ++i) {
       const size_t data_offset =
@@ -50,11 +51,6 @@ std::array<Buffer, kShardCount> encode_stripe(std::string_view data, SegmentId s
                                 {cells[i], cell_data_length}));
     }
     encode_parity(cells, cell_data_length + kCellChecksumLength);
-  }
-
-  std::array<Buffer, kShardCount> shards;
-  for (int i = 0; i < kShardCount; ++i) {
-    shards[i] = storage.get_slice(i * shard_length, shard_length);
   }
   return shards;
 }

@@ -13,8 +13,8 @@
 
 namespace quorumfs {
 
-// Returns the 14 shards of the stripe at `fragment_offset`, as slices of one allocation. `data`
-// holds 1 to kMaxStripeLength bytes.
+// Returns the 14 shards of the stripe at `fragment_offset`. `data` holds 1 to kMaxStripeLength
+// bytes. Each shard is its own allocation, so a late one retains no other.
 std::array<Buffer, kShardCount> encode_stripe(std::string_view data, SegmentId segment_id,
                                               uint64_t fragment_offset);
 

@@ -16,8 +16,8 @@ struct DataPathOptions {
   bool use_hedged_writes = true;
   // Fetches parity when a data shard is late.
   bool use_hedged_reads = true;
-  // Keeps delivering the last two shards after the quorum. Off, backfill rebuilds them.
-  bool use_chasing = true;
+  // Delays or refuses writes when the backfill of this client's missed shards falls behind.
+  bool use_write_admission = true;
 
   // A segment is replaced once it holds this much data or has this age.
   uint64_t segment_bytes = uint64_t{1} << 30;
@@ -33,7 +33,7 @@ struct DataPathOptions {
     visit("use_avoidance", use_avoidance);
     visit("use_hedged_writes", use_hedged_writes);
     visit("use_hedged_reads", use_hedged_reads);
-    visit("use_chasing", use_chasing);
+    visit("use_write_admission", use_write_admission);
     visit("segment_bytes", segment_bytes);
     visit("segment_age_ms", segment_age);
     visit("write_buffer_bytes", write_buffer_bytes);

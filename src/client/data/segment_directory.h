@@ -5,7 +5,7 @@
 #include "cluster/placement.h"
 #include "common/time.h"
 #include "io/task.h"
-#include "proto/common.pb.h"
+#include "proto/segments.pb.h"
 
 namespace quorumfs {
 
@@ -15,7 +15,6 @@ class SegmentDirectory {
   virtual ~SegmentDirectory() = default;
 
   // Registers a new segment on `nodes`, in `min_epoch` or later. No id is returned twice (D1).
-  // Errors: kOverloaded if admission control refuses writers; otherwise the transport's.
   virtual Task<Result<SegmentId>> open_segment(SegmentNodes nodes, Epoch min_epoch,
                                                Deadline deadline) = 0;
 
@@ -23,6 +22,14 @@ class SegmentDirectory {
   // reclaimed segment has no locations.
   virtual Task<Result<std::vector<proto::SegmentLayout>>> fetch_layouts(
       std::vector<SegmentId> segment_ids, Deadline deadline) = 0;
+
+  // Asks the owner, in the background, to repair the segment. `has_checksum_mismatch` means that
+  // a node returned wrong bytes instead of an error.
+  virtual void report_damage(SegmentId segment_id, bool has_checksum_mismatch) = 0;
+
+  // Returns what `owner` demands of writers that add to its backfill debt.
+  virtual Task<Result<proto::WriteAdmission>> fetch_write_admission(PartitionId owner,
+                                                                    Deadline deadline) = 0;
 };
 
 }  // namespace quorumfs

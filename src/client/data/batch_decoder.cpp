@@ -1,0 +1,55 @@
+#include "client/data/batch_decoder.h"
+
+#include <algorithm>
+
+namespace quorumfs {
+
+BatchDecoder::BatchDecoder(std::span<const StripeSlice> slices, char* output)
+    : segment_id_(slices.front().segment_id) {
+  for (const StripeSlice& slice : slices) {
+    char* position = output + slice.output_offset;
+    for (const CellRun& run :
+         locate_cells(slice.fragment_offset, slice.stripe_length, slice.data_range)) {
+      pending_parts_[run.shard_index].push_back({run, position});
+      direct_ranges_[run.shard_index].add(run.fragment_range);
+      all_ranges_.add(run.fragment_range);
+      position += run.data_length;
+    }
+  }
+  for (std::vector<Part>& parts : pending_parts_) {
+    std::ranges::sort(parts, {}, [](const Part& part) { return part.run.fragment_range.begin; });
+  }
+}
+
+bool BatchDecoder::is_complete() const {
+  return std::ranges::all_of(pending_parts_, &std::vector<Part>::empty);
+}
+
+bool BatchDecoder::add_shard(int shard_index, const RangeSet& ranges, std::string_view bytes) {
+  auto range = ranges.begin();
+  size_t range_offset = 0;
+  std::vector<Part> failed_parts;
+  for (const Part& part : pending_parts_[shard_index]) {
+    const Range cells = part.run.fragment_range;
+    for (; range->end <= cells.begin; ++range) range_offset += range->get_length();
+    if (!extract_cell_data(
+            part.run, segment_id_,
+            bytes.substr(range_offset + cells.begin - range->begin, cells.get_length()),
+            part.output)) {
+      failed_parts.push_back(part);
+    }
+  }
+  pending_parts_[shard_index] = std::move(failed_parts);
+  return !is_shard_pending(shard_index);
+}
+
+bool BatchDecoder::decode_from(std::span<const ShardView> sources) {
+  for (int shard_index = 0; shard_index < kDataShardCount; ++shard_index) {
+    if (is_shard_pending(shard_index)) {
+      add_shard(shard_index, all_ranges_, rebuild_shard(sources, shard_index).get_view());
+    }
+  }
+  return is_complete();
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <span>
+#include <vector>
+
+#include "client/data/read_plan.h"
+#include "erasure/reed_solomon.h"
+#include "erasure/stripe_codec.h"
+
+namespace quorumfs {
+
+// Assembles slices of one segment from fragment bytes, without I/O. No byte counts as read before
+// its cell's checksum has been verified.
+class BatchDecoder {
+ public:
+  // `slices` is not empty, and is sorted by fragment offset. `output` must outlive the decoder.
+  BatchDecoder(std::span<const StripeSlice> slices, char* output);
+
+  // The ranges of a shard's fragment that hold the slices; empty for a parity shard.
+  const RangeSet& get_direct_ranges(int shard_index) const { return direct_ranges_[shard_index]; }
+  // The union of the direct ranges. Decoding needs them from any 10 fragments.
+  const RangeSet& get_all_ranges() const { return all_ranges_; }
+
+  bool is_shard_pending(int shard_index) const { return !pending_parts_[shard_index].empty(); }
+  bool is_complete() const;
+
+  // `bytes` is the concatenation of `ranges` of the shard's fragment, a superset of its direct
+  // ranges. Returns false if a checksum does not match.
+  bool add_shard(int shard_index, const RangeSet& ranges, std::string_view bytes);
+  // Rebuilds the pending shards from 10 `sources` of get_all_ranges(). Returns is_complete().
+  bool decode_from(std::span<const ShardView> sources);
+
+ private:
+  struct Part {
+    CellRun run;
+    char* output;
+  };
+
+  SegmentId segment_id_;
+  std::array<std::vector<Part>, kShardCount> pending_parts_;
+  std::array<RangeSet, kShardCount> direct_ranges_;
+  RangeSet all_ranges_;
+};
+
+}  // namespace quorumfs

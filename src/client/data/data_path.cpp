@@ -1,0 +1,154 @@
+#include "client/data/data_path.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "client/data/read_cache.h"
+#include "client/data/stripe_writer.h"
+
+namespace quorumfs {
+namespace {
+
+// Approximate memory of a stripe's 14 requests, beyond their payloads.
+constexpr uint64_t kStripeOverheadBytes = 16 << 10;
+// The part of the write buffer that only small stripes use, so that they never queue behind large.
+constexpr uint64_t kSmallBufferDivisor = 4;
+
+uint64_t get_stripe_cost(uint64_t stripe_length) {
+  return uint64_t{get_shard_length(stripe_length)} * kShardCount + kStripeOverheadBytes;
+}
+
+}  // namespace
+
+struct DataPath::Components {
+  explicit Components(const DataPathContext& initial_context) : context(initial_context) {}
+
+  WriteClass make_quorum_class(Lane lane) const {
+    return {lane, context.options.use_write_quorum ? kWriteQuorum : kShardCount};
+  }
+
+  Task<Result<proto::Extent>> write_stripe(std::string_view data, Deadline deadline,
+                                           WriteMode mode);
+
+  DataPathContext context;
+  const uint64_t placement_seed = context.runtime.get_random();
+  NodeHealthTable health{context};
+  LayoutCache layouts{context};
+
+  WriteAdmission admission{context};
+  ShardSender sender{context, health, admission};
+  // Each buffer admits at least one stripe.
+  Semaphore small_buffer_bytes{std::max(context.options.write_buffer_bytes / kSmallBufferDivisor,
+                                        get_stripe_cost(kLargeTransferBytes))};
+  Semaphore large_buffer_bytes{std::max(
+      context.options.write_buffer_bytes - context.options.write_buffer_bytes / kSmallBufferDivisor,
+      get_stripe_cost(kMaxStripeLength))};
+  StripeWriter small_writer{
+      context, health, layouts, sender, make_quorum_class(Lane::kLatency), placement_seed};
+  StripeWriter large_writer{context,       health, layouts, sender, make_quorum_class(Lane::kBulk),
+                            placement_seed};
+  StripeWriter compaction_writer{
+      context,       health, layouts, sender, {Lane::kBulk, kShardCount, /*may_use_reserve=*/true},
+      placement_seed};
+
+  SegmentReader reader{context, health, layouts};
+  ReadCache cache{context, reader};
+};
+
+Task<Result<proto::Extent>> DataPath::Components::write_stripe(std::string_view data,
+                                                               Deadline deadline, WriteMode mode) {
+  const bool is_small = mode == WriteMode::kQuorum && data.size() < kLargeTransferBytes;
+  Semaphore& buffer_bytes = is_small ? small_buffer_bytes : large_buffer_bytes;
+  const auto permit = co_await buffer_bytes.acquire(get_stripe_cost(data.size()), deadline);
+  if (!permit || context.runtime.get_time() >= deadline) {
+    co_return make_error(ErrorCode::kOverloaded,
+                         "the deadline passed before a stripe of {} bytes could be sent",
+                         data.size());
+  }
+  StripeWriter& quorum_writer = is_small ? small_writer : large_writer;
+  co_return co_await (mode == WriteMode::kCompaction ? compaction_writer : quorum_writer)
+      .write_stripe(data, deadline);
+}
+
+DataPath::DataPath(Runtime& runtime, RpcClient& rpc_client, ClusterView& cluster_view,
+                   SegmentDirectory& segment_directory, const DataPathOptions& options)
+    : components_(std::make_unique<Components>(
+          DataPathContext{runtime, rpc_client, cluster_view, segment_directory, options})) {}
+
+DataPath::~DataPath() = default;
+
+void DataPath::prepare_for_writes() { components_->small_writer.get_pool().prepare_for_writes(); }
+
+Task<Result<std::vector<proto::Extent>>> DataPath::write_data(std::string_view data,
+                                                              Deadline deadline, WriteMode mode) {
+  Runtime& runtime = components_->context.runtime;
+  if (data.size() > kMaxWriteLength) {
+    co_return make_error(ErrorCode::kTooLarge, "a write of {} bytes exceeds the limit of {}",
+                         data.size(), kMaxWriteLength);
+  }
+  if (mode == WriteMode::kQuorum) {
+    QFS_CO_ASSIGN_OR_RETURN(const Duration delay, components_->admission.get_write_delay());
+    if (delay > Duration(0)) {
+      co_await runtime.sleep_for(std::min(delay, (deadline - runtime.get_time()) / 2));
+    }
+  }
+
+  const size_t stripe_count = (data.size() + kMaxStripeLength - 1) / kMaxStripeLength;
+  std::vector<proto::Extent> extents(stripe_count);
+  if (stripe_count == 1) {
+    QFS_CO_ASSIGN_OR_RETURN(extents[0], co_await components_->write_stripe(data, deadline, mode));
+    co_return extents;
+  }
+
+  Result<void> outcome;
+  const auto write_nth_stripe = [&](size_t index) -> Task<void> {
+    const size_t offset = index * kMaxStripeLength;
+    Result<proto::Extent> extent =
+        co_await components_->write_stripe(data.substr(offset, kMaxStripeLength), deadline, mode);
+    if (extent) {
+      extents[index] = std::move(*extent);
+      extents[index].set_file_offset(offset);
+    } else if (outcome) {
+      outcome = Failure(std::move(extent.error()));
+    }
+  };
+  TaskScope stripes(runtime);
+  for (size_t i = 0; i < stripe_count && outcome; ++i) {
+    stripes.spawn(write_nth_stripe(i));
+    // One stripe is on the wire while the next is encoded.
+    co_await runtime.yield();
+  }
+  co_await stripes.join();
+  QFS_CO_RETURN_IF_ERROR(std::move(outcome));
+  co_return extents;
+}
+
+void DataPath::abandon_segments(SegmentId segment_id) {
+  components_->context.cluster_view.request_refresh();
+  for (StripeWriter* writer :
+       {&components_->small_writer, &components_->large_writer, &components_->compaction_writer}) {
+    writer->get_pool().abandon_epoch(get_segment_epoch(segment_id));
+  }
+}
+
+Task<Result<Buffer>> DataPath::read_data(std::vector<proto::Extent> extents, uint64_t file_offset,
+                                         uint64_t length, Deadline deadline, ReadMode mode) {
+  if (length > kMaxWriteLength || file_offset > std::numeric_limits<uint64_t>::max() - length) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "cannot read {} bytes at offset {}; the limit is {} bytes", length,
+                         file_offset, kMaxWriteLength);
+  }
+  QFS_CO_ASSIGN_OR_RETURN(auto slices, plan_read(extents, {file_offset, file_offset + length}));
+  co_return co_await components_->cache.read_slices(std::move(slices), length,
+                                                    mode == ReadMode::kCached, deadline);
+}
+
+Task<bool> DataPath::wait_for_late_shards(Deadline deadline) {
+  return components_->sender.wait_for_transfers(deadline);
+}
+
+std::vector<NodeId> DataPath::get_slow_nodes() const {
+  return components_->health.get_slow_nodes();
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+
+#include "common/time.h"
+
+namespace quorumfs {
+
+// Decides when a late request is duplicated, and limits the share of duplicates with a token
+// bucket. The margin adapts so that about 2% of requests get a hedge that does not win.
+class HedgePolicy {
+ public:
+  // `peer_latency` is what the same work takes on nodes that are not slow.
+  Duration get_delay(Duration peer_latency) const { return 2 * peer_latency + margin_; }
+
+  bool try_acquire_token() {
+    if (tokens_ < 1) return false;
+    --tokens_;
+    return true;
+  }
+
+  void record_unhedged_request() {
+    tokens_ = std::min(tokens_ + kTokensPerRequest, kMaxTokens);
+    margin_ = std::max(margin_ - margin_ / 200, kMinMargin);
+  }
+
+  void record_useless_hedge() { margin_ = std::min(margin_ + margin_ / 4, kMaxMargin); }
+
+ private:
+  static constexpr double kTokensPerRequest = 0.1;
+  static constexpr double kMaxTokens = 32;
+  static constexpr Duration kMinMargin = 200us;
+  static constexpr Duration kMaxMargin = 100ms;
+
+  double tokens_ = kMaxTokens;
+  Duration margin_ = 2ms;
+};
+
+}  // namespace quorumfs

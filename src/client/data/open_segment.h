@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+
+#include "client/data/node_health.h"
+
+namespace quorumfs {
+
+using ShardSet = std::bitset<kShardCount>;
+
+// What a pool of segments and the stripes written to them have in common.
+struct WriteClass {
+  Lane lane = Lane::kLatency;
+  int required_shard_count = kWriteQuorum;
+  bool may_use_reserve = false;
+
+  int get_tolerated_loss_count() const { return kShardCount - required_shard_count; }
+  // Returns true if a shard for `node` is known to fail.
+  bool is_node_lost(const NodeHealth& node) const {
+    return node.condition == NodeCondition::kUnreachable ||
+           (node.condition == NodeCondition::kFull && !may_use_reserve);
+  }
+  // Returns true if a shard for `node` is likely to fail or to be late.
+  bool is_node_impaired(const NodeHealth& node) const {
+    return is_node_lost(node) || node.condition == NodeCondition::kSlow || !node.is_up_in_map;
+  }
+};
+
+// A segment that this client appends to.
+struct OpenSegment {
+  SegmentId segment_id = 0;
+  std::array<NodeHealth*, kShardCount> members{};
+  // Only grows, so no offset is written twice, not even after a failed write (D1).
+  uint64_t next_fragment_offset = 0;
+  // Set once nothing more may be appended.
+  bool is_retired = false;
+
+  template <typename Predicate>
+  ShardSet select_members(Predicate predicate) const {
+    ShardSet selected;
+    for (int i = 0; i < kShardCount; ++i) selected[i] = predicate(*members[i]);
+    return selected;
+  }
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "client/data/layout_cache.h"
+#include "client/data/open_segment.h"
+
+namespace quorumfs {
+
+// Keeps an active segment and, on other nodes where possible, a standby for hedges and for times
+// when the active one has slow members. A background task opens a segment's successor before it is
+// needed. After a minute without writes the pool opens nothing, and its task ends.
+class SegmentPool {
+ public:
+  // Pools with equal `placement_seed` use the same nodes.
+  SegmentPool(DataPathContext& context, NodeHealthTable& health, LayoutCache& layouts,
+              WriteClass write_class, uint64_t placement_seed);
+
+  const WriteClass& get_write_class() const { return write_class_; }
+
+  // Opens the active segment in the background.
+  void prepare_for_writes();
+  // Returns the best segment that can reach the required shard count, or null. It has room for a
+  // stripe until the caller next suspends.
+  std::shared_ptr<OpenSegment> find_segment();
+  // Like find_segment(), but waits while a segment is being opened. Fails within 50 ms if too few
+  // nodes are reachable. Errors: kUnavailable, kOverloaded, kNoSpace.
+  Task<Result<std::shared_ptr<OpenSegment>>> wait_for_segment(Deadline deadline);
+  // Returns a segment other than `original` that needs neither the nodes of `late_shards` nor
+  // impaired nodes for the required shard count, or null.
+  std::shared_ptr<OpenSegment> find_alternative(const OpenSegment& original, ShardSet late_shards);
+
+  // Retires all segments of `epoch` and earlier.
+  void abandon_epoch(Epoch epoch);
+
+ private:
+  struct Slot {
+    std::shared_ptr<OpenSegment> segment;
+    // From its age, or from a new epoch.
+    TimePoint rotation_time;
+    TimePoint impaired_since = kNoDeadline;
+    TimePoint next_probe_time;
+    bool has_seen_new_epoch = false;
+  };
+  static constexpr size_t kActiveSlot = 0;
+  static constexpr size_t kStandbySlot = 1;
+
+  void record_use();
+  bool can_append(const Slot& slot) const;
+  int count_impaired_members(const OpenSegment& segment) const;
+  bool is_rotation_due(Slot& slot);
+  // Returns true if the slot's members are bad enough to look for better ones.
+  bool needs_other_nodes(Slot& slot);
+  Result<SegmentNodes> choose_nodes(size_t slot_index);
+  // Lower is better.
+  int compute_node_cost(const NodeHealth& node) const;
+  bool is_improvement(const SegmentNodes& nodes, const OpenSegment& segment);
+
+  Task<void> maintain_segments();
+  // Returns true if it opened a segment.
+  Task<Result<bool>> maintain_slot(size_t slot_index);
+  void keep_connections_open(Slot& slot);
+
+  DataPathContext& context_;
+  NodeHealthTable& health_;
+  LayoutCache& layouts_;
+  const WriteClass write_class_;
+  const uint64_t placement_seed_;
+  const uint64_t max_fragment_length_;
+
+  std::array<Slot, 2> slots_;
+  Epoch min_epoch_ = 0;
+  TimePoint last_use_time_;
+  bool needs_standby_ = false;
+  // Why the latest attempt to open the active segment failed, if it did.
+  std::optional<Error> open_error_;
+  // A write that cannot be placed waits until this time for probes, and then fails.
+  TimePoint refusal_time_;
+  WaitQueue segments_changed_;
+  prometheus::Counter& opened_counter_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

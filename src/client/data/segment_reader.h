@@ -1,0 +1,42 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "client/data/batch_read.h"
+
+namespace quorumfs {
+
+// Reads slices from storage nodes. It groups them by segment into batches, so that many small
+// extents cost one request per fragment, and retries a failed batch with a fresh layout.
+class SegmentReader {
+ public:
+  SegmentReader(DataPathContext& context, NodeHealthTable& health, LayoutCache& layouts);
+
+  // Writes each slice to `output` at its output_offset.
+  // Errors: kSegmentReclaimed, kUnavailable, kCorruption.
+  Task<Result<void>> read_slices(std::vector<StripeSlice> slices, char* output, Deadline deadline);
+
+ private:
+  struct Batch {
+    std::span<const StripeSlice> slices;
+    SharedLocations locations;
+    char* output = nullptr;
+    bool is_layout_fresh = false;
+  };
+
+  Task<Result<void>> read_within_memory_limit(Batch batch, Deadline deadline);
+  Task<Result<void>> read_batch(Batch batch, Deadline deadline);
+  // Reads the two halves of a batch whose stripes are not all on the same 10 nodes.
+  Task<Result<void>> read_halves(Batch batch, Deadline deadline);
+  void report_damage(SegmentId segment_id, const BatchRead& read);
+
+  DataPathContext& context_;
+  NodeHealthTable& health_;
+  LayoutCache& layouts_;
+  // Per Lane.
+  std::array<ReadStatistics, 2> statistics_;
+  std::array<Semaphore, 2> buffer_bytes_;
+};
+
+}  // namespace quorumfs

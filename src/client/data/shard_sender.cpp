@@ -1,0 +1,177 @@
+#include "client/data/shard_sender.h"
+
+#include "erasure/stripe_codec.h"
+#include "storage/methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kShardTimeout = 5s;
+constexpr int kMaxSendCount = 4;
+constexpr Duration kOverloadBackoff = 20ms;
+// Approximate memory of a pending request, beyond its payload.
+constexpr uint64_t kRequestOverheadBytes = 2048;
+// One node may fill this fraction of the chase buffer.
+constexpr uint64_t kNodeShareDivisor = 4;
+// Lets the loop read responses that arrived while this process was not running.
+constexpr Duration kSlownessConfirmationDelay = 1ms;
+
+uint64_t get_late_shard_cost(const StripeTransfer& transfer) {
+  return transfer.shard_length + kRequestOverheadBytes;
+}
+
+}  // namespace
+
+ShardSender::ShardSender(DataPathContext& context, NodeHealthTable& health,
+                         WriteAdmission& admission)
+    : context_(context),
+      health_(health),
+      admission_(admission),
+      missed_shard_counter_(context.runtime.get_metrics().get_counter(
+          "client_missed_shards_total", "Shards that a client did not deliver")),
+      tasks_(context.runtime) {}
+
+std::shared_ptr<StripeTransfer> ShardSender::start_transfer(std::shared_ptr<OpenSegment> segment,
+                                                            const WriteClass& write_class,
+                                                            std::string_view data,
+                                                            WaitQueue& writer_queue) {
+  auto transfer = std::make_shared<StripeTransfer>();
+  transfer->write_class = write_class;
+  transfer->fragment_offset = segment->next_fragment_offset;
+  transfer->shard_length = get_shard_length(data.size());
+  transfer->writer_queue = &writer_queue;
+  segment->next_fragment_offset += transfer->shard_length;
+  tasks_.spawn(
+      run_transfer(transfer, encode_stripe(data, segment->segment_id, transfer->fragment_offset)));
+  transfer->segment = std::move(segment);
+  transfer->start_time = context_.runtime.get_time();
+  return transfer;
+}
+
+void ShardSender::release_transfer(StripeTransfer& transfer) {
+  transfer.writer_queue = nullptr;
+  const ShardSet pending_shards = transfer.get_pending_shards();
+  for (int i = 0; i < kShardCount; ++i) {
+    if (!pending_shards[i]) continue;
+    transfer.segment->members[i]->late_bytes += get_late_shard_cost(transfer);
+    late_bytes_ += get_late_shard_cost(transfer);
+  }
+}
+
+Task<void> ShardSender::run_transfer(std::shared_ptr<StripeTransfer> transfer,
+                                     std::array<Buffer, kShardCount> shards) {
+  TaskScope sends(context_.runtime);
+  for (int i = 0; i < kShardCount; ++i) sends.spawn(send_shard(*transfer, i, std::move(shards[i])));
+  if (context_.options.use_avoidance) co_await detect_slow_nodes(*transfer);
+  if (sends.get_task_count() > 0) co_await sends.join();
+}
+
+Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
+  while (transfer.get_pending_shards().any() && !transfer.median_latency) {
+    co_await transfer.sender_queue.wait();
+  }
+  if (!transfer.median_latency) co_return;
+  const Duration threshold = NodeHealthTable::get_slow_threshold(*transfer.median_latency);
+  for (const bool includes_new_connections : {false, true}) {
+    const Duration allowance =
+        includes_new_connections ? NodeHealthTable::kConnectionAllowance : Duration(0);
+    if (transfer.get_pending_shards().none() ||
+        co_await transfer.sender_queue.wait(transfer.start_time + threshold + allowance)) {
+      co_return;
+    }
+    co_await context_.runtime.sleep_for(kSlownessConfirmationDelay);
+    for (int i = 0; i < kShardCount; ++i) {
+      NodeHealth& node = *transfer.segment->members[i];
+      if (transfer.get_pending_shards()[i] &&
+          (includes_new_connections ||
+           health_.has_open_connection(node, transfer.write_class.lane))) {
+        health_.record_slowness(node);
+      }
+    }
+  }
+}
+
+Task<void> ShardSender::send_shard(StripeTransfer& transfer, int shard_index, Buffer shard) {
+  NodeHealth& node = *transfer.segment->members[shard_index];
+  const WriteClass& write_class = transfer.write_class;
+  proto::WriteShardRequest request;
+  request.set_segment_id(transfer.segment->segment_id);
+  request.set_shard_index(shard_index);
+  request.set_offset(transfer.fragment_offset);
+  request.set_may_use_reserve(write_class.may_use_reserve);
+  const Deadline deadline = transfer.start_time + kShardTimeout;
+
+  Result<void> result = check_destination(node, write_class);
+  for (int send_count = 1; result; ++send_count) {
+    auto response = co_await context_.rpc_client.call_with_payload(
+        node.peer, kWriteShard, request, shard, deadline, write_class.lane);
+    if (response) {
+      health_.record_response(node, write_class.lane);
+      break;
+    }
+    const ErrorCode code = response.error().code;
+    if (code == ErrorCode::kSegmentClosed || code == ErrorCode::kSegmentReclaimed) {
+      transfer.segment->is_retired = true;
+    } else if (code == ErrorCode::kOverloaded) {
+      if (send_count < kMaxSendCount) {
+        co_await context_.runtime.sleep_for(
+            context_.runtime.add_jitter(kOverloadBackoff * (1 << (send_count - 1))));
+        continue;
+      }
+    } else if (code == ErrorCode::kNoResponse && send_count == 1 &&
+               context_.runtime.get_time() < deadline) {
+      // The connection broke. A node that restarted accepts a new one.
+      continue;
+    } else {
+      health_.record_failure(node, response.error());
+    }
+    result = Failure(std::move(response.error()));
+  }
+  finish_shard(transfer, shard_index, std::move(result));
+}
+
+Result<void> ShardSender::check_destination(const NodeHealth& node,
+                                            const WriteClass& write_class) const {
+  if (write_class.is_node_lost(node) || node.peer.address.empty()) {
+    const bool is_full = node.condition == NodeCondition::kFull;
+    return Failure({is_full ? ErrorCode::kNoSpace : ErrorCode::kNotSent, {}});
+  }
+  const uint64_t capacity = context_.options.chase_buffer_bytes;
+  if (node.late_bytes > capacity / kNodeShareDivisor ||
+      (late_bytes_ > capacity && node.late_bytes > capacity / kShardCount / kNodeShareDivisor)) {
+    return make_error(ErrorCode::kOverloaded, "{} bytes of late shards are pending",
+                      node.late_bytes);
+  }
+  return {};
+}
+
+void ShardSender::finish_shard(StripeTransfer& transfer, int shard_index, Result<void> result) {
+  NodeHealth& node = *transfer.segment->members[shard_index];
+  if (transfer.writer_queue == nullptr) {
+    node.late_bytes -= get_late_shard_cost(transfer);
+    late_bytes_ -= get_late_shard_cost(transfer);
+  }
+  bool has_new_median = false;
+  if (result) {
+    transfer.durable_shards.set(shard_index);
+    has_new_median = transfer.durable_shards.count() == kShardCount / 2;
+  } else {
+    transfer.failed_shards.set(shard_index);
+    missed_shard_counter_.Increment();
+    admission_.record_missed_shard(transfer.segment->segment_id);
+    transfer.last_error = std::move(result.error());
+  }
+  if (has_new_median) {
+    transfer.median_latency = context_.runtime.get_time() - transfer.start_time;
+    if (transfer.write_class.lane == Lane::kLatency) {
+      health_.record_peer_latency(*transfer.median_latency);
+    }
+  }
+  if (has_new_median || transfer.get_pending_shards().none()) transfer.sender_queue.notify_all();
+  if (transfer.writer_queue != nullptr &&
+      (has_new_median || transfer.has_succeeded() || transfer.has_failed())) {
+    transfer.writer_queue->notify_all();
+  }
+}
+
+}  // namespace quorumfs

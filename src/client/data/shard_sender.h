@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "client/data/open_segment.h"
+#include "client/data/write_admission.h"
+
+namespace quorumfs {
+
+// The delivery of one stripe's shards to one segment.
+struct StripeTransfer {
+  std::shared_ptr<OpenSegment> segment;
+  WriteClass write_class;
+  uint64_t fragment_offset = 0;
+  uint32_t shard_length = 0;
+  TimePoint start_time;
+  // The members are distinct nodes, and each answers for its own shard index only (D2).
+  ShardSet durable_shards;
+  ShardSet failed_shards;
+  // The latency of the seventh durable shard, with which the later ones are compared.
+  std::optional<Duration> median_latency;
+  std::optional<Error> last_error;
+
+  // Notified when the median latency or the outcome becomes known. Null after release_transfer().
+  WaitQueue* writer_queue = nullptr;
+  // Notified when the median latency becomes known and when no shard is pending.
+  WaitQueue sender_queue;
+
+  bool has_succeeded() const {
+    return std::cmp_greater_equal(durable_shards.count(), write_class.required_shard_count);
+  }
+  bool has_failed() const {
+    return std::cmp_greater(failed_shards.count(), write_class.get_tolerated_loss_count());
+  }
+  ShardSet get_pending_shards() const { return ~(durable_shards | failed_shards); }
+};
+
+// Sends shards, keeps delivering those that are late (chasing), and compares each node's latency
+// with that of its peers. A node whose late shards fill its share of the chase buffer gets no more
+// until it catches up; backfill rebuilds what it missed.
+class ShardSender {
+ public:
+  ShardSender(DataPathContext& context, NodeHealthTable& health, WriteAdmission& admission);
+
+  // Appends `data` to `segment` as one stripe, and sends all 14 shards at once. The caller must
+  // call release_transfer() before it destroys `writer_queue`.
+  std::shared_ptr<StripeTransfer> start_transfer(std::shared_ptr<OpenSegment> segment,
+                                                 const WriteClass& write_class,
+                                                 std::string_view data, WaitQueue& writer_queue);
+  // Ends the writer's interest. The pending shards become late shards.
+  void release_transfer(StripeTransfer& transfer);
+
+  Task<bool> wait_for_transfers(Deadline deadline) { return tasks_.join(deadline); }
+
+ private:
+  Task<void> run_transfer(std::shared_ptr<StripeTransfer> transfer,
+                          std::array<Buffer, kShardCount> shards);
+  Task<void> detect_slow_nodes(StripeTransfer& transfer);
+  Task<void> send_shard(StripeTransfer& transfer, int shard_index, Buffer shard);
+  // Returns an error if nothing should be sent to `node` now.
+  Result<void> check_destination(const NodeHealth& node, const WriteClass& write_class) const;
+  void finish_shard(StripeTransfer& transfer, int shard_index, Result<void> result);
+
+  DataPathContext& context_;
+  NodeHealthTable& health_;
+  WriteAdmission& admission_;
+  uint64_t late_bytes_ = 0;
+  prometheus::Counter& missed_shard_counter_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,148 @@
+#include "client/data/stripe_writer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+// Copies of one stripe: the first, hedges, and retries after a failed quorum.
+constexpr size_t kMaxTransferCount = 5;
+// Applies while fewer than half of the nodes have answered, so that there are no peers to compare.
+constexpr Duration kHedgeDelayWithoutPeers = 300ms;
+constexpr Duration kHedgeRecheckInterval = 5ms;
+// A deadline that passes sooner than this after a send says nothing about the nodes.
+constexpr Duration kMinUnreachableTimeout = 500ms;
+
+proto::Extent make_extent(const StripeTransfer& transfer, uint32_t stripe_length) {
+  proto::Extent extent;
+  extent.set_length(stripe_length);
+  extent.set_segment_id(transfer.segment->segment_id);
+  extent.set_fragment_offset(transfer.fragment_offset);
+  extent.set_stripe_length(stripe_length);
+  return extent;
+}
+
+Failure describe_failure(const StripeTransfer& transfer) {
+  ErrorCode code = ErrorCode::kUnavailable;
+  if (transfer.has_failed() && (transfer.last_error->code == ErrorCode::kOverloaded ||
+                                transfer.last_error->code == ErrorCode::kNoSpace)) {
+    code = transfer.last_error->code;
+  }
+  return make_error(code, "segment {:016x}: {} shards are durable, {} are required, {} failed{}",
+                    transfer.segment->segment_id, transfer.durable_shards.count(),
+                    transfer.write_class.required_shard_count, transfer.failed_shards.count(),
+                    transfer.last_error ? " (" + format_error(*transfer.last_error) + ")" : "");
+}
+
+}  // namespace
+
+StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, LayoutCache& layouts,
+                           ShardSender& sender, WriteClass write_class, uint64_t placement_seed)
+    : context_(context),
+      health_(health),
+      sender_(sender),
+      stripe_counter_(context.runtime.get_metrics().get_counter("client_stripes_total",
+                                                                "Stripes that became durable")),
+      hedge_counter_(context.runtime.get_metrics().get_counter(
+          "client_hedged_writes_total", "Late stripes that were also written to another segment")),
+      winning_hedge_counter_(context.runtime.get_metrics().get_counter(
+          "client_hedged_write_wins_total", "Hedged stripes whose later copy was durable first")),
+      pool_(context, health, layouts, write_class, placement_seed) {}
+
+Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, Deadline deadline) {
+  Runtime& runtime = context_.runtime;
+  const WriteClass& write_class = pool_.get_write_class();
+  WaitQueue progress;
+  absl::InlinedVector<std::shared_ptr<StripeTransfer>, 2> transfers;
+  const absl::Cleanup release_transfers = [&] {
+    for (const auto& transfer : transfers) sender_.release_transfer(*transfer);
+  };
+  bool is_hedged = false;
+
+  while (true) {
+    const auto winner = std::ranges::find_if(transfers, &StripeTransfer::has_succeeded);
+    if (winner != transfers.end()) {
+      stripe_counter_.Increment();
+      if (!is_hedged) {
+        hedge_policy_.record_unhedged_request();
+      } else if (winner == transfers.begin()) {
+        hedge_policy_.record_useless_hedge();
+      } else {
+        winning_hedge_counter_.Increment();
+      }
+      co_return make_extent(**winner, data.size());
+    }
+
+    const TimePoint now = runtime.get_time();
+    const bool has_pending_transfer = !std::ranges::all_of(transfers, &StripeTransfer::has_failed);
+    const bool may_start_transfer = transfers.size() < kMaxTransferCount;
+    if (!transfers.empty() && (now >= deadline || (!has_pending_transfer && !may_start_transfer))) {
+      for (const auto& transfer : transfers) record_timeout(*transfer);
+      co_return describe_failure(*transfers.back());
+    }
+
+    std::shared_ptr<OpenSegment> segment;
+    Deadline wait_deadline = deadline;
+    if (!has_pending_transfer) {
+      if (!transfers.empty() && transfers.back()->last_error->code == ErrorCode::kOverloaded) {
+        // The shards were retried already; more copies would only add load.
+        co_return describe_failure(*transfers.back());
+      }
+      segment = pool_.find_segment();
+      if (segment == nullptr) {
+        QFS_CO_ASSIGN_OR_RETURN(segment, co_await pool_.wait_for_segment(deadline));
+      }
+    } else if (context_.options.use_hedged_writes && may_start_transfer) {
+      const TimePoint hedge_time = get_hedge_time(*transfers.back());
+      if (now >= hedge_time) segment = choose_hedge_segment(*transfers.back());
+      is_hedged |= segment != nullptr;
+      wait_deadline =
+          std::min(deadline, now < hedge_time ? hedge_time : now + kHedgeRecheckInterval);
+    }
+    if (segment != nullptr) {
+      transfers.push_back(sender_.start_transfer(std::move(segment), write_class, data, progress));
+    } else {
+      co_await progress.wait(wait_deadline);
+    }
+  }
+}
+
+TimePoint StripeWriter::get_hedge_time(const StripeTransfer& transfer) const {
+  return transfer.start_time + (transfer.median_latency
+                                    ? hedge_policy_.get_delay(*transfer.median_latency)
+                                    : kHedgeDelayWithoutPeers);
+}
+
+std::shared_ptr<OpenSegment> StripeWriter::choose_hedge_segment(const StripeTransfer& transfer) {
+  const ShardSet late_shards = ~transfer.durable_shards;
+  std::shared_ptr<OpenSegment> segment = pool_.find_alternative(*transfer.segment, late_shards);
+  if (segment == nullptr) return nullptr;
+  // A quorum that depends on nodes known to be impaired is no matter of chance, and costs no token.
+  const ShardSet impaired_shards = transfer.segment->select_members(
+      [&](const NodeHealth& node) { return transfer.write_class.is_node_impaired(node); });
+  const bool is_quorum_impaired = std::cmp_greater((impaired_shards & late_shards).count(),
+                                                   transfer.write_class.get_tolerated_loss_count());
+  if (!is_quorum_impaired && !hedge_policy_.try_acquire_token()) return nullptr;
+  hedge_counter_.Increment();
+  return segment;
+}
+
+void StripeWriter::record_timeout(const StripeTransfer& transfer) {
+  if (context_.runtime.get_time() - transfer.start_time < kMinUnreachableTimeout) return;
+  for (int i = 0; i < kShardCount; ++i) {
+    NodeHealth& node = *transfer.segment->members[i];
+    const TimePoint last_response_time =
+        node.last_response_times[static_cast<int>(transfer.write_class.lane)];
+    // A node that still answers earlier shards is overloaded, not unreachable.
+    if (transfer.get_pending_shards()[i] &&
+        context_.runtime.get_time() - last_response_time >= kMinUnreachableTimeout) {
+      health_.record_failure(node,
+                             {ErrorCode::kNoResponse, "no response before a write's deadline"});
+    }
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string_view>
+
+#include "client/data/hedge_policy.h"
+#include "client/data/segment_pool.h"
+#include "client/data/shard_sender.h"
+
+namespace quorumfs {
+
+// Makes stripes of one WriteClass durable. If a stripe's quorum fails or is late, it writes the
+// stripe again to another segment and returns whichever copy is durable first.
+class StripeWriter {
+ public:
+  StripeWriter(DataPathContext& context, NodeHealthTable& health, LayoutCache& layouts,
+               ShardSender& sender, WriteClass write_class, uint64_t placement_seed);
+
+  // `data` holds 1 to kMaxStripeLength bytes. Returns an extent for all of it, at file_offset 0.
+  // Errors: kUnavailable, kOverloaded, kNoSpace.
+  Task<Result<proto::Extent>> write_stripe(std::string_view data, Deadline deadline);
+
+  SegmentPool& get_pool() { return pool_; }
+
+ private:
+  TimePoint get_hedge_time(const StripeTransfer& transfer) const;
+  // Returns the segment for a hedge of `transfer`, or null if none is better or affordable.
+  std::shared_ptr<OpenSegment> choose_hedge_segment(const StripeTransfer& transfer);
+  // Makes later writes avoid the nodes that did not answer, or fail at once without them.
+  void record_timeout(const StripeTransfer& transfer);
+
+  DataPathContext& context_;
+  NodeHealthTable& health_;
+  ShardSender& sender_;
+  HedgePolicy hedge_policy_;
+  prometheus::Counter& stripe_counter_;
+  prometheus::Counter& hedge_counter_;
+  prometheus::Counter& winning_hedge_counter_;
+  SegmentPool pool_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,164 @@
+#include "cluster/placement.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cmath>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+namespace quorumfs {
+namespace {
+
+constexpr int kPreferredRackLimit = kShardCount - kWriteQuorum;
+// Bounds on a node's weight relative to the mean, so that a new node does not get every write.
+constexpr double kMinRelativeWeight = 0.05;
+constexpr double kMaxRelativeWeight = 2;
+
+// Best first. A tier is used only after all earlier ones are exhausted.
+enum class Tier { kWritable, kDraining, kDown, kUnreachable, kFull };
+
+struct Candidate {
+  Tier tier = Tier::kWritable;
+  // Orders the nodes of a tier, lowest first.
+  int penalty = 0;
+  double score = 0;
+  const proto::NodeRecord* node = nullptr;
+
+  bool operator<(const Candidate& other) const {
+    return std::tie(tier, penalty, score) < std::tie(other.tier, other.penalty, other.score);
+  }
+};
+
+// The SplitMix64 finalizer. Unlike absl::Hash, it is the same in every process.
+uint64_t mix_bits(uint64_t value) {
+  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
+  value = (value ^ value >> 27) * 0x94d049bb133111eb;
+  return value ^ value >> 31;
+}
+
+double get_free_bytes(const proto::NodeRecord& node) {
+  return static_cast<double>(node.capacity_bytes()) * (100 - std::min(node.used_percent(), 100u)) /
+         100;
+}
+
+// Scores the storage nodes by weighted rendezvous hashing: a node has the lowest score with a
+// probability proportional to its weight.
+std::vector<Candidate> score_storage_nodes(const proto::ClusterMap& map, uint64_t seed) {
+  std::vector<Candidate> candidates;
+  double total_free_bytes = 0;
+  for (const proto::NodeRecord& node : map.nodes()) {
+    if (!node.has_storage_role()) continue;
+    candidates.push_back({.node = &node});
+    total_free_bytes += get_free_bytes(node);
+  }
+  for (Candidate& candidate : candidates) {
+    const double relative_free_space =
+        total_free_bytes > 0
+            ? get_free_bytes(*candidate.node) * candidates.size() / total_free_bytes
+            : 1;
+    const uint64_t hash = mix_bits(mix_bits(seed + 1) ^ mix_bits(candidate.node->node_id()));
+    const double uniform = std::ldexp(static_cast<double>(hash >> 11) + 1, -53);
+    candidate.score = -std::log(uniform) /
+                      std::clamp(relative_free_space, kMinRelativeWeight, kMaxRelativeWeight);
+  }
+  return candidates;
+}
+
+Tier get_tier(const proto::NodeRecord& node, const PlacementRequest& request) {
+  if (!request.may_use_reserve && (node.is_full() || request.full_nodes.contains(node.node_id()))) {
+    return Tier::kFull;
+  }
+  if (node.state() == proto::NODE_STATE_DEAD ||
+      request.unreachable_nodes.contains(node.node_id())) {
+    return Tier::kUnreachable;
+  }
+  if (node.state() != proto::NODE_STATE_UP) return Tier::kDown;
+  return node.is_draining() ? Tier::kDraining : Tier::kWritable;
+}
+
+// Counts fragments per rack. A node without a label is alone in its rack.
+class RackCounter {
+ public:
+  void add_node(const proto::NodeRecord& node) {
+    if (!node.rack().empty()) ++counts_[node.rack()];
+  }
+  int get_count(const proto::NodeRecord& node) const {
+    const auto found = counts_.find(node.rack());
+    return found == counts_.end() ? 0 : found->second;
+  }
+
+ private:
+  absl::flat_hash_map<std::string_view, int> counts_;
+};
+
+}  // namespace
+
+bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve) {
+  return node.has_storage_role() && node.state() == proto::NODE_STATE_UP && !node.is_draining() &&
+         (may_use_reserve || !node.is_full());
+}
+
+Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
+                                          const PlacementRequest& request) {
+  std::vector<Candidate> candidates = score_storage_nodes(map, request.seed % kCopysetCount);
+  if (candidates.size() < kShardCount) {
+    return make_error(ErrorCode::kUnavailable, "the cluster has {} storage nodes; {} are required",
+                      candidates.size(), kShardCount);
+  }
+  for (Candidate& candidate : candidates) {
+    const NodeId node_id = candidate.node->node_id();
+    candidate.tier = get_tier(*candidate.node, request);
+    candidate.penalty = (request.slow_nodes.contains(node_id) ? 2 : 0) +
+                        (request.overlapping_nodes.contains(node_id) ? 1 : 0);
+  }
+  std::sort(candidates.begin(), candidates.end());
+  if (candidates[kWriteQuorum - 1].tier == Tier::kFull) {
+    return make_error(ErrorCode::kNoSpace, "{} of {} storage nodes are full; a write needs {}",
+                      std::ranges::count(candidates, Tier::kFull, &Candidate::tier),
+                      candidates.size(), kWriteQuorum);
+  }
+
+  SegmentNodes nodes;
+  RackCounter racks;
+  for (NodeId& node_id : nodes) {
+    // The best node of the best tier in a rack below the limit, or else in the emptiest rack.
+    const auto best = std::ranges::min_element(candidates, {}, [&](const Candidate& candidate) {
+      return std::pair(candidate.tier,
+                       std::max(racks.get_count(*candidate.node), kPreferredRackLimit - 1));
+    });
+    node_id = best->node->node_id();
+    racks.add_node(*best->node);
+    candidates.erase(best);
+  }
+  return nodes;
+}
+
+Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
+                                        std::span<const NodeId> member_nodes,
+                                        const NodeIdSet& excluded_nodes, uint64_t seed) {
+  RackCounter racks;
+  std::vector<Candidate> candidates;
+  for (const Candidate& candidate : score_storage_nodes(map, seed)) {
+    const proto::NodeRecord& node = *candidate.node;
+    if (std::ranges::count(member_nodes, node.node_id()) > 0) {
+      if (node.state() != proto::NODE_STATE_DEAD && !node.is_draining()) racks.add_node(node);
+    } else if (is_node_writable(node, /*may_use_reserve=*/true) &&
+               !excluded_nodes.contains(node.node_id())) {
+      candidates.push_back(candidate);
+    }
+  }
+  if (candidates.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no storage node is up outside the segment's {} members and {} exclusions",
+                      member_nodes.size(), excluded_nodes.size());
+  }
+  for (Candidate& candidate : candidates) {
+    candidate.tier = candidate.node->is_full() ? Tier::kFull : Tier::kWritable;
+    candidate.penalty = std::max(racks.get_count(*candidate.node), kPreferredRackLimit - 1);
+  }
+  return std::min_element(candidates.begin(), candidates.end())->node->node_id();
+}
+
+}  // namespace quorumfs
