@@ -1,0 +1,37 @@
+#pragma once
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <string>
+#include <utility>
+
+#include "common/result.h"
+
+namespace quorumfs {
+
+// Owns a file descriptor.
+class Descriptor {
+ public:
+  // Calls open(2) with O_CLOEXEC added.
+  static Result<Descriptor> open_path(const std::string& path, int flags, mode_t mode = 0600) {
+    const int number = ::open(path.c_str(), flags | O_CLOEXEC, mode);
+    if (number >= 0) return Descriptor(number);
+    const int errno_value = errno;
+    return make_system_error(errno_value, "open " + path);
+  }
+
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  ~Descriptor() {
+    if (number_ >= 0) ::close(number_);
+  }
+
+  int get_number() const { return number_; }
+
+ private:
+  int number_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/disk.h"
+#include "io/event_loop.h"
+
+namespace quorumfs {
+
+// Implements EventLoop::open_disk() on a local file system.
+Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop, const std::string& directory);
+
+}  // namespace quorumfs

@@ -1,0 +1,152 @@
+#include "io/rocksdb_store.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/snapshot.h>
+#include <rocksdb/table.h>
+#include <rocksdb/write_batch.h>
+
+namespace quorumfs {
+namespace {
+
+// Shared by all stores of the process. It also holds their indexes and filters, so that memory
+// does not grow with the stored data.
+constexpr size_t kBlockCacheBytes = 256 << 20;
+constexpr size_t kMemtableBytes = 32 << 20;
+
+Result<void> convert_status(const rocksdb::Status& status, const std::string& directory) {
+  if (status.ok()) return {};
+  ErrorCode code = ErrorCode::kIoError;
+  if (status.IsCorruption()) code = ErrorCode::kCorruption;
+  if (status.IsNoSpace()) code = ErrorCode::kNoSpace;
+  return make_error(code, "database {}: {}", directory, status.ToString());
+}
+
+rocksdb::Options create_options() {
+  static const std::shared_ptr<rocksdb::Cache> block_cache = rocksdb::NewLRUCache(kBlockCacheBytes);
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = block_cache;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.cache_index_and_filter_blocks = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
+
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.compression = rocksdb::kLZ4Compression;
+  options.write_buffer_size = kMemtableBytes;
+  options.max_write_buffer_number = 4;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.memtable_whole_key_filtering = true;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_open_files = 2000;
+  options.max_file_opening_threads = 1;
+  options.allow_fallocate = false;
+  options.avoid_flush_during_shutdown = true;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.max_manifest_file_size = 16 << 20;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+Result<std::optional<std::string>> get_value(rocksdb::DB& database,
+                                             const rocksdb::Snapshot* snapshot,
+                                             std::string_view key) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  std::string value;
+  const rocksdb::Status status = database.Get(options, key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  QFS_RETURN_IF_ERROR(convert_status(status, database.GetName()));
+  return value;
+}
+
+Result<void> scan_range(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
+                        std::string_view begin, std::string_view end,
+                        const KeyValueReader::Visitor& visitor) {
+  const rocksdb::Slice upper_bound(end);
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
+  for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
+    if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
+  }
+  return convert_status(iterator->status(), database.GetName());
+}
+
+class RocksDbSnapshot final : public KeyValueReader {
+ public:
+  explicit RocksDbSnapshot(rocksdb::DB& database)
+      : database_(database), snapshot_(database.GetSnapshot()) {}
+  ~RocksDbSnapshot() override { database_.ReleaseSnapshot(snapshot_); }
+
+  Result<std::optional<std::string>> get(std::string_view key) const override {
+    return get_value(database_, snapshot_, key);
+  }
+
+  Result<void> scan(std::string_view begin, std::string_view end,
+                    const Visitor& visitor) const override {
+    return scan_range(database_, snapshot_, begin, end, visitor);
+  }
+
+ private:
+  rocksdb::DB& database_;
+  const rocksdb::Snapshot* snapshot_;
+};
+
+class RocksDbStore final : public KeyValueStore {
+ public:
+  explicit RocksDbStore(rocksdb::DB* database) : database_(database) {}
+
+  Result<std::optional<std::string>> get(std::string_view key) const override {
+    return get_value(*database_, nullptr, key);
+  }
+
+  Result<void> scan(std::string_view begin, std::string_view end,
+                    const Visitor& visitor) const override {
+    return scan_range(*database_, nullptr, begin, end, visitor);
+  }
+
+  Result<void> write(std::span<const KeyValueUpdate> updates) override {
+    rocksdb::WriteBatch batch;
+    for (const KeyValueUpdate& update : updates) {
+      QFS_RETURN_IF_ERROR(convert_status(add_update(batch, update), database_->GetName()));
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    options.memtable_insert_hint_per_batch = true;
+    return convert_status(database_->Write(options, &batch), database_->GetName());
+  }
+
+  std::unique_ptr<KeyValueReader> create_snapshot() override {
+    return std::make_unique<RocksDbSnapshot>(*database_);
+  }
+
+  Result<void> flush() override {
+    return convert_status(database_->Flush({}), database_->GetName());
+  }
+
+ private:
+  static rocksdb::Status add_update(rocksdb::WriteBatch& batch, const KeyValueUpdate& update) {
+    if (update.kind == KeyValueUpdate::Kind::kPut) return batch.Put(update.key, update.value);
+    if (update.kind == KeyValueUpdate::Kind::kErase) return batch.Delete(update.key);
+    return batch.DeleteRange(update.key, update.value);
+  }
+
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory) {
+  rocksdb::DB* database = nullptr;
+  QFS_RETURN_IF_ERROR(
+      convert_status(rocksdb::DB::Open(create_options(), directory, &database), directory));
+  return std::make_unique<RocksDbStore>(database);
+}
+
+}  // namespace quorumfs

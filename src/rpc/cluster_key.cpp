@@ -1,0 +1,80 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "io/descriptor.h"
+#include "rpc/secure_network.h"
+
+namespace quorumfs {
+namespace {
+
+// A key file is one line: one of these tags, a space, and the secret in hexadecimal.
+constexpr const char* kNodeKeyTag = "quorumfs-node-key-v1";
+constexpr const char* kClientKeyTag = "quorumfs-client-key-v1";
+constexpr size_t kMaxKeyFileBytes = 256;
+
+}  // namespace
+
+ClusterKey generate_node_key() {
+  ClusterKey key{.access = Access::kNode};
+  QFS_CHECK(RAND_bytes(key.secret.data(), key.secret.size()) == 1);
+  return key;
+}
+
+ClusterKey derive_client_key(const ClusterKey& node_key) {
+  QFS_CHECK(node_key.access == Access::kNode);
+  const std::string_view label = kClientKeyTag;
+  ClusterKey key{.access = Access::kClient};
+  QFS_CHECK(HMAC(EVP_sha256(), node_key.secret.data(), node_key.secret.size(),
+                 reinterpret_cast<const unsigned char*>(label.data()), label.size(),
+                 key.secret.data(), nullptr) != nullptr);
+  return key;
+}
+
+Result<void> write_key_file(const std::string& path, const ClusterKey& key) {
+  const std::string line =
+      fmt::format("{} {}\n", key.access == Access::kNode ? kNodeKeyTag : kClientKeyTag,
+                  absl::BytesToHexString(std::string(key.secret.begin(), key.secret.end())));
+  QFS_ASSIGN_OR_RETURN(const Descriptor file,
+                       Descriptor::open_path(path, O_WRONLY | O_CREAT | O_EXCL | O_SYNC));
+  if (::write(file.get_number(), line.data(), line.size()) != std::ssize(line)) {
+    return make_system_error(errno, "write key file");
+  }
+  return {};
+}
+
+Result<ClusterKey> read_key_file(const std::string& path) {
+  QFS_ASSIGN_OR_RETURN(const Descriptor file, Descriptor::open_path(path, O_RDONLY));
+  struct stat status{};
+  std::string text(kMaxKeyFileBytes, '\0');
+  const ssize_t size = ::read(file.get_number(), text.data(), text.size());
+  if (size < 0 || ::fstat(file.get_number(), &status) != 0) {
+    const int errno_value = errno;
+    return make_system_error(errno_value, "read key file " + path);
+  }
+  if ((status.st_mode & 077) != 0) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "key file {} has mode {:04o}; only its owner may have access (chmod 600)",
+                      path, status.st_mode & 0777);
+  }
+  text.resize(size);
+  const std::pair<std::string, std::string> fields =
+      absl::StrSplit(absl::StripAsciiWhitespace(text), absl::MaxSplits(' ', 1));
+  const auto& [tag, digits] = fields;
+  ClusterKey key{.access = tag == kNodeKeyTag ? Access::kNode : Access::kClient};
+  if ((tag != kNodeKeyTag && tag != kClientKeyTag) || digits.size() != 2 * key.secret.size() ||
+      !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "key file {} must contain '{}' or '{}', a space and 64 hexadecimal digits",
+                      path, kNodeKeyTag, kClientKeyTag);
+  }
+  std::ranges::copy(absl::HexStringToBytes(digits), key.secret.begin());
+  return key;
+}
+
+}  // namespace quorumfs

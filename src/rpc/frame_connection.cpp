@@ -1,0 +1,68 @@
+#include "rpc/frame_connection.h"
+
+#include "proto/common.pb.h"
+
+namespace quorumfs {
+
+void FrameConnection::attach_stream(std::unique_ptr<Stream> stream) {
+  stream_ = std::move(stream);
+  stream_->start_receiving(*this);
+  flush_output();
+}
+
+void FrameConnection::send_frame(const FrameHeader& header, std::string_view message,
+                                 Buffer payload) {
+  if (is_closed_) return;
+  output_bytes_ += sizeof header + message.size() + payload.size();
+  encode_frame(header, message, std::move(payload), output_);
+  runtime_.schedule_when_idle(flush_);
+}
+
+void FrameConnection::send_error(uint64_t request_id, const Error& error) {
+  proto::ErrorRecord record;
+  record.set_code(static_cast<uint32_t>(error.code));
+  record.set_message(error.message);
+  send_frame({.kind = FrameKind::kError, .request_id = request_id}, record.SerializeAsString(), {});
+}
+
+size_t FrameConnection::get_queued_bytes() const {
+  return output_bytes_ + (stream_ ? stream_->get_queued_bytes() : 0);
+}
+
+void FrameConnection::close(const Error& cause) {
+  if (std::exchange(is_closed_, true)) return;
+  output_.clear();
+  close_handler_(cause);
+}
+
+void FrameConnection::handle_bytes(std::string_view bytes) {
+  if (is_closed_) return;
+  const Result<void> result = parser_.parse_bytes(bytes, [this](Frame frame) {
+    if (is_closed_) return;
+    if (frame.header.kind == FrameKind::kError && frame.header.request_id == 0) {
+      return close(decode_error_frame(frame));
+    }
+    frame_handler_(std::move(frame));
+  });
+  if (result) return;
+  send_error(0, result.error());
+  flush_output();
+  close(result.error());
+}
+
+void FrameConnection::flush_output() {
+  if (!stream_ || output_.empty()) return;
+  stream_->send(output_);
+  output_.clear();
+  output_bytes_ = 0;
+}
+
+Error decode_error_frame(const Frame& frame) {
+  proto::ErrorRecord record;
+  if (!record.ParseFromArray(frame.message.data(), static_cast<int>(frame.message.size()))) {
+    return {ErrorCode::kNoResponse, "malformed error frame"};
+  }
+  return {static_cast<ErrorCode>(record.code()), record.message()};
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "io/network.h"
+#include "io/runtime.h"
+#include "rpc/frame.h"
+
+namespace quorumfs {
+
+// Exchanges frames over a Stream. Frames queued in one iteration of the event loop are sent
+// together. The handlers must not destroy the connection.
+class FrameConnection final : private Stream::Receiver {
+ public:
+  using FrameHandler = std::function<void(Frame)>;
+  using CloseHandler = std::function<void(const Error&)>;
+
+  FrameConnection(Runtime& runtime, FrameHandler frame_handler, CloseHandler close_handler)
+      : runtime_(runtime),
+        frame_handler_(std::move(frame_handler)),
+        close_handler_(std::move(close_handler)) {}
+
+  // Frames that were queued earlier are sent now.
+  void attach_stream(std::unique_ptr<Stream> stream);
+  // Null before attach_stream().
+  const Stream* get_stream() const { return stream_.get(); }
+
+  void send_frame(const FrameHeader& header, std::string_view message, Buffer payload);
+  void send_error(uint64_t request_id, const Error& error);
+  size_t get_queued_bytes() const;
+
+  // Calls the close handler, once. No frame is sent or received afterwards.
+  void close(const Error& cause);
+  bool is_closed() const { return is_closed_; }
+
+ private:
+  void handle_bytes(std::string_view bytes) override;
+  void handle_close(const Error& error) override { close(error); }
+  void flush_output();
+
+  Runtime& runtime_;
+  FrameHandler frame_handler_;
+  CloseHandler close_handler_;
+  FrameParser parser_;
+  std::vector<Buffer> output_;
+  size_t output_bytes_ = 0;
+  bool is_closed_ = false;
+  Callback flush_{[this] { flush_output(); }};
+  std::unique_ptr<Stream> stream_;
+};
+
+// Returns the error that a kError frame carries.
+Error decode_error_frame(const Frame& frame);
+
+}  // namespace quorumfs

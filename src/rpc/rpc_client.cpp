@@ -1,0 +1,187 @@
+#include "rpc/rpc_client.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+
+#include "io/task_scope.h"
+#include "rpc/frame_connection.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = 32 << 20;
+constexpr Duration kConnectTimeout = 5s;
+// After a failed connection attempt, requests fail at once for this long.
+constexpr Duration kReconnectDelay = 50ms;
+constexpr Duration kIdleTimeout = 60s;
+
+struct PendingCall {
+  std::optional<Result<Envelope<Buffer>>> result;
+  WaitQueue finished;
+};
+
+}  // namespace
+
+// The connection to one address on one lane, and the calls that wait for it.
+class RpcClient::Channel {
+ public:
+  Channel(Runtime& runtime, Network& network, std::string address)
+      : runtime_(runtime), network_(network), address_(std::move(address)), scope_(runtime) {}
+
+  Task<Result<Envelope<Buffer>>> exchange(OutgoingRequest& request) {
+    const uint64_t request_id = ++last_request_id_;
+    QFS_CO_RETURN_IF_ERROR(send_request(request, FrameKind::kRequest, request_id));
+    PendingCall call;
+    pending_calls_.emplace(request_id, &call);
+    const absl::Cleanup forget_call = [&] {
+      if (!call.result) pending_calls_.erase(request_id);
+    };
+    co_await call.finished.wait(request.deadline);
+    if (call.result) co_return std::move(*call.result);
+    co_return make_error(ErrorCode::kNoResponse, "{}: no response before the deadline", address_);
+  }
+
+  Result<void> send_request(OutgoingRequest& request, FrameKind kind, uint64_t request_id) {
+    const TimePoint now = runtime_.get_time();
+    QFS_RETURN_IF_ERROR(check_sendable(request, now));
+    if (!connection_ || connection_->is_closed()) open_connection();
+    last_use_time_ = now;
+    FrameHeader header{.kind = kind,
+                       .method_id = request.method_id,
+                       .request_id = request_id,
+                       .node_id = request.node_id};
+    if (request.deadline != kNoDeadline) {
+      header.timeout_ms = std::clamp<int64_t>((request.deadline - now) / 1ms, 1, UINT32_MAX);
+    }
+    connection_->send_frame(header, request.body.message, std::move(request.body.payload));
+    return {};
+  }
+
+  bool is_idle(TimePoint now) const { return now - last_use_time_ >= kIdleTimeout; }
+
+ private:
+  Result<void> check_sendable(const OutgoingRequest& request, TimePoint now) const {
+    const auto& [message, payload] = request.body;
+    if (message.size() > kMaxMessageBytes || payload.size() > kMaxPayloadBytes) {
+      return make_error(ErrorCode::kTooLarge,
+                        "request of {} message bytes and {} payload bytes exceeds {} and {}",
+                        message.size(), payload.size(), kMaxMessageBytes, kMaxPayloadBytes);
+    }
+    if (request.deadline <= now) {
+      return make_error(ErrorCode::kNotSent, "{}: the deadline passed before sending", address_);
+    }
+    if (now < reconnect_time_) return Failure(connect_error_);
+    if (connection_ && !connection_->is_closed() &&
+        connection_->get_queued_bytes() > kMaxQueuedBytes) {
+      return make_error(ErrorCode::kNotSent, "{}: more than {} bytes are waiting to be sent",
+                        address_, kMaxQueuedBytes);
+    }
+    return {};
+  }
+
+  void open_connection() {
+    discard_connection_.cancel();
+    connection_ = std::make_unique<FrameConnection>(
+        runtime_, [this](Frame frame) { handle_frame(std::move(frame)); },
+        [this](const Error& cause) { handle_close(cause); });
+    scope_.spawn(connect());
+  }
+
+  Task<void> connect() {
+    auto stream = co_await run_with_deadline(network_.connect(address_),
+                                             runtime_.get_time() + kConnectTimeout);
+    if (stream && *stream) co_return connection_->attach_stream(std::move(**stream));
+    connection_->close(stream ? stream->error() : Error{ErrorCode::kNotSent, "connect timed out"});
+  }
+
+  void handle_frame(Frame frame) {
+    const auto found = pending_calls_.find(frame.header.request_id);
+    if (found == pending_calls_.end()) return;
+    PendingCall& call = *found->second;
+    pending_calls_.erase(found);
+    if (frame.header.kind == FrameKind::kError) {
+      call.result = Failure(decode_error_frame(frame));
+    } else {
+      call.result = Envelope<Buffer>{std::move(frame.message), std::move(frame.payload)};
+    }
+    call.finished.notify_one();
+  }
+
+  void handle_close(const Error& cause) {
+    Error error{ErrorCode::kNoResponse, fmt::format("{}: {}", address_, cause.message)};
+    if (connection_->get_stream() == nullptr) {
+      error.code = ErrorCode::kNotSent;
+      connect_error_ = error;
+      reconnect_time_ = runtime_.get_time() + kReconnectDelay;
+    }
+    for (const auto& [request_id, call] : std::exchange(pending_calls_, {})) {
+      call->result = Failure(error);
+      call->finished.notify_one();
+    }
+    runtime_.schedule(discard_connection_);
+  }
+
+  Runtime& runtime_;
+  Network& network_;
+  std::string address_;
+  std::unique_ptr<FrameConnection> connection_;
+  Callback discard_connection_{[this] { connection_.reset(); }};
+  absl::btree_map<uint64_t, PendingCall*> pending_calls_;
+  uint64_t last_request_id_ = 0;
+  TimePoint last_use_time_;
+  TimePoint reconnect_time_;
+  Error connect_error_;
+  TaskScope scope_;
+};
+
+struct RpcClient::State {
+  State(Runtime& owner_runtime, Network& owner_network)
+      : runtime(owner_runtime), network(owner_network) {}
+
+  void close_idle_channels() {
+    for (auto& lane_channels : channels) {
+      absl::erase_if(lane_channels, [this](const auto& entry) {
+        return entry.second.use_count() == 1 && entry.second->is_idle(runtime.get_time());
+      });
+    }
+    runtime.schedule_at(idle_timer, runtime.get_time() + kIdleTimeout / 2);
+  }
+
+  Runtime& runtime;
+  Network& network;
+  // Indexed by Lane.
+  std::array<absl::btree_map<std::string, std::shared_ptr<Channel>>, 2> channels;
+  Callback idle_timer{[this] { close_idle_channels(); }};
+};
+
+RpcClient::RpcClient(Runtime& runtime, Network& network)
+    : runtime_(runtime), state_(std::make_unique<State>(runtime, network)) {
+  state_->close_idle_channels();
+}
+
+RpcClient::~RpcClient() = default;
+
+RpcClient::OutgoingRequest RpcClient::prepare_request(const Peer& peer, uint16_t method_id,
+                                                      const google::protobuf::MessageLite& message,
+                                                      Buffer payload, Deadline deadline,
+                                                      Lane lane) {
+  std::shared_ptr<Channel>& channel = state_->channels[static_cast<int>(lane)][peer.address];
+  if (!channel) channel = std::make_shared<Channel>(runtime_, state_->network, peer.address);
+  return {channel,
+          peer.node_id,
+          method_id,
+          {message.SerializeAsString(), std::move(payload)},
+          deadline};
+}
+
+Task<Result<Envelope<Buffer>>> RpcClient::exchange(OutgoingRequest request) {
+  co_return co_await request.channel->exchange(request);
+}
+
+bool RpcClient::send_one_way(OutgoingRequest request) {
+  return request.channel->send_request(request, FrameKind::kOneWayRequest, 0).has_value();
+}
+
+}  // namespace quorumfs

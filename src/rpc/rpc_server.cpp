@@ -1,0 +1,162 @@
+#include "rpc/rpc_server.h"
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "common/log.h"
+#include "io/task_scope.h"
+#include "rpc/frame_connection.h"
+
+namespace quorumfs {
+namespace {
+
+// Per method, so that a flood of one kind of request does not refuse the others.
+constexpr size_t kMaxRunningRequestBytes = 256 << 20;
+constexpr size_t kRequestOverheadBytes = 2048;
+// A peer that leaves this much unread is disconnected.
+constexpr size_t kMaxQueuedResponseBytes = 256 << 20;
+
+}  // namespace
+
+struct RpcServer::State {
+  struct Registration {
+    const char* name;
+    Access required_access;
+    RawHandler handler;
+    size_t running_request_bytes = 0;
+  };
+
+  State(Runtime& owner_runtime, Network& owner_network, NodeId owner_node_id)
+      : runtime(owner_runtime), network(owner_network), node_id(owner_node_id), scope(runtime) {}
+
+  void add_connection(std::unique_ptr<Stream> stream) {
+    const uint64_t connection_id = ++last_connection_id;
+    auto connection = std::make_unique<FrameConnection>(
+        runtime, [this, connection_id](Frame frame) { admit(connection_id, std::move(frame)); },
+        [this, connection_id](const Error& cause) {
+          scope.spawn(remove_connection(connection_id, cause));
+        });
+    connection->attach_stream(std::move(stream));
+    connections.emplace(connection_id, std::move(connection));
+    connection_gauge.Set(static_cast<double>(connections.size()));
+  }
+
+  Task<void> remove_connection(uint64_t connection_id, Error cause) {
+    if (cause.code != ErrorCode::kNoResponse) {
+      QFS_LOG_WARNING("closed the connection from {}: {}",
+                      connections.at(connection_id)->get_stream()->get_remote_address(),
+                      format_error(cause));
+    }
+    connections.erase(connection_id);
+    connection_gauge.Set(static_cast<double>(connections.size()));
+    co_return;
+  }
+
+  Result<Registration*> find_registration(const FrameHeader& header, Access access) {
+    if (header.kind != FrameKind::kRequest && header.kind != FrameKind::kOneWayRequest) {
+      return make_error(ErrorCode::kProtocolError, "malformed frame: expected a request");
+    }
+    if (header.node_id != 0 && header.node_id != node_id) {
+      return make_error(ErrorCode::kNotSent, "request is for node {:016x}, this is node {:016x}",
+                        header.node_id, node_id);
+    }
+    const auto found = registrations.find(header.method_id);
+    if (found == registrations.end()) {
+      return make_error(ErrorCode::kNotSent, "node {:016x} does not serve method {}", node_id,
+                        header.method_id);
+    }
+    Registration& registration = found->second;
+    if (access < registration.required_access) {
+      return make_error(ErrorCode::kUnauthenticated, "{} requires the node key", registration.name);
+    }
+    if (registration.running_request_bytes > kMaxRunningRequestBytes) {
+      return make_error(ErrorCode::kOverloaded, "running {} requests exceed {} bytes",
+                        registration.name, kMaxRunningRequestBytes);
+    }
+    return &registration;
+  }
+
+  void admit(uint64_t connection_id, Frame frame) {
+    const Access access = connections.at(connection_id)->get_stream()->get_peer_access();
+    const Result<Registration*> registration = find_registration(frame.header, access);
+    if (!registration) return respond(connection_id, frame.header, Failure(registration.error()));
+    RequestContext context{.payload = std::move(frame.payload), .access = access};
+    if (frame.header.timeout_ms != 0) {
+      context.deadline = runtime.get_time() + frame.header.timeout_ms * 1ms;
+    }
+    (*registration)->running_request_bytes += get_request_cost(frame.header);
+    scope.spawn(
+        run_handler(connection_id, frame.header, **registration,
+                    (*registration)->handler(std::move(frame.message), std::move(context))));
+  }
+
+  static size_t get_request_cost(const FrameHeader& header) {
+    return kRequestOverheadBytes + header.message_length + header.payload_length;
+  }
+
+  Task<void> run_handler(uint64_t connection_id, FrameHeader header, Registration& registration,
+                         RawTask handler_task) {
+    respond(connection_id, header, co_await handler_task);
+    registration.running_request_bytes -= get_request_cost(header);
+  }
+
+  void respond(uint64_t connection_id, const FrameHeader& request,
+               Result<Envelope<std::string>> response) {
+    const auto found = connections.find(connection_id);
+    if (request.kind == FrameKind::kOneWayRequest || found == connections.end()) return;
+    FrameConnection& connection = *found->second;
+    if (connection.get_queued_bytes() > kMaxQueuedResponseBytes) {
+      return connection.close({ErrorCode::kOverloaded, "the peer does not read its responses"});
+    }
+    if (response && (response->message.size() > kMaxMessageBytes ||
+                     response->payload.size() > kMaxPayloadBytes)) {
+      response = make_error(ErrorCode::kTooLarge, "response to method {} exceeds the frame limit",
+                            request.method_id);
+    }
+    if (!response) return connection.send_error(request.request_id, response.error());
+    connection.send_frame({.kind = FrameKind::kResponse, .request_id = request.request_id},
+                          response->message, std::move(response->payload));
+  }
+
+  Runtime& runtime;
+  Network& network;
+  NodeId node_id;
+  std::map<uint16_t, Registration> registrations;
+  absl::btree_map<uint64_t, std::unique_ptr<FrameConnection>> connections;
+  uint64_t last_connection_id = 0;
+  prometheus::Gauge& connection_gauge =
+      runtime.get_metrics().get_gauge("rpc_connections", "Open inbound connections");
+  std::unique_ptr<Listener> listener;
+  TaskScope scope;
+};
+
+RpcServer::RpcServer(Runtime& runtime, Network& network, NodeId node_id)
+    : state_(std::make_unique<State>(runtime, network, node_id)) {}
+
+RpcServer::~RpcServer() = default;
+
+Result<std::string> RpcServer::listen(const std::string& address) {
+  QFS_ASSIGN_OR_RETURN(state_->listener,
+                       state_->network.listen(address, [this](std::unique_ptr<Stream> stream) {
+                         state_->add_connection(std::move(stream));
+                       }));
+  return state_->listener->get_address();
+}
+
+void RpcServer::stop() {
+  state_->listener.reset();
+  state_->scope.cancel_all();
+  state_->connections.clear();
+}
+
+void RpcServer::register_raw_handler(uint16_t method_id, const char* name, Access required_access,
+                                     RawHandler handler) {
+  const bool is_new =
+      state_->registrations
+          .emplace(method_id, State::Registration{name, required_access, std::move(handler)})
+          .second;
+  QFS_CHECK(is_new);
+}
+
+}  // namespace quorumfs

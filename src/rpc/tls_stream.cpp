@@ -1,0 +1,262 @@
+#include "rpc/tls_stream.h"
+
+#include <openssl/err.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+// Header, content type and AES-GCM tag.
+constexpr size_t kRecordOverheadBytes = 22;
+constexpr std::string_view kNodeIdentity = "node";
+constexpr std::string_view kClientIdentity = "client";
+
+// Length-prefixed ALPN names in order of preference.
+constexpr std::string_view kClearProtocol = "qfs-clear";
+std::basic_string_view<unsigned char> get_protocol_list(bool encrypt) {
+  return reinterpret_cast<const unsigned char*>(encrypt ? "\3qfs" : "\11qfs-clear\3qfs");
+}
+
+std::string take_openssl_error() {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return reason != nullptr ? reason : "connection closed";
+}
+
+}  // namespace
+
+struct TlsCallbacks {
+  static TlsStream& get_stream(SSL* session) {
+    return *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(session)));
+  }
+
+  static int read_input(BIO* bio, char* destination, int capacity) {
+    std::string_view& input = static_cast<TlsStream*>(BIO_get_data(bio))->input_;
+    BIO_clear_retry_flags(bio);
+    if (input.empty()) {
+      BIO_set_retry_read(bio);
+      return -1;
+    }
+    const size_t size = input.copy(destination, capacity);
+    input.remove_prefix(size);
+    return static_cast<int>(size);
+  }
+
+  static int write_output(BIO* bio, const char* bytes, int size) {
+    TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+    stream.reserve_output(size);
+    std::memcpy(stream.output_.get_mutable_data() + stream.output_size_, bytes, size);
+    stream.output_size_ += size;
+    return size;
+  }
+
+  static unsigned offer_key(SSL* session, const char*, char* identity, unsigned,
+                            unsigned char* secret, unsigned) {
+    TlsStream& stream = get_stream(session);
+    const std::string_view name =
+        stream.key_.access == Access::kNode ? kNodeIdentity : kClientIdentity;
+    *std::ranges::copy(name, identity).out = '\0';
+    stream.peer_access_ = stream.key_.access;
+    return std::ranges::copy(stream.key_.secret, secret).out - secret;
+  }
+
+  // OpenSSL fails the handshake unless the peer proves the key that its identity names.
+  static unsigned find_key(SSL* session, const char* identity, unsigned char* secret, unsigned) {
+    if (identity == nullptr || (identity != kNodeIdentity && identity != kClientIdentity)) return 0;
+    TlsStream& stream = get_stream(session);
+    const ClusterKey key = identity == kNodeIdentity ? stream.key_ : derive_client_key(stream.key_);
+    stream.peer_access_ = key.access;
+    return std::ranges::copy(key.secret, secret).out - secret;
+  }
+
+  static int select_protocol(SSL* session, const unsigned char** name, unsigned char* name_length,
+                             const unsigned char* offered, unsigned offered_length, void*) {
+    const auto supported = get_protocol_list(get_stream(session).encrypt_);
+    const int result =
+        SSL_select_next_proto(const_cast<unsigned char**>(name), name_length, supported.data(),
+                              supported.size(), offered, offered_length);
+    return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+  }
+
+  static SSL_CTX* get_context() {
+    static SSL_CTX* const context = [] {
+      SSL_CTX* new_context = SSL_CTX_new(TLS_method());
+      QFS_CHECK(new_context != nullptr);
+      SSL_CTX_set_min_proto_version(new_context, TLS1_3_VERSION);
+      SSL_CTX_set_ciphersuites(new_context, "TLS_AES_128_GCM_SHA256");
+      SSL_CTX_set_num_tickets(new_context, 0);
+      SSL_CTX_set_session_cache_mode(new_context, SSL_SESS_CACHE_OFF);
+      SSL_CTX_set_mode(new_context, SSL_MODE_RELEASE_BUFFERS);
+      SSL_CTX_set_psk_client_callback(new_context, offer_key);
+      SSL_CTX_set_psk_server_callback(new_context, find_key);
+      SSL_CTX_set_alpn_select_cb(new_context, select_protocol, nullptr);
+      return new_context;
+    }();
+    return context;
+  }
+
+  static const BIO_METHOD* get_bio_method() {
+    static const BIO_METHOD* const method = [] {
+      BIO_METHOD* new_method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "stream");
+      BIO_meth_set_read(new_method, read_input);
+      BIO_meth_set_write(new_method, write_output);
+      BIO_meth_set_ctrl(new_method, [](BIO*, int command, long, void*) -> long {
+        return command == BIO_CTRL_FLUSH;
+      });
+      return new_method;
+    }();
+    return method;
+  }
+};
+
+TlsStream::TlsStream(Runtime& runtime, std::unique_ptr<Stream> transport, Role role,
+                     const ClusterKey& key, bool encrypt)
+    : runtime_(runtime),
+      key_(key),
+      encrypt_(encrypt),
+      session_(SSL_new(TlsCallbacks::get_context()), SSL_free),
+      transport_(std::move(transport)) {
+  BIO* bio = BIO_new(TlsCallbacks::get_bio_method());
+  QFS_CHECK(session_ != nullptr && bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+  transport_->start_receiving(*this);
+  if (role == Role::kAccepting) {
+    SSL_set_accept_state(session_.get());
+    return;
+  }
+  const auto protocols = get_protocol_list(encrypt);
+  SSL_set_alpn_protos(session_.get(), protocols.data(), protocols.size());
+  // No certificate is trusted, so a server that does not use the key fails verification.
+  SSL_set_verify(session_.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_set_connect_state(session_.get());
+  advance_handshake();
+}
+
+Task<Result<void>> TlsStream::complete_handshake(Deadline deadline) {
+  if (!co_await handshake_ended_.wait(deadline)) {
+    co_return make_error(ErrorCode::kUnauthenticated, "TLS handshake timed out");
+  }
+  if (session_ && !SSL_is_init_finished(session_.get())) co_return Failure(*close_error_);
+  co_return Result<void>();
+}
+
+void TlsStream::advance_handshake() {
+  const int result = SSL_do_handshake(session_.get());
+  flush_output();
+  if (result != 1) {
+    if (SSL_get_error(session_.get(), result) == SSL_ERROR_WANT_READ) return;
+    return handle_close(
+        {ErrorCode::kUnauthenticated,
+         fmt::format("TLS handshake failed ({}); key_file must be a key of this cluster",
+                     take_openssl_error())});
+  }
+  const unsigned char* protocol = nullptr;
+  unsigned protocol_length = 0;
+  SSL_get0_alpn_selected(session_.get(), &protocol, &protocol_length);
+  if (std::string_view(reinterpret_cast<const char*>(protocol), protocol_length) ==
+      kClearProtocol) {
+    session_.reset();
+  }
+  handshake_ended_.set();
+}
+
+void TlsStream::start_receiving(Stream::Receiver& receiver) {
+  receiver_ = &receiver;
+  runtime_.schedule(backlog_delivery_);
+}
+
+void TlsStream::handle_bytes(std::string_view bytes) {
+  if (close_error_) return;
+  input_ = bytes;
+  if (!handshake_ended_.is_set()) advance_handshake();
+  if (close_error_) return;
+  if (receiver_ == nullptr || backlog_delivery_.is_scheduled()) {
+    backlog_ += input_;
+  } else {
+    deliver_input();
+  }
+  input_ = {};
+}
+
+void TlsStream::handle_close(const Error& error) {
+  if (close_error_) return;
+  close_error_ = error;
+  handshake_ended_.set();
+  if (receiver_ != nullptr) runtime_.schedule(backlog_delivery_);
+}
+
+void TlsStream::deliver_backlog() {
+  const std::string backlog = std::exchange(backlog_, {});
+  input_ = backlog;
+  deliver_input();
+  input_ = {};
+  if (close_error_) {
+    backlog_delivery_.cancel();
+    std::exchange(receiver_, nullptr)->handle_close(*close_error_);
+  }
+}
+
+void TlsStream::deliver_input() {
+  if (!session_) return receiver_->handle_bytes(input_);
+  std::array<char, kRecordBytes> plain_text;
+  while (!input_.empty()) {
+    const int size = SSL_read(session_.get(), plain_text.data(), plain_text.size());
+    if (size > 0) {
+      receiver_->handle_bytes({plain_text.data(), static_cast<size_t>(size)});
+    } else if (SSL_get_error(session_.get(), size) != SSL_ERROR_WANT_READ) {
+      return handle_close({ErrorCode::kProtocolError, "TLS record: " + take_openssl_error()});
+    }
+  }
+}
+
+void TlsStream::send(std::span<const Buffer> buffers) {
+  if (!session_) return transport_->send(buffers);
+  size_t total_size = 0;
+  for (const Buffer& buffer : buffers) total_size += buffer.size();
+  reserve_output(total_size + (total_size / kRecordBytes + 1) * kRecordOverheadBytes);
+
+  // Small buffers share records. Whole records within a large buffer are encrypted in place.
+  std::array<char, kRecordBytes> record;
+  size_t record_size = 0;
+  for (const Buffer& buffer : buffers) {
+    for (std::string_view bytes = buffer.get_view(); !bytes.empty();) {
+      size_t size = bytes.size() / kRecordBytes * kRecordBytes;
+      if (record_size == 0 && size > 0) {
+        encrypt_bytes(bytes.substr(0, size));
+      } else {
+        size = bytes.copy(record.data() + record_size, kRecordBytes - record_size);
+        record_size += size;
+      }
+      bytes.remove_prefix(size);
+      if (record_size == kRecordBytes)
+        encrypt_bytes({record.data(), std::exchange(record_size, 0)});
+    }
+  }
+  if (record_size > 0) encrypt_bytes({record.data(), record_size});
+  flush_output();
+}
+
+void TlsStream::encrypt_bytes(std::string_view bytes) {
+  if (close_error_) return;
+  if (SSL_write(session_.get(), bytes.data(), static_cast<int>(bytes.size())) <= 0) {
+    handle_close({ErrorCode::kProtocolError, "TLS record: " + take_openssl_error()});
+  }
+}
+
+void TlsStream::reserve_output(size_t size) {
+  if (output_.size() - output_size_ >= size) return;
+  flush_output();
+  output_ = Buffer::allocate(size);
+}
+
+void TlsStream::flush_output() {
+  const Buffer bytes = std::exchange(output_, {}).get_slice(0, std::exchange(output_size_, 0));
+  if (!bytes.empty()) transport_->send({&bytes, 1});
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <memory>
+#include <optional>
+
+#include "io/network.h"
+#include "io/sync.h"
+#include "rpc/secure_network.h"
+
+namespace quorumfs {
+
+// TLS 1.3 with a pre-shared key over another Stream. ALPN negotiates whether the bytes after the
+// handshake are encrypted.
+class TlsStream final : public Stream, private Stream::Receiver {
+ public:
+  enum class Role { kConnecting, kAccepting };
+
+  TlsStream(Runtime& runtime, std::unique_ptr<Stream> transport, Role role, const ClusterKey& key,
+            bool encrypt);
+
+  // Must succeed before the stream is used. Errors: kUnauthenticated, or the transport's.
+  Task<Result<void>> complete_handshake(Deadline deadline);
+  // Makes a pending complete_handshake() fail with `cause`.
+  void abort_handshake(const Error& cause) { handle_close(cause); }
+
+  void start_receiving(Stream::Receiver& receiver) override;
+  void send(std::span<const Buffer> buffers) override;
+  size_t get_queued_bytes() const override { return transport_->get_queued_bytes(); }
+  std::string get_remote_address() const override { return transport_->get_remote_address(); }
+  Access get_peer_access() const override { return peer_access_; }
+
+ private:
+  friend struct TlsCallbacks;
+
+  void handle_bytes(std::string_view bytes) override;
+  void handle_close(const Error& error) override;
+  void advance_handshake();
+  void deliver_input();
+  void deliver_backlog();
+  void encrypt_bytes(std::string_view bytes);
+  void reserve_output(size_t size);
+  void flush_output();
+
+  Runtime& runtime_;
+  ClusterKey key_;
+  bool encrypt_;
+  Access peer_access_ = Access::kNone;
+  std::unique_ptr<SSL, decltype(&SSL_free)> session_;
+  // Transport bytes that OpenSSL has not read yet.
+  std::string_view input_;
+  // Transport bytes that arrived between the handshake and start_receiving().
+  std::string backlog_;
+  Buffer output_;
+  size_t output_size_ = 0;
+  std::optional<Error> close_error_;
+  Event handshake_ended_;
+  Stream::Receiver* receiver_ = nullptr;
+  Callback backlog_delivery_{[this] { deliver_backlog(); }};
+  std::unique_ptr<Stream> transport_;
+};
+
+}  // namespace quorumfs

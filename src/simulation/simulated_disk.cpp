@@ -1,0 +1,252 @@
+#include "simulation/simulated_disk.h"
+
+#include <algorithm>
+
+#include "simulation/simulated_store.h"
+
+namespace quorumfs {
+
+struct SimulatedFileData {
+  struct Write {
+    uint64_t offset;
+    std::string bytes;
+  };
+
+  std::string current;
+  std::string durable;
+  std::vector<Write> unsynced_writes;
+};
+
+namespace {
+
+constexpr uint64_t kSectorBytes = 512;
+constexpr Duration kHalfOperationLatency = 60us;
+
+std::string get_parent_path(const std::string& path) {
+  const size_t slash_index = path.rfind('/');
+  return slash_index == std::string::npos ? "" : path.substr(0, slash_index);
+}
+
+Failure make_not_found_error(const std::string& path) {
+  return make_error(ErrorCode::kNotFound, "'{}': No such file or directory", path);
+}
+
+void overwrite_bytes(std::string& contents, uint64_t offset, std::string_view bytes) {
+  if (contents.size() < offset + bytes.size()) contents.resize(offset + bytes.size());
+  std::ranges::copy(bytes, contents.begin() + offset);
+}
+
+// Keeps none, all, or a random subset of the sectors of the unsynced writes.
+void tear_unsynced_writes(SimulatedFileData& file, Runtime& runtime) {
+  const uint64_t kept_quarters = runtime.get_random_below(5);
+  for (const auto& [offset, bytes] : std::exchange(file.unsynced_writes, {})) {
+    for (uint64_t index = 0; index < bytes.size();) {
+      const uint64_t length = kSectorBytes - (offset + index) % kSectorBytes;
+      if (runtime.get_random_below(4) < kept_quarters) {
+        overwrite_bytes(file.durable, offset + index,
+                        std::string_view(bytes).substr(index, length));
+      }
+      index += length;
+    }
+  }
+  file.current = file.durable;
+}
+
+}  // namespace
+
+class SimulatedDisk::SimulatedFile final : public File {
+ public:
+  SimulatedFile(SimulatedDisk& disk, std::shared_ptr<SimulatedFileData> data, bool is_direct)
+      : disk_(disk), data_(std::move(data)), is_direct_(is_direct) {}
+
+  Result<size_t> read(uint64_t offset, std::span<char> destination) override {
+    check_alignment(offset, destination.data(), destination.size());
+    if (offset >= data_->current.size()) return 0;
+    return data_->current.copy(destination.data(), destination.size(), offset);
+  }
+
+  Result<void> write(uint64_t offset, std::string_view bytes) override {
+    check_alignment(offset, bytes.data(), bytes.size());
+    QFS_RETURN_IF_ERROR(disk_.count_operation());
+    const uint64_t end = offset + bytes.size();
+    if (end > data_->current.size() &&
+        end - data_->current.size() > disk_.get_usage()->available_bytes) {
+      return make_error(ErrorCode::kNoSpace, "write: No space left on device");
+    }
+    overwrite_bytes(data_->current, offset, bytes);
+    data_->unsynced_writes.push_back({offset, std::string(bytes)});
+    return {};
+  }
+
+  Result<void> sync() override {
+    QFS_RETURN_IF_ERROR(disk_.count_operation());
+    for (const auto& [offset, bytes] : std::exchange(data_->unsynced_writes, {})) {
+      overwrite_bytes(data_->durable, offset, bytes);
+    }
+    return {};
+  }
+
+  Result<uint64_t> get_size() override { return data_->current.size(); }
+
+  // Like O_DSYNC, it makes only its own bytes durable.
+  Task<Result<void>> write_durably(uint64_t offset, Buffer bytes) override {
+    QFS_CHECK(is_direct_);
+    co_await disk_.wait_for_latency();
+    QFS_CO_RETURN_IF_ERROR(write(offset, bytes.get_view()));
+    co_await disk_.wait_for_latency();
+    QFS_CO_RETURN_IF_ERROR(disk_.count_operation());
+    overwrite_bytes(data_->durable, offset, bytes.get_view());
+    std::erase_if(data_->unsynced_writes, [&](const SimulatedFileData::Write& write) {
+      return write.offset < offset + bytes.size() && offset < write.offset + write.bytes.size();
+    });
+    co_return Result<void>();
+  }
+
+ private:
+  void check_alignment(uint64_t offset, const char* address, size_t size) const {
+    QFS_CHECK(!is_direct_ ||
+              (offset | reinterpret_cast<uintptr_t>(address) | size) % kDirectIoAlignment == 0);
+  }
+
+  SimulatedDisk& disk_;
+  std::shared_ptr<SimulatedFileData> data_;
+  bool is_direct_;
+};
+
+void SimulatedDisk::lose_power() {
+  for (const std::string& directory : contents_.directories) {
+    remaining_operations_ = UINT64_MAX;
+    if (runtime_.get_random_below(2) == 0) std::ignore = sync_directory(directory);
+  }
+  contents_.files = synced_files_;
+  for (const auto& [path, file] : contents_.files) tear_unsynced_writes(*file, runtime_);
+  for (const auto& [path, store] : contents_.stores) {
+    store->persist_batches(runtime_.get_random_below(store->unflushed_batches.size() + 1));
+    store->current = store->durable;
+  }
+}
+
+void SimulatedDisk::erase_contents() { restore_contents({}); }
+
+SimulatedDisk::Contents SimulatedDisk::copy_durable_contents() const {
+  Contents copy{.directories = contents_.directories};
+  for (const auto& [path, file] : synced_files_) {
+    copy.files[path] =
+        std::make_shared<SimulatedFileData>(SimulatedFileData{file->durable, file->durable});
+  }
+  for (const auto& [path, store] : contents_.stores) {
+    copy.stores[path] =
+        std::make_shared<SimulatedStoreData>(SimulatedStoreData{store->durable, store->durable});
+  }
+  return copy;
+}
+
+void SimulatedDisk::restore_contents(Contents contents) {
+  contents_ = std::move(contents);
+  synced_files_ = contents_.files;
+  remaining_operations_ = UINT64_MAX;
+}
+
+bool SimulatedDisk::flip_random_bit(const std::string& path_prefix) {
+  std::vector<SimulatedFileData*> candidates;
+  for (const auto& [path, file] : contents_.files) {
+    if (path.starts_with(path_prefix) && !file->durable.empty()) candidates.push_back(file.get());
+  }
+  if (candidates.empty()) return false;
+  SimulatedFileData& file = *candidates[runtime_.get_random_below(candidates.size())];
+  const uint64_t offset = runtime_.get_random_below(file.durable.size());
+  const int mask = 1 << runtime_.get_random_below(8);
+  file.durable[offset] ^= mask;
+  file.current[offset] ^= mask;
+  return true;
+}
+
+Result<std::shared_ptr<File>> SimulatedDisk::open_file(const std::string& path,
+                                                       OpenOptions options) {
+  if (!contents_.files.contains(path)) {
+    if (!options.create || !contents_.directories.contains(get_parent_path(path))) {
+      return make_not_found_error(path);
+    }
+    QFS_RETURN_IF_ERROR(count_operation());
+    contents_.files[path] = std::make_shared<SimulatedFileData>();
+  }
+  return std::make_shared<SimulatedFile>(*this, contents_.files[path], options.is_direct);
+}
+
+Result<void> SimulatedDisk::remove_file(const std::string& path) {
+  QFS_RETURN_IF_ERROR(count_operation());
+  contents_.files.erase(path);
+  return {};
+}
+
+Result<void> SimulatedDisk::rename_file(const std::string& old_path, const std::string& new_path) {
+  QFS_RETURN_IF_ERROR(count_operation());
+  const auto entry = contents_.files.extract(old_path);
+  if (!entry) return make_not_found_error(old_path);
+  contents_.files[new_path] = entry.mapped();
+  return {};
+}
+
+Result<void> SimulatedDisk::create_directory(const std::string& path) {
+  if (contents_.directories.contains(path)) return {};
+  QFS_RETURN_IF_ERROR(create_directory(get_parent_path(path)));
+  QFS_RETURN_IF_ERROR(count_operation());
+  contents_.directories.insert(path);
+  return {};
+}
+
+Result<std::vector<std::string>> SimulatedDisk::list_directory(const std::string& path) {
+  if (!contents_.directories.contains(path)) return make_not_found_error(path);
+  std::vector<std::string> names;
+  const auto add_if_child = [&](const std::string& candidate) {
+    if (!candidate.empty() && get_parent_path(candidate) == path) {
+      names.push_back(candidate.substr(candidate.rfind('/') + 1));
+    }
+  };
+  for (const std::string& directory : contents_.directories) add_if_child(directory);
+  for (const auto& [file_path, file] : contents_.files) add_if_child(file_path);
+  std::ranges::sort(names);
+  return names;
+}
+
+Result<void> SimulatedDisk::sync_directory(const std::string& path) {
+  QFS_RETURN_IF_ERROR(count_operation());
+  const auto is_child = [&](const auto& entry) { return get_parent_path(entry.first) == path; };
+  std::erase_if(synced_files_, is_child);
+  std::ranges::copy_if(contents_.files, std::inserter(synced_files_, synced_files_.end()),
+                       is_child);
+  return {};
+}
+
+Result<DiskUsage> SimulatedDisk::get_usage() {
+  uint64_t used_bytes = 0;
+  for (const auto& [path, file] : contents_.files) used_bytes += file->current.size();
+  return DiskUsage{capacity_bytes_, capacity_bytes_ - std::min(used_bytes, capacity_bytes_)};
+}
+
+Result<std::unique_ptr<KeyValueStore>> SimulatedDisk::open_key_value_store(
+    const std::string& path) {
+  QFS_RETURN_IF_ERROR(create_directory(path));
+  std::shared_ptr<SimulatedStoreData>& data = contents_.stores[path];
+  if (!data) data = std::make_shared<SimulatedStoreData>();
+  return open_simulated_store(data, [this] { return count_operation(); });
+}
+
+Task<void> SimulatedDisk::run_on_worker(std::function<void()> function) {
+  co_await wait_for_latency();
+  function();
+  co_await wait_for_latency();
+}
+
+Task<void> SimulatedDisk::wait_for_latency() {
+  co_await runtime_.sleep_for(runtime_.add_jitter(kHalfOperationLatency) +
+                              get_injected_delay() / 2);
+}
+
+Result<void> SimulatedDisk::count_operation() {
+  if (remaining_operations_ == 0) return make_error(ErrorCode::kIoError, "injected disk failure");
+  --remaining_operations_;
+  return {};
+}
+
+}  // namespace quorumfs

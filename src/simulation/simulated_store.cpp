@@ -1,0 +1,80 @@
+#include "simulation/simulated_store.h"
+
+namespace quorumfs {
+namespace {
+
+using Entries = SimulatedStoreData::Entries;
+
+void apply_batch(const std::vector<SimulatedStoreData::Update>& batch, Entries& entries) {
+  for (const auto& [kind, key, value] : batch) {
+    if (kind == KeyValueUpdate::Kind::kPut) {
+      entries[key] = value;
+    } else if (kind == KeyValueUpdate::Kind::kErase) {
+      entries.erase(key);
+    } else if (key < value) {
+      entries.erase(entries.lower_bound(key), entries.lower_bound(value));
+    }
+  }
+}
+
+class SimulatedStore final : public KeyValueStore {
+ public:
+  SimulatedStore(std::shared_ptr<SimulatedStoreData> data,
+                 std::function<Result<void>()> count_operation)
+      : data_(std::move(data)), count_operation_(std::move(count_operation)) {}
+
+  Result<std::optional<std::string>> get(std::string_view key) const override {
+    const auto found = data_->current.find(key);
+    if (found == data_->current.end()) return std::nullopt;
+    return found->second;
+  }
+
+  Result<void> scan(std::string_view begin, std::string_view end,
+                    const Visitor& visitor) const override {
+    for (auto entry = data_->current.lower_bound(begin);
+         entry != data_->current.end() && entry->first < end; ++entry) {
+      if (!visitor(entry->first, entry->second)) break;
+    }
+    return {};
+  }
+
+  Result<void> write(std::span<const KeyValueUpdate> updates) override {
+    QFS_RETURN_IF_ERROR(count_operation_());
+    auto& batch = data_->unflushed_batches.emplace_back();
+    for (const auto& [kind, key, value] : updates) {
+      batch.push_back({kind, std::string(key), std::string(value)});
+    }
+    apply_batch(batch, data_->current);
+    return {};
+  }
+
+  std::unique_ptr<KeyValueReader> create_snapshot() override {
+    auto copy = std::make_shared<SimulatedStoreData>();
+    copy->current = data_->current;
+    return std::make_unique<SimulatedStore>(std::move(copy), nullptr);
+  }
+
+  Result<void> flush() override {
+    QFS_RETURN_IF_ERROR(count_operation_());
+    data_->persist_batches(data_->unflushed_batches.size());
+    return {};
+  }
+
+ private:
+  std::shared_ptr<SimulatedStoreData> data_;
+  std::function<Result<void>()> count_operation_;
+};
+
+}  // namespace
+
+void SimulatedStoreData::persist_batches(size_t batch_count) {
+  for (size_t i = 0; i < batch_count; ++i) apply_batch(unflushed_batches[i], durable);
+  unflushed_batches.clear();
+}
+
+std::unique_ptr<KeyValueStore> open_simulated_store(std::shared_ptr<SimulatedStoreData> data,
+                                                    std::function<Result<void>()> count_operation) {
+  return std::make_unique<SimulatedStore>(std::move(data), std::move(count_operation));
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,1 @@
+add_quorumfs_test(rpc quorumfs_rpc quorumfs_simulation)
