@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
 
@@ -20,11 +21,12 @@ Task<void> discard_result(Task<bool> task) { co_await task; }
 }  // namespace
 
 MapSubscriber::MapSubscriber(RpcClient& rpc_client, ClusterView& view,
-                             std::vector<std::string> seed_addresses)
+                             std::vector<std::string> seed_addresses, MapSource source)
     : runtime_(rpc_client.get_runtime()),
       rpc_client_(rpc_client),
       view_(view),
       seed_addresses_(std::move(seed_addresses)),
+      source_(source),
       next_seed_index_(runtime_.get_random()),
       scope_(runtime_) {
   QFS_CHECK(!seed_addresses_.empty());
@@ -40,11 +42,21 @@ Task<Result<void>> MapSubscriber::wait_for_map(Deadline deadline) {
                        seed_addresses_.size(), latest_failure_);
 }
 
+bool MapSubscriber::is_eligible_source(NodeId node_id) const {
+  const proto::NodeRecord* node = view_.find_node(node_id);
+  if (node == nullptr || node->state() != proto::NODE_STATE_UP) return false;
+  return source_ == MapSource::kAnyNode ||
+         is_group_member(*view_.find_group(kControllerGroupId), node_id);
+}
+
 Peer MapSubscriber::choose_source(bool prefer_seed) {
   const auto& nodes = view_.get_map()->nodes();
   for (int draw = 0; draw < kMaxRandomDrawCount && !prefer_seed && !nodes.empty(); ++draw) {
-    const proto::NodeRecord& node = nodes[runtime_.get_random_below(nodes.size())];
-    if (node.state() == proto::NODE_STATE_UP) return {node.address(), node.node_id()};
+    const auto& member_ids = view_.find_group(kControllerGroupId)->member_ids();
+    const NodeId node_id = source_ == MapSource::kAnyNode
+                               ? nodes[runtime_.get_random_below(nodes.size())].node_id()
+                               : member_ids[runtime_.get_random_below(member_ids.size())];
+    if (is_eligible_source(node_id)) return *view_.find_peer(node_id);
   }
   return {seed_addresses_[next_seed_index_++ % seed_addresses_.size()]};
 }
@@ -64,7 +76,7 @@ Task<bool> MapSubscriber::fetch_map(Peer source, Duration wait_duration) {
   } else if (source_version == 0) {
     latest_failure_ = source.address + " is in no cluster yet; run `quorumfs cluster bootstrap`";
   }
-  co_return result&& source_version != 0 && source_version >= request.known_version();
+  co_return result.has_value() && source_version != 0 && source_version >= request.known_version();
 }
 
 // Overlaps the requests, so that a paused seed costs one retry delay instead of a timeout.
@@ -87,9 +99,8 @@ Task<void> MapSubscriber::run_long_polls() {
     while (co_await fetch_map(source, runtime_.add_jitter(kLongPollDuration))) {
       failure_count = 0;
       retry_delay = kMinRetryDelay;
-      const proto::NodeRecord* node = view_.find_node(source.node_id);
-      // Leaving a seed spreads the subscribers over all nodes.
-      if (node == nullptr || node->state() != proto::NODE_STATE_UP) break;
+      // A seed has no id, so subscribers leave it and spread over the nodes.
+      if (!is_eligible_source(source.node_id)) break;
     }
     co_await runtime_.sleep_for(runtime_.add_jitter(retry_delay));
     retry_delay = std::min(retry_delay * 2, kMaxRetryDelay);

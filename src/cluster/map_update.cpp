@@ -1,6 +1,6 @@
 #include "cluster/map_update.h"
 
-#include <algorithm>
+#include "cluster/map_records.h"
 
 namespace quorumfs {
 namespace {
@@ -22,13 +22,10 @@ Result<proto::ClusterMap> merge_delta(const proto::ClusterMap& base,
   *map.mutable_groups() = base.groups();
   for (const proto::NodeRecord& node : delta.nodes()) put_node_record(map, node);
   for (const proto::GroupRecord& group : delta.groups()) {
-    const auto found =
-        std::ranges::find(*map.mutable_groups(), group.group_id(), &proto::GroupRecord::group_id);
-    if (found == map.mutable_groups()->end()) {
+    if (!replace_group_record(map, group)) {
       return make_error(ErrorCode::kProtocolError, "map delta has the unknown group_id={}",
                         group.group_id());
     }
-    *found = group;
   }
   return map;
 }
@@ -105,18 +102,6 @@ Result<void> validate_map(const proto::ClusterMap& map) {
   }
   if (previous_id == 0) return make_error(ErrorCode::kProtocolError, "map has no nodes");
   return {};
-}
-
-void put_node_record(proto::ClusterMap& map, proto::NodeRecord node) {
-  auto& nodes = *map.mutable_nodes();
-  const auto index =
-      std::ranges::lower_bound(nodes, node.node_id(), {}, &proto::NodeRecord::node_id) -
-      nodes.begin();
-  if (index == nodes.size() || nodes[index].node_id() != node.node_id()) {
-    nodes.Add();
-    std::rotate(nodes.pointer_begin() + index, nodes.pointer_end() - 1, nodes.pointer_end());
-  }
-  nodes[index] = std::move(node);
 }
 
 }  // namespace quorumfs

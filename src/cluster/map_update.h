@@ -21,7 +21,4 @@ Result<void> apply_map_update(ClusterView& view, proto::ClusterMapUpdate update)
 // Errors: kProtocolError unless the nodes are sorted and every group has its record.
 Result<void> validate_map(const proto::ClusterMap& map);
 
-// Replaces the record with the same node_id, or inserts `node` in order.
-void put_node_record(proto::ClusterMap& map, proto::NodeRecord node);
-
 }  // namespace quorumfs

@@ -9,13 +9,13 @@ namespace quorumfs {
 
 inline constexpr Method<proto::GetClusterMapRequest, proto::ClusterMapUpdate> kGetClusterMap{
     100, "get_cluster_map", Access::kClient};
-// Answered from memory, also before the node has joined a cluster.
+// Answered also before the node has joined a cluster.
 inline constexpr Method<proto::GetNodeStatusRequest, proto::NodeStatus> kGetNodeStatus{
     101, "get_node_status", Access::kClient};
 // Hands a node the first map of its cluster. Idempotent.
 // Errors: kAlreadyExists if the node belongs to another cluster.
-inline constexpr Method<proto::ClusterMap, proto::Empty> kBootstrapNode{102, "bootstrap_node",
-                                                                        Access::kNode};
+inline constexpr Method<proto::BootstrapNodeRequest, proto::Empty> kBootstrapNode{
+    102, "bootstrap_node", Access::kNode};
 // Errors: kNotPermitted unless the node is configured with allow_fault_injection.
 inline constexpr Method<proto::InjectFaultRequest, proto::Empty> kInjectFault{103, "inject_fault",
                                                                               Access::kNode};

@@ -6,10 +6,25 @@
 
 namespace quorumfs {
 
-// Methods of the group kControllerGroupId.
+// Methods of the group kControllerGroupId, called through GroupClient.
 
+// Registers the node or keeps it up.
+// Errors: kConflict (another cluster); kNotPermitted (the node was removed); kAlreadyExists (a
+// process at another address has the same id); kInvalidArgument.
+inline constexpr Method<proto::HeartbeatRequest, proto::ClusterMapUpdate> kHeartbeat{
+    600, "heartbeat", Access::kNode};
 // Returns an epoch above every epoch that was announced before the call.
 inline constexpr Method<proto::Empty, proto::RaiseEpochResponse> kRaiseEpoch{601, "raise_epoch",
                                                                              Access::kNode};
+// Errors: kNotFound; kInvalidArgument if too few nodes would remain.
+inline constexpr Method<proto::DrainNodeRequest, proto::MapVersionResponse> kDrainNode{
+    602, "drain_node", Access::kNode};
+// Succeeds if the node is absent.
+// Errors: kBusy if the node is up and not drained, or a group needs it to regain its quorum.
+inline constexpr Method<proto::RemoveNodeRequest, proto::MapVersionResponse> kRemoveNode{
+    603, "remove_node", Access::kNode};
+// Returns the sums over the storage nodes that are not dead, in raw bytes, about a second old.
+inline constexpr Method<proto::Empty, proto::StorageUsage> kGetClusterUsage{
+    604, "get_cluster_usage", Access::kClient};
 
 }  // namespace quorumfs

@@ -1,0 +1,63 @@
+#include "cluster/map_records.h"
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+int find_insertion_index(const proto::ClusterMap& map, NodeId node_id) {
+  return std::ranges::lower_bound(map.nodes(), node_id, {}, &proto::NodeRecord::node_id) -
+         map.nodes().begin();
+}
+
+}  // namespace
+
+const proto::NodeRecord* find_node_record(const proto::ClusterMap& map, NodeId node_id) {
+  const int index = find_insertion_index(map, node_id);
+  const bool is_found = index < map.nodes_size() && map.nodes(index).node_id() == node_id;
+  return is_found ? &map.nodes(index) : nullptr;
+}
+
+void put_node_record(proto::ClusterMap& map, proto::NodeRecord node) {
+  auto& nodes = *map.mutable_nodes();
+  const int index = find_insertion_index(map, node.node_id());
+  if (find_node_record(map, node.node_id()) == nullptr) {
+    nodes.Add();
+    std::rotate(nodes.pointer_begin() + index, nodes.pointer_end() - 1, nodes.pointer_end());
+  }
+  nodes[index] = std::move(node);
+}
+
+void erase_node_record(proto::ClusterMap& map, NodeId node_id) {
+  if (find_node_record(map, node_id) == nullptr) return;
+  map.mutable_nodes()->DeleteSubrange(find_insertion_index(map, node_id), 1);
+}
+
+bool replace_group_record(proto::ClusterMap& map, proto::GroupRecord group) {
+  const auto found =
+      std::ranges::find(*map.mutable_groups(), group.group_id(), &proto::GroupRecord::group_id);
+  if (found == map.mutable_groups()->end()) return false;
+  *found = std::move(group);
+  return true;
+}
+
+bool is_group_member(const proto::GroupRecord& group, NodeId node_id) {
+  return std::ranges::find(group.member_ids(), node_id) != group.member_ids().end();
+}
+
+int count_replicas(const proto::ClusterMap& map, NodeId node_id) {
+  return std::ranges::count_if(map.groups(), [&](const proto::GroupRecord& group) {
+    return is_group_member(group, node_id);
+  });
+}
+
+std::string get_node_state_name(proto::NodeState state) {
+  if (state == proto::NODE_STATE_UP) return "up";
+  return state == proto::NODE_STATE_DOWN ? "down" : "dead";
+}
+
+std::string get_group_name(GroupId group_id) {
+  return group_id == kControllerGroupId ? "controller" : "partition " + std::to_string(group_id);
+}
+
+}  // namespace quorumfs

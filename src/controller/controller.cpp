@@ -1,0 +1,118 @@
+#include "controller/controller.h"
+
+#include "cluster/map_records.h"
+#include "common/key_encoding.h"
+#include "common/log.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr std::string_view kMapKey = "m";
+constexpr char kBannedNodeTag = 'b';
+constexpr std::string_view kAppliedResult = "applied";
+
+}  // namespace
+
+Controller::Controller(Replica& replica, ClusterView& view, const ControllerOptions& options)
+    : replica_(replica), view_(view), monitor_(options) {
+  load_map();
+}
+
+void Controller::load_map() {
+  map_.Clear();
+  epoch_start_time_ = replica_.get_runtime().get_time();
+  if (replica_.get_store().get_record(kMapKey, map_)) publish_map();
+}
+
+void Controller::publish_map() {
+  monitor_.observe_map(map_, replica_.get_runtime().get_time());
+  view_.update_map(map_);
+}
+
+void Controller::handle_leadership_gained() { monitor_.reset(replica_.get_runtime().get_time()); }
+
+std::string Controller::apply_command(std::string_view bytes, const ApplyContext& context) {
+  proto::ControllerCommand command;
+  if (!command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return {};
+  if (command.has_initial_map() && map_.version() == 0) {
+    map_ = std::move(*command.mutable_initial_map());
+  } else if (!command.has_change() || !apply_change(*command.mutable_change())) {
+    return {};
+  }
+  replica_.get_store().put_record(kMapKey, map_);
+  publish_map();
+  return std::string(kAppliedResult);
+}
+
+bool Controller::apply_change(proto::MapChange& change) {
+  if (map_.version() == 0 || change.base_version() != map_.version()) return false;
+  if (replica_.is_leader()) log_change(change);
+  map_.set_version(map_.version() + 1);
+  if (change.epoch() > map_.epoch()) {
+    map_.set_epoch(change.epoch());
+    epoch_start_time_ = replica_.get_runtime().get_time();
+  }
+  for (proto::NodeRecord& node : *change.mutable_nodes()) {
+    node.set_modified_version(map_.version());
+    put_node_record(map_, std::move(node));
+  }
+  for (proto::GroupRecord& group : *change.mutable_groups()) {
+    group.set_modified_version(map_.version());
+    replace_group_record(map_, std::move(group));
+  }
+  if (const NodeId node_id = change.removed_node_id(); node_id != 0) {
+    erase_node_record(map_, node_id);
+    map_.set_oldest_delta_base_version(map_.version());
+    if (change.is_removal_final())
+      replica_.get_store().put(encode_key(kBannedNodeTag, node_id), "");
+    monitor_.forget_node(node_id);
+  }
+  return true;
+}
+
+void Controller::log_change(const proto::MapChange& change) const {
+  for (const proto::NodeRecord& node : change.nodes()) {
+    const proto::NodeRecord* previous = find_node_record(map_, node.node_id());
+    if (previous == nullptr || previous->state() != node.state() ||
+        previous->is_draining() != node.is_draining() || previous->is_full() != node.is_full()) {
+      QFS_LOG_INFO("node {} ({:016x}) is {}{}{}", node.name(), node.node_id(),
+                   get_node_state_name(node.state()), node.is_draining() ? ", draining" : "",
+                   node.is_full() ? ", full" : "");
+    }
+  }
+  for (const proto::GroupRecord& group : change.groups()) {
+    QFS_LOG_INFO("{} has {} members, joining_node_id={:016x} leaving_node_id={:016x}",
+                 get_group_name(group.group_id()), group.member_ids_size(), group.joining_node_id(),
+                 group.leaving_node_id());
+  }
+  if (change.removed_node_id() != 0) QFS_LOG_INFO("removed node {:016x}", change.removed_node_id());
+}
+
+bool Controller::is_node_banned(NodeId node_id) const {
+  return replica_.get_store().get_view(encode_key(kBannedNodeTag, node_id)).has_value();
+}
+
+Task<Result<void>> Controller::change_map(ChangePlanner planner, Deadline deadline) {
+  const std::optional<Semaphore::Permit> permit = co_await change_mutex_.acquire(1, deadline);
+  if (!permit) co_return make_error(ErrorCode::kOverloaded, "earlier map changes are uncommitted");
+  if (!replica_.is_leader()) co_return make_error(ErrorCode::kNotLeader, "leadership has ended");
+
+  proto::ControllerCommand command;
+  proto::MapChange& change = *command.mutable_change();
+  QFS_CO_RETURN_IF_ERROR(planner(map_, change));
+  if (change.ByteSizeLong() == 0) co_return {};
+  change.set_base_version(map_.version());
+  QFS_CO_ASSIGN_OR_RETURN(const std::string result,
+                          co_await replica_.propose(command.SerializeAsString(), deadline));
+  if (result == kAppliedResult) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "map version {} was superseded concurrently",
+                       change.base_version());
+}
+
+std::string encode_initial_command(const proto::ClusterMap& map) {
+  proto::ControllerCommand command;
+  *command.mutable_initial_map() = map;
+  return command.SerializeAsString();
+}
+
+}  // namespace quorumfs

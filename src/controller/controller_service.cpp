@@ -1,0 +1,166 @@
+#include "controller/controller_service.h"
+
+#include "cluster/map_records.h"
+#include "cluster/map_update.h"
+#include "controller/methods.h"
+#include "controller/node_administration.h"
+#include "controller/replica_mover.h"
+#include "io/task_scope.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kProposalTimeout = 2s;
+// Every version is sent to every process, so changes that arrive together share one.
+constexpr Duration kMinChangeInterval = 50ms;
+
+Task<Result<proto::ClusterMapUpdate>> handle_heartbeat(Replica& replica, Controller& controller,
+                                                       proto::HeartbeatRequest request,
+                                                       RequestContext context) {
+  if (controller.is_node_banned(request.node().node_id())) {
+    co_return make_error(
+        ErrorCode::kNotPermitted,
+        "node_id={:016x} was removed; erase its directories to add it as a new node",
+        request.node().node_id());
+  }
+  const uint64_t known_version = request.known_map_version();
+  QFS_CO_ASSIGN_OR_RETURN(const bool is_changed, controller.get_monitor().record_heartbeat(
+                                                     controller.get_map(), std::move(request)));
+  if (is_changed) controller.get_heartbeat_queue().notify_all();
+  co_return create_map_update(controller.get_map(), known_version);
+}
+
+Task<Result<proto::RaiseEpochResponse>> handle_raise_epoch(Replica& replica, Controller& controller,
+                                                           proto::Empty request,
+                                                           RequestContext context) {
+  proto::RaiseEpochResponse response;
+  QFS_CO_RETURN_IF_ERROR(co_await controller.change_map(
+      [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
+        change.set_epoch(map.epoch() + 1);
+        response.set_epoch(change.epoch());
+        return {};
+      },
+      context.deadline));
+  co_return response;
+}
+
+// The barrier keeps a deposed leader from refusing or skipping a request because of an old map.
+Task<Result<proto::MapVersionResponse>> change_current_map(Replica& replica, Controller& controller,
+                                                           Controller::ChangePlanner planner,
+                                                           Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  QFS_CO_RETURN_IF_ERROR(co_await controller.change_map(std::move(planner), deadline));
+  proto::MapVersionResponse response;
+  response.set_map_version(controller.get_map().version());
+  co_return response;
+}
+
+Task<Result<proto::MapVersionResponse>> handle_drain_node(Replica& replica, Controller& controller,
+                                                          proto::DrainNodeRequest request,
+                                                          RequestContext context) {
+  co_return co_await change_current_map(
+      replica, controller,
+      [&](const proto::ClusterMap& map, proto::MapChange& change) {
+        return plan_drain(map, request, change);
+      },
+      context.deadline);
+}
+
+Task<Result<proto::MapVersionResponse>> handle_remove_node(Replica& replica, Controller& controller,
+                                                           proto::RemoveNodeRequest request,
+                                                           RequestContext context) {
+  co_return co_await change_current_map(
+      replica, controller,
+      [&](const proto::ClusterMap& map, proto::MapChange& change) {
+        return plan_removal(map, controller.get_monitor(), request.node_id(), change);
+      },
+      context.deadline);
+}
+
+Task<Result<proto::StorageUsage>> handle_get_cluster_usage(Replica& replica, Controller& controller,
+                                                           proto::Empty request,
+                                                           RequestContext context) {
+  co_return controller.get_monitor().sum_usage(controller.get_map());
+}
+
+// The gauges of the controller's leader. They are 0 on every other node.
+class MapGauges {
+ public:
+  explicit MapGauges(Metrics& metrics) : metrics_(metrics) {}
+  ~MapGauges() { update({}); }
+
+  void update(const proto::ClusterMap& map) {
+    for (const proto::NodeState state :
+         {proto::NODE_STATE_UP, proto::NODE_STATE_DOWN, proto::NODE_STATE_DEAD}) {
+      metrics_
+          .get_gauge("controller_nodes", "Nodes by state", {{"state", get_node_state_name(state)}})
+          .Set(std::ranges::count(map.nodes(), state, &proto::NodeRecord::state));
+    }
+    metrics_.get_gauge("controller_full_nodes", "Nodes that refuse writes for lack of space")
+        .Set(std::ranges::count_if(map.nodes(), &proto::NodeRecord::is_full));
+    metrics_.get_gauge("controller_partitions", "Metadata partitions").Set(map.partition_count());
+    metrics_.get_gauge("controller_epoch", "The reclamation epoch").Set(map.epoch());
+  }
+
+ private:
+  Metrics& metrics_;
+};
+
+}  // namespace
+
+ControllerService::ControllerService(Runtime& runtime, GroupClient& group_client, ClusterView& view,
+                                     ControllerOptions options)
+    : runtime_(runtime), group_client_(group_client), view_(view), options_(options) {}
+
+std::unique_ptr<StateMachine> ControllerService::create_controller(Replica& replica) {
+  return std::make_unique<Controller>(replica, view_, options_);
+}
+
+void ControllerService::register_with(GroupHost& group_host) {
+  group_host.register_handler<Controller>(kHeartbeat, Routing::kLeader, &handle_heartbeat);
+  group_host.register_handler<Controller>(kRaiseEpoch, Routing::kLeader, &handle_raise_epoch);
+  group_host.register_handler<Controller>(kDrainNode, Routing::kLeader, &handle_drain_node);
+  group_host.register_handler<Controller>(kRemoveNode, Routing::kLeader, &handle_remove_node);
+  group_host.register_handler<Controller>(kGetClusterUsage, Routing::kLeader,
+                                          &handle_get_cluster_usage);
+  group_host.add_leader_task([this](Replica& replica) -> Task<void> {
+    auto* controller = dynamic_cast<Controller*>(&replica.get_state_machine());
+    if (controller != nullptr) co_await run_leader_tasks(*controller);
+  });
+}
+
+Task<void> ControllerService::run_leader_tasks(Controller& controller) {
+  TaskScope scope(runtime_);
+  scope.spawn(run_replica_mover(controller, group_client_, options_));
+  co_await monitor_nodes(controller);
+}
+
+Task<void> ControllerService::monitor_nodes(Controller& controller) {
+  NodeMonitor& monitor = controller.get_monitor();
+  MapGauges gauges(runtime_.get_metrics());
+  const auto plan_change = [&](const proto::ClusterMap& map,
+                               proto::MapChange& change) -> Result<void> {
+    const TimePoint now = runtime_.get_time();
+    for (proto::NodeRecord& node : monitor.check_nodes(map, now)) {
+      *change.add_nodes() = std::move(node);
+    }
+    if (now - controller.get_epoch_start_time() >= options_.epoch_interval) {
+      change.set_epoch(map.epoch() + 1);
+    }
+    // A version above 1 tells `cluster bootstrap` that it has nothing left to do.
+    if (map.version() == 1) change.set_base_version(1);
+    return {};
+  };
+  while (true) {
+    // The next iteration plans a failed change again.
+    std::ignore =
+        co_await controller.change_map(plan_change, runtime_.get_time() + kProposalTimeout);
+    gauges.update(controller.get_map());
+    const TimePoint now = runtime_.get_time();
+    const Duration interval = monitor.get_check_interval();
+    co_await controller.get_heartbeat_queue().wait(now + interval);
+    co_await runtime_.sleep_until(now + std::min(kMinChangeInterval, interval));
+  }
+}
+
+}  // namespace quorumfs

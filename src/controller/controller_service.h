@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "controller/controller.h"
+#include "replication/group_client.h"
+#include "replication/group_host.h"
+
+namespace quorumfs {
+
+// Serves controller/methods.h and runs the leader's tasks: node states, epochs and replica moves.
+// It and its arguments must outlive the GroupHost.
+class ControllerService {
+ public:
+  ControllerService(Runtime& runtime, GroupClient& group_client, ClusterView& view,
+                    ControllerOptions options);
+
+  // For the GroupHost's factory.
+  std::unique_ptr<StateMachine> create_controller(Replica& replica);
+  // Call it before GroupHost::start().
+  void register_with(GroupHost& group_host);
+
+ private:
+  Task<void> run_leader_tasks(Controller& controller);
+  Task<void> monitor_nodes(Controller& controller);
+
+  Runtime& runtime_;
+  GroupClient& group_client_;
+  ClusterView& view_;
+  const ControllerOptions options_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,91 @@
+#include "controller/node_administration.h"
+
+#include <algorithm>
+
+#include "cluster/map_records.h"
+#include "common/stripe_geometry.h"
+
+namespace quorumfs {
+namespace {
+
+// Every voter that restarts needs five others before it votes.
+constexpr int kColdStartVoterCount = kVoterCount / 2 + 2;
+
+Result<void> check_replacement_exists(const proto::ClusterMap& map, const proto::NodeRecord& node,
+                                      bool (proto::NodeRecord::*has_role)() const,
+                                      std::string_view role_name, int required_count) {
+  const auto other_count = std::ranges::count_if(map.nodes(), [&](const proto::NodeRecord& other) {
+    return other.node_id() != node.node_id() && (other.*has_role)() && !other.is_draining() &&
+           other.state() != proto::NODE_STATE_DEAD;
+  });
+  if (!(node.*has_role)() || other_count >= required_count) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "draining {} would leave {} {} nodes, and {} are required; add a node first",
+                    node.name(), other_count, role_name, required_count);
+}
+
+}  // namespace
+
+Result<void> plan_drain(const proto::ClusterMap& map, const proto::DrainNodeRequest& request,
+                        proto::MapChange& change) {
+  const proto::NodeRecord* node = find_node_record(map, request.node_id());
+  if (node == nullptr) {
+    return make_error(ErrorCode::kNotFound, "no node has the id {:016x}", request.node_id());
+  }
+  if (node->is_draining() == request.is_draining()) return {};
+  if (request.is_draining()) {
+    QFS_RETURN_IF_ERROR(check_replacement_exists(map, *node, &proto::NodeRecord::has_storage_role,
+                                                 "storage", kShardCount));
+    QFS_RETURN_IF_ERROR(check_replacement_exists(map, *node, &proto::NodeRecord::has_metadata_role,
+                                                 "metadata", kVoterCount));
+  }
+  proto::NodeRecord& updated = *change.add_nodes() = *node;
+  updated.set_is_draining(request.is_draining());
+  return {};
+}
+
+Result<void> plan_removal(const proto::ClusterMap& map, const NodeMonitor& monitor, NodeId node_id,
+                          proto::MapChange& change) {
+  const proto::NodeRecord* node = find_node_record(map, node_id);
+  if (node == nullptr) return {};
+  if (node->state() == proto::NODE_STATE_UP) {
+    const proto::StorageUsage* usage = monitor.find_usage(node_id);
+    if (usage == nullptr) {
+      return make_error(ErrorCode::kUnavailable, "{} has not reported to this leader",
+                        node->name());
+    }
+    const int replica_count = count_replicas(map, node_id);
+    if (!node->is_draining() || replica_count > 0 || usage->fragment_count() > 0) {
+      return make_error(ErrorCode::kBusy,
+                        "{} is up with {} fragments and {} replicas; run `quorumfs admin drain` "
+                        "first",
+                        node->name(), usage->fragment_count(), replica_count);
+    }
+    change.set_is_removal_final(true);
+  }
+  for (const proto::GroupRecord& group : map.groups()) {
+    const auto remaining_count = std::ranges::count_if(group.member_ids(), [&](NodeId member_id) {
+      return member_id != node_id && member_id != group.joining_node_id() &&
+             find_node_record(map, member_id) != nullptr;
+    });
+    if (is_group_member(group, node_id) && remaining_count < kColdStartVoterCount) {
+      return make_error(ErrorCode::kBusy,
+                        "without {}, {} would have {} voters, and {} are required; wait until its "
+                        "replicas have been replaced",
+                        node->name(), get_group_name(group.group_id()), remaining_count,
+                        kColdStartVoterCount);
+    }
+  }
+  const auto storage_count =
+      std::ranges::count_if(map.nodes(), &proto::NodeRecord::has_storage_role);
+  if (node->has_storage_role() && storage_count <= kShardCount) {
+    return make_error(ErrorCode::kBusy,
+                      "without {} the map would have {} storage nodes, and a segment needs {}; add "
+                      "a node first",
+                      node->name(), storage_count - 1, kShardCount);
+  }
+  change.set_removed_node_id(node_id);
+  return {};
+}
+
+}  // namespace quorumfs

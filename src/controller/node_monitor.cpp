@@ -1,0 +1,166 @@
+#include "controller/node_monitor.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "cluster/address.h"
+#include "cluster/map_records.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr int kMaxNodeCount = 10000;
+constexpr size_t kMaxLabelLength = 255;
+// Smaller changes of usage or capacity do not justify a map version.
+constexpr int64_t kUsageHysteresisPercent = 2;
+
+bool has_material_difference(const proto::NodeRecord& left, const proto::NodeRecord& right) {
+  const auto [low_capacity, high_capacity] =
+      std::minmax({left.capacity_bytes(), right.capacity_bytes()});
+  return left.name() != right.name() || left.address() != right.address() ||
+         left.rack() != right.rack() || left.has_storage_role() != right.has_storage_role() ||
+         left.has_metadata_role() != right.has_metadata_role() || left.state() != right.state() ||
+         left.incarnation() != right.incarnation() || left.is_full() != right.is_full() ||
+         std::abs(int64_t{left.used_percent()} - right.used_percent()) >= kUsageHysteresisPercent ||
+         high_capacity - low_capacity > high_capacity / 100 * kUsageHysteresisPercent;
+}
+
+}  // namespace
+
+Result<void> validate_node_record(const proto::NodeRecord& node) {
+  QFS_RETURN_IF_ERROR(parse_address(node.address()));
+  if (node.node_id() == 0 || node.name().empty() || node.name().size() > kMaxLabelLength ||
+      node.rack().size() > kMaxLabelLength) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the node at {} needs a non-zero id, a name of 1 to {} bytes and a rack of at "
+        "most that length",
+        node.address(), kMaxLabelLength);
+  }
+  return {};
+}
+
+void NodeMonitor::observe_map(const proto::ClusterMap& map, TimePoint now) {
+  absl::btree_map<NodeId, TimePoint> down_times;
+  for (const proto::NodeRecord& node : map.nodes()) {
+    if (node.state() != proto::NODE_STATE_DOWN) continue;
+    const auto found = down_times_.find(node.node_id());
+    down_times[node.node_id()] = found == down_times_.end() ? now : found->second;
+  }
+  down_times_ = std::move(down_times);
+}
+
+void NodeMonitor::reset(TimePoint now) {
+  reports_.clear();
+  listening_time_ = 0s;
+  previous_check_time_ = now;
+}
+
+Result<bool> NodeMonitor::record_heartbeat(const proto::ClusterMap& map,
+                                           proto::HeartbeatRequest heartbeat) {
+  const proto::NodeRecord& node = heartbeat.node();
+  const NodeId node_id = node.node_id();
+  if (heartbeat.cluster_id() != map.cluster_id()) {
+    return make_error(ErrorCode::kConflict, "node {} belongs to cluster {:016x}, not to {:016x}",
+                      node.name(), heartbeat.cluster_id(), map.cluster_id());
+  }
+  QFS_RETURN_IF_ERROR(validate_node_record(node));
+  const proto::NodeRecord* current = find_node_record(map, node_id);
+  if (current == nullptr && std::max<size_t>(map.nodes_size(), reports_.size()) >= kMaxNodeCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the cluster has the maximum of {} nodes",
+                      kMaxNodeCount);
+  }
+  if (current != nullptr && current->state() == proto::NODE_STATE_UP &&
+      current->address() != node.address()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "node_id={:016x} is up at {}; a copy of a node's directory must not run",
+                      node_id, current->address());
+  }
+  const bool is_changed = current == nullptr || has_material_difference(*current, node);
+  const bool is_up = node.state() == proto::NODE_STATE_UP;
+  const bool was_up = current != nullptr && current->state() == proto::NODE_STATE_UP;
+  reports_[node_id] = {std::move(heartbeat), listening_time_};
+  return is_changed && (is_up || was_up);
+}
+
+std::vector<proto::NodeRecord> NodeMonitor::check_nodes(const proto::ClusterMap& map,
+                                                        TimePoint now) {
+  listening_time_ += std::min<Duration>(now - previous_check_time_, 2 * get_check_interval());
+  previous_check_time_ = now;
+
+  std::vector<proto::NodeRecord> changed_records;
+  for (const proto::NodeRecord& current : map.nodes()) {
+    proto::NodeRecord derived = derive_record(map, current, now);
+    if (has_material_difference(current, derived)) changed_records.push_back(std::move(derived));
+  }
+  for (const auto& [node_id, report] : reports_) {
+    if (find_node_record(map, node_id) == nullptr && find_recent_report(node_id) != nullptr &&
+        report.heartbeat.node().state() == proto::NODE_STATE_UP) {
+      changed_records.emplace_back(report.heartbeat.node()).set_is_draining(false);
+    }
+  }
+  return changed_records;
+}
+
+proto::NodeRecord NodeMonitor::derive_record(const proto::ClusterMap& map,
+                                             const proto::NodeRecord& current,
+                                             TimePoint now) const {
+  const Report* report = find_recent_report(current.node_id());
+  if (report != nullptr && report->heartbeat.node().state() == proto::NODE_STATE_UP) {
+    proto::NodeRecord derived = report->heartbeat.node();
+    derived.set_is_draining(current.is_draining());
+    return derived;
+  }
+  proto::NodeRecord derived = current;
+  if (report == nullptr && listening_time_ < options_.down_timeout) return derived;
+  if (current.state() == proto::NODE_STATE_UP) derived.set_state(proto::NODE_STATE_DOWN);
+  const auto down_time = down_times_.find(current.node_id());
+  if (down_time != down_times_.end() &&
+      (now - down_time->second >= options_.dead_timeout || is_address_taken(map, current))) {
+    derived.set_state(proto::NODE_STATE_DEAD);
+  }
+  return derived;
+}
+
+// A node whose directory was erased registers under a new id, so the old id will not return.
+bool NodeMonitor::is_address_taken(const proto::ClusterMap& map,
+                                   const proto::NodeRecord& node) const {
+  return std::ranges::any_of(map.nodes(), [&](const proto::NodeRecord& other) {
+    return other.state() == proto::NODE_STATE_UP && other.address() == node.address() &&
+           find_recent_report(other.node_id()) != nullptr;
+  });
+}
+
+const NodeMonitor::Report* NodeMonitor::find_recent_report(NodeId node_id) const {
+  const auto found = reports_.find(node_id);
+  const bool is_recent = found != reports_.end() &&
+                         listening_time_ - found->second.arrival_time < options_.down_timeout;
+  return is_recent ? &found->second : nullptr;
+}
+
+const proto::StorageUsage* NodeMonitor::find_usage(NodeId node_id) const {
+  const auto found = reports_.find(node_id);
+  return found == reports_.end() ? nullptr : &found->second.heartbeat.usage();
+}
+
+proto::StorageUsage NodeMonitor::sum_usage(const proto::ClusterMap& map) const {
+  proto::StorageUsage sum;
+  for (const proto::NodeRecord& node : map.nodes()) {
+    if (!node.has_storage_role() || node.state() == proto::NODE_STATE_DEAD) continue;
+    proto::StorageUsage usage;
+    if (const proto::StorageUsage* reported = find_usage(node.node_id())) {
+      usage = *reported;
+    } else {
+      usage.set_capacity_bytes(node.capacity_bytes());
+      usage.set_used_bytes(node.capacity_bytes() / 100 * std::min(node.used_percent(), 100U));
+      usage.set_available_bytes(node.is_full() ? 0 : node.capacity_bytes() - usage.used_bytes());
+    }
+    sum.set_capacity_bytes(sum.capacity_bytes() + usage.capacity_bytes());
+    sum.set_used_bytes(sum.used_bytes() + usage.used_bytes());
+    sum.set_available_bytes(sum.available_bytes() + usage.available_bytes());
+    sum.set_fragment_count(sum.fragment_count() + usage.fragment_count());
+  }
+  return sum;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "controller/options.h"
+#include "proto/controller.pb.h"
+
+namespace quorumfs {
+
+// Derives node records from heartbeats, which only the leader receives and which are not
+// replicated. It does no I/O.
+class NodeMonitor {
+ public:
+  explicit NodeMonitor(const ControllerOptions& options) : options_(options) {}
+
+  // Every replica calls this for each map version, so that a change of leader does not restart
+  // the dead timeout.
+  void observe_map(const proto::ClusterMap& map, TimePoint now);
+  // Gives every node a full down timeout, when this replica becomes the leader.
+  void reset(TimePoint now);
+
+  // Returns true if the heartbeat differs from `map` by enough to require a new version.
+  // Errors: those of kHeartbeat, but kNotPermitted.
+  Result<bool> record_heartbeat(const proto::ClusterMap& map, proto::HeartbeatRequest heartbeat);
+  // Returns the records that must change. Call it at least every get_check_interval(): longer gaps
+  // mean that this process was paused, and do not count against the nodes.
+  std::vector<proto::NodeRecord> check_nodes(const proto::ClusterMap& map, TimePoint now);
+  Duration get_check_interval() const { return options_.heartbeat_interval / 4; }
+  void forget_node(NodeId node_id) { reports_.erase(node_id); }
+
+  // Returns null if the node has not reported to this leader.
+  const proto::StorageUsage* find_usage(NodeId node_id) const;
+  proto::StorageUsage sum_usage(const proto::ClusterMap& map) const;
+
+ private:
+  struct Report {
+    proto::HeartbeatRequest heartbeat;
+    Duration arrival_time{0};
+  };
+
+  const Report* find_recent_report(NodeId node_id) const;
+  proto::NodeRecord derive_record(const proto::ClusterMap& map, const proto::NodeRecord& current,
+                                  TimePoint now) const;
+  bool is_address_taken(const proto::ClusterMap& map, const proto::NodeRecord& node) const;
+
+  const ControllerOptions options_;
+  absl::btree_map<NodeId, Report> reports_;
+  absl::btree_map<NodeId, TimePoint> down_times_;
+  // Time for which this leader has been able to receive heartbeats.
+  Duration listening_time_{0};
+  TimePoint previous_check_time_;
+};
+
+// Errors: kInvalidArgument if the id, name, address or rack cannot go into a cluster map.
+Result<void> validate_node_record(const proto::NodeRecord& node);
+
+}  // namespace quorumfs

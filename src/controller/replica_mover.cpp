@@ -1,0 +1,124 @@
+#include "controller/replica_mover.h"
+
+#include <set>
+
+#include "cluster/map_records.h"
+#include "controller/replica_placement.h"
+#include "io/task_scope.h"
+#include "replication/methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kAuditInterval = 2s;
+
+using Membership = proto::Membership;
+
+// Returns `group` with the membership that its completed move has produced.
+proto::GroupRecord complete_move(proto::GroupRecord group, const Membership& membership) {
+  group.clear_joining_node_id();
+  group.clear_leaving_node_id();
+  *group.mutable_member_ids() = membership.voter_ids();
+  return group;
+}
+
+// Returns a move that brings the group's membership closer to its record, if they differ. A request
+// of a former leader that arrives late can cause that.
+std::optional<proto::GroupRecord> plan_correction(proto::GroupRecord group,
+                                                  const Membership& membership) {
+  for (const NodeId node_id : group.member_ids()) {
+    if (std::ranges::count(membership.voter_ids(), node_id) == 0) {
+      group.set_joining_node_id(node_id);
+      return group;
+    }
+  }
+  for (const auto* node_ids : {&membership.voter_ids(), &membership.learner_ids()}) {
+    for (const NodeId node_id : *node_ids) {
+      if (is_group_member(group, node_id)) continue;
+      group.add_member_ids(node_id);
+      group.set_leaving_node_id(node_id);
+      return group;
+    }
+  }
+  return std::nullopt;
+}
+
+class ReplicaMover {
+ public:
+  ReplicaMover(Controller& controller, GroupClient& group_client)
+      : controller_(controller), group_client_(group_client), scope_(runtime_) {}
+
+  Task<void> run(ControllerOptions options) {
+    uint64_t planned_version = 0;
+    TimePoint next_audit_time = runtime_.get_time() + kAuditInterval;
+    for (size_t audit_count = runtime_.get_random();; co_await runtime_.sleep_for(kPollInterval)) {
+      if (const uint64_t version = controller_.get_map().version(); version != planned_version) {
+        const Result<void> result = co_await controller_.change_map(
+            [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
+              for (auto& group : plan_replica_moves(map, options)) *change.add_groups() = group;
+              return {};
+            },
+            get_deadline());
+        if (result) planned_version = version;
+      }
+      const auto& groups = controller_.get_map().groups();
+      for (int index = 0; index < groups.size(); ++index) {
+        if (has_replica_move(groups[index])) start_step(index);
+      }
+      if (runtime_.get_time() >= next_audit_time && !groups.empty()) {
+        start_step(audit_count++ % groups.size());
+        next_audit_time = runtime_.get_time() + kAuditInterval;
+      }
+    }
+  }
+
+ private:
+  Deadline get_deadline() const { return runtime_.get_time() + kRequestTimeout; }
+
+  void start_step(int group_index) {
+    if (busy_indexes_.insert(group_index).second) scope_.spawn(run_step(group_index));
+  }
+
+  // Advances the group's move by one request. Without a move, the request only reads.
+  Task<void> run_step(int group_index) {
+    const proto::GroupRecord group = controller_.get_map().groups(group_index);
+    proto::ReplaceVoterRequest request;
+    request.set_added_node_id(group.joining_node_id());
+    request.set_removed_node_id(group.leaving_node_id());
+    const Result<proto::ReplaceVoterResponse> response = co_await group_client_.call(
+        group.group_id(), kReplaceVoter, request, get_deadline(), {.is_long_running = true});
+    if (response && response->is_complete() && !response->membership().voter_ids().empty()) {
+      const std::optional<proto::GroupRecord> updated =
+          has_replica_move(group) ? complete_move(group, response->membership())
+                                  : plan_correction(group, response->membership());
+      // After a failure the next step repeats the request.
+      std::ignore = co_await controller_.change_map(
+          [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
+            if (updated && map.groups(group_index).modified_version() == group.modified_version()) {
+              *change.add_groups() = *updated;
+            }
+            return {};
+          },
+          get_deadline());
+    }
+    busy_indexes_.erase(group_index);
+  }
+
+  Runtime& runtime_ = Runtime::get_current();
+  Controller& controller_;
+  GroupClient& group_client_;
+  std::set<int> busy_indexes_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Task<void> run_replica_mover(Controller& controller, GroupClient& group_client,
+                             ControllerOptions options) {
+  ReplicaMover mover(controller, group_client);
+  co_await mover.run(options);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,244 @@
+#include "controller/replica_placement.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+
+#include "cluster/map_records.h"
+#include "common/stripe_geometry.h"
+#include "controller/node_monitor.h"
+
+namespace quorumfs {
+namespace {
+
+// Limits the snapshots that one node receives at a time.
+constexpr int kMaxJoinCountPerNode = 2;
+
+bool can_keep_replica(const proto::NodeRecord* node) {
+  return node != nullptr && node->has_metadata_role() && !node->is_draining() &&
+         node->state() != proto::NODE_STATE_DEAD;
+}
+
+bool can_receive_replica(const proto::NodeRecord* node) {
+  return can_keep_replica(node) && node->state() == proto::NODE_STATE_UP;
+}
+
+// Orders equally loaded nodes differently for each group, so that groups share few members.
+uint64_t compute_tie_breaker(NodeId node_id, GroupId group_id) {
+  const uint64_t product = (node_id ^ (group_id * 0x9e3779b97f4a7c15)) * 0xbf58476d1ce4e5b9;
+  return product ^ (product >> 31);
+}
+
+// Tracks the load of each node as it will be once the planned moves have completed.
+class ReplicaPlanner {
+ public:
+  explicit ReplicaPlanner(const proto::ClusterMap& map) : map_(map) {
+    for (const proto::NodeRecord& node : map.nodes()) {
+      if (can_receive_replica(&node)) candidates_.push_back(&node);
+    }
+    for (const proto::GroupRecord& group : map.groups()) {
+      for (const NodeId node_id : group.member_ids()) ++replica_counts_[node_id];
+      --replica_counts_[group.leaving_node_id()];
+      ++join_counts_[group.joining_node_id()];
+    }
+  }
+
+  void add_founders(proto::GroupRecord& group) {
+    while (group.member_ids_size() < kVoterCount) {
+      const NodeId node_id = choose_target(group, 0)->node_id();
+      group.add_member_ids(node_id);
+      ++replica_counts_[node_id];
+    }
+  }
+
+  // Restores nine members that can keep their replicas.
+  std::optional<proto::GroupRecord> plan_repair(const proto::GroupRecord& group) {
+    if (group.member_ids_size() < kVoterCount) return start_move(group, choose_target(group, 0), 0);
+    const NodeId leaving_id = choose_leaving_member(group);
+    if (group.member_ids_size() > kVoterCount) return record_move(group, 0, leaving_id);
+    if (can_keep_replica(find_node_record(map_, leaving_id))) return std::nullopt;
+    return start_move(group, choose_target(group, leaving_id), leaving_id);
+  }
+
+  // Each such move lowers the sum of squares of the rack counts, or keeps it and lowers that of the
+  // replica counts, so balancing terminates.
+  std::optional<proto::GroupRecord> plan_balancing(const proto::GroupRecord& group) {
+    if (count_working_members(group) != kVoterCount) return std::nullopt;
+    const NodeId leaving_id = choose_leaving_member(group);
+    const proto::NodeRecord* target = choose_target(group, leaving_id);
+    if (target == nullptr) return std::nullopt;
+    const RackCounts racks = count_racks(group, leaving_id);
+    const std::pair target_cost(get_rack_count(racks, target), replica_counts_[target->node_id()]);
+    const std::pair current_cost(get_rack_count(racks, find_node_record(map_, leaving_id)),
+                                 replica_counts_[leaving_id] - 1);
+    return target_cost < current_cost ? start_move(group, target, leaving_id) : std::nullopt;
+  }
+
+  int count_working_members(const proto::GroupRecord& group) const {
+    return std::ranges::count_if(group.member_ids(), [&](NodeId node_id) {
+      return can_receive_replica(find_node_record(map_, node_id));
+    });
+  }
+
+ private:
+  using RackCounts = std::map<std::string_view, int>;
+
+  RackCounts count_racks(const proto::GroupRecord& group, NodeId excluded_id) const {
+    RackCounts racks;
+    for (const NodeId node_id : group.member_ids()) {
+      const proto::NodeRecord* node = find_node_record(map_, node_id);
+      if (node_id != excluded_id && node != nullptr && !node->rack().empty()) ++racks[node->rack()];
+    }
+    return racks;
+  }
+
+  static int get_rack_count(const RackCounts& racks, const proto::NodeRecord* node) {
+    const auto found = node == nullptr ? racks.end() : racks.find(node->rack());
+    return found == racks.end() ? 0 : found->second;
+  }
+
+  // Returns null if every candidate is a member already.
+  const proto::NodeRecord* choose_target(const proto::GroupRecord& group, NodeId leaving_id) {
+    const RackCounts racks = count_racks(group, leaving_id);
+    const proto::NodeRecord* best_node = nullptr;
+    std::tuple<int, int, uint64_t> best_cost;
+    for (const proto::NodeRecord* node : candidates_) {
+      if (is_group_member(group, node->node_id())) continue;
+      const std::tuple cost(get_rack_count(racks, node), replica_counts_[node->node_id()],
+                            compute_tie_breaker(node->node_id(), group.group_id()));
+      if (best_node == nullptr || cost < best_cost) {
+        best_node = node;
+        best_cost = cost;
+      }
+    }
+    return best_node;
+  }
+
+  NodeId choose_leaving_member(const proto::GroupRecord& group) {
+    const RackCounts racks = count_racks(group, 0);
+    return std::ranges::max(group.member_ids(), {}, [&](NodeId node_id) {
+      const proto::NodeRecord* node = find_node_record(map_, node_id);
+      const bool is_up = node != nullptr && node->state() == proto::NODE_STATE_UP;
+      return std::tuple(!can_keep_replica(node), !is_up, std::max(get_rack_count(racks, node), 1),
+                        replica_counts_[node_id]);
+    });
+  }
+
+  std::optional<proto::GroupRecord> start_move(const proto::GroupRecord& group,
+                                               const proto::NodeRecord* target, NodeId leaving_id) {
+    if (target == nullptr || join_counts_[target->node_id()] >= kMaxJoinCountPerNode) {
+      return std::nullopt;
+    }
+    return record_move(group, target->node_id(), leaving_id);
+  }
+
+  proto::GroupRecord record_move(proto::GroupRecord group, NodeId joining_id, NodeId leaving_id) {
+    if (joining_id != 0) group.add_member_ids(joining_id);
+    group.set_joining_node_id(joining_id);
+    group.set_leaving_node_id(leaving_id);
+    ++replica_counts_[joining_id];
+    ++join_counts_[joining_id];
+    --replica_counts_[leaving_id];
+    return group;
+  }
+
+  const proto::ClusterMap& map_;
+  std::vector<const proto::NodeRecord*> candidates_;
+  absl::btree_map<NodeId, int> replica_counts_;
+  absl::btree_map<NodeId, int> join_counts_;
+};
+
+}  // namespace
+
+Result<proto::ClusterMap> create_initial_map(uint64_t cluster_id,
+                                             std::vector<proto::NodeRecord> nodes,
+                                             uint32_t partition_count) {
+  if (partition_count == 0 || partition_count > kMaxPartitionCount) {
+    return make_error(ErrorCode::kInvalidArgument, "expected 1 to {} partitions, actual {}",
+                      kMaxPartitionCount, partition_count);
+  }
+  const auto storage_count = std::ranges::count_if(nodes, &proto::NodeRecord::has_storage_role);
+  const auto metadata_count = std::ranges::count_if(nodes, &proto::NodeRecord::has_metadata_role);
+  if (storage_count < kShardCount || metadata_count < kVoterCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a cluster needs {} storage nodes and {} metadata nodes, actual {} and {}",
+                      kShardCount, kVoterCount, storage_count, metadata_count);
+  }
+
+  proto::ClusterMap map;
+  map.set_cluster_id(cluster_id);
+  map.set_version(1);
+  map.set_epoch(1);
+  map.set_partition_count(partition_count);
+  std::set<std::string> addresses;
+  for (proto::NodeRecord& node : nodes) {
+    QFS_RETURN_IF_ERROR(validate_node_record(node));
+    if (find_node_record(map, node.node_id()) != nullptr ||
+        !addresses.insert(node.address()).second) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "node {} shares its id {:016x} or its address {} with another node",
+                        node.name(), node.node_id(), node.address());
+    }
+    node.set_state(proto::NODE_STATE_UP);
+    node.set_is_draining(false);
+    node.set_modified_version(1);
+    put_node_record(map, std::move(node));
+  }
+
+  ReplicaPlanner planner(map);
+  for (uint32_t index = 0; index <= partition_count; ++index) {
+    proto::GroupRecord& group = *map.add_groups();
+    group.set_group_id(index == partition_count ? kControllerGroupId : index);
+    group.set_modified_version(1);
+    planner.add_founders(group);
+  }
+  return map;
+}
+
+std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
+                                                   const ControllerOptions& options) {
+  ReplicaPlanner planner(map);
+  std::vector<proto::GroupRecord> changes;
+  std::multimap<int, const proto::GroupRecord*> idle_groups;
+  uint32_t move_count = 0;
+  for (const proto::GroupRecord& group : map.groups()) {
+    if (!has_replica_move(group)) {
+      idle_groups.emplace(planner.count_working_members(group), &group);
+      continue;
+    }
+    // A group without a majority cannot finish its move, and must not block those of the others.
+    const auto up_count = std::ranges::count_if(group.member_ids(), [&](NodeId node_id) {
+      const proto::NodeRecord* node = find_node_record(map, node_id);
+      return node_id != group.joining_node_id() && node != nullptr &&
+             node->state() == proto::NODE_STATE_UP;
+    });
+    if (up_count > kVoterCount / 2) ++move_count;
+    const NodeId joining_id = group.joining_node_id();
+    if (joining_id != 0 && !can_keep_replica(find_node_record(map, joining_id))) {
+      proto::GroupRecord& abandoned = changes.emplace_back(group);
+      abandoned.set_joining_node_id(0);
+      abandoned.set_leaving_node_id(joining_id);
+    }
+  }
+
+  const auto plan_moves = [&](auto plan_move) {
+    for (const auto& [working_count, group] : idle_groups) {
+      if (move_count >= options.max_replica_moves) return;
+      if (std::optional<proto::GroupRecord> change = (planner.*plan_move)(*group)) {
+        changes.push_back(std::move(*change));
+        ++move_count;
+      }
+    }
+  };
+  plan_moves(&ReplicaPlanner::plan_repair);
+  if (changes.empty() && options.is_balancing_enabled) plan_moves(&ReplicaPlanner::plan_balancing);
+  return changes;
+}
+
+bool has_replica_move(const proto::GroupRecord& group) {
+  return group.joining_node_id() != 0 || group.leaving_node_id() != 0;
+}
+
+}  // namespace quorumfs

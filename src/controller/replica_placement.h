@@ -1,0 +1,28 @@
+// Chooses the nodes of Raft groups. Pure functions of their arguments.
+#pragma once
+
+#include <vector>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "controller/options.h"
+#include "proto/cluster.pb.h"
+
+namespace quorumfs {
+
+// Returns version 1 of a map of `nodes`. Each group has nine members, spread first over racks and
+// then evenly over the nodes that have the metadata role.
+// Errors: kInvalidArgument (too few nodes of a role, duplicate nodes, `partition_count`).
+Result<proto::ClusterMap> create_initial_map(uint64_t cluster_id,
+                                             std::vector<proto::NodeRecord> nodes,
+                                             uint32_t partition_count);
+
+// Returns the group records that start or abandon a change of voters. Replicas leave dead, removed
+// and draining nodes first, the groups with the fewest working members before others. After that,
+// and only while all members of a group are up, one of them moves to improve the spread.
+std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
+                                                   const ControllerOptions& options);
+
+bool has_replica_move(const proto::GroupRecord& group);
+
+}  // namespace quorumfs
