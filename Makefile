@@ -1,0 +1,43 @@
+# Entry points for building, testing and trying quorumfs on Debian 12.
+PYTHON := /usr/bin/python3
+CORE_COUNT := $(shell nproc)
+# Each cluster test runs up to 18 node processes.
+CLUSTER_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+CPP_FILES = $(shell find src include python tests -name '*.cpp' -o -name '*.h')
+
+.PHONY: build run test test-asan test-tsan lint format package install-packages clean
+
+build: install-packages
+	cmake --preset release --log-level=WARNING
+	cmake --build build/release --target quorumfs
+
+run: build
+	tools/run_demo.sh build/release/quorumfs
+
+test: build
+	cmake --build build/release
+	ctest --test-dir build/release/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
+	$(PYTHON) -m pytest tests --numprocesses $(CLUSTER_TEST_JOBS)
+
+test-asan test-tsan: test-%: install-packages
+	cmake --preset $* --log-level=WARNING
+	cmake --build build/$*
+	ctest --test-dir build/$*/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
+
+lint: build
+	clang-format-19 --dry-run --Werror $(CPP_FILES)
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy --strict $$(find python tools -name '*.py' -o -name '*.pyi')
+	run-clang-tidy-19 -p build/release -quiet -j $(CORE_COUNT) '^$(CURDIR)/(src|python|tests)/'
+
+format:
+	clang-format-19 -i $(CPP_FILES)
+
+package: build
+	cmake --build build/release --target package
+
+install-packages:
+	@tools/install_packages.sh
+
+clean:
+	rm -rf build

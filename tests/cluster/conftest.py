@@ -1,0 +1,53 @@
+import contextlib
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from local_cluster import LocalCluster
+
+CRASH_MARKERS = ("invariant violated", "terminate called", "Sanitizer", "runtime error:")
+
+
+@contextlib.contextmanager
+def run_cluster(**options):
+    """Yield a started LocalCluster. Fails if any of its processes logged a crash."""
+    if options.get("mount_count", 1) > 0 and not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("FUSE is unavailable")
+    directory = Path(tempfile.mkdtemp(prefix="quorumfs-test-"))
+    directory.chmod(0o755)
+    cluster = LocalCluster(directory / "cluster", **options)
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        cluster.stop()
+        logs = {path.name: path.read_text(errors="replace") for path in directory.glob("*/log/*")}
+        shutil.rmtree(directory)
+        for name, text in sorted(logs.items()):
+            print(f"--- {name}", *text.splitlines()[-12:], sep="\n")
+    crashed_logs = [name for name in logs if any(marker in logs[name] for marker in CRASH_MARKERS)]
+    assert not crashed_logs
+
+
+@pytest.fixture
+def start_cluster():
+    """Return a function that starts a private cluster with the options of LocalCluster."""
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(run_cluster(**options))
+
+
+@pytest.fixture(scope="session")
+def shared_cluster():
+    """A cluster with two mounts, for tests that inject no faults."""
+    with run_cluster(mount_count=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def shared_directories(shared_cluster):
+    """One new directory of the shared cluster, as a path on each of its mounts."""
+    name = Path(tempfile.mkdtemp(dir=shared_cluster.mounts[0])).name
+    return [mount / name for mount in shared_cluster.mounts]

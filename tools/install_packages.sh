@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Installs the Debian packages in packages.txt that are missing.
+set -euo pipefail
+
+missing_packages=()
+while read -r package; do
+  if [ "$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null)" != installed ]; then
+    missing_packages+=("$package")
+  fi
+done < "$(dirname "$0")/packages.txt"
+[ ${#missing_packages[@]} -gt 0 ] || exit 0
+
+echo "Installing ${missing_packages[*]}"
+as_root=(env DEBIAN_FRONTEND=noninteractive)
+[ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
+"${as_root[@]}" apt-get update
+"${as_root[@]}" apt-get install --yes --no-install-recommends "${missing_packages[@]}"
