@@ -45,8 +45,9 @@ bool RecoveryPoll::is_phase_complete() const {
       ++response_count;
       trusted_count += has_waited || !response->second;
     }
-    return response_count == other_count ||
-           trusted_count > membership.voter_ids_size() - get_quorum_size(membership);
+    // With an even number of voters, one response fewer would cover this membership's quorums, but
+    // not those of a next membership that this replica has forgotten.
+    return response_count == other_count || trusted_count >= get_quorum_size(membership);
   });
 }
 

@@ -83,6 +83,11 @@ StoredReplica ReplicaSet::make_stored_replica(GroupId group_id, uint64_t lineage
   proto::ReplicaDescriptor descriptor;
   descriptor.set_group_id(group_id);
   descriptor.set_lineage(lineage);
+  descriptor.set_map_version(environment_.cluster_view.get_map()->version());
+  if (const auto old = replicas_.find(group_id); old != replicas_.end()) {
+    descriptor.set_map_version(
+        std::max(descriptor.map_version(), old->second->get_descriptor().map_version()));
+  }
   descriptor.set_instance_id(environment_.runtime.get_random());
   descriptor.set_data_id(environment_.runtime.get_random());
   descriptor.mutable_applied()->set_last_index(state.base_index());
@@ -132,11 +137,11 @@ Task<void> ReplicaSet::follow_cluster_map() {
     const std::shared_ptr<const proto::ClusterMap> map = cluster_view.get_map();
     for (const proto::GroupRecord& group : map->groups()) {
       const bool is_member = std::ranges::count(group.member_ids(), environment_.node_id) > 0;
-      if (is_member == replicas_.contains(group.group_id())) continue;
-      if (is_member) {
-        start_empty_replica(group.group_id(), 0);
-      } else if (!co_await delete_replica(group.group_id())) {
-        co_return;
+      const auto found = replicas_.find(group.group_id());
+      if (found == replicas_.end()) {
+        if (is_member) start_empty_replica(group.group_id(), 0);
+      } else if (!is_member && map->version() > found->second->get_descriptor().map_version()) {
+        if (!co_await delete_replica(group.group_id())) co_return;
       }
     }
     if (map == cluster_view.get_map()) co_await cluster_view.get_change_queue().wait();

@@ -185,6 +185,12 @@ class RandomFaultRun {
   int rollback_count_ = 0;
 };
 
+// These lost a commit when a voter was removed from an even number and a disk was rolled back.
+TEST(RandomFaultsTest, SeedsOfEarlierFailuresStaySafe) {
+  for (const uint64_t seed : {4632, 5712})
+    EXPECT_NO_THROW(RandomFaultRun(seed).inject_faults(1500));
+}
+
 TEST(RandomFaultsTest, GroupStaysSafeAndConverges) {
   uint64_t commit_count = 0;
   uint64_t read_count = 0;
@@ -202,6 +208,7 @@ TEST(RandomFaultsTest, GroupStaysSafeAndConverges) {
     snapshot_count += run.get_cluster().get_snapshot_count();
     rollback_count += run.get_rollback_count();
   }
+  EXPECT_GT(commit_count, 0);
   fmt::print("commits={} reads={} snapshots={} rollbacks={}\n", commit_count, read_count,
              snapshot_count, rollback_count);
 }

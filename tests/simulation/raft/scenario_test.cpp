@@ -1,0 +1,227 @@
+// Scripted scenarios with nine voters and default options.
+#include <gtest/gtest.h>
+
+#include "raft_cluster.h"
+
+namespace quorumfs::raft {
+namespace {
+
+class ScenarioTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(commit_command(1s));
+    cluster_.run_for(500ms);
+  }
+
+  Consensus& get_consensus(NodeId node_id) { return *cluster_.get_node(node_id).consensus; }
+
+  std::vector<NodeId> get_followers() {
+    std::vector<NodeId> node_ids;
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+      if (node_id != cluster_.find_leader()) node_ids.push_back(node_id);
+    }
+    return node_ids;
+  }
+
+  // Proposes to the current leader each millisecond until `predicate` holds.
+  bool run_load_until(const std::function<bool()>& predicate, Duration timeout) {
+    for (Duration elapsed = 0s; elapsed < timeout; elapsed += 1ms) {
+      if (const NodeId leader_id = cluster_.find_leader()) cluster_.propose(leader_id);
+      if (cluster_.run_until(predicate, 1ms)) return true;
+    }
+    return false;
+  }
+
+  void run_load(Duration duration) {
+    run_load_until([] { return false; }, duration);
+  }
+
+  bool commit_command(Duration timeout) {
+    const uint64_t old_index = cluster_.get_commit_index();
+    return run_load_until([&] { return cluster_.get_commit_index() > old_index + 20; }, timeout);
+  }
+
+  bool wait_for_other_leader(NodeId old_leader_id, Duration timeout) {
+    const auto has_changed = [&] {
+      return cluster_.find_leader() != 0 && cluster_.find_leader() != old_leader_id;
+    };
+    return run_load_until(has_changed, timeout);
+  }
+
+  uint64_t count_messages() {
+    uint64_t count = 0;
+    for (NodeId id = 1; id <= kVoterCount; ++id) count += cluster_.get_node(id).sent_message_count;
+    return count;
+  }
+
+  void restart_with_disk(NodeId node_id, RaftCluster::Disk disk) {
+    cluster_.crash(node_id);
+    cluster_.get_node(node_id).disk = std::move(disk);
+    cluster_.start(node_id);
+  }
+
+  RaftCluster cluster_{GetParam(), kVoterCount, kVoterCount + 1};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<uint64_t>(1, 4));
+
+TEST_P(ScenarioTest, IdleGroupCommitsWithin600MsAfterLosingLeaderAndThreeFollowers) {
+  cluster_.network.latency = 700us;
+  const std::vector<NodeId> followers = get_followers();
+  cluster_.crash(cluster_.find_leader());
+  for (int i = 0; i < 3; ++i) cluster_.crash(followers[i]);
+  EXPECT_TRUE(commit_command(600ms));
+}
+
+TEST_P(ScenarioTest, ActiveGroupReplacesPausedLeaderWithin200Ms) {
+  run_load(100ms);
+  const NodeId leader_id = cluster_.find_leader();
+  cluster_.get_node(leader_id).pause_end_time = cluster_.get_time() + 1s;
+  EXPECT_TRUE(wait_for_other_leader(leader_id, 200ms));
+}
+
+TEST_P(ScenarioTest, PauseOfAllNodesCausesNoElection) {
+  run_load(100ms);
+  const uint64_t term = get_consensus(1).get_term();
+  for (NodeId id = 1; id <= kVoterCount; ++id) {
+    cluster_.get_node(id).pause_end_time = cluster_.get_time() + 1s + 1ms * id;
+  }
+  run_load(2s);
+  EXPECT_EQ(get_consensus(1).get_term(), term);
+}
+
+TEST_P(ScenarioTest, LeaderThatCannotReceiveIsReplacedWithinOneSecond) {
+  const NodeId leader_id = cluster_.find_leader();
+  for (const NodeId id : get_followers()) cluster_.blocked_links.insert({id, leader_id});
+  EXPECT_TRUE(commit_command(1s));
+}
+
+TEST_P(ScenarioTest, IsolatedFollowerDoesNotDisturbLeader) {
+  const NodeId leader_id = cluster_.find_leader();
+  const uint64_t term = get_consensus(leader_id).get_term();
+  cluster_.blocked_links.insert({leader_id, get_followers()[0]});
+  cluster_.run_for(5s);
+  cluster_.blocked_links.clear();
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_consensus(leader_id).get_term(), term);
+}
+
+TEST_P(ScenarioTest, IdleLeaderWithSlowNetworkHandsOverAndStaysOut) {
+  const NodeId leader_id = cluster_.find_leader();
+  cluster_.get_node(leader_id).send_delay = 100ms;
+  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.find_leader() != leader_id; }, 600ms));
+  cluster_.get_node(leader_id).send_delay = 0s;
+  cluster_.run_for(500ms);
+  const NodeId next_leader_id = cluster_.find_leader();
+  cluster_.crash(next_leader_id);
+  ASSERT_TRUE(wait_for_other_leader(next_leader_id, 1s));
+  EXPECT_NE(cluster_.find_leader(), leader_id);
+}
+
+TEST_P(ScenarioTest, LeaderWithSlowDiskCommitsWithoutItAndHandsOver) {
+  const NodeId leader_id = cluster_.find_leader();
+  cluster_.get_node(leader_id).disk_latency = 200ms;
+  EXPECT_TRUE(commit_command(30ms));
+  EXPECT_TRUE(wait_for_other_leader(leader_id, 1s));
+}
+
+TEST_P(ScenarioTest, SlownessOfAllNodesCausesFewElections) {
+  const uint64_t term = get_consensus(1).get_term();
+  cluster_.network.latency = 60ms;
+  run_load(8s);
+  EXPECT_LE(get_consensus(1).get_term(), term + 6);
+  EXPECT_TRUE(commit_command(1s));
+}
+
+TEST_P(ScenarioTest, ThreeSlowFollowersDoNotDelayCommits) {
+  const std::vector<NodeId> followers = get_followers();
+  for (int i = 0; i < 3; ++i) cluster_.get_node(followers[7 - i]).disk_latency = 500ms;
+  run_load(50ms);
+  for (int i = 0; i < 100; ++i) {
+    const uint64_t index = get_consensus(cluster_.find_leader()).get_log().get_last_index() + 1;
+    cluster_.propose(cluster_.find_leader());
+    ASSERT_TRUE(cluster_.run_until([&] { return cluster_.get_commit_index() >= index; }, 2ms));
+  }
+}
+
+TEST_P(ScenarioTest, SequentialCommitsNeedNoMessageForTheCommitIndex) {
+  run_load(50ms);
+  const uint64_t old_count = count_messages();
+  run_load(1s);
+  // Five followers get each command and three get every fourth; each message is acknowledged.
+  EXPECT_LT(count_messages() - old_count, 12'000);
+}
+
+TEST_P(ScenarioTest, ColdStartNeedsSixOfNine) {
+  for (NodeId id = 1; id <= kVoterCount; ++id) cluster_.crash(id);
+  for (NodeId id = 1; id <= 5; ++id) cluster_.start(id);
+  EXPECT_FALSE(commit_command(5s));
+  cluster_.start(6);
+  EXPECT_TRUE(commit_command(2s));
+}
+
+TEST_P(ScenarioTest, RolledBackVoterDoesNotElectReplicaThatLacksCommit) {
+  const NodeId leader_id = cluster_.find_leader();
+  const std::vector<NodeId> followers = get_followers();
+  const RaftCluster::Disk old_disk = cluster_.get_node(followers[4]).disk;
+  for (int i = 0; i < 4; ++i) cluster_.blocked_links.insert({leader_id, followers[i]});
+  ASSERT_TRUE(commit_command(100ms));
+  restart_with_disk(followers[4], old_disk);
+  for (const NodeId id : {leader_id, followers[5], followers[6], followers[7]}) cluster_.crash(id);
+  EXPECT_FALSE(cluster_.run_until([&] { return cluster_.find_leader() != 0; }, 5s));
+  cluster_.start(followers[7]);
+  EXPECT_TRUE(commit_command(3s));
+}
+
+TEST_P(ScenarioTest, LeaderForgetsAcknowledgementsOfRestartedFollower) {
+  const NodeId leader_id = cluster_.find_leader();
+  const std::vector<NodeId> followers = get_followers();
+  const RaftCluster::Disk old_disk = cluster_.get_node(followers[0]).disk;
+  const uint64_t commit_index = cluster_.get_commit_index();
+  // The entry reaches the leader and three followers, of which one then loses it.
+  for (int i = 3; i < 8; ++i) cluster_.blocked_links.insert({leader_id, followers[i]});
+  cluster_.propose(leader_id);
+  cluster_.run_for(10ms);
+  restart_with_disk(followers[0], old_disk);
+  cluster_.message_filter = [&](NodeId, const OutgoingMessage& outgoing) {
+    return outgoing.destination != followers[0] || outgoing.message.entries().empty();
+  };
+  cluster_.run_for(20ms);
+  cluster_.blocked_links.erase({leader_id, followers[3]});
+  cluster_.run_for(100ms);
+  ASSERT_GT(get_consensus(followers[3]).get_state().get_durable_index(), commit_index);
+  EXPECT_EQ(cluster_.get_commit_index(), commit_index);
+}
+
+TEST_P(ScenarioTest, RestartedFollowerRecoversWithoutElection) {
+  const NodeId follower_id = get_followers()[0];
+  const uint64_t term = get_consensus(follower_id).get_term();
+  cluster_.crash(follower_id);
+  cluster_.start(follower_id);
+  EXPECT_TRUE(get_consensus(follower_id).is_recovering());
+  cluster_.run_for(200ms);
+  EXPECT_FALSE(get_consensus(follower_id).is_recovering());
+  EXPECT_EQ(get_consensus(follower_id).get_term(), term);
+}
+
+TEST_P(ScenarioTest, LearnerIsPromotedOnlyAfterCatchingUp) {
+  const NodeId learner_id = kVoterCount + 1;
+  const auto change_role = [&](MemberRole role) {
+    bool is_changed = false;
+    cluster_.update_node(cluster_.find_leader(), [&](Consensus& consensus) {
+      is_changed = consensus.get_leader()->change_membership(learner_id, role);
+    });
+    return is_changed;
+  };
+  cluster_.crash(learner_id);
+  ASSERT_TRUE(change_role(MemberRole::kLearner));
+  cluster_.run_for(1s);
+  EXPECT_FALSE(change_role(MemberRole::kVoter));
+  cluster_.start(learner_id);
+  cluster_.run_for(3s);
+  EXPECT_TRUE(change_role(MemberRole::kVoter));
+  EXPECT_FALSE(change_role(MemberRole::kNone)) << "the previous change is not committed";
+}
+
+}  // namespace
+}  // namespace quorumfs::raft

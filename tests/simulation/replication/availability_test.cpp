@@ -1,0 +1,176 @@
+// Proposals, reads and leadership, with and without failed nodes.
+#include "replicated_cluster.h"
+
+namespace quorumfs {
+namespace {
+
+Task<void> propose(Replica& replica, std::string key, Priority priority, Deadline deadline,
+                   std::vector<Result<std::string>>& results) {
+  proto::KeyValueRecord record;
+  record.set_key(key);
+  Result<std::string> result =
+      co_await replica.propose(record.SerializeAsString(), deadline, priority);
+  results.push_back(result ? Result<std::string>(key) : result);
+}
+
+TEST(AvailabilityTest, InitialCommandIsAppliedFirstAndFoundingIsIdempotent) {
+  ReplicatedCluster cluster;
+  EXPECT_EQ(get_value(cluster.insert("a")), "2");
+  GroupHost& host = cluster.get_process(1).group_host;
+  ASSERT_TRUE(is_ok(cluster.simulator.run_task(cluster.get_host(1), host.found_group(0, {1}))));
+  ASSERT_TRUE(cluster.wait_until_converged());
+  EXPECT_EQ(cluster.read_records(1).at("key/initial"), "1");
+  EXPECT_EQ(cluster.read_records(1).at("key/a"), "2");
+}
+
+TEST(AvailabilityTest, FollowerReadSeesEveryAcknowledgedWrite) {
+  ReplicatedCluster cluster;
+  for (const NodeId node_id : cluster.get_followers()) {
+    const std::string key = std::to_string(node_id);
+    const std::string number = get_value(cluster.insert(key));
+    const auto replica = cluster.get_process(node_id).group_host.find_replica(0);
+    ASSERT_TRUE(is_ok(cluster.simulator.run_task(
+        cluster.get_host(node_id), replica->wait_for_read_barrier(cluster.get_deadline()))));
+    EXPECT_EQ(replica->get_store().get("key/" + key), number);
+  }
+}
+
+TEST(AvailabilityTest, LeaderRequestIsForwardedAndClientLearnsLeader) {
+  ReplicatedCluster cluster;
+  const NodeId leader_id = cluster.find_leader();
+  const auto response = cluster.run_on_client(
+      cluster.group_client.call(0, kGetLeader, proto::KeyValueRecord(), cluster.get_deadline()));
+  EXPECT_EQ(get_value(response).value(), std::to_string(leader_id));
+  EXPECT_EQ(cluster.group_client.get_presumed_leader(0), leader_id);
+}
+
+TEST(AvailabilityTest, WriteSucceedsWithinOneSecondWithFourVotersKilledOrPaused) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    ReplicatedCluster cluster(seed);
+    cluster.simulator.get_network_options().latency = 700us;
+    cluster.insert_keys(3);
+    if (seed % 3 == 0) cluster.simulator.run_for(1s);
+    std::vector<NodeId> node_ids = cluster.get_followers();
+    std::ranges::shuffle(node_ids, cluster.simulator.get_random_engine());
+    for (const NodeId node_id : {cluster.find_leader(), node_ids[0], node_ids[1], node_ids[2]}) {
+      seed % 2 == 0 ? cluster.crash_node(node_id) : cluster.get_host(node_id).set_paused(true);
+    }
+    const TimePoint start_time = cluster.simulator.get_time();
+    EXPECT_EQ(cluster.insert("a").value_or("failed"), "5");
+    EXPECT_LT(cluster.simulator.get_time() - start_time, 1s);
+  }
+}
+
+TEST(AvailabilityTest, WriteWithoutMajorityIsRefusedDefinitely) {
+  ReplicatedCluster cluster;
+  const std::vector<NodeId> followers = cluster.get_followers();
+  for (int i = 0; i < 5; ++i) cluster.crash_node(followers[i]);
+  cluster.simulator.run_for(1s);
+  EXPECT_TRUE(is_error(cluster.insert("a"), ErrorCode::kUnavailable));
+  for (int i = 0; i < 5; ++i) ASSERT_TRUE(is_ok(cluster.start_node(followers[i])));
+  ASSERT_TRUE(cluster.wait_until_converged());
+  EXPECT_TRUE(is_error(cluster.look_up("a"), ErrorCode::kNotFound));
+}
+
+TEST(AvailabilityTest, WriteThatLosesItsMajorityHasUnknownOutcome) {
+  ReplicatedCluster cluster;
+  const std::vector<NodeId> followers = cluster.get_followers();
+  cluster.insert_keys(1);
+  for (int i = 0; i < 5; ++i) cluster.crash_node(followers[i]);
+  EXPECT_TRUE(is_error(cluster.insert("a"), ErrorCode::kOutcomeUnknown));
+}
+
+TEST(AvailabilityTest, IsolatedLeaderServesNoReadAndEndsItsTasks) {
+  ReplicatedCluster cluster;
+  const NodeId leader_id = cluster.find_leader();
+  ReplicatedCluster::Process& leader = cluster.get_process(leader_id);
+  EXPECT_EQ(leader.running_leader_task_count, 1);
+  cluster.simulator.isolate_host(cluster.get_host(leader_id).get_name());
+  const auto barrier = cluster.simulator.run_task(
+      cluster.get_host(leader_id),
+      leader.group_host.find_replica(0)->wait_for_read_barrier(cluster.get_deadline()));
+  EXPECT_TRUE(is_error(barrier, ErrorCode::kUnavailable));
+  EXPECT_EQ(leader.running_leader_task_count, 0);
+  EXPECT_EQ(cluster.get_process(cluster.find_leader()).running_leader_task_count, 1);
+}
+
+TEST(AvailabilityTest, WriteToLeaderWithSlowNetworkIsNotDelayedForLong) {
+  for (const Duration delay : {100ms, 2000ms}) {
+    ReplicatedCluster cluster;
+    cluster.insert_keys(20);
+    const NodeId leader_id = cluster.find_leader();
+    cluster.get_host(leader_id).set_network_delay(delay);
+    const TimePoint start_time = cluster.simulator.get_time();
+    cluster.insert_keys(20);
+    EXPECT_LT(cluster.simulator.get_time() - start_time, 200ms);
+    EXPECT_NE(cluster.find_leader(), leader_id);
+  }
+}
+
+TEST(AvailabilityTest, LeadersSpreadOverNodesAndStayAfterwards) {
+  ReplicatedCluster cluster(1, 18);
+  cluster.simulator.run_for(15s);
+  std::vector<NodeId> leader_ids;
+  for (GroupId group_id = 0; group_id < 18; ++group_id) {
+    leader_ids.push_back(cluster.find_leader(group_id));
+  }
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+    EXPECT_EQ(std::ranges::count(leader_ids, node_id), 2);
+  }
+  const double old_batch_count = cluster.get_metric(1, "raft_sent_batches_total");
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(cluster.find_leader(0), leader_ids[0]);
+  // One batch of heartbeats and one of responses per peer and interval, for all 18 groups.
+  EXPECT_LE(cluster.get_metric(1, "raft_sent_batches_total") - old_batch_count, 2 * 8 * 101);
+}
+
+TEST(AvailabilityTest, HandOverMovesEveryLeadershipForGood) {
+  ReplicatedCluster cluster(1, 18);
+  const NodeId node_id = cluster.find_leader(0);
+  ReplicatedCluster::Process& process = cluster.get_process(node_id);
+  EXPECT_TRUE(cluster.simulator.run_task(
+      cluster.get_host(node_id), process.group_host.hand_over_leaderships(cluster.get_deadline())));
+  cluster.simulator.run_for(15s);
+  EXPECT_EQ(process.running_leader_task_count, 0);
+  EXPECT_TRUE(cluster.wait_until_converged());
+}
+
+TEST(AvailabilityTest, ForegroundProposalOvertakesBackgroundAndQueuesAreBounded) {
+  ReplicationOptions options = ReplicatedCluster::make_small_options();
+  options.max_pending_proposals = 10;
+  ReplicatedCluster cluster(1, 1, options);
+  const NodeId leader_id = cluster.find_leader();
+  Replica& replica = *cluster.get_process(leader_id).group_host.find_replica(0);
+  std::vector<Result<std::string>> results;
+  TaskScope tasks(cluster.get_host(leader_id));
+  const auto spawn_proposals = [&](int count, const std::string& key, Priority priority) {
+    for (int i = 0; i < count; ++i) {
+      tasks.spawn(propose(replica, key, priority, cluster.get_deadline(), results));
+    }
+  };
+  spawn_proposals(50, "background", Priority::kBackground);
+  spawn_proposals(1, "foreground", Priority::kForeground);
+  cluster.simulator.run_for(1s);
+  ASSERT_EQ(results.size(), 51);
+  EXPECT_EQ(get_value(results[2]), "foreground");
+  EXPECT_TRUE(is_ok(results.back()));
+
+  results.clear();
+  spawn_proposals(15, "foreground", Priority::kForeground);
+  cluster.simulator.run_for(1s);
+  for (int i = 0; i < 5; ++i) EXPECT_TRUE(is_error(results[i], ErrorCode::kOverloaded));
+  for (int i = 5; i < 15; ++i) EXPECT_TRUE(is_ok(results[i]));
+}
+
+TEST(AvailabilityTest, MalformedRequestsAreRefused) {
+  ReplicatedCluster cluster;
+  EXPECT_TRUE(
+      is_error(cluster.call_node(1, kInsert, proto::KeyValueRecord()), ErrorCode::kProtocolError));
+  EXPECT_TRUE(is_error(cluster.insert("a", 7), ErrorCode::kUnavailable));
+  EXPECT_TRUE(is_error(cluster.insert("a", 0, kMaxCommandBytes), ErrorCode::kTooLarge));
+  EXPECT_TRUE(is_ok(cluster.insert("a")));
+}
+
+}  // namespace
+}  // namespace quorumfs

@@ -1,0 +1,204 @@
+// Restarts, snapshots, disk faults, membership changes, backup and recovery.
+#include "replicated_cluster.h"
+
+namespace quorumfs {
+namespace {
+
+class DurabilityTest : public testing::Test {
+ protected:
+  void expect_records_on_all_members(const Records& expected) {
+    ASSERT_TRUE(cluster_.wait_until_converged());
+    for (const NodeId node_id : cluster_.cluster_map.groups(0).member_ids()) {
+      EXPECT_TRUE(cluster_.read_records(node_id) == expected) << "node_id=" << node_id;
+    }
+  }
+
+  Records read_leader_records() { return cluster_.read_records(cluster_.find_leader()); }
+
+  void restart_all_nodes() {
+    for (NodeId id = 1; id <= kVoterCount; ++id) cluster_.crash_node(id);
+    for (NodeId id = 1; id <= kVoterCount; ++id) ASSERT_TRUE(is_ok(cluster_.start_node(id)));
+  }
+
+  void promote_all_members() {
+    for (NodeId id = 1; id <= kVoterCount; ++id) ASSERT_TRUE(cluster_.replace_voter(id, 0));
+  }
+
+  ReplicatedCluster cluster_;
+};
+
+TEST_F(DurabilityTest, AcknowledgedWritesSurvivePowerLossOfAllNodes) {
+  // The second count fills the journal several times.
+  for (const int count : {5, 700}) {
+    cluster_.insert_keys(count);
+    const Records expected = read_leader_records();
+    restart_all_nodes();
+    expect_records_on_all_members(expected);
+  }
+  for (NodeId id = 1; id <= kVoterCount; ++id) {
+    EXPECT_EQ(cluster_.get_metric(id, "raft_installed_snapshots_total"), 0);
+  }
+}
+
+TEST_F(DurabilityTest, CommandLargerThanJournalIsReplicated) {
+  ASSERT_TRUE(is_ok(cluster_.insert("large", 0, 1 << 20)));
+  ASSERT_TRUE(is_ok(cluster_.insert("several records", 0, 100 << 10)));
+  const Records expected = read_leader_records();
+  restart_all_nodes();
+  expect_records_on_all_members(expected);
+}
+
+TEST_F(DurabilityTest, LaggingFollowerInstallsSnapshotAndKeepsItAcrossRestart) {
+  const NodeId node_id = cluster_.get_followers()[0];
+  cluster_.insert_keys(50);
+  cluster_.crash_node(node_id);
+  cluster_.simulator.run_for(1s);
+  cluster_.insert_keys(1500);
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_TRUE(is_ok(cluster_.start_node(node_id)));
+    cluster_.insert_keys(200);
+    expect_records_on_all_members(read_leader_records());
+    EXPECT_EQ(cluster_.get_metric(node_id, "raft_installed_snapshots_total"), 1);
+    cluster_.crash_node(node_id);
+  }
+}
+
+TEST_F(DurabilityTest, VoterWithEmptyOrDamagedDiskCatchesUp) {
+  const NodeId node_id = cluster_.get_followers()[0];
+  SimulatedDisk& disk = cluster_.get_host(node_id).get_disk();
+  for (int round = 0; round < 10; ++round) {
+    cluster_.insert_keys(60);
+    cluster_.crash_node(node_id);
+    for (int i = 0; i < 4; ++i) disk.flip_random_bit("replication/journal");
+    if (round == 5) disk.erase_contents();
+    ASSERT_TRUE(is_ok(cluster_.start_node(node_id)));
+    expect_records_on_all_members(read_leader_records());
+  }
+}
+
+TEST_F(DurabilityTest, NodeAcknowledgesNothingAfterDiskError) {
+  const std::vector<NodeId> followers = cluster_.get_followers();
+  for (int i = 0; i < 4; ++i) cluster_.crash_node(followers[i]);
+  cluster_.insert_keys(1);
+  cluster_.get_host(followers[4]).get_disk().fail_after(0);
+  EXPECT_TRUE(is_error(cluster_.insert("a"), ErrorCode::kOutcomeUnknown));
+  const GroupHost& host = cluster_.get_process(followers[4]).group_host;
+  EXPECT_TRUE(host.get_disk_error().has_value());
+  EXPECT_EQ(host.get_statuses().at(0).role(), "stopped");
+}
+
+TEST_F(DurabilityTest, LeaderWithDiskErrorIsReplaced) {
+  const NodeId leader_id = cluster_.find_leader();
+  cluster_.get_host(leader_id).get_disk().fail_after(0);
+  cluster_.insert_keys(10);
+  EXPECT_NE(cluster_.find_leader(), leader_id);
+  EXPECT_EQ(cluster_.get_process(leader_id).running_leader_task_count, 0);
+}
+
+TEST_F(DurabilityTest, LeaderIsReplacedBySpareAndDeletesItsReplica) {
+  cluster_.insert_keys(100);
+  const NodeId leader_id = cluster_.find_leader();
+  std::vector<NodeId> member_ids{1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
+  cluster_.set_members(0, member_ids);
+  ASSERT_TRUE(cluster_.replace_voter(10, leader_id));
+  std::erase(member_ids, leader_id);
+  cluster_.set_members(0, member_ids);
+  cluster_.insert_keys(1);
+  expect_records_on_all_members(read_leader_records());
+  const proto::Membership membership = cluster_.get_status(10).membership();
+  EXPECT_TRUE(std::ranges::is_permutation(membership.voter_ids(), member_ids));
+  EXPECT_TRUE(cluster_.get_process(leader_id).group_host.get_statuses().empty());
+}
+
+TEST_F(DurabilityTest, OldClusterMapDoesNotDeleteReplica) {
+  const proto::ClusterMap old_map = cluster_.cluster_map;
+  cluster_.set_members(0, {1, 2, 3, 4, 5, 6, 7, 8, 9, 10});
+  ASSERT_TRUE(cluster_.replace_voter(10, 0));
+  cluster_.crash_node(10);
+  cluster_.cluster_map = old_map;
+  ASSERT_TRUE(is_ok(cluster_.start_node(10)));
+  cluster_.simulator.run_for(1s);
+  EXPECT_EQ(cluster_.get_status(10).role(), "follower");
+}
+
+TEST_F(DurabilityTest, VoterIsNotRemovedIfThatWouldCostTheQuorum) {
+  const std::vector<NodeId> followers = cluster_.get_followers();
+  for (int i = 0; i < 4; ++i) cluster_.crash_node(followers[i]);
+  cluster_.simulator.run_for(1s);
+  EXPECT_FALSE(cluster_.replace_voter(0, followers[4]));
+  EXPECT_TRUE(cluster_.replace_voter(0, followers[0]));
+}
+
+TEST_F(DurabilityTest, ImportRestoresExportedSnapshot) {
+  cluster_.insert_keys(1000);
+  const Records expected = read_leader_records();
+  std::vector<proto::ReadSnapshotResponse> pages;
+  proto::ReadSnapshotRequest read_request;
+  read_request.set_is_linearizable(true);
+  do {
+    pages.push_back(get_value(cluster_.call_node(3, kReadSnapshot, read_request)));
+    read_request.set_snapshot_id(pages.back().snapshot_id());
+    read_request.set_start_key(pages.back().next_key());
+    cluster_.insert_keys(50);
+  } while (!read_request.start_key().empty());
+  ASSERT_GT(pages.size(), 1);
+
+  proto::ImportGroupRequest import_request;
+  for (const proto::ReadSnapshotResponse& page : pages) {
+    *import_request.mutable_records() = page.records();
+    import_request.set_is_last(page.next_key().empty());
+    import_request.set_import_id(
+        get_value(cluster_.call_node(4, kImportGroup, import_request)).import_id());
+  }
+  promote_all_members();
+  restart_all_nodes();
+  expect_records_on_all_members(expected);
+  EXPECT_EQ(get_value(cluster_.insert("a")), "1002");
+}
+
+TEST_F(DurabilityTest, GroupWithoutMajorityIsRecoveredFromOneReplica) {
+  cluster_.insert_keys(300);
+  cluster_.simulator.run_for(10ms);
+  const Records expected = read_leader_records();
+  const std::vector<NodeId> followers = cluster_.get_followers();
+  const NodeId survivor_id = followers[7];
+  EXPECT_TRUE(is_error(cluster_.call_node(survivor_id, kRecoverGroup, proto::RecoverGroupRequest()),
+                       ErrorCode::kBusy));
+  for (int i = 0; i < 6; ++i) cluster_.crash_node(followers[i]);
+  cluster_.simulator.run_for(2s);
+  ASSERT_TRUE(is_ok(cluster_.call_node(survivor_id, kRecoverGroup, proto::RecoverGroupRequest())));
+  EXPECT_EQ(get_value(cluster_.look_up("k300")), "301");
+  for (int i = 0; i < 6; ++i) ASSERT_TRUE(is_ok(cluster_.start_node(followers[i])));
+  promote_all_members();
+  restart_all_nodes();
+  expect_records_on_all_members(expected);
+}
+
+TEST_F(DurabilityTest, UnknownFormatVersionIsRefused) {
+  cluster_.crash_node(1);
+  {
+    const auto store =
+        get_value(cluster_.get_host(1).get_disk().open_key_value_store("replication/store"));
+    const KeyValueUpdate update{.key = "V", .value = "2"};
+    ASSERT_TRUE(is_ok(store->write({&update, 1})));
+    ASSERT_TRUE(is_ok(store->flush()));
+  }
+  EXPECT_TRUE(is_error(cluster_.start_node(1), ErrorCode::kUnsupportedVersion));
+}
+
+TEST(RestartReserveTest, StartOnFullDiskReleasesReserve) {
+  ReplicationOptions options = ReplicatedCluster::make_small_options();
+  options.restart_reserve_bytes = 64 << 10;
+  ReplicatedCluster cluster(1, 1, options);
+  SimulatedDisk& disk = cluster.get_host(1).get_disk();
+  cluster.crash_node(1);
+  const DiskUsage usage = get_value(disk.get_usage());
+  disk.set_capacity(usage.capacity_bytes - usage.available_bytes);
+  ASSERT_TRUE(is_ok(cluster.start_node(1)));
+  EXPECT_GE(get_value(disk.get_usage()).available_bytes, 60 << 10);
+  cluster.insert_keys(5);
+  EXPECT_TRUE(cluster.wait_until_converged());
+}
+
+}  // namespace
+}  // namespace quorumfs

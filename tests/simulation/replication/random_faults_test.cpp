@@ -1,0 +1,130 @@
+// Concurrent clients under random faults, reproducible from a seed.
+#include "replicated_cluster.h"
+#include "support/seeds.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr int kGroupCount = 2;
+
+class RandomFaultRun {
+ public:
+  explicit RandomFaultRun(uint64_t seed) : cluster_(seed, kGroupCount) {}
+
+  void run() {
+    TaskScope clients(cluster_.client_host);
+    for (int index = 0; index < 4; ++index) clients.spawn(run_client(index % kGroupCount));
+    for (int step = 0; step < 60; ++step) {
+      inject_fault(1 + draw_below(kVoterCount));
+      cluster_.simulator.run_for(1ms * draw_below(300));
+    }
+    remove_faults();
+    clients.cancel_all();
+    cluster_.simulator.run_for(3s);
+    ASSERT_TRUE(cluster_.wait_until_converged());
+    for (GroupId group_id = 0; group_id < kGroupCount; ++group_id) check_records(group_id);
+  }
+
+ private:
+  uint64_t draw_below(uint64_t bound) { return cluster_.simulator.get_random_engine()() % bound; }
+
+  Task<void> run_client(GroupId group_id) {
+    while (true) {
+      const std::string key = std::to_string(++key_count_);
+      const Result<std::string> number =
+          co_await cluster_.insert_async(key, group_id, draw_below(4000));
+      if (number) {
+        acknowledged_[group_id]["key/" + key] = *number;
+        const Result<std::string> read_number = co_await cluster_.look_up_async(key, group_id);
+        EXPECT_TRUE(read_number.value_or("") == *number ||
+                    has_error(read_number, ErrorCode::kUnavailable));
+      } else if (!has_error(number, ErrorCode::kOutcomeUnknown)) {
+        refused_[group_id].push_back("key/" + key);
+      }
+      co_await cluster_.client_host.sleep_for(1ms * draw_below(30));
+    }
+  }
+
+  void inject_fault(NodeId node_id) {
+    SimulatedHost& host = cluster_.get_host(node_id);
+    switch (draw_below(12)) {
+      case 0:
+        return cluster_.crash_node(node_id);
+      case 1:
+        if (const NodeId leader_id = cluster_.find_leader()) cluster_.crash_node(leader_id);
+        return;
+      case 2:
+        return host.set_paused(cluster_.is_running(node_id));
+      case 3:
+        return cluster_.simulator.isolate_host(host.get_name());
+      case 4:
+        return host.get_disk().set_injected_delay(1ms * draw_below(300));
+      case 5:
+        return host.set_network_delay(1ms * draw_below(300));
+      case 6:
+        if (cluster_.is_running(node_id)) host.get_disk().fail_after(draw_below(20));
+        disk_fault_node_ids_.insert(node_id);
+        return;
+      case 7:
+        return roll_back_first_node();
+      case 8:
+        if (draw_below(3) > 0) return;
+        for (NodeId id = 1; id <= kVoterCount; ++id) cluster_.crash_node(id);
+        return remove_faults();
+      default:
+        return remove_faults();
+    }
+  }
+
+  // Only one node's disk is ever old.
+  void roll_back_first_node() {
+    SimulatedDisk& disk = cluster_.get_host(1).get_disk();
+    cluster_.crash_node(1);
+    if (old_contents_) {
+      disk.restore_contents(*std::exchange(old_contents_, std::nullopt));
+    } else {
+      old_contents_ = disk.copy_durable_contents();
+    }
+  }
+
+  void remove_faults() {
+    cluster_.simulator.unblock_all_links();
+    for (const NodeId node_id : std::exchange(disk_fault_node_ids_, {}))
+      cluster_.crash_node(node_id);
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+      SimulatedHost& host = cluster_.get_host(node_id);
+      host.set_paused(false);
+      host.set_network_delay(0s);
+      host.get_disk().set_injected_delay(0s);
+      if (!cluster_.is_running(node_id)) get_value(cluster_.start_node(node_id));
+    }
+  }
+
+  void check_records(GroupId group_id) {
+    const Records records = cluster_.read_records(1, group_id);
+    for (NodeId node_id = 2; node_id <= kVoterCount; ++node_id) {
+      EXPECT_TRUE(cluster_.read_records(node_id, group_id) == records) << "node_id=" << node_id;
+    }
+    EXPECT_GT(acknowledged_[group_id].size(), 0);
+    EXPECT_TRUE(std::ranges::includes(records, acknowledged_[group_id]));
+    for (const std::string& key : refused_[group_id]) EXPECT_FALSE(records.contains(key)) << key;
+  }
+
+  ReplicatedCluster cluster_;
+  uint64_t key_count_ = 0;
+  std::map<GroupId, Records> acknowledged_;
+  std::map<GroupId, std::vector<std::string>> refused_;
+  std::set<NodeId> disk_fault_node_ids_;
+  std::optional<SimulatedDisk::Contents> old_contents_;
+};
+
+TEST(RandomFaultsTest, AcknowledgedWritesPersistAndRefusedWritesNeverAppear) {
+  for (const uint64_t seed : get_test_seeds(15)) {
+    SCOPED_TRACE(fmt::format("QUORUMFS_FIRST_SEED={}", seed));
+    RandomFaultRun(seed).run();
+    if (HasFailure()) return;
+  }
+}
+
+}  // namespace
+}  // namespace quorumfs
