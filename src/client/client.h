@@ -16,6 +16,8 @@
 
 namespace quorumfs {
 
+class LockManager;
+
 // One session with a cluster, with its own connections, cluster map and segments. Operations name
 // inodes; client/path_resolution.h maps paths to them. Any number may run concurrently, and each
 // may be cancelled; a cancelled mutation applies wholly or not at all. The client must outlive
@@ -37,12 +39,22 @@ class Client {
   // Stores `data` (at most kMaxWriteLength bytes) at `offset`, which may be kAppendOffset, as one
   // atomic write. Returns within ClientOptions::write_timeout. `data` must not change afterwards.
   // Errors: kFileGone (final), kNoSpace, kFileTooLarge.
-  Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data);
+  Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
+                                       SetIdBits set_id_bits = SetIdBits::kKeep);
   // Returns up to `length` (at most kMaxWriteLength) bytes of one version of the file that includes
   // every write acknowledged before the call. Short only at the end of the file.
   // Errors: kFileGone, kUnavailable.
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length);
+  // Extends the file or makes a hole. Reserves no space.
+  Task<Result<FileAttributes>> allocate_range(FileHandle handle, uint64_t offset, uint64_t length,
+                                              AllocationMode mode);
+  // Opens segments in the background, so that the next write need not wait for them.
+  void prepare_for_writes();
+  // Waits until the last two shards of finished writes are delivered. Call it before the process
+  // exits, to spare backfill the work. Returns false if `deadline` passed first.
+  Task<bool> wait_for_late_shards(Deadline deadline);
 
+  // The timestamps and link count of a directory can be as old as its lease.
   // Errors: kNotFound, kNotDirectory, kNameTooLong.
   Task<Result<FileAttributes>> look_up_entry(InodeId directory_id, std::string name);
   // A `handle.generation` of 0 selects the current generation. Errors: kFileGone.
@@ -70,6 +82,16 @@ class Client {
   Task<Result<void>> rename_entry(InodeId old_directory_id, std::string old_name,
                                   InodeId new_directory_id, std::string new_name,
                                   RenameMode mode = RenameMode::kReplace);
+
+  // Errors: kNoAttribute.
+  Task<Result<std::string>> get_extended_attribute(InodeId inode_id, std::string name);
+  Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode_id);
+  // Removes the attribute if `value` is absent. Errors: kAlreadyExists, kNoAttribute, kTooLarge.
+  Task<Result<void>> set_extended_attribute(
+      InodeId inode_id, std::string name, std::optional<std::string> value,
+      ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace);
+
+  LockManager& get_lock_manager();
 
   // Computed from the cluster map, without a request.
   FileSystemUsage get_usage() const;

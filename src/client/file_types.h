@@ -22,11 +22,14 @@ struct FileAttributes {
   uint32_t link_count = 0;
   uint64_t device_number = 0;
   uint64_t size = 0;
+  // Bytes that are not in holes.
+  uint64_t allocated_bytes = 0;
   // Changes whenever the contents change.
   uint64_t version = 0;
   int64_t atime_ns = 0;
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;
+  std::string symlink_target;
   // Until then a directory's entry, mode and owner cannot change. In the past for other types.
   TimePoint lease_expiry;
 
@@ -72,12 +75,39 @@ struct AttributeChanges {
 // As the offset of a write, selects the end of the file at the time of the commit.
 inline constexpr uint64_t kAppendOffset = UINT64_MAX;
 
+// Whether a write clears the setuid and setgid bits, as that of an unprivileged user must.
+enum class SetIdBits { kKeep, kClear };
+
 struct WriteResult {
-  // Where the data was placed.
+  // The file offset of the first byte.
   uint64_t offset = 0;
   // The file's size and version directly after this write.
   uint64_t file_size = 0;
   uint64_t version = 0;
+};
+
+struct AllocationMode {
+  // The range may reach beyond the end of the file without extending it.
+  bool keeps_size = false;
+  // The range becomes a hole.
+  bool clears_range = false;
+};
+
+enum class ExtendedAttributeMode { kCreateOrReplace, kCreate, kReplace };
+
+enum class LockType { kUnlocked, kShared, kExclusive };
+
+// An advisory lock on the bytes [begin, end).
+struct FileLock {
+  // Distinguishes the holders within one client.
+  uint64_t owner = 0;
+  LockType type = LockType::kUnlocked;
+  uint64_t begin = 0;
+  uint64_t end = UINT64_MAX;
+  // flock and fcntl locks do not interact.
+  bool is_flock = false;
+  // 0 in a conflicting lock of another client.
+  uint32_t process_id = 0;
 };
 
 struct DirectoryEntry {

@@ -58,8 +58,7 @@ Task<Result<FileAttributes>> walk_components(Client& client, const std::string& 
       co_return make_error(ErrorCode::kSymlinkLoop, "{} leads through more than {} symlinks", path,
                            kMaxSymlinkCount);
     }
-    QFS_CO_ASSIGN_OR_RETURN(const std::string target,
-                            co_await client.read_symlink(entry->handle.inode_id));
+    const std::string& target = entry->symlink_target;
     if (target.starts_with('/')) ancestors.resize(1);
     components = split_path(target);
     remaining.insert(remaining.end(), components.rbegin(), components.rend());

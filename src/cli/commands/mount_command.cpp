@@ -1,0 +1,160 @@
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "cli/command.h"
+#include "client/client.h"
+#include "common/log.h"
+#include "config/client_config.h"
+#include "config/text_file.h"
+#include "fuse/mount.h"
+#include "fuse/mount_point.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr int kFuseUnavailableExitStatus = 3;
+
+// Continues in a child process in a new session, and returns the descriptor on which that reports
+// readiness. The parent exits once it has, or else with the child's status.
+Result<int> fork_daemon() {
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error(errno, "pipe");
+  const pid_t child_id = fork();
+  if (child_id < 0) return make_system_error(errno, "fork");
+  if (child_id == 0) {
+    close(pipe_ends[0]);
+    setsid();
+    return pipe_ends[1];
+  }
+  close(pipe_ends[1]);
+  char byte = 0;
+  if (read(pipe_ends[0], &byte, 1) == 1) _exit(0);
+  int status = 0;
+  waitpid(child_id, &status, 0);
+  _exit(WIFEXITED(status) && WEXITSTATUS(status) != 0 ? WEXITSTATUS(status) : 1);
+}
+
+class MountCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    add_config_option(app, config_path_);
+    app.add_option("MOUNTPOINT", mount_point_, "An existing directory")->required();
+    app.add_option("-o,--options", option_lists_,
+                   "Comma-separated: writeback, attribute_timeout_ms=N, ro, allow_other, ...")
+        ->allow_extra_args(false);
+    app.add_flag("-f,--foreground", is_foreground_, "Run until unmounted, instead of returning");
+    app.add_option("--pid-file", pid_path_, "Holds the mount's process id while it runs");
+    app.add_option("--log-file", log_path_, "Append the log to this file");
+    app.add_option("--timeout", connect_timeout_seconds_, "Seconds to wait for the cluster")
+        ->check(CLI::Range(0.0, 86400.0))
+        ->capture_default_str();
+  }
+
+  Result<void> run() override {
+    Result<void> result = serve_mount();
+    if (has_error(result, ErrorCode::kNotSupported)) {
+      fmt::print(stderr, "quorumfs: {}\n", result.error().message);
+      std::exit(kFuseUnavailableExitStatus);
+    }
+    return result;
+  }
+
+ private:
+  Result<void> serve_mount() {
+    QFS_ASSIGN_OR_RETURN(MountOptions options,
+                         parse_mount_options(absl::StrJoin(option_lists_, ",")));
+    QFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path_));
+    QFS_RETURN_IF_ERROR(check_fuse_available());
+    QFS_RETURN_IF_ERROR(prepare_mount_point(mount_point_));
+    QFS_RETURN_IF_ERROR(resolve_paths());
+    if (!is_foreground_) {
+      QFS_ASSIGN_OR_RETURN(ready_descriptor_, fork_daemon());
+    }
+
+    EventLoop loop;
+    QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
+                         create_configured_network(loop, loop.get_network(), config));
+    Client client(loop, *network, config.seeds, config.options);
+    QFS_RETURN_IF_ERROR(
+        loop.run_task(client.connect(loop.get_time() + from_seconds(connect_timeout_seconds_))));
+
+    const absl::Cleanup remove_pid_file = [this] {
+      if (has_pid_file_) unlink(pid_path_.c_str());
+    };
+    Mount mount(loop, client, std::move(options));
+    loop.handle_termination_signals([&mount] { mount.request_stop(); });
+    QFS_RETURN_IF_ERROR(mount.start(mount_point_));
+    QFS_RETURN_IF_ERROR(report_ready());
+    QFS_LOG_INFO("mounted {}", mount_point_);
+    loop.run_task(mount.run_until_stopped());
+    QFS_LOG_INFO("unmounting {}", mount_point_);
+    return {};
+  }
+
+  // The process leaves its working directory, and must never access its own mount.
+  Result<void> resolve_paths() {
+    std::error_code error;
+    const std::string mount_point = std::filesystem::canonical(mount_point_, error);
+    if (error) return make_system_error(error.value(), "mount point " + mount_point_);
+    mount_point_ = mount_point;
+    for (std::string* path : {&pid_path_, &log_path_}) {
+      if (path->empty()) continue;
+      const std::string resolved =
+          std::filesystem::weakly_canonical(std::filesystem::absolute(*path, error), error);
+      if (error) return make_system_error(error.value(), *path);
+      if (resolved.starts_with(mount_point_ + "/")) {
+        return make_error(ErrorCode::kInvalidArgument, "{} is below the mount point", *path);
+      }
+      *path = resolved;
+    }
+    return {};
+  }
+
+  // Until here, errors go to the caller's standard error.
+  Result<void> report_ready() {
+    if (!pid_path_.empty()) {
+      QFS_RETURN_IF_ERROR(write_text_file(pid_path_, fmt::format("{}\n", getpid())));
+      has_pid_file_ = true;
+    }
+    if (chdir("/") != 0) return make_system_error(errno, "chdir /");
+    if (!log_path_.empty()) QFS_RETURN_IF_ERROR(redirect_stream(STDERR_FILENO, log_path_));
+    if (is_foreground_) return {};
+    QFS_RETURN_IF_ERROR(redirect_stream(STDIN_FILENO, "/dev/null"));
+    QFS_RETURN_IF_ERROR(redirect_stream(STDOUT_FILENO, "/dev/null"));
+    if (log_path_.empty()) QFS_RETURN_IF_ERROR(redirect_stream(STDERR_FILENO, "/dev/null"));
+    std::signal(SIGPIPE, SIG_IGN);
+    if (write(ready_descriptor_, "r", 1) != 1) return make_system_error(errno, "report readiness");
+    close(ready_descriptor_);
+    return {};
+  }
+
+  static Result<void> redirect_stream(int stream_descriptor, const std::string& path) {
+    const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+    if (descriptor < 0) return make_system_error(errno, "open " + path);
+    dup2(descriptor, stream_descriptor);
+    close(descriptor);
+    return {};
+  }
+
+  std::string config_path_;
+  std::string mount_point_;
+  std::vector<std::string> option_lists_;
+  bool is_foreground_ = false;
+  std::string pid_path_;
+  std::string log_path_;
+  double connect_timeout_seconds_ = 15;
+  int ready_descriptor_ = -1;
+  bool has_pid_file_ = false;
+};
+
+const CommandRegistration<MountCommand> kRegistration{
+    "mount", "Mount the file system, and return when it is ready"};
+
+}  // namespace
+}  // namespace quorumfs

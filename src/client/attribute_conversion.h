@@ -1,0 +1,24 @@
+#pragma once
+
+#include "client/file_types.h"
+#include "proto/metadata.pb.h"
+
+namespace quorumfs {
+
+inline FileAttributes to_file_attributes(const proto::InodeAttributes& attributes) {
+  return {.handle = {attributes.inode_id(), attributes.generation()},
+          .mode = attributes.mode(),
+          .uid = attributes.uid(),
+          .gid = attributes.gid(),
+          .link_count = attributes.link_count(),
+          .device_number = attributes.device(),
+          .size = attributes.size(),
+          .allocated_bytes = attributes.allocated_bytes(),
+          .version = attributes.version(),
+          .atime_ns = attributes.atime_ns(),
+          .mtime_ns = attributes.mtime_ns(),
+          .ctime_ns = attributes.ctime_ns(),
+          .symlink_target = attributes.symlink_target()};
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,67 @@
+#include "client/client.h"
+
+#include "client/client_components.h"
+#include "common/stripe_geometry.h"
+
+namespace quorumfs {
+
+Client::Components::Components(Runtime& runtime, Network& network,
+                               std::vector<std::string> seed_addresses,
+                               const ClientOptions& client_options)
+    : runtime(runtime),
+      options(client_options),
+      rpc_client(runtime, network),
+      map_subscriber(rpc_client, cluster_view, std::move(seed_addresses)),
+      group_client(rpc_client, cluster_view, options.group_client),
+      segment_directory(runtime, group_client, cluster_view),
+      data_path(runtime, rpc_client, cluster_view, segment_directory, options.data_path),
+      session(runtime, group_client, cluster_view),
+      directory_cache(runtime),
+      lock_manager(runtime, session, options),
+      writer(runtime, session, data_path, lock_manager, options),
+      reader(runtime, session, data_path, options) {}
+
+Client::Client(Runtime& runtime, Network& network, std::vector<std::string> seed_addresses,
+               ClientOptions options)
+    : components_(
+          std::make_unique<Components>(runtime, network, std::move(seed_addresses), options)) {}
+
+Client::~Client() = default;
+
+Task<Result<void>> Client::connect(Deadline deadline) {
+  return components_->map_subscriber.wait_for_map(deadline);
+}
+
+Task<Result<WriteResult>> Client::write_file(FileHandle handle, uint64_t offset, Buffer data,
+                                             SetIdBits set_id_bits) {
+  return components_->writer.write_file(handle, offset, std::move(data), set_id_bits);
+}
+
+Task<Result<Buffer>> Client::read_file(FileHandle handle, uint64_t offset, uint64_t length) {
+  return components_->reader.read_file(handle, offset, length);
+}
+
+void Client::prepare_for_writes() { components_->data_path.prepare_for_writes(); }
+
+Task<bool> Client::wait_for_late_shards(Deadline deadline) {
+  return components_->data_path.wait_for_late_shards(deadline);
+}
+
+FileSystemUsage Client::get_usage() const {
+  FileSystemUsage usage;
+  for (const proto::NodeRecord& node : components_->cluster_view.get_map()->nodes()) {
+    if (!node.has_storage_role() || node.state() == proto::NODE_STATE_DEAD) continue;
+    const uint64_t capacity_bytes = node.capacity_bytes() / kShardCount * kDataShardCount;
+    usage.capacity_bytes += capacity_bytes;
+    if (node.is_full() || node.is_draining()) continue;
+    usage.available_bytes += capacity_bytes / 100 * (100 - std::min(node.used_percent(), 100U));
+  }
+  return usage;
+}
+
+LockManager& Client::get_lock_manager() { return components_->lock_manager; }
+Runtime& Client::get_runtime() { return components_->runtime; }
+ClusterView& Client::get_cluster_view() { return components_->cluster_view; }
+RpcClient& Client::get_rpc_client() { return components_->rpc_client; }
+
+}  // namespace quorumfs

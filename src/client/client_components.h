@@ -1,0 +1,47 @@
+// Private to the implementation of Client.
+#pragma once
+
+#include "client/client.h"
+#include "client/data/remote_segment_directory.h"
+#include "client/directory_cache.h"
+#include "client/file_reader.h"
+#include "client/file_writer.h"
+#include "client/lock_manager.h"
+#include "client/metadata_session.h"
+#include "cluster/map_subscriber.h"
+
+namespace quorumfs {
+
+struct Client::Components {
+  Components(Runtime& runtime, Network& network, std::vector<std::string> seed_addresses,
+             const ClientOptions& options);
+
+  Deadline get_operation_deadline() const { return runtime.get_time() + options.operation_timeout; }
+  // 0 requests no lease.
+  uint64_t get_lease_client_id() const {
+    return options.use_directory_leases ? session.get_client_id() : 0;
+  }
+  // Sends `request`, and brings the directory cache and the ended generations up to date.
+  Task<Result<proto::MutationResponse>> apply_mutation(proto::MutationRequest request);
+  // The same, for a mutation whose response has attributes.
+  Task<Result<FileAttributes>> mutate_inode(proto::MutationRequest request);
+  // An empty `name` lists the names.
+  Task<Result<proto::GetExtendedAttributesResponse>> query_extended_attributes(
+      InodeId inode_id, const std::string& name);
+
+  Runtime& runtime;
+  const ClientOptions options;
+  RpcClient rpc_client;
+  ClusterView cluster_view;
+  MapSubscriber map_subscriber;
+  GroupClient group_client;
+  RemoteSegmentDirectory segment_directory;
+  DataPath data_path;
+  MetadataSession session;
+  DirectoryCache directory_cache;
+  LockManager lock_manager;
+  FileWriter writer;
+  FileReader reader;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,234 @@
+// Client's operations that change the namespace or an inode's attributes.
+#include <absl/cleanup/cleanup.h>
+
+#include "client/attribute_conversion.h"
+#include "client/client_components.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr uint32_t kPermissionMask = 07777;
+
+struct EntryName {
+  InodeId directory_id;
+  const std::string& name;
+};
+
+std::vector<EntryName> get_changed_entries(const proto::MutationRequest& request) {
+  switch (request.operation_case()) {
+    case proto::MutationRequest::kCreateInode:
+      return {{request.create_inode().directory_id(), request.create_inode().name()}};
+    case proto::MutationRequest::kRemoveEntry:
+      return {{request.remove_entry().directory_id(), request.remove_entry().name()}};
+    case proto::MutationRequest::kLinkInode:
+      return {{request.link_inode().directory_id(), request.link_inode().name()}};
+    case proto::MutationRequest::kRenameEntry: {
+      const proto::RenameEntry& rename = request.rename_entry();
+      return {{rename.source_directory_id(), rename.source_name()},
+              {rename.target_directory_id(), rename.target_name()}};
+    }
+    default:
+      return {};
+  }
+}
+
+void update_directory_cache(DirectoryCache& cache, const proto::MutationRequest& request,
+                            const proto::MutationResponse& response) {
+  if (request.has_create_inode() && !response.is_created()) return;
+  if (request.has_set_extended_attribute() &&
+      cache.find_attributes(request.set_extended_attribute().inode_id())) {
+    cache.invalidate_attributes(request.set_extended_attribute().inode_id());
+  }
+  const bool is_directory =
+      S_ISDIR(response.attributes().mode()) || request.remove_entry().is_directory();
+  if (is_directory) cache.invalidate_attributes(response.attributes().inode_id());
+  if (is_directory && response.has_replaced_attributes()) {
+    cache.invalidate_attributes(response.replaced_attributes().inode_id());
+  }
+  for (const EntryName& entry : get_changed_entries(request)) {
+    if (is_directory) {
+      cache.invalidate_entry(entry.directory_id, entry.name);
+      cache.invalidate_attributes(entry.directory_id);
+    } else {
+      cache.set_modification_time(entry.directory_id, response.attributes().ctime_ns());
+    }
+  }
+}
+
+void remember_ended_generations(FileWriter& writer, const proto::MutationResponse& response) {
+  for (const proto::InodeAttributes* inode :
+       {&response.attributes(), &response.replaced_attributes()}) {
+    if (S_ISREG(inode->mode()) && inode->link_count() == 0) {
+      writer.remember_file_gone({inode->inode_id(), inode->generation()});
+    }
+  }
+}
+
+proto::MutationRequest make_create_request(InodeId directory_id, std::string name,
+                                           uint32_t file_type, const InodeTemplate& inode) {
+  proto::MutationRequest request;
+  proto::CreateInode& create = *request.mutable_create_inode();
+  create.set_directory_id(directory_id);
+  create.set_name(std::move(name));
+  create.set_mode(file_type | (inode.mode & kPermissionMask));
+  create.set_uid(inode.uid);
+  create.set_gid(inode.gid);
+  create.set_device(inode.device_number);
+  return request;
+}
+
+proto::MutationRequest make_remove_request(InodeId directory_id, std::string name,
+                                           bool is_directory) {
+  proto::MutationRequest request;
+  request.mutable_remove_entry()->set_directory_id(directory_id);
+  request.mutable_remove_entry()->set_name(std::move(name));
+  request.mutable_remove_entry()->set_is_directory(is_directory);
+  return request;
+}
+
+proto::ExistingFileAction get_existing_file_action(CreateMode mode) {
+  switch (mode) {
+    case CreateMode::kOpenExisting:
+      return proto::EXISTING_FILE_OPEN;
+    case CreateMode::kTruncate:
+      return proto::EXISTING_FILE_TRUNCATE;
+    case CreateMode::kRecreate:
+      return proto::EXISTING_FILE_RECREATE;
+    case CreateMode::kExclusive:
+      break;
+  }
+  return proto::EXISTING_FILE_FAIL;
+}
+
+Task<Result<void>> discard_response(Task<Result<proto::MutationResponse>> mutation) {
+  QFS_CO_RETURN_IF_ERROR(co_await mutation);
+  co_return Result<void>{};
+}
+
+}  // namespace
+
+Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
+    proto::MutationRequest request) {
+  // A mutation that is cancelled or unanswered may have changed any directory.
+  absl::Cleanup invalidate_cache = [this] { directory_cache.invalidate_all(); };
+  Result<proto::MutationResponse> response =
+      co_await session.send_mutation(request, get_operation_deadline());
+  if (!has_error(response, ErrorCode::kOutcomeUnknown)) std::move(invalidate_cache).Cancel();
+  if (response) {
+    update_directory_cache(directory_cache, request, *response);
+    remember_ended_generations(writer, *response);
+  }
+  co_return response;
+}
+
+Task<Result<FileAttributes>> Client::Components::mutate_inode(proto::MutationRequest request) {
+  QFS_CO_ASSIGN_OR_RETURN(const proto::MutationResponse response,
+                          co_await apply_mutation(std::move(request)));
+  co_return to_file_attributes(response.attributes());
+}
+
+Task<Result<FileAttributes>> Client::create_file(InodeId directory_id, std::string name,
+                                                 CreateMode mode, InodeTemplate inode) {
+  prepare_for_writes();
+  proto::MutationRequest request =
+      make_create_request(directory_id, std::move(name), S_IFREG, inode);
+  request.mutable_create_inode()->set_existing_file_action(get_existing_file_action(mode));
+  return components_->mutate_inode(std::move(request));
+}
+
+Task<Result<FileAttributes>> Client::create_directory(InodeId directory_id, std::string name,
+                                                      InodeTemplate inode) {
+  return components_->mutate_inode(
+      make_create_request(directory_id, std::move(name), S_IFDIR, inode));
+}
+
+Task<Result<FileAttributes>> Client::create_symlink(InodeId directory_id, std::string name,
+                                                    std::string target, InodeTemplate inode) {
+  inode.mode = 0777;
+  proto::MutationRequest request =
+      make_create_request(directory_id, std::move(name), S_IFLNK, inode);
+  request.mutable_create_inode()->set_symlink_target(std::move(target));
+  return components_->mutate_inode(std::move(request));
+}
+
+Task<Result<FileAttributes>> Client::create_special_file(InodeId directory_id, std::string name,
+                                                         InodeTemplate inode) {
+  return components_->mutate_inode(
+      make_create_request(directory_id, std::move(name), inode.mode & S_IFMT, inode));
+}
+
+Task<Result<FileAttributes>> Client::create_hard_link(InodeId inode_id, InodeId directory_id,
+                                                      std::string name) {
+  proto::MutationRequest request;
+  request.mutable_link_inode()->set_inode_id(inode_id);
+  request.mutable_link_inode()->set_directory_id(directory_id);
+  request.mutable_link_inode()->set_name(std::move(name));
+  return components_->mutate_inode(std::move(request));
+}
+
+Task<Result<void>> Client::remove_file(InodeId directory_id, std::string name) {
+  return discard_response(
+      components_->apply_mutation(make_remove_request(directory_id, std::move(name), false)));
+}
+
+Task<Result<void>> Client::remove_directory(InodeId directory_id, std::string name) {
+  return discard_response(
+      components_->apply_mutation(make_remove_request(directory_id, std::move(name), true)));
+}
+
+Task<Result<void>> Client::rename_entry(InodeId old_directory_id, std::string old_name,
+                                        InodeId new_directory_id, std::string new_name,
+                                        RenameMode mode) {
+  proto::MutationRequest request;
+  proto::RenameEntry& rename = *request.mutable_rename_entry();
+  rename.set_source_directory_id(old_directory_id);
+  rename.set_source_name(std::move(old_name));
+  rename.set_target_directory_id(new_directory_id);
+  rename.set_target_name(std::move(new_name));
+  rename.set_must_not_replace(mode == RenameMode::kNoReplace);
+  return discard_response(components_->apply_mutation(std::move(request)));
+}
+
+Task<Result<FileAttributes>> Client::set_attributes(FileHandle handle, AttributeChanges changes) {
+  proto::MutationRequest request;
+  proto::SetAttributes& change = *request.mutable_set_attributes();
+  change.set_inode_id(handle.inode_id);
+  change.set_generation(handle.generation);
+  if (changes.mode) change.set_mode(*changes.mode & kPermissionMask);
+  if (changes.uid) change.set_uid(*changes.uid);
+  if (changes.gid) change.set_gid(*changes.gid);
+  if (changes.size) change.set_size(*changes.size);
+  change.set_sets_atime_to_now(changes.atime_ns == kCurrentTime);
+  change.set_sets_mtime_to_now(changes.mtime_ns == kCurrentTime);
+  if (changes.atime_ns && !change.sets_atime_to_now()) change.set_atime_ns(*changes.atime_ns);
+  if (changes.mtime_ns && !change.sets_mtime_to_now()) change.set_mtime_ns(*changes.mtime_ns);
+  return components_->mutate_inode(std::move(request));
+}
+
+Task<Result<FileAttributes>> Client::allocate_range(FileHandle handle, uint64_t offset,
+                                                    uint64_t length, AllocationMode mode) {
+  proto::MutationRequest request;
+  proto::AllocateRange& allocate = *request.mutable_allocate_range();
+  allocate.set_inode_id(handle.inode_id);
+  allocate.set_generation(handle.generation);
+  allocate.set_offset(offset);
+  allocate.set_length(length);
+  allocate.set_keeps_size(mode.keeps_size);
+  allocate.set_clears_range(mode.clears_range);
+  return components_->mutate_inode(std::move(request));
+}
+
+Task<Result<void>> Client::set_extended_attribute(InodeId inode_id, std::string name,
+                                                  std::optional<std::string> value,
+                                                  ExtendedAttributeMode mode) {
+  proto::MutationRequest request;
+  proto::SetExtendedAttribute& change = *request.mutable_set_extended_attribute();
+  change.set_inode_id(inode_id);
+  change.set_name(std::move(name));
+  if (value) change.set_value(std::move(*value));
+  change.set_must_create(mode == ExtendedAttributeMode::kCreate);
+  change.set_must_replace(mode == ExtendedAttributeMode::kReplace);
+  return discard_response(components_->apply_mutation(std::move(request)));
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,136 @@
+// Client's operations that read the namespace.
+#include "client/attribute_conversion.h"
+#include "client/client_components.h"
+
+namespace quorumfs {
+namespace {
+
+// Bounds the repetitions of a lookup whose entry keeps changing before its inode is read.
+constexpr int kMaxLookupAttemptCount = 100;
+
+FileAttributes limit_lease(FileAttributes attributes, TimePoint lease_expiry) {
+  attributes.lease_expiry = std::min(attributes.lease_expiry, lease_expiry);
+  return attributes;
+}
+
+}  // namespace
+
+Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::string name) {
+  DirectoryCache& cache = components_->directory_cache;
+  if (const auto entry = cache.find_entry(directory_id, name)) {
+    if (auto attributes = cache.find_attributes(entry->inode_id)) {
+      co_return limit_lease(std::move(*attributes), entry->lease_expiry);
+    }
+  }
+  proto::LookupRequest request;
+  request.set_directory_id(directory_id);
+  request.set_name(name);
+  request.set_lease_client_id(components_->get_lease_client_id());
+  const Deadline deadline = components_->get_operation_deadline();
+  for (int attempt = 0; attempt < kMaxLookupAttemptCount; ++attempt) {
+    const DirectoryCache::Ticket ticket = cache.get_ticket();
+    QFS_CO_ASSIGN_OR_RETURN(const proto::LookupResponse response,
+                            co_await components_->session.send_query(
+                                get_inode_partition(directory_id), kLookup, request, deadline));
+    const proto::DirectoryEntry& entry = response.entry();
+    Result<FileAttributes> attributes;
+    if (entry.has_attributes()) {
+      attributes = to_file_attributes(entry.attributes());
+    } else {
+      attributes = co_await get_attributes({entry.inode_id(), 0});
+      if (has_error(attributes, ErrorCode::kFileGone)) continue;
+      if (attributes && attributes->link_count == 0) continue;
+    }
+    if (!attributes || !attributes->is_directory()) co_return attributes;
+
+    const TimePoint lease_expiry = cache.get_lease_expiry(ticket, response.lease_duration_ms());
+    cache.insert_entry(directory_id, name, {entry.inode_id(), lease_expiry});
+    if (entry.has_attributes()) {
+      attributes->lease_expiry = lease_expiry;
+      cache.insert_attributes(*attributes);
+    }
+    co_return limit_lease(std::move(*attributes), lease_expiry);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "an entry of directory {} changed in {} lookups",
+                       directory_id, kMaxLookupAttemptCount);
+}
+
+Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
+  DirectoryCache& cache = components_->directory_cache;
+  if (auto attributes = cache.find_attributes(handle.inode_id)) co_return std::move(*attributes);
+
+  proto::GetAttributesRequest request;
+  request.add_inode_ids(handle.inode_id);
+  request.set_lease_client_id(components_->get_lease_client_id());
+  const DirectoryCache::Ticket ticket = cache.get_ticket();
+  QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
+                          co_await components_->session.send_query(
+                              get_inode_partition(handle.inode_id), kGetAttributes,
+                              std::move(request), components_->get_operation_deadline()));
+  if (response.attributes().empty() || response.attributes(0).inode_id() == 0) {
+    co_return make_error(ErrorCode::kFileGone, "inode {} was deleted", handle.inode_id);
+  }
+  FileAttributes attributes = to_file_attributes(response.attributes(0));
+  if (handle.generation != 0 && handle.generation != attributes.handle.generation) {
+    co_return make_error(ErrorCode::kFileGone, "generation {} of inode {} has ended",
+                         handle.generation, handle.inode_id);
+  }
+  if (attributes.is_directory()) {
+    attributes.lease_expiry = cache.get_lease_expiry(ticket, response.lease_duration_ms());
+    cache.insert_attributes(attributes);
+  }
+  co_return attributes;
+}
+
+Task<Result<DirectoryPage>> Client::read_directory(InodeId directory_id, std::string start_after,
+                                                   bool include_attributes) {
+  proto::ReadDirectoryRequest request;
+  request.set_directory_id(directory_id);
+  request.set_start_after_name(std::move(start_after));
+  request.set_includes_attributes(include_attributes);
+  QFS_CO_ASSIGN_OR_RETURN(proto::ReadDirectoryResponse response,
+                          co_await components_->session.send_query(
+                              get_inode_partition(directory_id), kReadDirectory, std::move(request),
+                              components_->get_operation_deadline()));
+  DirectoryPage page{.has_more = response.has_more(), .parent_id = response.parent_id()};
+  page.entries.reserve(response.entries_size());
+  for (proto::DirectoryEntry& entry : *response.mutable_entries()) {
+    page.entries.push_back({std::move(*entry.mutable_name()), entry.inode_id(), entry.file_type()});
+    if (entry.has_attributes()) {
+      page.entries.back().attributes = to_file_attributes(entry.attributes());
+    }
+  }
+  co_return page;
+}
+
+Task<Result<std::string>> Client::read_symlink(InodeId inode_id) {
+  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, co_await get_attributes({inode_id, 0}));
+  if (!attributes.is_symlink()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "inode {} is not a symlink", inode_id);
+  }
+  co_return std::move(attributes.symlink_target);
+}
+
+Task<Result<std::string>> Client::get_extended_attribute(InodeId inode_id, std::string name) {
+  if (name.empty()) co_return make_error(ErrorCode::kInvalidArgument, "empty attribute name");
+  QFS_CO_ASSIGN_OR_RETURN(proto::GetExtendedAttributesResponse response,
+                          co_await components_->query_extended_attributes(inode_id, name));
+  co_return std::move(*response.mutable_value());
+}
+
+Task<Result<std::vector<std::string>>> Client::list_extended_attributes(InodeId inode_id) {
+  QFS_CO_ASSIGN_OR_RETURN(const proto::GetExtendedAttributesResponse response,
+                          co_await components_->query_extended_attributes(inode_id, ""));
+  co_return std::vector(response.names().begin(), response.names().end());
+}
+
+Task<Result<proto::GetExtendedAttributesResponse>> Client::Components::query_extended_attributes(
+    InodeId inode_id, const std::string& name) {
+  proto::GetExtendedAttributesRequest request;
+  request.set_inode_id(inode_id);
+  request.set_name(name);
+  return session.send_query(get_inode_partition(inode_id), kGetExtendedAttributes,
+                            std::move(request), get_operation_deadline());
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,118 @@
+#include "client/file_reader.h"
+
+#include "common/stripe_geometry.h"
+
+namespace quorumfs {
+namespace {
+
+// Read-ahead is split at multiples of this, so that a read waits only for the part it needs.
+constexpr uint64_t kReadAheadChunkBytes = kMaxStripeLength;
+constexpr Duration kRestartDelay = 2ms;
+
+// Read-ahead in progress and its result must fit the cache together.
+uint64_t get_read_ahead_budget(const ClientOptions& options) {
+  return options.data_path.read_cache_bytes / 4;
+}
+
+}  // namespace
+
+FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
+                       const ClientOptions& options)
+    : runtime_(runtime),
+      data_path_(data_path),
+      options_(options),
+      latency_histogram_(runtime.get_metrics().get_latency_histogram(
+          "client_read_seconds", "Duration of successful reads")),
+      read_bytes_counter_(
+          runtime.get_metrics().get_counter("client_read_bytes_total", "Bytes returned by reads")),
+      batcher_(runtime, session, options.validate_on_followers),
+      planner_(std::min(options.max_read_ahead_bytes, get_read_ahead_budget(options))),
+      read_ahead_bytes_(get_read_ahead_budget(options)),
+      scope_(runtime) {}
+
+Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, uint64_t length) {
+  if (length > kMaxWriteLength) {
+    co_return make_error(ErrorCode::kTooLarge, "read length {} exceeds the limit of {} bytes",
+                         length, kMaxWriteLength);
+  }
+  offset = std::min(offset, kMaxFileSize);
+  const Range range{offset, std::min(offset + length, kMaxFileSize)};
+  const TimePoint start_time = runtime_.get_time();
+  const Deadline deadline = start_time + options_.operation_timeout;
+  for (int restart_count = 0;; ++restart_count) {
+    Result<Buffer> data = co_await read_one_version(handle, range, deadline);
+    if (data) {
+      latency_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
+      read_bytes_counter_.Increment(static_cast<double>(data->size()));
+    }
+    if (!has_error(data, ErrorCode::kSegmentReclaimed) && !has_error(data, ErrorCode::kConflict)) {
+      co_return data;
+    }
+    const TimePoint restart_time = runtime_.get_time() + restart_count * kRestartDelay;
+    if (restart_time >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "read of inode {} restarted {} times: {}",
+                           handle.inode_id, restart_count, data.error().message);
+    }
+    co_await runtime_.sleep_until(restart_time);
+  }
+}
+
+Task<Result<FileReader::MappedRange>> FileReader::map_range(FileHandle handle, Range range,
+                                                            Deadline deadline) {
+  MappedRange mapped{.range = range};
+  std::optional<uint64_t> rewrite_version;
+  uint64_t next_offset = range.begin;
+  do {
+    proto::ExtentQuery query;
+    query.set_inode_id(handle.inode_id);
+    query.set_generation(handle.generation);
+    query.set_offset(next_offset);
+    query.set_length(mapped.range.end - next_offset);
+    QFS_CO_ASSIGN_OR_RETURN(proto::ExtentPage page,
+                            co_await batcher_.fetch_page(std::move(query), deadline));
+    if (!rewrite_version) {
+      rewrite_version = page.attributes().rewrite_version();
+      mapped.file_size = page.attributes().size();
+      mapped.range.end = std::clamp(mapped.file_size, range.begin, range.end);
+    } else if (*rewrite_version != page.attributes().rewrite_version()) {
+      co_return make_error(ErrorCode::kConflict, "inode {} was rewritten between two extent pages",
+                           handle.inode_id);
+    }
+    for (proto::Extent& extent : *page.mutable_extents()) {
+      mapped.extents.push_back(std::move(extent));
+    }
+    next_offset = std::max(next_offset, page.end_offset());
+  } while (next_offset < mapped.range.end);
+  co_return mapped;
+}
+
+Task<Result<Buffer>> FileReader::read_one_version(FileHandle handle, Range range,
+                                                  Deadline deadline) {
+  QFS_CO_ASSIGN_OR_RETURN(MappedRange mapped, co_await map_range(handle, range, deadline));
+  if (mapped.range.get_length() == 0) co_return Buffer();
+  start_read_ahead(handle, mapped);
+  co_return co_await data_path_.read_data(std::move(mapped.extents), mapped.range.begin,
+                                          mapped.range.get_length(), deadline);
+}
+
+void FileReader::start_read_ahead(FileHandle handle, const MappedRange& mapped) {
+  const Range planned = planner_.plan_read_ahead(handle, mapped.range, mapped.file_size);
+  for (Range chunk{planned.begin, planned.begin}; chunk.end < planned.end;) {
+    const uint64_t boundary = (chunk.end / kReadAheadChunkBytes + 1) * kReadAheadChunkBytes;
+    chunk = {chunk.end, std::min(boundary, planned.end)};
+    std::optional<Semaphore::Permit> permit = read_ahead_bytes_.try_acquire(chunk.get_length());
+    if (!permit) return;
+    scope_.spawn(fetch_into_cache(handle, chunk, std::move(*permit)));
+  }
+}
+
+// Errors are dropped: the read that needs the range fetches it again and reports them.
+Task<void> FileReader::fetch_into_cache(FileHandle handle, Range range, Semaphore::Permit permit) {
+  const Deadline deadline = runtime_.get_time() + options_.operation_timeout;
+  Result<MappedRange> mapped = co_await map_range(handle, range, deadline);
+  if (!mapped || mapped->extents.empty()) co_return;
+  (void)co_await data_path_.read_data(std::move(mapped->extents), mapped->range.begin,
+                                      mapped->range.get_length(), deadline);
+}
+
+}  // namespace quorumfs

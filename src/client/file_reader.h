@@ -1,0 +1,45 @@
+#pragma once
+
+#include "client/client_options.h"
+#include "client/data/data_path.h"
+#include "client/extent_query_batcher.h"
+#include "client/read_ahead_planner.h"
+
+namespace quorumfs {
+
+// Implements Client::read_file(). Every read fetches its extents from the file's partition; only
+// the immutable segment data is cached.
+class FileReader {
+ public:
+  FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
+             const ClientOptions& options);
+
+  Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length);
+
+ private:
+  // A range of one version of a file.
+  struct MappedRange {
+    // Trimmed to `file_size`.
+    Range range;
+    uint64_t file_size = 0;
+    std::vector<proto::Extent> extents;
+  };
+
+  // Errors: kConflict if the file was rewritten between two pages.
+  Task<Result<MappedRange>> map_range(FileHandle handle, Range range, Deadline deadline);
+  Task<Result<Buffer>> read_one_version(FileHandle handle, Range range, Deadline deadline);
+  void start_read_ahead(FileHandle handle, const MappedRange& mapped);
+  Task<void> fetch_into_cache(FileHandle handle, Range range, Semaphore::Permit permit);
+
+  Runtime& runtime_;
+  DataPath& data_path_;
+  const ClientOptions& options_;
+  prometheus::Histogram& latency_histogram_;
+  prometheus::Counter& read_bytes_counter_;
+  ExtentQueryBatcher batcher_;
+  ReadAheadPlanner planner_;
+  Semaphore read_ahead_bytes_;
+  TaskScope scope_;
+};
+
+}  // namespace quorumfs

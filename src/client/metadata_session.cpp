@@ -1,0 +1,128 @@
+#include "client/metadata_session.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kAbortTimeout = 1s;
+constexpr Duration kAbortRetryDelay = 20ms;
+
+}  // namespace
+
+MetadataSession::MetadataSession(Runtime& runtime, GroupClient& group_client,
+                                 ClusterView& cluster_view)
+    : runtime_(runtime),
+      group_client_(group_client),
+      cluster_view_(cluster_view),
+      client_id_(runtime.get_random() | 1),
+      scope_(runtime) {}
+
+Task<Result<proto::MutationResponse>> MetadataSession::send_mutation(proto::MutationRequest request,
+                                                                     Deadline deadline,
+                                                                     GroupCallOptions options) {
+  const PartitionId partition_id = get_mutation_partition(request);
+  while (true) {
+    QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
+    const Epoch epoch = cluster_view_.get_map()->epoch();
+    Result<proto::MutationResponse> result =
+        co_await send_sequence(partition_id, request, deadline, options);
+    // GroupClient reports kSessionExpired only if no attempt was applied.
+    if (!has_error(result, ErrorCode::kSessionExpired)) co_return result;
+    if (!co_await wait_for_epoch_after(epoch, deadline)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "partition {} refuses epoch {}, and no newer cluster map is available",
+                           partition_id, epoch);
+    }
+  }
+}
+
+Task<Result<void>> MetadataSession::wait_until_settled(PartitionId partition_id,
+                                                       Deadline deadline) {
+  PartitionState& partition = partitions_[partition_id];
+  // Sequences that become unsettled during the wait were concurrent with the caller's operation.
+  const uint64_t sequence_limit = next_sequence_;
+  while (!partition.unsettled_epochs.empty() &&
+         partition.unsettled_epochs.begin()->first < sequence_limit) {
+    if (!co_await partition.became_settled.wait(deadline)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "partition {} has not settled an earlier mutation of this client",
+                           partition_id);
+    }
+  }
+  co_return Result<void>{};
+}
+
+Task<Result<void>> MetadataSession::probe_partition(PartitionId partition_id, Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
+  proto::MutationRequest request;
+  request.mutable_abort_mutation();
+  Result<proto::MutationResponse> result =
+      co_await send_sequence(partition_id, std::move(request), deadline, {});
+  if (is_transient_failure(result)) co_return Failure(std::move(result.error()));
+  co_return Result<void>{};
+}
+
+Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId partition_id,
+                                                                     proto::MutationRequest request,
+                                                                     Deadline deadline,
+                                                                     GroupCallOptions options) {
+  PartitionState& partition = partitions_[partition_id];
+  const uint64_t sequence = next_sequence_++;
+  const Epoch epoch = cluster_view_.get_map()->epoch();
+  partition.unresolved_sequences.insert(sequence);
+  set_session_header(request, partition, sequence, epoch);
+
+  absl::Cleanup start_settlement = [&] {
+    partition.unsettled_epochs.emplace(sequence, epoch);
+    scope_.spawn(settle_sequence(partition_id, sequence));
+  };
+  Result<proto::MutationResponse> result =
+      co_await group_client_.call(partition_id, kMutate, std::move(request), deadline, options);
+  if (!has_error(result, ErrorCode::kOutcomeUnknown)) {
+    std::move(start_settlement).Cancel();
+    partition.unresolved_sequences.erase(sequence);
+  }
+  co_return result;
+}
+
+void MetadataSession::set_session_header(proto::MutationRequest& request,
+                                         const PartitionState& partition, uint64_t sequence,
+                                         Epoch epoch) const {
+  proto::SessionHeader& header = *request.mutable_session();
+  header.set_client_id(client_id_);
+  header.set_sequence(sequence);
+  header.set_lowest_unresolved_sequence(*partition.unresolved_sequences.begin());
+  header.set_epoch(epoch);
+}
+
+Task<bool> MetadataSession::wait_for_epoch_after(Epoch epoch, Deadline deadline) {
+  cluster_view_.request_refresh();
+  return cluster_view_.get_change_queue().wait_until(
+      [this, epoch] { return cluster_view_.get_map()->epoch() > epoch; }, deadline);
+}
+
+Task<void> MetadataSession::settle_sequence(PartitionId partition_id, uint64_t sequence) {
+  PartitionState& partition = partitions_[partition_id];
+  // The lowest sequence goes first, so that an outage does not turn every failed write into a
+  // retry loop. Once the partition has answered, the remaining aborts are sent together.
+  if (partition.unsettled_epochs.begin()->first != sequence) {
+    co_await partition.became_settled.wait();
+  }
+  while (true) {
+    proto::MutationRequest request;
+    request.mutable_abort_mutation();
+    set_session_header(request, partition, sequence, partition.unsettled_epochs.at(sequence));
+    // Any other result proves that the sequence can no longer be applied.
+    if (!is_transient_failure(co_await group_client_.call(partition_id, kMutate, std::move(request),
+                                                          runtime_.get_time() + kAbortTimeout))) {
+      break;
+    }
+    co_await runtime_.sleep_for(runtime_.add_jitter(kAbortRetryDelay));
+  }
+  partition.unsettled_epochs.erase(sequence);
+  partition.unresolved_sequences.erase(sequence);
+  partition.became_settled.notify_all();
+}
+
+}  // namespace quorumfs

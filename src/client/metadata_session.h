@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+
+#include "io/task_scope.h"
+#include "metadata/methods.h"
+#include "replication/group_client.h"
+
+namespace quorumfs {
+
+// Returns whether a mutation failed because its partition did not process it in time.
+template <typename T>
+bool is_transient_failure(const Result<T>& result) {
+  return has_error(result, ErrorCode::kUnavailable) || has_error(result, ErrorCode::kOverloaded) ||
+         has_error(result, ErrorCode::kOutcomeUnknown);
+}
+
+// A client's requests to the metadata partitions. Each mutation applies at most once. One that was
+// cancelled or whose outcome is unknown is aborted in the background, and until that has settled
+// it, later requests to its partition wait. It must outlive its tasks.
+class MetadataSession {
+ public:
+  MetadataSession(Runtime& runtime, GroupClient& group_client, ClusterView& cluster_view);
+
+  // Sets the session header of `request`.
+  // Errors: the operation's; kUnavailable and kOverloaded (never applied); kOutcomeUnknown.
+  Task<Result<proto::MutationResponse>> send_mutation(proto::MutationRequest request,
+                                                      Deadline deadline,
+                                                      GroupCallOptions options = {});
+
+  // Sends a request that changes nothing.
+  template <typename Request, typename Response>
+  Task<Result<Response>> send_query(PartitionId partition_id, Method<Request, Response> method,
+                                    Request request, Deadline deadline,
+                                    GroupCallOptions options = {}) {
+    QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
+    options.is_read_only = true;
+    co_return co_await group_client_.call(partition_id, method, std::move(request), deadline,
+                                          options);
+  }
+
+  // Errors: kUnavailable if an earlier mutation is still unsettled at `deadline`.
+  Task<Result<void>> wait_until_settled(PartitionId partition_id, Deadline deadline);
+  // Succeeds once the partition has replicated a mutation that changes nothing.
+  Task<Result<void>> probe_partition(PartitionId partition_id, Deadline deadline);
+
+  uint64_t get_client_id() const { return client_id_; }
+
+ private:
+  struct PartitionState {
+    // The sequences in progress and those in `unsettled_epochs`.
+    absl::btree_set<uint64_t> unresolved_sequences;
+    // The epoch in the session header of each sequence that awaits its abort.
+    std::map<uint64_t, Epoch> unsettled_epochs;
+    WaitQueue became_settled;
+  };
+
+  Task<Result<proto::MutationResponse>> send_sequence(PartitionId partition_id,
+                                                      proto::MutationRequest request,
+                                                      Deadline deadline, GroupCallOptions options);
+  void set_session_header(proto::MutationRequest& request, const PartitionState& partition,
+                          uint64_t sequence, Epoch epoch) const;
+  Task<bool> wait_for_epoch_after(Epoch epoch, Deadline deadline);
+  Task<void> settle_sequence(PartitionId partition_id, uint64_t sequence);
+
+  Runtime& runtime_;
+  GroupClient& group_client_;
+  ClusterView& cluster_view_;
+  const uint64_t client_id_;
+  uint64_t next_sequence_ = 1;
+  std::map<PartitionId, PartitionState> partitions_;
+  TaskScope scope_;
+};
+
+}  // namespace quorumfs

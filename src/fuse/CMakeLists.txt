@@ -1,0 +1,2 @@
+add_quorumfs_module(fuse quorumfs_client PkgConfig::fuse)
+target_compile_definitions(quorumfs_fuse PUBLIC FUSE_USE_VERSION=314)

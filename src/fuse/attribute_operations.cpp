@@ -1,0 +1,152 @@
+// Requests on the attributes and extended attributes of an inode, and statfs.
+#include <sys/xattr.h>
+
+#include "fuse/attribute_replies.h"
+#include "fuse/mount_context.h"
+#include "metadata/methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kRecentLookupLifetime = 10ms;
+constexpr uint64_t kUsageBlockBytes = 4096;
+
+// A system call on a path sends lookup and then getattr. While the file is not open, no other call
+// can send getattr, so the lookup's result is from within the same call (O_PATH excepted).
+std::optional<FileAttributes> take_recent_lookup(KernelRequest& request, Node& node) {
+  if (!node.recent_lookup || node.recent_lookup->thread_id != request.get_caller().pid) return {};
+  const std::unique_ptr<Node::RecentLookup> lookup = std::move(node.recent_lookup);
+  const TimePoint now = request.get_context().client.get_runtime().get_time();
+  if (now - lookup->time > kRecentLookupLifetime) return {};
+  return std::move(lookup->attributes);
+}
+
+KernelRequest::Handler handle_getattr(KernelRequest& request, fuse_ino_t node_id, fuse_file_info) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<Node> node = context.nodes.get_node(node_id);
+  std::optional<FileAttributes> attributes = take_recent_lookup(request, *node);
+  if (!attributes) {
+    co_await wait_for_buffered_writes(*node);
+    QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.get_attributes(node->handle));
+  }
+  co_return reply_with_attributes(request, *node, *attributes);
+}
+
+// Timestamps outside the years 1678 to 2261 are clamped.
+int64_t to_nanoseconds(timespec time) {
+  constexpr int64_t kNanosecondsPerSecond = Duration(1s).count();
+  constexpr int64_t kMaxSeconds = INT64_MAX / kNanosecondsPerSecond - 1;
+  return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond + time.tv_nsec;
+}
+
+KernelRequest::Handler handle_setattr(KernelRequest& request, fuse_ino_t node_id,
+                                      struct stat status, int fields, fuse_file_info) {
+  AttributeChanges changes;
+  if (fields & FUSE_SET_ATTR_MODE) changes.mode = status.st_mode;
+  if (fields & FUSE_SET_ATTR_UID) changes.uid = status.st_uid;
+  if (fields & FUSE_SET_ATTR_GID) changes.gid = status.st_gid;
+  if (fields & FUSE_SET_ATTR_SIZE) changes.size = status.st_size;
+  if (fields & FUSE_SET_ATTR_ATIME) changes.atime_ns = to_nanoseconds(status.st_atim);
+  if (fields & FUSE_SET_ATTR_MTIME) changes.mtime_ns = to_nanoseconds(status.st_mtim);
+  if (fields & FUSE_SET_ATTR_ATIME_NOW) changes.atime_ns = kCurrentTime;
+  if (fields & FUSE_SET_ATTR_MTIME_NOW) changes.mtime_ns = kCurrentTime;
+
+  MountContext& context = request.get_context();
+  const std::shared_ptr<Node> node = context.nodes.get_node(node_id);
+  node->recent_lookup.reset();
+  co_await wait_for_buffered_writes(*node);
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await context.client.set_attributes(node->handle, changes));
+  co_return reply_with_attributes(request, *node, attributes);
+}
+
+void handle_statfs(fuse_req_t request, fuse_ino_t) {
+  const FileSystemUsage usage = KernelSession::get_context(request).client.get_usage();
+  struct statvfs status{};
+  status.f_bsize = status.f_frsize = kUsageBlockBytes;
+  status.f_blocks = usage.capacity_bytes / kUsageBlockBytes;
+  status.f_bfree = status.f_bavail = usage.available_bytes / kUsageBlockBytes;
+  status.f_namemax = kMaxNameLength;
+  fuse_reply_statfs(request, &status);
+}
+
+// Nothing would enforce stored ACLs or security labels. The kernel and ls ask for them often, and
+// get their answer without a metadata request.
+Result<void> check_attribute_namespace(const std::string& name) {
+  if (name.starts_with("user.") || name.starts_with("trusted.")) return {};
+  return make_error(ErrorCode::kNotSupported, "unsupported extended attribute namespace");
+}
+
+// A `buffer_size` of 0 asks for the length.
+Result<void> reply_with_value(KernelRequest& request, const std::string& value,
+                              size_t buffer_size) {
+  if (buffer_size == 0) {
+    fuse_reply_xattr(request.get_raw_request(), value.size());
+  } else if (value.size() > buffer_size) {
+    fuse_reply_err(request.get_raw_request(), ERANGE);
+  } else {
+    fuse_reply_buf(request.get_raw_request(), value.data(), value.size());
+  }
+  return {};
+}
+
+KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_id, std::string name,
+                                       size_t buffer_size) {
+  QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
+  MountContext& context = request.get_context();
+  QFS_CO_ASSIGN_OR_RETURN(const std::string value,
+                          co_await context.client.get_extended_attribute(
+                              context.nodes.get_inode_id(node_id), std::move(name)));
+  co_return reply_with_value(request, value, buffer_size);
+}
+
+KernelRequest::Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_id,
+                                        size_t buffer_size) {
+  MountContext& context = request.get_context();
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::vector<std::string> names,
+      co_await context.client.list_extended_attributes(context.nodes.get_inode_id(node_id)));
+  std::string list;
+  for (const std::string& name : names) {
+    if (name.starts_with("trusted.") && request.get_caller().uid != 0) continue;
+    list.append(name).push_back('\0');
+  }
+  co_return reply_with_value(request, list, buffer_size);
+}
+
+KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_ino_t node_id,
+                                                 std::string name, std::optional<std::string> value,
+                                                 int flags) {
+  QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
+  ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace;
+  if (flags & XATTR_CREATE) mode = ExtendedAttributeMode::kCreate;
+  if (flags & XATTR_REPLACE) mode = ExtendedAttributeMode::kReplace;
+  MountContext& context = request.get_context();
+  QFS_CO_RETURN_IF_ERROR(co_await context.client.set_extended_attribute(
+      context.nodes.get_inode_id(node_id), std::move(name), std::move(value), mode));
+  co_return request.reply_success();
+}
+
+void handle_setxattr(fuse_req_t request, fuse_ino_t node_id, const char* name, const char* value,
+                     size_t size, int flags) {
+  dispatch_request<change_extended_attribute>(request, node_id, name, std::string(value, size),
+                                              flags);
+}
+
+void handle_removexattr(fuse_req_t request, fuse_ino_t node_id, const char* name) {
+  dispatch_request<change_extended_attribute>(request, node_id, name, std::nullopt, XATTR_REPLACE);
+}
+
+}  // namespace
+
+void register_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = dispatch_request<handle_getattr>;
+  operations.setattr = dispatch_request<handle_setattr>;
+  operations.statfs = handle_statfs;
+  operations.getxattr = dispatch_request<handle_getxattr>;
+  operations.listxattr = dispatch_request<handle_listxattr>;
+  operations.setxattr = handle_setxattr;
+  operations.removexattr = handle_removexattr;
+}
+
+}  // namespace quorumfs

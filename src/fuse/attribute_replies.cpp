@@ -1,0 +1,74 @@
+#include "fuse/attribute_replies.h"
+
+namespace quorumfs {
+namespace {
+
+// Tools size their buffers by st_blksize. A write of this size is never split by the kernel.
+constexpr blksize_t kPreferredIoBytes = 512 << 10;
+constexpr uint64_t kStatBlockBytes = 512;
+
+timespec to_timespec(int64_t time_ns) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
+  return {seconds.count(), (Duration(time_ns) - seconds).count()};
+}
+
+struct stat to_stat(const FileAttributes& attributes) {
+  struct stat status{};
+  status.st_ino = attributes.handle.inode_id;
+  status.st_mode = attributes.mode;
+  status.st_nlink = attributes.link_count;
+  status.st_uid = attributes.uid;
+  status.st_gid = attributes.gid;
+  status.st_rdev = attributes.device_number;
+  status.st_size = attributes.size;
+  status.st_blksize = kPreferredIoBytes;
+  status.st_blocks = (attributes.allocated_bytes + kStatBlockBytes - 1) / kStatBlockBytes;
+  status.st_atim = to_timespec(attributes.atime_ns);
+  status.st_mtim = to_timespec(attributes.mtime_ns);
+  status.st_ctim = to_timespec(attributes.ctime_ns);
+  return status;
+}
+
+double get_cache_seconds(MountContext& context, const FileAttributes& attributes,
+                         TimePoint fetch_time) {
+  const TimePoint expiry =
+      std::max(attributes.lease_expiry, fetch_time + context.options.attribute_timeout);
+  return std::max(to_seconds(expiry - context.client.get_runtime().get_time()), 0.0);
+}
+
+}  // namespace
+
+fuse_entry_param make_entry_parameters(MountContext& context, const FileAttributes& attributes,
+                                       TimePoint fetch_time) {
+  const double cache_seconds = get_cache_seconds(context, attributes, fetch_time);
+  return {.ino = context.nodes.add_reference(attributes)->node_id,
+          .attr = to_stat(attributes),
+          .attr_timeout = cache_seconds,
+          .entry_timeout = cache_seconds};
+}
+
+Result<void> reply_with_entry(KernelRequest& request, const FileAttributes& attributes) {
+  MountContext& context = request.get_context();
+  const fuse_entry_param entry =
+      make_entry_parameters(context, attributes, context.client.get_runtime().get_time());
+  if (fuse_reply_entry(request.get_raw_request(), &entry) != 0) {
+    context.nodes.remove_references(entry.ino, 1);
+  }
+  return {};
+}
+
+Result<void> reply_with_attributes(KernelRequest& request, Node& node,
+                                   const FileAttributes& attributes) {
+  MountContext& context = request.get_context();
+  node.mode = attributes.mode;
+  const struct stat status = to_stat(attributes);
+  fuse_reply_attr(request.get_raw_request(), &status,
+                  get_cache_seconds(context, attributes, context.client.get_runtime().get_time()));
+  return {};
+}
+
+InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode) {
+  return {.mode = mode, .uid = request.get_caller().uid, .gid = request.get_caller().gid};
+}
+
+}  // namespace quorumfs

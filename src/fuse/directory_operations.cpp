@@ -1,0 +1,100 @@
+// Requests that list a directory.
+#include "fuse/attribute_replies.h"
+#include "fuse/mount_context.h"
+
+namespace quorumfs {
+namespace {
+
+enum class Listing { kNames, kNamesAndAttributes };
+
+void handle_opendir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+  MountContext& context = KernelSession::get_context(request);
+  file->fh = context.next_open_handle++;
+  if (fuse_reply_open(request, file) == 0) {
+    context.open_directories[file->fh] = std::make_shared<OpenDirectory>();
+  }
+}
+
+void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+  KernelSession::get_context(request).open_directories.erase(file->fh);
+  fuse_reply_err(request, 0);
+}
+
+off_t get_page_end(const OpenDirectory& directory) {
+  return directory.page_offset + std::ssize(directory.page->entries);
+}
+
+// Loads the page that holds the entry at `offset`, or the last page. A seek to before the current
+// page lists the directory again from its start.
+Task<Result<void>> load_page(Client& client, InodeId directory_id, OpenDirectory& directory,
+                             off_t offset, Listing listing) {
+  if (offset == 0 || offset < directory.page_offset) directory = {};
+  while (!directory.page || (offset >= get_page_end(directory) && directory.page->has_more)) {
+    const TimePoint fetch_time = client.get_runtime().get_time();
+    const bool is_first_page = !directory.page;
+    QFS_CO_ASSIGN_OR_RETURN(
+        DirectoryPage page,
+        co_await client.read_directory(directory_id,
+                                       is_first_page ? "" : directory.page->entries.back().name,
+                                       listing == Listing::kNamesAndAttributes));
+    if (page.entries.empty()) page.has_more = false;
+    if (is_first_page) {
+      page.entries.insert(page.entries.begin(),
+                          {{".", directory_id, S_IFDIR}, {"..", page.parent_id, S_IFDIR}});
+    }
+    directory = {std::move(page), is_first_page ? 0 : get_page_end(directory), fetch_time};
+  }
+  co_return Result<void>{};
+}
+
+// Attributes of a file with buffered writes would lack those.
+bool has_usable_attributes(const MountContext& context, const DirectoryEntry& entry) {
+  if (!entry.attributes) return false;
+  const std::shared_ptr<Node> node = context.nodes.find_node(entry.attributes->handle);
+  return !node || node->open_count == 0;
+}
+
+template <Listing kListing>
+KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id,
+                                      size_t buffer_size, off_t offset, fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<OpenDirectory> directory = context.open_directories.at(file.fh);
+  QFS_CO_RETURN_IF_ERROR(co_await load_page(context.client, context.nodes.get_inode_id(node_id),
+                                            *directory, offset, kListing));
+  fuse_req_t raw_request = request.get_raw_request();
+  std::string buffer(buffer_size, '\0');
+  size_t used_size = 0;
+  for (; offset < get_page_end(*directory); ++offset) {
+    const DirectoryEntry& entry = directory->page->entries[offset - directory->page_offset];
+    fuse_entry_param parameters{};
+    parameters.attr.st_ino = entry.inode_id;
+    parameters.attr.st_mode = entry.file_type;
+    const auto add_entry = [&](size_t available_size) {
+      char* destination = available_size > 0 ? buffer.data() + used_size : nullptr;
+      return kListing == Listing::kNames
+                 ? fuse_add_direntry(raw_request, destination, available_size, entry.name.c_str(),
+                                     &parameters.attr, offset + 1)
+                 : fuse_add_direntry_plus(raw_request, destination, available_size,
+                                          entry.name.c_str(), &parameters, offset + 1);
+    };
+    const size_t entry_size = add_entry(0);
+    if (entry_size > buffer_size - used_size) break;
+    if (kListing == Listing::kNamesAndAttributes && has_usable_attributes(context, entry)) {
+      parameters = make_entry_parameters(context, *entry.attributes, directory->fetch_time);
+    }
+    used_size += add_entry(entry_size);
+  }
+  fuse_reply_buf(raw_request, buffer.data(), used_size);
+  co_return Result<void>{};
+}
+
+}  // namespace
+
+void register_directory_operations(fuse_lowlevel_ops& operations) {
+  operations.opendir = handle_opendir;
+  operations.readdir = dispatch_request<handle_readdir<Listing::kNames>>;
+  operations.readdirplus = dispatch_request<handle_readdir<Listing::kNamesAndAttributes>>;
+  operations.releasedir = handle_releasedir;
+}
+
+}  // namespace quorumfs

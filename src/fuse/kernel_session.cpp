@@ -1,0 +1,133 @@
+#include "fuse/kernel_session.h"
+
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+
+#include "common/log.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kMaxWriteBytes = 1 << 20;
+constexpr size_t kReceiveBufferBytes = kMaxWriteBytes + 4096;
+// Smaller writes are copied, so that they do not hold on to a whole receive buffer.
+constexpr size_t kMinSharedWriteBytes = kMaxWriteBytes / 4;
+// Network input gets its turn after this many requests.
+constexpr int kMaxRequestsPerWakeup = 64;
+constexpr unsigned kMaxBackgroundRequestCount = 256;
+// FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. Linux 6.6 added it; older kernels ignore it.
+constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
+
+}  // namespace
+
+KernelSession::~KernelSession() {
+  stop_receiving();
+  if (session_ == nullptr) return;
+  fuse_session_unmount(session_);
+  fuse_session_destroy(session_);
+}
+
+Result<void> KernelSession::mount(const std::string& mount_point, const MountOptions& options,
+                                  const fuse_lowlevel_ops& operations,
+                                  std::function<void()> unmount_handler) {
+  std::vector<std::string> kernel_options{"fsname=quorumfs", "subtype=quorumfs",
+                                          "default_permissions"};
+  if (geteuid() == 0) kernel_options.emplace_back("allow_other");
+  kernel_options.insert(kernel_options.end(), options.kernel_options.begin(),
+                        options.kernel_options.end());
+  const std::string option_list = absl::StrJoin(kernel_options, ",");
+  std::array<const char*, 3> arguments{"quorumfs", "-o", option_list.c_str()};
+  fuse_args parsed_arguments =
+      FUSE_ARGS_INIT(arguments.size(), const_cast<char**>(arguments.data()));
+
+  fuse_lowlevel_ops all_operations = operations;
+  all_operations.init = negotiate_capabilities;
+  session_ = fuse_session_new(&parsed_arguments, &all_operations, sizeof all_operations, this);
+  fuse_opt_free_args(&parsed_arguments);
+  if (session_ == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "libfuse refused the options {}", option_list);
+  }
+  if (fuse_session_mount(session_, mount_point.c_str()) != 0) {
+    return make_error(ErrorCode::kNotSupported,
+                      "FUSE is unavailable: the kernel or fusermount3 refused to mount {}",
+                      mount_point);
+  }
+
+  const int descriptor = fuse_session_fd(session_);
+  const fuse_custom_io custom_io{.writev = write_reply,
+                                 .read = [](int source, void* bytes, size_t size, void*) {
+                                   return read(source, bytes, size);
+                                 }};
+  QFS_CHECK(fuse_session_custom_io(session_, &custom_io, descriptor) == 0);
+  QFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
+  uses_readdirplus_ = options.attribute_timeout > 0s;
+  unmount_handler_ = std::move(unmount_handler);
+  receive_buffer_ = Buffer::allocate(kReceiveBufferBytes);
+  watch_ = loop_.watch_descriptor(descriptor, [this] { receive_requests(); });
+  return {};
+}
+
+Buffer KernelSession::take_write_data(const char* data, size_t size) {
+  if (size < kMinSharedWriteBytes) return Buffer::copy_from({data, size});
+  is_receive_buffer_shared_ = true;
+  return receive_buffer_.get_slice(data - receive_buffer_.data(), size);
+}
+
+uint32_t KernelSession::get_write_flags(const char* data) {
+  fuse_write_in header{};
+  std::memcpy(&header, data - sizeof header, sizeof header);
+  return header.write_flags;
+}
+
+void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connection) {
+  auto& self = *static_cast<KernelSession*>(session);
+  connection->max_write = kMaxWriteBytes;
+  connection->max_background = kMaxBackgroundRequestCount;
+  connection->want |= connection->capable & FUSE_CAP_CACHE_SYMLINKS;
+  // The kernel then clears the setuid and setgid bits on chown and truncate.
+  connection->want &= ~FUSE_CAP_HANDLE_KILLPRIV;
+  // Without a timeout the kernel would discard the attributes and look each entry up again.
+  if (!self.uses_readdirplus_) connection->want &= ~FUSE_CAP_READDIRPLUS;
+  connection->want &= ~FUSE_CAP_READDIRPLUS_AUTO;
+  self.next_reply_kind_ = ReplyKind::kInit;
+}
+
+ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count, void* session) {
+  const ReplyKind kind =
+      std::exchange(static_cast<KernelSession*>(session)->next_reply_kind_, ReplyKind::kOther);
+  const iovec& body = parts[part_count - 1];
+  if (kind == ReplyKind::kInit && body.iov_len == sizeof(fuse_init_out)) {
+    auto& reply = *static_cast<fuse_init_out*>(body.iov_base);
+    reply.flags |= FUSE_INIT_EXT;
+    reply.flags2 |= kDirectIoAllowMmapFlag;
+  } else if (kind == ReplyKind::kOpen) {
+    char* end = static_cast<char*>(body.iov_base) + body.iov_len;
+    reinterpret_cast<fuse_open_out*>(end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
+  }
+  return writev(descriptor, parts, part_count);
+}
+
+void KernelSession::receive_requests() {
+  for (int i = 0; i < kMaxRequestsPerWakeup; ++i) {
+    fuse_buf request{.mem = receive_buffer_.get_mutable_data()};
+    const int size = fuse_session_receive_buf(session_, &request);
+    if (size == -EAGAIN || size == -EINTR) return;
+    if (size <= 0) {
+      if (size < 0) QFS_LOG_ERROR("cannot read /dev/fuse: {}", std::strerror(-size));
+      loop_.schedule(unmount_callback_);
+      return;
+    }
+    fuse_session_process_buf(session_, &request);
+    if (std::exchange(is_receive_buffer_shared_, false)) {
+      receive_buffer_ = Buffer::allocate(kReceiveBufferBytes);
+    }
+  }
+}
+
+}  // namespace quorumfs

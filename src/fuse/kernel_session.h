@@ -1,0 +1,68 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/buffer.h"
+#include "fuse/mount_options.h"
+#include "io/event_loop.h"
+
+namespace quorumfs {
+
+struct MountContext;
+
+// A libfuse session whose requests are read and dispatched on an EventLoop. Destroying it
+// unmounts.
+class KernelSession {
+ public:
+  KernelSession(EventLoop& loop, MountContext& context) : loop_(loop), context_(context) {}
+  KernelSession(const KernelSession&) = delete;
+  ~KernelSession();
+
+  // Calls `unmount_handler` when the kernel ends the session.
+  // Errors: kNotSupported if the kernel refuses the mount.
+  Result<void> mount(const std::string& mount_point, const MountOptions& options,
+                     const fuse_lowlevel_ops& operations, std::function<void()> unmount_handler);
+  // Leaves further requests in the kernel's queue.
+  void stop_receiving() { watch_.reset(); }
+
+  // These two are for the callback of a write request, whose data is at `data`.
+  // Returns the data as a buffer that outlives the callback.
+  Buffer take_write_data(const char* data, size_t size);
+  // Returns the FUSE_WRITE_* flags, which libfuse does not pass on.
+  static uint32_t get_write_flags(const char* data);
+
+  // Makes the next reply, which ends in fuse_open_out, allow concurrent writes within the size.
+  void allow_parallel_writes_in_next_reply() { next_reply_kind_ = ReplyKind::kOpen; }
+
+  static MountContext& get_context(fuse_req_t request) {
+    return static_cast<KernelSession*>(fuse_req_userdata(request))->context_;
+  }
+
+ private:
+  // Replies that carry flags which libfuse 3.14 cannot set.
+  enum class ReplyKind { kOther, kInit, kOpen };
+
+  static void negotiate_capabilities(void* session, fuse_conn_info* connection);
+  static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* session);
+  void receive_requests();
+
+  EventLoop& loop_;
+  MountContext& context_;
+  fuse_session* session_ = nullptr;
+  bool uses_readdirplus_ = false;
+  Buffer receive_buffer_;
+  bool is_receive_buffer_shared_ = false;
+  ReplyKind next_reply_kind_ = ReplyKind::kOther;
+  std::function<void()> unmount_handler_;
+  Callback unmount_callback_{[this] {
+    stop_receiving();
+    unmount_handler_();
+  }};
+  std::shared_ptr<void> watch_;
+};
+
+}  // namespace quorumfs

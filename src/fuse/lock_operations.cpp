@@ -1,0 +1,131 @@
+// flock and fcntl locks.
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "client/lock_manager.h"
+#include "fuse/mount_context.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kConflictWaitDuration = 300ms;
+
+FileLock to_file_lock(const struct flock& lock, uint64_t owner) {
+  LockType type = LockType::kUnlocked;
+  if (lock.l_type == F_RDLCK) type = LockType::kShared;
+  if (lock.l_type == F_WRLCK) type = LockType::kExclusive;
+  const uint64_t begin = lock.l_start;
+  return {.owner = owner,
+          .type = type,
+          .begin = begin,
+          .end = lock.l_len == 0 ? UINT64_MAX : begin + lock.l_len,
+          .process_id = static_cast<uint32_t>(lock.l_pid)};
+}
+
+struct flock to_flock(const FileLock& lock) {
+  struct flock result{};
+  result.l_type = lock.type == LockType::kExclusive ? F_WRLCK : F_RDLCK;
+  result.l_whence = SEEK_SET;
+  result.l_start = lock.begin;
+  result.l_len = lock.end > INT64_MAX ? 0 : lock.end - lock.begin;
+  result.l_pid = lock.process_id;
+  return result;
+}
+
+KernelRequest::Handler handle_getlk(KernelRequest& request, fuse_ino_t node_id, fuse_file_info file,
+                                    struct flock lock) {
+  MountContext& context = request.get_context();
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::optional<FileLock> conflict,
+      co_await context.client.get_lock_manager().find_conflict(
+          context.nodes.get_inode_id(node_id), to_file_lock(lock, file.lock_owner)));
+  if (conflict) {
+    lock = to_flock(*conflict);
+  } else {
+    lock.l_type = F_UNLCK;
+  }
+  fuse_reply_lock(request.get_raw_request(), &lock);
+  co_return Result<void>{};
+}
+
+Task<void> notify_when_available(LockManager& locks, InodeId inode_id, FileLock lock,
+                                 Event& finished) {
+  Result<std::optional<FileLock>> conflict;
+  do {
+    conflict = co_await locks.find_conflict(inode_id, lock, kConflictWaitDuration);
+  } while (conflict && conflict->has_value());
+  finished.set();
+}
+
+Task<void> forward_event(Event& source, Event& target) {
+  co_await source.wait();
+  target.set();
+}
+
+// Returns when the lock is worth another attempt. Errors: kInterrupted by any signal.
+Task<Result<void>> wait_for_lock(KernelRequest& request, InodeId inode_id, FileLock lock) {
+  Client& client = request.get_context().client;
+  Event finished;
+  TaskScope scope(client.get_runtime());
+  scope.spawn(notify_when_available(client.get_lock_manager(), inode_id, lock, finished));
+  scope.spawn(forward_event(request.get_interrupt_event(), finished));
+  co_await finished.wait();
+  if (!request.get_interrupt_event().is_set()) co_return Result<void>{};
+  co_return make_error(ErrorCode::kInterrupted, "a signal interrupted the wait for a lock");
+}
+
+KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, FileLock lock,
+                                  bool may_wait) {
+  MountContext& context = request.get_context();
+  LockManager& locks = context.client.get_lock_manager();
+  const std::shared_ptr<Node> node = context.open_files.at(open_handle).node;
+  const InodeId inode_id = node->handle.inode_id;
+  // The next holder must see what this one wrote.
+  co_await wait_for_buffered_writes(*node);
+  while (true) {
+    if (lock.type != LockType::kUnlocked)
+      node->lock_owners[{lock.owner, lock.is_flock}] = open_handle;
+    Result<void> result = co_await locks.set_lock(inode_id, lock);
+    if (result) break;
+    if (!may_wait || result.error().code != ErrorCode::kWouldBlock) co_return result;
+    // As in Linux, a waiting flock conversion drops the old lock, so that two cannot deadlock.
+    if (lock.is_flock) {
+      QFS_CO_RETURN_IF_ERROR(co_await release_owner_locks(context, *node, lock.owner, true));
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_lock(request, inode_id, lock));
+  }
+  // A close by another thread may have removed the record while the request was in progress.
+  if (lock.type != LockType::kUnlocked)
+    node->lock_owners[{lock.owner, lock.is_flock}] = open_handle;
+  co_return request.reply_success();
+}
+
+void handle_setlk(fuse_req_t request, fuse_ino_t, fuse_file_info* file, struct flock* lock,
+                  int may_wait) {
+  dispatch_request<apply_lock>(request, file->fh, to_file_lock(*lock, file->lock_owner),
+                               may_wait != 0);
+}
+
+void handle_flock(fuse_req_t request, fuse_ino_t, fuse_file_info* file, int operation) {
+  FileLock lock{.owner = file->lock_owner, .is_flock = true};
+  if (operation & LOCK_SH) lock.type = LockType::kShared;
+  if (operation & LOCK_EX) lock.type = LockType::kExclusive;
+  dispatch_request<apply_lock>(request, file->fh, lock, (operation & LOCK_NB) == 0);
+}
+
+}  // namespace
+
+Task<Result<void>> release_owner_locks(MountContext& context, Node& node, uint64_t owner,
+                                       bool is_flock) {
+  if (node.lock_owners.erase({owner, is_flock}) == 0) co_return Result<void>{};
+  co_return co_await context.client.get_lock_manager().set_lock(
+      node.handle.inode_id, {.owner = owner, .is_flock = is_flock});
+}
+
+void register_lock_operations(fuse_lowlevel_ops& operations) {
+  operations.getlk = dispatch_request<handle_getlk>;
+  operations.setlk = handle_setlk;
+  operations.flock = handle_flock;
+}
+
+}  // namespace quorumfs

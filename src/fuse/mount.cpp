@@ -1,0 +1,68 @@
+#include "fuse/mount.h"
+
+#include "common/log.h"
+#include "fuse/mount_context.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr uint64_t kWriteBufferBytes = 128 << 20;
+constexpr Duration kShutdownTimeout = 3s;
+constexpr Duration kShutdownPollInterval = 5ms;
+constexpr Duration kLateShardTimeout = 200ms;
+
+}  // namespace
+
+MountContext::MountContext(EventLoop& loop, Client& mount_client, MountOptions mount_options)
+    : client(mount_client),
+      options(std::move(mount_options)),
+      request_counter(loop.get_metrics().get_counter("mount_requests_total",
+                                                     "Kernel requests that ran a handler")),
+      write_buffer_memory(kWriteBufferBytes),
+      session(loop, *this) {}
+
+Mount::Mount(EventLoop& loop, Client& client, MountOptions options)
+    : context_(std::make_unique<MountContext>(loop, client, std::move(options))) {}
+
+Mount::~Mount() {
+  while (!context_->pending_requests.empty()) {
+    // A mutation that is cancelled may have been applied, so the error must not be a definite one.
+    context_->pending_requests.front().request->abort_handler(ETIMEDOUT);
+  }
+}
+
+Result<void> Mount::start(const std::string& mount_point) {
+  fuse_lowlevel_ops operations{};
+  register_attribute_operations(operations);
+  register_directory_operations(operations);
+  register_entry_operations(operations);
+  register_io_operations(operations);
+  register_lock_operations(operations);
+  register_open_operations(operations);
+  return context_->session.mount(mount_point, context_->options, operations,
+                                 [this] { request_stop(); });
+}
+
+Task<void> Mount::run_until_stopped() {
+  co_await stop_requested_.wait();
+  context_->session.stop_receiving();
+  Runtime& runtime = context_->client.get_runtime();
+  if (!co_await run_with_deadline(finish_work(), runtime.get_time() + kShutdownTimeout)) {
+    QFS_LOG_WARNING("stopping with unfinished requests or buffered writes");
+  }
+  co_await context_->client.wait_for_late_shards(runtime.get_time() + kLateShardTimeout);
+}
+
+Task<bool> Mount::finish_work() {
+  // Ends the waits for locks.
+  for (KernelRequest::Link& link : context_->pending_requests) {
+    link.request->get_interrupt_event().set();
+  }
+  while (!context_->pending_requests.empty() ||
+         context_->write_buffer_memory.get_available_units() < kWriteBufferBytes) {
+    co_await context_->client.get_runtime().sleep_for(kShutdownPollInterval);
+  }
+  co_return true;
+}
+
+}  // namespace quorumfs

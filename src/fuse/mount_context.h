@@ -1,0 +1,59 @@
+// The state that a mount's request handlers share, and the handlers' registration.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/client.h"
+#include "fuse/kernel_request.h"
+#include "fuse/kernel_session.h"
+#include "fuse/mount_options.h"
+#include "fuse/node_table.h"
+
+namespace quorumfs {
+
+struct OpenFile {
+  std::shared_ptr<Node> node;
+  // Present if this handle's writes are buffered.
+  std::shared_ptr<WriteBuffer> write_buffer;
+};
+
+// Holds one page of a listing. Offsets count entries from the start of the directory.
+struct OpenDirectory {
+  std::optional<DirectoryPage> page;
+  off_t page_offset = 0;
+  TimePoint fetch_time;
+};
+
+struct MountContext {
+  MountContext(EventLoop& loop, Client& mount_client, MountOptions mount_options);
+
+  Client& client;
+  const MountOptions options;
+  prometheus::Counter& request_counter;
+  // One unit per byte in the WriteBuffers.
+  Semaphore write_buffer_memory;
+  NodeTable nodes;
+  // Keyed by the handle in fuse_file_info::fh.
+  uint64_t next_open_handle = 1;
+  absl::flat_hash_map<uint64_t, OpenFile> open_files;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<OpenDirectory>> open_directories;
+  IntrusiveList<KernelRequest::Link> pending_requests;
+  TimePoint next_error_log_time;
+  KernelSession session;
+};
+
+void register_attribute_operations(fuse_lowlevel_ops& operations);
+void register_directory_operations(fuse_lowlevel_ops& operations);
+void register_entry_operations(fuse_lowlevel_ops& operations);
+void register_io_operations(fuse_lowlevel_ops& operations);
+void register_lock_operations(fuse_lowlevel_ops& operations);
+void register_open_operations(fuse_lowlevel_ops& operations);
+
+// Waits for the node's buffered writes, so that the next operation follows them. Their errors are
+// reported to the handles that wrote them.
+Task<void> wait_for_buffered_writes(const Node& node);
+// Releases every lock of one owner on the node, if it has any.
+Task<Result<void>> release_owner_locks(MountContext& context, Node& node, uint64_t owner,
+                                       bool is_flock);
+
+}  // namespace quorumfs

@@ -1,0 +1,50 @@
+#include "fuse/mount_options.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+constexpr std::string_view kKernelOptions[] = {
+    "ro",     "rw",   "suid",  "nosuid",  "dev",         "nodev", "exec",
+    "noexec", "sync", "async", "noatime", "allow_other", "debug"};
+// mount(8) interprets these itself, and passes them on.
+constexpr std::string_view kIgnoredOptions[] = {"defaults", "auto",  "noauto", "nofail",  "_netdev",
+                                                "user",     "users", "nouser", "relatime"};
+constexpr uint32_t kMaxAttributeTimeoutMs = 3'600'000;
+
+template <typename Names>
+bool contains_name(const Names& names, std::string_view name) {
+  return std::ranges::find(names, name) != std::end(names);
+}
+
+}  // namespace
+
+Result<MountOptions> parse_mount_options(std::string_view text) {
+  MountOptions options;
+  const std::vector<std::string> items = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
+  for (const std::string& item : items) {
+    if (item == "writeback") {
+      options.is_writeback = true;
+    } else if (item.starts_with("attribute_timeout_ms=")) {
+      uint32_t timeout_ms = 0;
+      if (!absl::SimpleAtoi(item.substr(item.find('=') + 1), &timeout_ms) ||
+          timeout_ms > kMaxAttributeTimeoutMs) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "mount option '{}': expected an integer from 0 to {}", item,
+                          kMaxAttributeTimeoutMs);
+      }
+      options.attribute_timeout = std::chrono::milliseconds(timeout_ms);
+    } else if (contains_name(kKernelOptions, item)) {
+      options.kernel_options.push_back(item);
+    } else if (!contains_name(kIgnoredOptions, item) && !item.starts_with("x-")) {
+      return make_error(ErrorCode::kInvalidArgument, "unknown mount option '{}'", item);
+    }
+  }
+  return options;
+}
+
+}  // namespace quorumfs

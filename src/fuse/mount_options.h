@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "common/time.h"
+
+namespace quorumfs {
+
+// The -o options of a mount. docs/mount.md describes them.
+struct MountOptions {
+  // write(2) returns once the data is buffered, which makes tiny writes far faster. Off, because
+  // the acknowledgement then moves to fsync and close. Turn it on for programs that issue very
+  // many tiny writes. See journal/writeback.md.
+  bool is_writeback = false;
+  // Lets the kernel cache files' entries and attributes, and fill them from readdirplus, which
+  // saves a metadata request per stat or open. 0, because other mounts' changes stay invisible
+  // for this long. Raise it for trees that are only read. See journal/mount-round-trips.md.
+  Duration attribute_timeout{0};
+  // Options that libfuse and the kernel interpret, such as ro.
+  std::vector<std::string> kernel_options;
+};
+
+// Parses a comma-separated list. Errors: kInvalidArgument, naming the option.
+Result<MountOptions> parse_mount_options(std::string_view text);
+
+}  // namespace quorumfs

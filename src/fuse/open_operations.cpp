@@ -1,0 +1,159 @@
+// Requests that open, create and close regular files.
+#include <fcntl.h>
+
+#include "fuse/attribute_replies.h"
+#include "fuse/mount_context.h"
+
+namespace quorumfs {
+namespace {
+
+// Bounds the repetitions of a create while other clients create and remove the same name.
+constexpr int kMaxCreateAttemptCount = 100;
+
+bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+
+// Sets the fields of `file` for the reply that the caller sends next.
+void add_open_file(MountContext& context, const std::shared_ptr<Node>& node, fuse_file_info& file) {
+  OpenFile open_file{.node = node};
+  if (is_writable(file.flags)) context.client.prepare_for_writes();
+  if (is_writable(file.flags) && context.options.is_writeback &&
+      (file.flags & (O_DSYNC | O_DIRECT)) == 0) {
+    open_file.write_buffer = node->write_buffer.lock();
+    // A failure is final only for the handles that were open when it happened.
+    if (!open_file.write_buffer || open_file.write_buffer->has_failed()) {
+      node->write_buffer = open_file.write_buffer =
+          std::make_shared<WriteBuffer>(context.client, context.write_buffer_memory, node->handle);
+    }
+  }
+  ++node->open_count;
+  node->recent_lookup.reset();
+  // The page cache would split writes and serve reads without validation.
+  file.direct_io = 1;
+  file.fh = context.next_open_handle++;
+  context.open_files[file.fh] = std::move(open_file);
+  context.session.allow_parallel_writes_in_next_reply();
+}
+
+void remove_open_file(MountContext& context, uint64_t open_handle) {
+  --context.open_files.extract(open_handle).mapped().node->open_count;
+}
+
+Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle handle,
+                                              uint32_t mode) {
+  MountContext& context = request.get_context();
+  if (const std::shared_ptr<Node> node = context.nodes.find_node(handle)) {
+    co_await wait_for_buffered_writes(*node);
+  }
+  AttributeChanges changes{.size = 0};
+  const uint32_t set_id_bits = mode & (mode & S_IXGRP ? S_ISUID | S_ISGID : S_ISUID);
+  if (set_id_bits != 0 && request.get_caller().uid != 0) changes.mode = mode & ~set_id_bits;
+  co_return co_await context.client.set_attributes(handle, changes);
+}
+
+// The kernel has just fetched the attributes, so only truncation needs a metadata request.
+KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
+                                   fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<Node> node = context.nodes.get_node(node_id);
+  if (file.flags & O_TRUNC) {
+    QFS_CO_RETURN_IF_ERROR(co_await truncate_on_open(request, node->handle, node->mode));
+  }
+  add_open_file(context, node, file);
+  if (fuse_reply_open(request.get_raw_request(), &file) != 0) remove_open_file(context, file.fh);
+  co_return Result<void>{};
+}
+
+// Supplementary groups are unknown here, so this may refuse what the kernel would permit.
+bool is_open_certainly_permitted(const fuse_ctx& caller, const FileAttributes& file, int flags) {
+  if (caller.uid == 0) return true;
+  uint32_t granted_bits = file.mode >> 3;
+  if (caller.uid == file.uid) {
+    granted_bits = file.mode >> 6;
+  } else if (caller.gid != file.gid) {
+    granted_bits &= file.mode;
+  }
+  const uint32_t required_bits = ((flags & O_ACCMODE) != O_WRONLY ? S_IROTH : 0) |
+                                 (is_writable(flags) || (flags & O_TRUNC) ? S_IWOTH : 0);
+  return (granted_bits & required_bits) == required_bits;
+}
+
+// Opens a file that another client created after the kernel's lookup. The kernel checks no
+// permissions on the result of a create; kFileGone makes it resolve the path again, and check them.
+Task<Result<FileAttributes>> open_existing_file(KernelRequest& request, InodeId directory_id,
+                                                const std::string& name, int flags) {
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
+                          co_await request.get_context().client.look_up_entry(directory_id, name));
+  if (!file.is_regular_file() || !is_open_certainly_permitted(request.get_caller(), file, flags)) {
+    co_return make_error(ErrorCode::kFileGone, "the entry appeared after its lookup");
+  }
+  if ((flags & O_TRUNC) == 0) co_return file;
+  Result<FileAttributes> truncated = co_await truncate_on_open(request, file.handle, file.mode);
+  if (!has_error(truncated, ErrorCode::kFileGone)) co_return truncated;
+  co_return make_error(ErrorCode::kNotFound, "the file was removed before its truncation");
+}
+
+Task<Result<FileAttributes>> create_or_open_file(KernelRequest& request, InodeId directory_id,
+                                                 const std::string& name, mode_t mode, int flags) {
+  for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
+    Result<FileAttributes> file = co_await request.get_context().client.create_file(
+        directory_id, name, CreateMode::kExclusive, make_inode_template(request, mode));
+    if (!has_error(file, ErrorCode::kAlreadyExists) || (flags & O_EXCL)) co_return file;
+    file = co_await open_existing_file(request, directory_id, name, flags);
+    if (!has_error(file, ErrorCode::kNotFound)) co_return file;
+  }
+  co_return make_error(ErrorCode::kFileGone, "the entry changed in each of {} attempts",
+                       kMaxCreateAttemptCount);
+}
+
+KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, std::string name,
+                                     mode_t mode, fuse_file_info file) {
+  MountContext& context = request.get_context();
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
+                                                       name, mode, file.flags));
+  const fuse_entry_param entry =
+      make_entry_parameters(context, attributes, context.client.get_runtime().get_time());
+  add_open_file(context, context.nodes.get_node(entry.ino), file);
+  if (fuse_reply_create(request.get_raw_request(), &entry, &file) != 0) {
+    remove_open_file(context, file.fh);
+    context.nodes.remove_references(entry.ino, 1);
+  }
+  co_return Result<void>{};
+}
+
+// Sent on every close(2), which releases the process's fcntl locks on the file.
+KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const OpenFile open_file = context.open_files.at(file.fh);
+  Result<void> result;
+  if (open_file.write_buffer) result = co_await open_file.write_buffer->flush_writes();
+  // A release that fails is completed in the background.
+  (void)co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
+  QFS_CO_RETURN_IF_ERROR(std::move(result));
+  co_return request.reply_success();
+}
+
+// Sent after the last close, which releases flock and open file description locks.
+KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const OpenFile open_file = context.open_files.at(file.fh);
+  remove_open_file(context, file.fh);
+  if (open_file.write_buffer) co_await wait_for_buffered_writes(*open_file.node);
+  const auto lock_owners = open_file.node->lock_owners;
+  for (const auto& [key, open_handle] : lock_owners) {
+    if (open_handle != file.fh) continue;
+    (void)co_await release_owner_locks(context, *open_file.node, key.first, key.second);
+  }
+  co_return request.reply_success();
+}
+
+}  // namespace
+
+void register_open_operations(fuse_lowlevel_ops& operations) {
+  operations.open = dispatch_request<handle_open>;
+  operations.create = dispatch_request<handle_create>;
+  operations.flush = dispatch_request<handle_flush>;
+  operations.release = dispatch_request<handle_release>;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "client/client.h"
+#include "io/task_scope.h"
+
+namespace quorumfs {
+
+// The unacknowledged writes of one file under -o writeback. They are committed in order, one
+// commit at a time; adjacent writes that arrive meanwhile share the next. The first failure drops
+// the rest and is final.
+class WriteBuffer {
+ public:
+  // `memory` has one unit per byte that the mount's buffers may hold.
+  WriteBuffer(Client& client, Semaphore& memory, FileHandle handle);
+
+  // Waits only while the limits on memory are reached. Errors: that of an earlier write.
+  Task<Result<void>> add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits);
+  // Waits until the writes added so far are acknowledged. Errors: that of the first that failed.
+  Task<Result<void>> flush_writes();
+  bool has_failed() const { return error_.has_value(); }
+
+ private:
+  // Adjacent writes, or successive appends.
+  struct Run {
+    uint64_t offset = 0;
+    std::string data;
+    SetIdBits set_id_bits = SetIdBits::kKeep;
+    std::vector<Semaphore::Permit> permits;
+    uint64_t reserved_bytes = 0;
+  };
+
+  Run* find_extensible_run(uint64_t offset, size_t size, SetIdBits set_id_bits);
+  Task<void> commit_runs();
+
+  Client& client_;
+  Semaphore& memory_;
+  const FileHandle handle_;
+  // Excludes the run that is being committed.
+  std::deque<Run> queued_runs_;
+  uint64_t added_run_count_ = 0;
+  uint64_t committed_run_count_ = 0;
+  std::optional<Error> error_;
+  WaitQueue progressed_;
+  TaskScope scope_;
+};
+
+}  // namespace quorumfs

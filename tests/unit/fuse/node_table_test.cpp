@@ -1,0 +1,30 @@
+#include "fuse/node_table.h"
+
+#include <gtest/gtest.h>
+
+namespace quorumfs {
+namespace {
+
+constexpr FileHandle kHandle{make_inode_id(3, 7), 1};
+
+TEST(NodeTableTest, NewGenerationGetsNewNodeId) {
+  NodeTable table;
+  const fuse_ino_t old_id = table.add_reference({.handle = kHandle})->node_id;
+  EXPECT_EQ(table.add_reference({.handle = kHandle})->node_id, old_id);
+  EXPECT_NE(table.add_reference({.handle = {kHandle.inode_id, 2}})->node_id, old_id);
+  EXPECT_EQ(table.get_node(old_id)->handle, kHandle);
+}
+
+TEST(NodeTableTest, NodeIsRemovedWithItsLastReferenceAndItsIdIsNotReused) {
+  NodeTable table;
+  const fuse_ino_t node_id = table.add_reference({.handle = kHandle})->node_id;
+  table.add_reference({.handle = kHandle});
+  table.remove_references(node_id, 1);
+  EXPECT_NE(table.find_node(kHandle), nullptr);
+  table.remove_references(node_id, 1);
+  EXPECT_EQ(table.find_node(kHandle), nullptr);
+  EXPECT_NE(table.add_reference({.handle = kHandle})->node_id, node_id);
+}
+
+}  // namespace
+}  // namespace quorumfs
