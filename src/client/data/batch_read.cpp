@@ -78,8 +78,8 @@ Task<Result<void>> BatchRead::run(Deadline deadline) {
       }
     }
     if (is_decoding_needed()) {
-      // After a mismatch any source may be the wrong one. A hedge allows for a second late node.
-      request_sources(has_checksum_mismatch_ ? kShardCount : kDataShardCount + (is_hedged ? 1 : 0));
+      // After a mismatch any source may be the wrong one, and a hedge may meet more late nodes.
+      request_sources(has_checksum_mismatch_ || is_hedged ? kShardCount : kDataShardCount);
     }
     if (pending_request_count_ == 0 || now >= deadline || is_failure_certain()) {
       has_transient_failure_ |= now >= deadline;

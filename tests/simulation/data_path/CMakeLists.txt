@@ -1,0 +1,1 @@
+add_quorumfs_test(data_path quorumfs_client quorumfs_simulation)

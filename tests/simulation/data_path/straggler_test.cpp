@@ -1,0 +1,118 @@
+// Each defence against slow nodes, by itself. Latencies are in virtual time.
+#include <gmock/gmock.h>
+
+#include "simulation/data_path/fake_cluster.h"
+#include "support/result_assertions.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kSlowDelay = 300ms;
+
+SegmentId slow_down_members(FakeCluster& cluster, int count) {
+  const SegmentId segment_id = cluster.warm_up().segment_id();
+  for (int i = 0; i < count; ++i) cluster.get_holder(segment_id, i).disk_delay = kSlowDelay;
+  return segment_id;
+}
+
+Duration measure_write(FakeCluster& cluster) {
+  get_value(cluster.write_data(cluster.generate_data(13'000)));
+  return cluster.last_latency;
+}
+
+TEST(StragglerTest, OneSlowNodeDelaysWritesOnlyWithoutQuorum) {
+  for (const bool use_write_quorum : {false, true}) {
+    FakeCluster cluster(
+        40,
+        {.use_write_quorum = use_write_quorum, .use_avoidance = false, .use_hedged_writes = false});
+    slow_down_members(cluster, 1);
+    for (int i = 0; i < 3; ++i) EXPECT_EQ(measure_write(cluster) < 1ms, use_write_quorum);
+  }
+}
+
+TEST(StragglerTest, AvoidanceAloneDelaysOnlyTheFirstWrite) {
+  FakeCluster cluster(40, {.use_hedged_writes = false});
+  slow_down_members(cluster, 3);
+  EXPECT_GE(measure_write(cluster), kSlowDelay);
+  EXPECT_LT(measure_write(cluster), 1ms);
+  EXPECT_EQ(cluster.data_path->get_slow_nodes().size(), 3);
+  for (const auto& node : cluster.nodes) node->disk_delay = 100us;
+  cluster.simulator.run_for(3s);
+  EXPECT_THAT(cluster.data_path->get_slow_nodes(), testing::IsEmpty());
+}
+
+TEST(StragglerTest, HedgingAloneHelpsUntilItsTokensRunOut) {
+  FakeCluster cluster(40, {.use_avoidance = false});
+  slow_down_members(cluster, 3);
+  int fast_write_count = 0;
+  while (fast_write_count < 100 && measure_write(cluster) < 5ms) ++fast_write_count;
+  EXPECT_EQ(fast_write_count, 32);
+  EXPECT_EQ(cluster.get_metric("client_hedged_write_wins_total"), 32);
+}
+
+TEST(StragglerTest, OneSlowMemberIsReplacedLateAndTwoAreAvoidedAtOnce) {
+  FakeCluster cluster(40);
+  const SegmentId segment_id = slow_down_members(cluster, 1);
+  for (int i = 0; i < 200; ++i) ASSERT_EQ(cluster.warm_up().segment_id(), segment_id);
+  cluster.simulator.run_for(15s);
+  const SegmentId next_segment_id = slow_down_members(cluster, 2);
+  EXPECT_NE(next_segment_id, segment_id);
+  cluster.warm_up();
+  const uint32_t open_count = cluster.directory.open_count;
+  EXPECT_NE(cluster.warm_up().segment_id(), next_segment_id);
+  EXPECT_EQ(cluster.directory.open_count, open_count);
+}
+
+TEST(StragglerTest, UniformSlownessCausesNoHedgeOrExclusion) {
+  FakeCluster cluster(40);
+  cluster.warm_up();
+  for (const auto& node : cluster.nodes) node->disk_delay = 100ms;
+  for (int i = 0; i < 100; ++i) measure_write(cluster);
+  EXPECT_EQ(cluster.get_metric("client_hedged_writes_total"), 0);
+  EXPECT_EQ(cluster.get_metric("client_slow_nodes_total"), 0);
+}
+
+TEST(StragglerTest, ShareOfExcludedNodesIsLimited) {
+  FakeCluster cluster(40);
+  for (int round = 0; round < 6; ++round) {
+    const SegmentId segment_id = cluster.warm_up().segment_id();
+    for (int i = 10; i < kShardCount; ++i)
+      cluster.get_holder(segment_id, i).disk_delay = kSlowDelay;
+    measure_write(cluster);
+  }
+  EXPECT_EQ(cluster.data_path->get_slow_nodes().size(), 10);
+}
+
+TEST(StragglerTest, HedgedReadAvoidsWaitingForSlowNodes) {
+  for (const bool use_hedged_reads : {false, true}) {
+    FakeCluster cluster(18, {.use_avoidance = false, .use_hedged_reads = use_hedged_reads});
+    const std::string data = cluster.generate_data(13'000);
+    const Extents extents = get_value(cluster.write_data(data));
+    cluster.simulator.run_for(100ms);
+    for (const int slow_count : {1, 3}) {
+      for (int i = 0; i < slow_count; ++i) {
+        cluster.get_holder(extents[0].segment_id(), i).disk_delay = kSlowDelay;
+      }
+      EXPECT_EQ(get_value(cluster.read_data(extents)), data);
+      EXPECT_EQ(cluster.last_latency < (slow_count == 1 ? 1ms : 10ms), use_hedged_reads);
+      EXPECT_EQ(get_value(cluster.read_range(extents, 5, 10)), data.substr(5, 10));
+      EXPECT_EQ(cluster.last_latency < 10ms, use_hedged_reads);
+    }
+  }
+}
+
+TEST(StragglerTest, ReaderLearnsToAvoidSlowNode) {
+  FakeCluster cluster(18);
+  const Extents extents{cluster.warm_up()};
+  FakeStorageNode& slow_node = cluster.get_holder(extents[0].segment_id(), 0);
+  slow_node.disk_delay = kSlowDelay;
+  get_value(cluster.read_range(extents, 0, 10));
+  cluster.simulator.run_for(100ms);
+  const uint64_t request_count = slow_node.read_request_count;
+  get_value(cluster.read_range(extents, 0, 10));
+  EXPECT_LT(cluster.last_latency, 1ms);
+  EXPECT_EQ(slow_node.read_request_count, request_count);
+}
+
+}  // namespace
+}  // namespace quorumfs

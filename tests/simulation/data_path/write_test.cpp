@@ -1,0 +1,237 @@
+// Latencies are in virtual time, so they are exact and independent of the machine.
+#include <gmock/gmock.h>
+
+#include "simulation/data_path/fake_cluster.h"
+#include "support/result_assertions.h"
+
+namespace quorumfs {
+namespace {
+
+SegmentId write_small_stripe(FakeCluster& cluster) {
+  return get_value(cluster.write_data(cluster.generate_data(13'000))).front().segment_id();
+}
+
+TEST(WriteTest, EveryLengthReadsBack) {
+  FakeCluster cluster(18);
+  for (const size_t length : {1, 9, 11, 13'000, 40'921, 1 << 20, (8 << 20) + 1}) {
+    const std::string data = cluster.generate_data(length);
+    const Extents extents = get_value(cluster.write_data(data));
+    EXPECT_EQ(extents.size(), (length - 1) / kMaxStripeLength + 1);
+    EXPECT_TRUE(get_value(cluster.read_data(extents)) == data) << "length=" << length;
+  }
+  EXPECT_TRUE(get_value(cluster.write_data("")).empty());
+  EXPECT_TRUE(
+      is_error(cluster.write_data(std::string(kMaxWriteLength + 1, 0)), ErrorCode::kTooLarge));
+}
+
+TEST(WriteTest, SmallLargeAndCompactedStripesHaveSeparateSegments) {
+  FakeCluster cluster(18);
+  const Extents compacted = get_value(cluster.write_data("data", WriteMode::kCompaction));
+  EXPECT_EQ((std::set{cluster.warm_up(100).segment_id(), cluster.warm_up(1 << 20).segment_id(),
+                      compacted.front().segment_id()}
+                 .size()),
+            3);
+}
+
+TEST(WriteTest, TwoPausedNodesDelayNothingAndReceiveTheirShardsLater) {
+  FakeCluster cluster(14);
+  cluster.warm_up();
+  for (const int i : {2, 9}) cluster.nodes[i]->host.set_paused(true);
+  const Extents extents = get_value(cluster.write_data(cluster.generate_data(13'000)));
+  EXPECT_LT(cluster.last_latency, 1ms);
+  cluster.simulator.run_for(2s);
+  EXPECT_EQ(cluster.count_durable_shards(extents.front()), 12);
+  for (const int i : {2, 9}) cluster.nodes[i]->host.set_paused(false);
+  EXPECT_TRUE(cluster.simulator.run_task(
+      cluster.client_host,
+      cluster.data_path->wait_for_late_shards(cluster.simulator.get_time() + 1s)));
+  EXPECT_EQ(cluster.count_durable_shards(extents.front()), 14);
+}
+
+TEST(WriteTest, ThreePausedNodesOfFourteenRefuseWritesUntilOneReturns) {
+  FakeCluster cluster(14);
+  cluster.warm_up();
+  for (const int i : {0, 1, 2}) cluster.nodes[i]->host.set_paused(true);
+  EXPECT_TRUE(is_error(cluster.write_data("data"), ErrorCode::kUnavailable));
+  for (const Duration pause : {0s, 30s, 90s}) {
+    cluster.simulator.run_for(pause);
+    const TimePoint start_time = cluster.simulator.get_time();
+    for (int i = 0; i < 100; ++i) {
+      EXPECT_TRUE(is_error(cluster.write_data("data"), ErrorCode::kUnavailable));
+    }
+    // After a minute without writes the client forgets the failure, and one write times out again.
+    EXPECT_LE(cluster.simulator.get_time() - start_time, pause < 1min ? 100ms : 1100ms);
+  }
+  cluster.nodes[1]->host.set_paused(false);
+  cluster.simulator.run_for(1s);
+  EXPECT_TRUE(is_ok(cluster.write_data("data")));
+}
+
+TEST(WriteTest, FirstWriteAfterRestartOfAllNodesSucceeds) {
+  FakeCluster cluster(14);
+  cluster.warm_up();
+  for (const auto& node : cluster.nodes) node->stop();
+  EXPECT_TRUE(is_error(cluster.write_data("data"), ErrorCode::kUnavailable));
+  cluster.simulator.run_for(10s);
+  for (const auto& node : cluster.nodes) node->start();
+  EXPECT_TRUE(is_ok(cluster.write_data("data")));
+}
+
+TEST(WriteTest, FourLostNodesOfEighteenFailNoWrite) {
+  for (const bool is_paused : {false, true}) {
+    FakeCluster cluster(18);
+    const SegmentId segment_id = cluster.warm_up().segment_id();
+    for (int i = 0; i < 4; ++i) {
+      FakeStorageNode& node = cluster.get_holder(segment_id, i);
+      is_paused ? node.host.set_paused(true) : node.stop();
+    }
+    EXPECT_NE(write_small_stripe(cluster), segment_id);
+    EXPECT_LT(cluster.last_latency, 100ms);
+    write_small_stripe(cluster);
+    EXPECT_LT(cluster.last_latency, 1ms);
+  }
+}
+
+TEST(WriteTest, FullClusterGivesNoSpaceButAcceptsCompaction) {
+  FakeCluster cluster(18);
+  const SegmentId segment_id = cluster.warm_up().segment_id();
+  for (int i = 0; i < 4; ++i) cluster.get_holder(segment_id, i).write_error = ErrorCode::kNoSpace;
+  EXPECT_NE(write_small_stripe(cluster), segment_id);
+  for (const auto& node : cluster.nodes) node->write_error = ErrorCode::kNoSpace;
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_TRUE(is_error(cluster.write_data("data"), ErrorCode::kNoSpace));
+    EXPECT_LT(cluster.last_latency, 100ms);
+  }
+  EXPECT_TRUE(is_ok(cluster.write_data("data", WriteMode::kCompaction)));
+  cluster.simulator.run_for(5s);
+  for (const auto& node : cluster.nodes) node->write_error.reset();
+  EXPECT_TRUE(is_ok(cluster.write_data("data")));
+}
+
+TEST(WriteTest, OverloadedNodesGiveOverloadedWithoutMoreSegments) {
+  FakeCluster cluster(18);
+  cluster.warm_up();
+  for (const auto& node : cluster.nodes) node->write_error = ErrorCode::kOverloaded;
+  EXPECT_TRUE(is_error(cluster.write_data("data"), ErrorCode::kOverloaded));
+  EXPECT_EQ(cluster.directory.open_count, 2);
+}
+
+TEST(WriteTest, CompactionNeedsAllFourteenShards) {
+  FakeCluster cluster(14);
+  cluster.nodes[5]->disk_delay = 200ms;
+  const Extents extents = get_value(cluster.write_data("data", WriteMode::kCompaction));
+  EXPECT_EQ(cluster.count_durable_shards(extents.front()), 14);
+  cluster.nodes[5]->stop();
+  EXPECT_TRUE(
+      is_error(cluster.write_data("data", WriteMode::kCompaction), ErrorCode::kUnavailable));
+}
+
+TEST(WriteTest, PausedNodeGetsNoMoreThanItsShareOfTheChaseBuffer) {
+  FakeCluster cluster(14, {.chase_buffer_bytes = 4 << 20});
+  const SegmentId segment_id = cluster.warm_up(1 << 20).segment_id();
+  FakeStorageNode& paused_node = cluster.get_holder(segment_id, 0);
+  paused_node.host.set_paused(true);
+  const std::string data = cluster.generate_data(1 << 20);
+  for (int i = 0; i < 40; ++i) ASSERT_TRUE(is_ok(cluster.write_data(data)));
+  paused_node.host.set_paused(false);
+  cluster.simulator.run_for(1s);
+  // 10 shards of 105 KB exceed a quarter of the buffer; the first shard is from warm_up().
+  EXPECT_EQ(cluster.get_fragment(segment_id, 0).durable_ranges.get_total_length(),
+            11 * get_shard_length(data.size()));
+  const Extents extents = get_value(cluster.write_data(data));
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(cluster.count_durable_shards(extents.front()), 14);
+}
+
+TEST(RotationTest, SegmentsRotateOnSizeAgeAndEpochOffTheWritePath) {
+  FakeCluster cluster(18, {.segment_bytes = 1 << 20, .segment_age = 40s});
+  std::set<SegmentId> segment_ids{cluster.warm_up().segment_id()};
+  cluster.directory.latency = 50ms;
+  const auto write_for = [&](Duration duration, Duration interval) {
+    const size_t old_count = segment_ids.size();
+    for (Duration time{0}; time < duration; time += interval) {
+      segment_ids.insert(write_small_stripe(cluster));
+      EXPECT_LT(cluster.last_latency, 1ms);
+      cluster.simulator.run_for(interval);
+    }
+    return segment_ids.size() - old_count;
+  };
+  EXPECT_THAT(write_for(4s, 10ms), testing::AnyOf(4, 5));
+  EXPECT_THAT(write_for(80s, 2s), testing::AllOf(testing::Ge(2), testing::Le(4)));
+  cluster.map.set_epoch(2);
+  cluster.publish_map();
+  write_for(7s, 1s);
+  EXPECT_EQ(get_segment_epoch(write_small_stripe(cluster)), 2);
+}
+
+TEST(RotationTest, AbandonedEpochIsNeverWrittenAgain) {
+  FakeCluster cluster(18);
+  cluster.data_path->abandon_segments(cluster.warm_up().segment_id());
+  EXPECT_EQ(get_segment_epoch(write_small_stripe(cluster)), 2);
+  EXPECT_EQ(get_segment_epoch(cluster.warm_up(1 << 20).segment_id()), 2);
+}
+
+TEST(RotationTest, DrainingOrDownMemberIsReplaced) {
+  FakeCluster cluster(18);
+  const SegmentId segment_id = cluster.warm_up().segment_id();
+  const NodeId draining_node = cluster.get_holder(segment_id, 0).node_id;
+  const NodeId down_node = cluster.get_holder(segment_id, 1).node_id;
+  cluster.map.mutable_nodes(draining_node - 1)->set_is_draining(true);
+  cluster.map.mutable_nodes(down_node - 1)->set_state(proto::NODE_STATE_DOWN);
+  cluster.publish_map();
+  cluster.simulator.run_for(100ms);
+  for (const auto& location : cluster.directory.layouts[write_small_stripe(cluster)].locations()) {
+    EXPECT_THAT(location.node_id(), testing::Not(testing::AnyOf(draining_node, down_node)));
+  }
+}
+
+TEST(RotationTest, IdleClientOpensAndSendsNothing) {
+  FakeCluster cluster(18);
+  cluster.simulator.run_for(1min);
+  EXPECT_EQ(cluster.directory.open_count, 0);
+  cluster.warm_up();
+  cluster.simulator.run_for(2min);
+  const uint64_t probe_count = cluster.sum_over_nodes(&FakeStorageNode::probe_count);
+  cluster.map.set_epoch(2);
+  cluster.publish_map();
+  cluster.simulator.run_for(30min);
+  EXPECT_EQ(cluster.directory.open_count, 2);
+  EXPECT_EQ(cluster.sum_over_nodes(&FakeStorageNode::probe_count), probe_count);
+  EXPECT_EQ(get_segment_epoch(write_small_stripe(cluster)), 2);
+}
+
+TEST(RotationTest, UnavailableDirectoryStopsOnlyClientsWithoutSegment) {
+  FakeCluster cluster(18, {.segment_age = 1s});
+  cluster.warm_up();
+  cluster.directory.is_available = false;
+  cluster.simulator.run_for(5s);
+  EXPECT_TRUE(is_ok(cluster.write_data("data")));
+  cluster.restart_client();
+  EXPECT_TRUE(is_error(cluster.write_data("data"), ErrorCode::kUnavailable));
+  cluster.directory.is_available = true;
+  EXPECT_TRUE(is_ok(cluster.write_data("data")));
+}
+
+TEST(AdmissionTest, OnlyWriterWithMissedShardsIsRestricted) {
+  FakeCluster cluster(14);
+  cluster.directory.admission.set_is_refused(true);
+  cluster.warm_up();
+  write_small_stripe(cluster);
+  EXPECT_EQ(cluster.directory.admission_request_count, 0);
+
+  cluster.nodes[0]->stop();
+  cluster.warm_up();
+  EXPECT_TRUE(is_error(cluster.write_data("data"), ErrorCode::kOverloaded));
+  cluster.directory.admission.Clear();
+  cluster.directory.admission.set_delay_ms(30);
+  cluster.simulator.run_for(4s);
+  write_small_stripe(cluster);
+  EXPECT_GE(cluster.last_latency, 30ms);
+  cluster.directory.admission.Clear();
+  cluster.simulator.run_for(4s);
+  write_small_stripe(cluster);
+  EXPECT_LT(cluster.last_latency, 1ms);
+}
+
+}  // namespace
+}  // namespace quorumfs
