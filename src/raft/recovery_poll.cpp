@@ -22,7 +22,7 @@ void RecoveryPoll::start_phase() {
 
 void RecoveryPoll::handle_response(NodeId sender_id, const Message& response) {
   if (response.sequence() != sequence_ || response.term() < fenced_term_) return;
-  responses_[sender_id] = response.is_recovering();
+  responses_[sender_id] = {response.is_recovering(), get_log_position(response)};
   if (get_log_position(response) > highest_position_ && response.memberships_size() > 0) {
     highest_position_ = get_log_position(response);
     memberships_.assign(response.memberships().begin(), response.memberships().end());
@@ -43,7 +43,7 @@ bool RecoveryPoll::is_phase_complete() const {
       const auto response = responses_.find(voter_id);
       if (response == responses_.end()) continue;
       ++response_count;
-      trusted_count += has_waited || !response->second;
+      trusted_count += has_waited || !response->second.is_recovering;
     }
     // With an even number of voters, one response fewer would cover this membership's quorums, but
     // not those of a next membership that this replica has forgotten.
@@ -51,9 +51,21 @@ bool RecoveryPoll::is_phase_complete() const {
   });
 }
 
+// A responder that has turned out not to be a voter is ignored: it could not be elected, so no
+// candidate might ever reach its position.
+LogPosition RecoveryPoll::get_highest_voter_position() const {
+  LogPosition position;
+  for (const Membership& membership : memberships_) {
+    for (const auto& [node_id, response] : responses_) {
+      if (is_voter(membership, node_id)) position = std::max(position, response.log_position);
+    }
+  }
+  return position;
+}
+
 std::optional<RecoveryPoll::Bounds> RecoveryPoll::advance() {
   while (is_phase_complete()) {
-    if (fenced_term_ != 0) return Bounds{fenced_term_, highest_position_};
+    if (fenced_term_ != 0) return Bounds{fenced_term_, get_highest_voter_position()};
     // Like any message, each response has raised this replica's term to the sender's.
     fenced_term_ = context_.state.get_term() + 1;
     context_.state.set_vote(fenced_term_, 0);

@@ -33,7 +33,13 @@ class RecoveryPoll {
   TimePoint get_next_deadline() const { return send_time_; }
 
  private:
+  struct Response {
+    bool is_recovering = false;
+    LogPosition log_position;
+  };
+
   void start_phase();
+  LogPosition get_highest_voter_position() const;
   bool is_phase_complete() const;
   void send_requests();
 
@@ -42,8 +48,8 @@ class RecoveryPoll {
   uint64_t fenced_term_;
   TimePoint send_time_;
   TimePoint phase_start_time_;
-  // Whether each voter that has responded in this phase is recovering too.
-  std::map<NodeId, bool> responses_;
+  // Those of the current phase.
+  std::map<NodeId, Response> responses_;
   // Those of the most recent log so far; this replica's own may be old.
   LogPosition highest_position_;
   std::vector<Membership> memberships_;

@@ -185,10 +185,14 @@ class RandomFaultRun {
   int rollback_count_ = 0;
 };
 
-// These lost a commit when a voter was removed from an even number and a disk was rolled back.
-TEST(RandomFaultsTest, SeedsOfEarlierFailuresStaySafe) {
-  for (const uint64_t seed : {4632, 5712})
-    EXPECT_NO_THROW(RandomFaultRun(seed).inject_faults(1500));
+// Two lost a commit when a voter was removed from an even number and a disk was rolled back. In the
+// third, no candidate could reach the log position that a learner had reported to a recovery poll.
+TEST(RandomFaultsTest, SeedsOfEarlierFailuresStaySafeAndConverge) {
+  for (const uint64_t seed : {4632, 5712, 17020}) {
+    RandomFaultRun run(seed);
+    run.inject_faults(1500);
+    EXPECT_TRUE(run.converge());
+  }
 }
 
 TEST(RandomFaultsTest, GroupStaysSafeAndConverges) {
