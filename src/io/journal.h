@@ -48,7 +48,9 @@ class Journal {
   // Errors: kDeadlineExceeded (the write is not cancelled); the error of the failed write.
   Task<Result<void>> wait_until_durable(uint64_t sequence, Deadline deadline = kNoDeadline);
 
-  // Resumes once half of the ring is in use. Returns false if `deadline` passed first.
+  // Returns true while half of the ring is in use.
+  bool is_checkpoint_needed() const;
+  // Returns false if `deadline` passed first.
   Task<bool> wait_until_checkpoint_needed(Deadline deadline = kNoDeadline);
 
   // Durably excludes the records up to `sequence` from replay, and frees their space. They need
@@ -79,7 +81,6 @@ class Journal {
   QueuedBatch& reserve_batch_space(size_t length);
   Task<void> write_batches();
   Task<Result<void>> write_batch(QueuedBatch& batch);
-  bool is_checkpoint_needed() const;
   void record_failure(Error error);
 
   Runtime& runtime_;

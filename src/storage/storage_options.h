@@ -12,11 +12,16 @@ struct StorageOptions {
   // for shards that are not in their fragments yet. 16 MiB suits a local cluster, and 256 KiB a
   // simulation.
   uint64_t journal_bytes = 128 << 20;
-  // Longest time that a shard stays in the journal only.
+  // Mean time between checkpoints while the journal is less than half full.
   Duration checkpoint_interval = 10s;
+  // A shard of this length or more is written once, to its fragment file. 0 journals every shard.
+  // See journal/storage-large-shards.md.
+  uint64_t min_direct_write_bytes = 64 << 10;
+  // Writes are refused with kOverloaded while this many bytes wait for the disk.
+  uint64_t max_queued_bytes = 64 << 20;
   // Limits the bytes in fragments. 0 uses the whole file system.
   uint64_t capacity_bytes = 0;
-  // Share of the capacity that client writes leave for rebuilds, compaction and checkpoints.
+  // Share of the capacity that client writes leave for rebuilds and compaction.
   double reserved_percent = 5;
   // Limits for the node. A scrub rate of 0 turns scrubbing off; a repair rate of 0 is unlimited.
   uint64_t repair_bytes_per_second = 50 << 20;
@@ -28,6 +33,8 @@ struct StorageOptions {
   void visit_fields(Visitor& visit) {
     visit("journal_bytes", journal_bytes);
     visit("checkpoint_interval_ms", checkpoint_interval);
+    visit("min_direct_write_bytes", min_direct_write_bytes);
+    visit("max_queued_bytes", max_queued_bytes);
     visit("capacity_bytes", capacity_bytes);
     visit("reserved_percent", reserved_percent);
     visit("repair_bytes_per_second", repair_bytes_per_second);

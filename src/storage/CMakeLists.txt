@@ -1,0 +1,1 @@
+add_quorumfs_module(storage quorumfs_cluster quorumfs_erasure)

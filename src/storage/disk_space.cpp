@@ -1,0 +1,58 @@
+#include "storage/disk_space.h"
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+// No write may use this share of the file system. It is left for the index and for metadata.
+constexpr uint64_t kFileSystemHeadroomDivisor = 100;
+
+uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+}  // namespace
+
+void DiskSpace::set_totals(uint64_t used_bytes, uint64_t fragment_count) {
+  used_bytes_ = used_bytes;
+  fragment_count_ = fragment_count;
+}
+
+void DiskSpace::record_growth(uint64_t length, bool is_new_fragment) {
+  used_bytes_ += length;
+  added_bytes_ += length;
+  if (is_new_fragment) ++fragment_count_;
+}
+
+void DiskSpace::record_removal(uint64_t length, bool is_whole_fragment) {
+  used_bytes_ -= length;
+  if (is_whole_fragment) --fragment_count_;
+}
+
+void DiskSpace::set_file_system_free_bytes(uint64_t free_bytes, uint64_t written_bytes) {
+  const uint64_t headroom =
+      options_.journal_bytes + (used_bytes_ + free_bytes) / kFileSystemHeadroomDivisor;
+  file_system_free_bytes_ = subtract_saturating(free_bytes, headroom);
+  written_bytes_ = written_bytes;
+}
+
+uint64_t DiskSpace::get_free_bytes() const {
+  const uint64_t free_bytes =
+      subtract_saturating(file_system_free_bytes_, added_bytes_ - written_bytes_);
+  if (options_.capacity_bytes == 0) return free_bytes;
+  return std::min(free_bytes, subtract_saturating(options_.capacity_bytes, used_bytes_));
+}
+
+uint64_t DiskSpace::get_available_bytes(SpaceClass space_class) const {
+  if (space_class == SpaceClass::kReserve) return get_free_bytes();
+  const double reserve =
+      static_cast<double>(get_capacity_bytes()) * options_.reserved_percent / 100;
+  return subtract_saturating(get_free_bytes(), static_cast<uint64_t>(reserve));
+}
+
+bool DiskSpace::has_space(uint64_t length, SpaceClass space_class) const {
+  return get_available_bytes(space_class) > 0 && length <= get_free_bytes();
+}
+
+}  // namespace quorumfs

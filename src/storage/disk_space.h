@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "storage/storage_options.h"
+
+namespace quorumfs {
+
+// Whether a write may use the reserve. Rebuilds and compaction do, because they restore redundancy
+// or free space.
+enum class SpaceClass { kClient, kReserve };
+
+// Accounts for the space of one disk between measurements of its file system.
+class DiskSpace {
+ public:
+  explicit DiskSpace(const StorageOptions& options) : options_(options) {}
+
+  void set_totals(uint64_t used_bytes, uint64_t fragment_count);
+  void record_growth(uint64_t length, bool is_new_fragment);
+  void record_removal(uint64_t length, bool is_whole_fragment);
+  // Returns a counter of all bytes that were ever added.
+  uint64_t get_added_bytes() const { return added_bytes_; }
+  // Sets the free space of the file system, in which the first `written_bytes` of
+  // get_added_bytes() are already allocated.
+  void set_file_system_free_bytes(uint64_t free_bytes, uint64_t written_bytes);
+
+  uint64_t get_used_bytes() const { return used_bytes_; }
+  uint64_t get_fragment_count() const { return fragment_count_; }
+  // Space that other programs use on the same file system does not count.
+  uint64_t get_capacity_bytes() const { return used_bytes_ + get_free_bytes(); }
+  uint64_t get_available_bytes(SpaceClass space_class) const;
+  // A client write may end inside the reserve, so that a disk is full for all lengths at once.
+  bool has_space(uint64_t length, SpaceClass space_class) const;
+
+ private:
+  uint64_t get_free_bytes() const;
+
+  const StorageOptions& options_;
+  uint64_t used_bytes_ = 0;
+  uint64_t fragment_count_ = 0;
+  uint64_t added_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  uint64_t file_system_free_bytes_ = 0;
+};
+
+}  // namespace quorumfs

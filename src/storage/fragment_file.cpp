@@ -1,0 +1,182 @@
+#include "storage/fragment_file.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <cstring>
+#include <set>
+
+namespace quorumfs {
+namespace {
+
+constexpr char kFragmentsDirectory[] = "storage/fragments";
+// One write delays a journal write on the same device by at most this many pages.
+constexpr uint64_t kMaxWritePageCount = 256;
+constexpr uint64_t kMaxReadPageCount = 128;
+
+std::string get_directory_path(PartitionId owner) {
+  return fmt::format("{}/{}", kFragmentsDirectory, owner);
+}
+
+std::string get_directory_path(FragmentKey key) {
+  return get_directory_path(get_segment_owner(key.segment_id));
+}
+
+std::string get_file_path(FragmentKey key) {
+  return get_directory_path(key) + "/" + format_fragment_key(key);
+}
+
+uint64_t get_page_offset(uint64_t block_offset) {
+  return block_offset / kBlockLength * kPageLength;
+}
+
+Result<void> replace_error_code(Result<void> result, ErrorCode code) {
+  if (!result) result.error().code = code;
+  return result;
+}
+
+Result<std::shared_ptr<File>> open_for_writing(Disk& disk, FragmentKey key, bool is_new_file) {
+  Result<void> result;
+  if (is_new_file) result = disk.create_directory(get_directory_path(key));
+  Result<std::shared_ptr<File>> file = result.and_then(
+      [&] { return disk.open_file(get_file_path(key), {.create = true, .is_direct = true}); });
+  if (has_error(file, ErrorCode::kNotFound) && !is_new_file) {
+    return open_for_writing(disk, key, true);
+  }
+  // The process may only have run out of descriptors or memory.
+  if (!file && !has_error(file, ErrorCode::kNoSpace)) file.error().code = ErrorCode::kUnavailable;
+  return file;
+}
+
+void encode_pages(FragmentKey key, Range blocks, std::span<const DataPiece> pieces, char* page) {
+  for (uint64_t offset = blocks.begin; offset < blocks.end; offset += kBlockLength) {
+    copy_from_pieces(pieces, get_block_at(offset), page);
+    const uint32_t checksum = compute_block_checksum(key, offset, {page, kBlockLength});
+    std::memcpy(page + kBlockLength, &checksum, sizeof checksum);
+    page += kPageLength;
+  }
+}
+
+}  // namespace
+
+Result<void> create_storage_directories(Disk& disk) {
+  QFS_RETURN_IF_ERROR(disk.create_directory("storage"));
+  return disk.create_directory(kFragmentsDirectory);
+}
+
+Result<void> write_fragment_blocks(Disk& disk, FragmentKey key, const RangeSet& blocks,
+                                   std::span<const DataPiece> pieces, bool is_new_file) {
+  if (blocks.empty()) return {};
+  QFS_CHECK(blocks.get_difference(get_piece_ranges(pieces)).empty());
+  QFS_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_writing(disk, key, is_new_file));
+  constexpr uint64_t kMaxLength = kMaxWritePageCount * kBlockLength;
+  Buffer pages =
+      Buffer::allocate_aligned(get_page_offset(std::min(blocks.get_total_length(), kMaxLength)));
+  for (const Range& range : blocks) {
+    for (uint64_t begin = range.begin; begin < range.end; begin += kMaxLength) {
+      const Range part{begin, std::min(range.end, begin + kMaxLength)};
+      encode_pages(key, part, pieces, pages.get_mutable_data());
+      QFS_RETURN_IF_ERROR(
+          file->write(get_page_offset(begin), {pages.data(), get_page_offset(part.get_length())}));
+    }
+  }
+  QFS_RETURN_IF_ERROR(replace_error_code(file->sync(), ErrorCode::kIoError));
+  if (!is_new_file) return {};
+  return replace_error_code(disk.sync_directory(get_directory_path(key)), ErrorCode::kIoError);
+}
+
+Result<void> sync_fragment_file(Disk& disk, FragmentKey key) {
+  Result<std::shared_ptr<File>> file = disk.open_file(get_file_path(key), {});
+  if (has_error(file, ErrorCode::kNotFound)) return {};
+  QFS_RETURN_IF_ERROR(file);
+  QFS_RETURN_IF_ERROR((*file)->sync());
+  QFS_RETURN_IF_ERROR(disk.sync_directory(kFragmentsDirectory));
+  return disk.sync_directory(get_directory_path(key));
+}
+
+Result<void> remove_fragment_files(Disk& disk, std::span<const FragmentKey> keys) {
+  std::set<std::string> directories;
+  for (const FragmentKey key : keys) {
+    if (has_error(disk.open_file(get_file_path(key), {}), ErrorCode::kNotFound)) continue;
+    QFS_RETURN_IF_ERROR(disk.remove_file(get_file_path(key)));
+    directories.insert(get_directory_path(key));
+  }
+  for (const std::string& directory : directories) {
+    QFS_RETURN_IF_ERROR(disk.sync_directory(directory));
+  }
+  return {};
+}
+
+Result<std::vector<PartitionId>> list_fragment_directories(Disk& disk) {
+  QFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(kFragmentsDirectory));
+  std::vector<PartitionId> owners;
+  for (const std::string& name : names) {
+    if (PartitionId owner = 0; absl::SimpleAtoi(name, &owner)) owners.push_back(owner);
+  }
+  return owners;
+}
+
+Result<std::vector<FragmentKey>> list_fragment_files(Disk& disk, PartitionId owner) {
+  QFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(get_directory_path(owner)));
+  std::vector<FragmentKey> keys;
+  for (const std::string& name : names) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(name, '.');
+    SegmentId segment_id = 0;
+    uint32_t shard_index = 0;
+    if (absl::SimpleHexAtoi(parts.first, &segment_id) &&
+        absl::SimpleAtoi(parts.second, &shard_index) && shard_index < kShardCount) {
+      keys.push_back({segment_id, static_cast<uint8_t>(shard_index)});
+    }
+  }
+  return keys;
+}
+
+Result<void> FragmentFileReader::read_blocks(Range blocks, const BlockVisitor& visitor,
+                                             RangeSet& damaged_blocks) {
+  constexpr uint64_t kMaxLength = kMaxReadPageCount * kBlockLength;
+  const size_t buffer_size = get_page_offset(std::min(blocks.get_length(), kMaxLength));
+  if (pages_.size() < buffer_size) pages_ = Buffer::allocate_aligned(buffer_size);
+  for (uint64_t begin = blocks.begin; begin < blocks.end; begin += kMaxLength) {
+    const Range part{begin, std::min(blocks.end, begin + kMaxLength)};
+    QFS_ASSIGN_OR_RETURN(const uint64_t read_length, read_pages(part, cache_mode_, 0));
+    for (size_t index = 0; index < part.get_length() / kBlockLength; ++index) {
+      const Range block = get_block_at(begin + index * kBlockLength);
+      if (block.end > begin + read_length || !is_page_intact(block.begin, index)) {
+        // The second read isolates a bad sector, and rules out a stale or corrupt cached page.
+        QFS_ASSIGN_OR_RETURN(const uint64_t block_length,
+                             read_pages(block, CacheMode::kBypassPageCache, index));
+        if (block_length == 0 || !is_page_intact(block.begin, index)) {
+          damaged_blocks.add(block);
+          continue;
+        }
+      }
+      visitor(block, pages_.data() + index * kPageLength);
+    }
+  }
+  return {};
+}
+
+Result<uint64_t> FragmentFileReader::read_pages(Range blocks, CacheMode cache_mode,
+                                                size_t first_page_index) {
+  const bool is_direct = cache_mode == CacheMode::kBypassPageCache;
+  std::shared_ptr<File>& file = is_direct ? direct_file_ : cached_file_;
+  if (!file) {
+    auto opened = disk_.open_file(get_file_path(key_), {.is_direct = is_direct});
+    if (has_error(opened, ErrorCode::kNotFound)) return 0;
+    QFS_ASSIGN_OR_RETURN(file, std::move(opened));
+  }
+  const Result<size_t> read_bytes = file->read(
+      get_page_offset(blocks.begin), {pages_.get_mutable_data() + first_page_index * kPageLength,
+                                      get_page_offset(blocks.get_length())});
+  return read_bytes.value_or(0) / kPageLength * kBlockLength;
+}
+
+bool FragmentFileReader::is_page_intact(uint64_t block_offset, size_t page_index) const {
+  const char* page = pages_.data() + page_index * kPageLength;
+  uint32_t stored_checksum = 0;
+  std::memcpy(&stored_checksum, page + kBlockLength, sizeof stored_checksum);
+  return stored_checksum == compute_block_checksum(key_, block_offset, {page, kBlockLength});
+}
+
+}  // namespace quorumfs

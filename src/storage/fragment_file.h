@@ -1,0 +1,67 @@
+// A fragment's file holds its complete blocks. A page is only ever written whole and with one
+// value, so a crash or a concurrent write cannot damage stored bytes. Everything here blocks.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "io/disk.h"
+#include "storage/fragment_layout.h"
+#include "storage/pending_data.h"
+
+namespace quorumfs {
+
+Result<void> create_storage_directories(Disk& disk);
+
+// Writes and syncs `blocks`, which the sorted `pieces` cover, bypassing the page cache.
+// `is_new_file` is true unless an earlier call has made the file's name durable.
+Result<void> write_fragment_blocks(Disk& disk, FragmentKey key, const RangeSet& blocks,
+                                   std::span<const DataPiece> pieces, bool is_new_file);
+
+// Any other error of a write is a failure of the disk.
+inline bool is_retryable_write_error(const Error& error) {
+  return error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kUnavailable;
+}
+
+// Makes whatever an earlier process wrote to the file durable. Succeeds if there is no file.
+Result<void> sync_fragment_file(Disk& disk, FragmentKey key);
+
+// Durably removes the files that exist.
+Result<void> remove_fragment_files(Disk& disk, std::span<const FragmentKey> keys);
+
+// Returns the owner partitions that have a directory, and the fragments that have a file in one.
+Result<std::vector<PartitionId>> list_fragment_directories(Disk& disk);
+Result<std::vector<FragmentKey>> list_fragment_files(Disk& disk, PartitionId owner);
+
+enum class CacheMode { kUsePageCache, kBypassPageCache };
+
+// Reads and verifies blocks. Opens the file on first use.
+class FragmentFileReader {
+ public:
+  // `bytes` is valid during the call only.
+  using BlockVisitor = std::function<void(Range block, const char* bytes)>;
+
+  FragmentFileReader(Disk& disk, FragmentKey key, CacheMode cache_mode)
+      : disk_(disk), key_(key), cache_mode_(cache_mode) {}
+
+  // Calls `visitor` for each intact block of `blocks`. A block that is absent, unreadable or
+  // corrupt is added to `damaged_blocks`. Fails only if an existing file cannot be opened.
+  Result<void> read_blocks(Range blocks, const BlockVisitor& visitor, RangeSet& damaged_blocks);
+
+ private:
+  // Returns the number of bytes of `blocks` whose pages were read into `pages_`.
+  Result<uint64_t> read_pages(Range blocks, CacheMode cache_mode, size_t first_page_index);
+  bool is_page_intact(uint64_t block_offset, size_t page_index) const;
+
+  Disk& disk_;
+  FragmentKey key_;
+  CacheMode cache_mode_;
+  std::shared_ptr<File> cached_file_;
+  std::shared_ptr<File> direct_file_;
+  Buffer pages_;
+};
+
+}  // namespace quorumfs

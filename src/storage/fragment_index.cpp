@@ -1,0 +1,125 @@
+#include "storage/fragment_index.h"
+
+#include <cstring>
+
+#include "common/key_encoding.h"
+#include "proto/common.pb.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr char kDiskStateKey[] = "d";
+constexpr char kScrubProgressKey[] = "s";
+
+std::string encode_fragment_key(FragmentKey key) {
+  return encode_key('f', key.segment_id, key.shard_index);
+}
+
+std::string encode_partial_block_key(FragmentKey key, uint64_t block_offset) {
+  return encode_key('p', key.segment_id, key.shard_index, block_offset);
+}
+
+// Returns the default message for an absent row.
+template <typename Message>
+Result<Message> read_message(const KeyValueStore& store, std::string_view key) {
+  QFS_ASSIGN_OR_RETURN(const std::optional<std::string> value, store.get(key));
+  Message message;
+  if (value && !message.ParseFromString(*value)) {
+    return make_error(ErrorCode::kCorruption, "malformed {} in the fragment index",
+                      message.GetTypeName());
+  }
+  return message;
+}
+
+}  // namespace
+
+void FragmentIndex::Batch::put_ranges(FragmentKey key, const RangeSet& ranges) {
+  changes_.emplace_back(encode_fragment_key(key), std::nullopt);
+  if (!ranges.empty()) changes_.back().second = ranges.to_proto().SerializeAsString();
+}
+
+void FragmentIndex::Batch::put_partial_block(FragmentKey key, uint64_t block_offset,
+                                             std::string bytes) {
+  append_key_part(bytes, compute_block_checksum(key, block_offset, bytes));
+  changes_.emplace_back(encode_partial_block_key(key, block_offset), std::move(bytes));
+}
+
+void FragmentIndex::Batch::erase_partial_block(FragmentKey key, uint64_t block_offset) {
+  changes_.emplace_back(encode_partial_block_key(key, block_offset), std::nullopt);
+}
+
+void FragmentIndex::Batch::put_disk_state(const proto::StorageDiskState& state) {
+  changes_.emplace_back(kDiskStateKey, state.SerializeAsString());
+}
+
+void FragmentIndex::Batch::put_scrub_progress(const proto::ScrubProgress& progress) {
+  changes_.emplace_back(kScrubProgressKey, progress.SerializeAsString());
+}
+
+Result<proto::StorageDiskState> FragmentIndex::load_or_format(NodeId node_id) {
+  QFS_ASSIGN_OR_RETURN(auto state, read_message<proto::StorageDiskState>(*store_, kDiskStateKey));
+  if (state.format_version() == 0) {
+    state.set_format_version(kStorageFormatVersion);
+    state.set_node_id(node_id);
+    Batch batch;
+    batch.put_disk_state(state);
+    QFS_RETURN_IF_ERROR(commit_batch(batch));
+  }
+  if (state.format_version() != kStorageFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "storage format version is {}, this release supports {}",
+                      state.format_version(), kStorageFormatVersion);
+  }
+  if (state.node_id() != node_id) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "disk belongs to node {:016x}, not to this node {:016x}; erase it to reuse it",
+        state.node_id(), node_id);
+  }
+  return state;
+}
+
+Result<RangeSet> FragmentIndex::get_ranges(FragmentKey key) const {
+  return read_message<proto::RangeList>(*store_, encode_fragment_key(key))
+      .and_then(RangeSet::from_proto);
+}
+
+Result<std::optional<Buffer>> FragmentIndex::get_partial_block(FragmentKey key,
+                                                               uint64_t block_offset) const {
+  auto row = store_->get(encode_partial_block_key(key, block_offset));
+  if (has_error(row, ErrorCode::kCorruption)) return std::nullopt;
+  QFS_ASSIGN_OR_RETURN(std::optional<std::string> value, std::move(row));
+  if (!value || value->size() < sizeof(uint32_t)) return std::nullopt;
+  const size_t length = value->size() - sizeof(uint32_t);
+  const auto stored_checksum = decode_key_integer<uint32_t>(*value, length);
+  value->resize(length);
+  if (stored_checksum != compute_block_checksum(key, block_offset, *value)) return std::nullopt;
+  value->resize(kBlockLength);
+  return Buffer::copy_from(*value);
+}
+
+Result<proto::ScrubProgress> FragmentIndex::get_scrub_progress() const {
+  return read_message<proto::ScrubProgress>(*store_, kScrubProgressKey);
+}
+
+Result<void> FragmentIndex::visit_fragments(SegmentId first, SegmentId last,
+                                            const std::function<bool(FragmentKey)>& visitor) const {
+  return store_->scan(encode_fragment_key({first, 0}), encode_fragment_key({last, kShardCount}),
+                      [&](std::string_view key, std::string_view) {
+                        return visitor({decode_key_integer<SegmentId>(key, 1),
+                                        decode_key_integer<uint8_t>(key, 1 + sizeof(SegmentId))});
+                      });
+}
+
+Result<void> FragmentIndex::commit_batch(const Batch& batch) {
+  std::vector<KeyValueUpdate> updates;
+  updates.reserve(batch.changes_.size());
+  for (const auto& [key, value] : batch.changes_) {
+    updates.push_back(value ? KeyValueUpdate{KeyValueUpdate::Kind::kPut, key, *value}
+                            : KeyValueUpdate{KeyValueUpdate::Kind::kErase, key, {}});
+  }
+  QFS_RETURN_IF_ERROR(store_->write(updates));
+  return store_->flush();
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,272 @@
+// Loading, reading, dropping, deleting and listing fragments.
+#include "storage/fragment_store.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/log.h"
+#include "storage/batches.h"
+#include "storage/stored_blocks.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kCachedFragmentCount = 4096;
+constexpr size_t kMaxDirtyFragmentCount = kCachedFragmentCount / 2;
+// A checkpoint waits for at most this many removals.
+constexpr size_t kRemovalBatchSize = 16;
+constexpr size_t kLoadBatchSize = 256;
+constexpr Duration kStalledJournalTimeout = 1s;
+
+// Copies the pending bytes of `ranges` to `output`, and returns where the other bytes belong.
+std::vector<ReadTarget> copy_pending_bytes(const Fragment& fragment, const RangeSet& ranges,
+                                           char* output) {
+  std::vector<ReadTarget> targets;
+  for (const Range& range : ranges) {
+    const std::vector<DataPiece> pieces = fragment.get_pending_data().get_pieces(range);
+    copy_from_pieces(pieces, range, output);
+    for (const Range& stored : RangeSet(range).get_difference(get_piece_ranges(pieces))) {
+      targets.push_back({stored, output + (stored.begin - range.begin)});
+    }
+    output += range.get_length();
+  }
+  return targets;
+}
+
+}  // namespace
+
+FragmentStore::FragmentStore(Runtime& runtime, Disk& disk, size_t disk_index,
+                             const StorageOptions& options,
+                             std::unique_ptr<KeyValueStore> key_value_store,
+                             DamageHandler damage_handler)
+    : runtime_(runtime),
+      disk_(disk),
+      disk_index_(disk_index),
+      options_(options),
+      damage_handler_(std::move(damage_handler)),
+      index_(std::move(key_value_store)),
+      cache_(kCachedFragmentCount),
+      journaled_bytes_counter_(runtime.get_metrics().get_counter(
+          "storage_journaled_bytes_total", "Shard bytes that were written to a journal.")),
+      direct_bytes_counter_(runtime.get_metrics().get_counter(
+          "storage_direct_bytes_total", "Shard bytes that were written to fragment files only.")),
+      damaged_blocks_counter_(runtime.get_metrics().get_counter(
+          "storage_damaged_blocks_total", "Blocks that were dropped as corrupt or unreadable.")),
+      checkpoint_histogram_(runtime.get_metrics().get_latency_histogram(
+          "storage_checkpoint_seconds", "Duration of moving journaled shards to fragments.")),
+      tasks_(runtime) {}
+
+Result<void> FragmentStore::check_health() const {
+  if (get_failure()) return Failure(*get_failure());
+  return {};
+}
+
+void FragmentStore::record_failure(const Error& error) {
+  if (failure_) return;
+  failure_ = Error{ErrorCode::kIoError,
+                   fmt::format("disk {} has failed: {}", disk_index_, format_error(error))};
+  QFS_LOG_ERROR("{}", failure_->message);
+  for (const FragmentPointer& fragment : cache_.get_loaded_fragments(0, UINT64_MAX)) {
+    fragment->get_progress_queue().notify_all();
+  }
+}
+
+void FragmentStore::mark_dirty(const FragmentPointer& fragment) {
+  if (std::exchange(fragment->is_dirty, true)) return;
+  dirty_fragments_.push_back(fragment);
+  if (dirty_fragments_.size() >= kMaxDirtyFragmentCount) request_checkpoint();
+}
+
+uint64_t FragmentStore::append_record(RecordKind kind, FragmentKey key, Range range,
+                                      std::string_view bytes) {
+  const FragmentRecordHeader header{key.segment_id, static_cast<uint32_t>(range.begin),
+                                    static_cast<uint32_t>(range.end), key.shard_index, kind};
+  return journal_->append_record({{reinterpret_cast<const char*>(&header), sizeof header}, bytes});
+}
+
+FragmentPointer FragmentStore::find_loaded_fragment(FragmentKey key) {
+  FragmentPointer fragment = cache_.get_or_insert(key);
+  return fragment->is_loaded() ? std::move(fragment) : nullptr;
+}
+
+Task<Result<std::vector<FragmentPointer>>> FragmentStore::load_fragments(
+    std::vector<FragmentKey> keys) {
+  QFS_CO_RETURN_IF_ERROR(check_health());
+  // The fragments stay in the cache during the read, so a row cannot change unless another call
+  // has loaded its fragment first.
+  std::vector<FragmentPointer> fragments;
+  std::vector<std::pair<size_t, RangeSet>> rows;
+  for (const FragmentKey key : keys) {
+    fragments.push_back(cache_.get_or_insert(key));
+    if (!fragments.back()->is_loaded()) rows.emplace_back(fragments.size() - 1, RangeSet());
+  }
+  if (rows.empty()) co_return fragments;
+  const Result<void> result = co_await disk_.run([&]() -> Result<void> {
+    for (auto& [key_index, ranges] : rows) {
+      QFS_ASSIGN_OR_RETURN(ranges, index_.get_ranges(keys[key_index]));
+    }
+    return {};
+  });
+  if (has_error(result, ErrorCode::kCorruption)) record_failure(result.error());
+  QFS_CO_RETURN_IF_ERROR(result);
+  for (auto& [key_index, ranges] : rows) {
+    Fragment& fragment = *fragments[key_index];
+    if (!fragment.is_loaded()) fragment.load_stored_ranges(std::move(ranges));
+  }
+  co_return fragments;
+}
+
+RangeSet FragmentStore::get_durable_ranges(const Fragment& fragment) const {
+  if (get_failure()) return {};
+  return fragment.get_durable_ranges(journal_->get_durable_sequence());
+}
+
+Task<Result<Buffer>> FragmentStore::read_ranges(FragmentPointer fragment, RangeSet ranges,
+                                                CacheMode cache_mode) {
+  const FragmentKey key = fragment->get_key();
+  while (true) {
+    QFS_CO_RETURN_IF_ERROR(check_health());
+    for (const Range& range : ranges) {
+      if (fragment->get_ranges().contains(range)) continue;
+      co_return make_error(ErrorCode::kRangeMissing, "fragment {} lacks a part of bytes [{}, {})",
+                           format_fragment_key(key), range.begin, range.end);
+    }
+    Buffer output = Buffer::allocate(ranges.get_total_length());
+    const std::vector<ReadTarget> targets =
+        copy_pending_bytes(*fragment, ranges, output.get_mutable_data());
+    if (targets.empty()) co_return output;
+
+    const uint64_t drop_count = fragment->get_drop_count();
+    const RangeSet file_blocks =
+        fragment->get_file_blocks().get_intersection(get_overlapping_blocks(ranges));
+    const Result<RangeSet> damaged_blocks = co_await disk_.run(
+        [&] { return read_stored_bytes(disk_, index_, key, file_blocks, targets, cache_mode); });
+    // The blocks may have been deleted or rewritten during the read.
+    if (fragment->get_drop_count() != drop_count) continue;
+    if (!damaged_blocks) co_return Failure(damaged_blocks.error());
+    if (damaged_blocks->empty()) co_return output;
+    drop_damaged_blocks(fragment, *damaged_blocks);
+    co_return make_error(ErrorCode::kCorruption, "fragment {} is damaged at offset {}",
+                         format_fragment_key(key), damaged_blocks->begin()->begin);
+  }
+}
+
+void FragmentStore::forget_blocks(const FragmentPointer& fragment, Range blocks) {
+  const uint64_t length = fragment->get_ranges().get_intersection(blocks).get_total_length();
+  direct_write_bytes_ -= fragment->get_queued_blocks().get_total_length();
+  fragment->drop_blocks(blocks);
+  space_.record_removal(length, length > 0 && fragment->get_ranges().empty());
+  mark_dirty(fragment);
+  // The drop has invalidated the direct writes of the remaining blocks.
+  if (!fragment->get_unjournaled_ranges().empty()) request_checkpoint();
+}
+
+void FragmentStore::drop_blocks(const FragmentPointer& fragment, Range blocks) {
+  forget_blocks(fragment, blocks);
+  append_record(RecordKind::kDrop, fragment->get_key(), blocks);
+}
+
+void FragmentStore::drop_damaged_blocks(const FragmentPointer& fragment, const RangeSet& blocks) {
+  const uint64_t block_count = blocks.get_total_length() / kBlockLength;
+  QFS_LOG_WARNING("disk {}: dropped {} damaged blocks of fragment {}, the first at offset {}",
+                  disk_index_, block_count, format_fragment_key(fragment->get_key()),
+                  blocks.begin()->begin);
+  damaged_blocks_counter_.Increment(static_cast<double>(block_count));
+  for (const Range& range : blocks) drop_blocks(fragment, range);
+  damage_handler_(fragment->get_key().segment_id);
+}
+
+Task<Result<void>> FragmentStore::delete_fragments(std::vector<FragmentKey> keys) {
+  for (const auto& batch : split_into_batches(keys, kLoadBatchSize)) {
+    QFS_CO_ASSIGN_OR_RETURN(std::vector<FragmentPointer> fragments, co_await load_fragments(batch));
+    for (const FragmentPointer& fragment : fragments) {
+      if (!fragment->get_ranges().empty()) drop_blocks(fragment, kWholeFragment);
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await remove_unused_files(std::move(fragments)));
+  }
+  co_await measure_free_space();
+  co_return check_health();
+}
+
+Task<Result<void>> FragmentStore::remove_unused_files(std::vector<FragmentPointer> fragments) {
+  // The drops become durable first, so that no restart reports ranges without a file. If the
+  // journal is full because checkpoints lack space, however, only the removals can unblock it.
+  const uint64_t sequence = journal_->get_last_sequence();
+  Result<void> drop_result;
+  do {
+    drop_result = co_await journal_->wait_until_durable(
+        sequence, runtime_.get_time() + kStalledJournalTimeout);
+  } while (has_error(drop_result, ErrorCode::kDeadlineExceeded) && !checkpoint_error_ &&
+           !get_failure());
+
+  for (const auto& batch : split_into_batches(fragments, kRemovalBatchSize)) {
+    const auto permit = co_await file_mutex_.acquire();
+    QFS_CO_RETURN_IF_ERROR(check_health());
+    std::vector<FragmentKey> keys;
+    for (const FragmentPointer& fragment : batch) {
+      fragment->is_file_being_removed = fragment->get_ranges().empty();
+      if (fragment->is_file_being_removed) keys.push_back(fragment->get_key());
+    }
+    const absl::Cleanup allow_direct_writes = [&] {
+      for (const FragmentPointer& fragment : batch) fragment->is_file_being_removed = false;
+    };
+    QFS_CO_RETURN_IF_ERROR(co_await disk_.run([&] { return remove_fragment_files(disk_, keys); }));
+  }
+  co_return drop_result;
+}
+
+Task<Result<void>> FragmentStore::remove_orphaned_files() {
+  QFS_CO_ASSIGN_OR_RETURN(const std::vector<PartitionId> owners,
+                          co_await disk_.run([&] { return list_fragment_directories(disk_); }));
+  for (const PartitionId owner : owners) {
+    QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKey> keys,
+                            co_await disk_.run([&] { return list_fragment_files(disk_, owner); }));
+    for (const auto& batch : split_into_batches(keys, kLoadBatchSize)) {
+      QFS_CO_ASSIGN_OR_RETURN(std::vector<FragmentPointer> fragments,
+                              co_await load_fragments(batch));
+      std::erase_if(fragments,
+                    [](const auto& fragment) { return !fragment->get_ranges().empty(); });
+      QFS_CO_RETURN_IF_ERROR(co_await remove_unused_files(std::move(fragments)));
+    }
+  }
+  co_return Result<void>();
+}
+
+Task<Result<std::vector<FragmentKey>>> FragmentStore::list_fragments(SegmentId first,
+                                                                     SegmentId last, size_t limit) {
+  QFS_CO_RETURN_IF_ERROR(check_health());
+  // The cache is newer than the index.
+  std::set<FragmentKey> present_keys;
+  std::set<FragmentKey> absent_keys;
+  for (const FragmentPointer& fragment : cache_.get_loaded_fragments(first, last)) {
+    (fragment->get_ranges().empty() ? absent_keys : present_keys).insert(fragment->get_key());
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await disk_.run([&] {
+    size_t row_count = 0;
+    return index_.visit_fragments(first, last, [&](FragmentKey key) {
+      if (absent_keys.contains(key)) return true;
+      present_keys.insert(key);
+      return ++row_count < limit;
+    });
+  }));
+  std::vector<FragmentKey> keys(present_keys.begin(), present_keys.end());
+  keys.resize(std::min(keys.size(), limit));
+  co_return keys;
+}
+
+Task<Result<proto::ScrubProgress>> FragmentStore::load_scrub_progress() {
+  return disk_.run([this] { return index_.get_scrub_progress(); });
+}
+
+Task<Result<void>> FragmentStore::store_scrub_progress(proto::ScrubProgress progress) {
+  QFS_CO_RETURN_IF_ERROR(check_health());
+  FragmentIndex::Batch batch;
+  batch.put_scrub_progress(progress);
+  const Result<void> result = co_await disk_.run([&] { return index_.commit_batch(batch); });
+  if (!result) record_failure(result.error());
+  co_return result;
+}
+
+}  // namespace quorumfs

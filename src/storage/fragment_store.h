@@ -1,0 +1,147 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "io/journal.h"
+#include "storage/disk_space.h"
+#include "storage/fragment_cache.h"
+#include "storage/fragment_file.h"
+#include "storage/fragment_index.h"
+#include "storage/fragment_record.h"
+
+namespace quorumfs {
+
+// The fragments on one disk (docs/design/storage.md). After a failed write or sync, every
+// operation returns that error. Not thread-safe. It must outlive the tasks that it returns.
+class FragmentStore {
+ public:
+  using DamageHandler = std::function<void(SegmentId segment_id)>;
+
+  // Formats an empty disk or recovers a used one. `disk_index` labels messages and metrics.
+  // `damage_handler` is called after corrupt blocks were dropped. Blocks.
+  // Errors: kUnsupportedVersion; kInvalidArgument if the disk belongs to another node.
+  static Result<std::unique_ptr<FragmentStore>> open(Runtime& runtime, Disk& disk,
+                                                     size_t disk_index, NodeId node_id,
+                                                     const StorageOptions& options,
+                                                     DamageHandler damage_handler);
+
+  // Returns null unless the fragment is in memory.
+  FragmentPointer find_loaded_fragment(FragmentKey key);
+  // Returns one fragment per key. Those that the disk does not hold have no ranges.
+  Task<Result<std::vector<FragmentPointer>>> load_fragments(std::vector<FragmentKey> keys);
+
+  // Succeeds once the non-empty `bytes` are on stable storage. Bytes that are present already are
+  // compared and kept. Suspends before it adds the bytes only if some are present.
+  // Errors: kConflict (another value is present), kNoSpace and kOverloaded, with nothing stored;
+  // those of wait_until_durable().
+  Task<Result<void>> write_bytes(FragmentPointer fragment, uint64_t offset, Buffer bytes,
+                                 SpaceClass space_class, Deadline deadline);
+  // Errors: kDeadlineExceeded (the write is not cancelled); kAborted if `range` was dropped.
+  Task<Result<void>> wait_until_durable(Fragment& fragment, Range range, Deadline deadline);
+  // Takes as long as a small write and fails like one, but stores nothing.
+  Task<Result<void>> probe_write_path(SpaceClass space_class, Deadline deadline);
+  RangeSet get_durable_ranges(const Fragment& fragment) const;
+
+  // Returns the verified concatenation of `ranges`.
+  // Errors: kRangeMissing; kCorruption, after the damaged blocks were dropped.
+  Task<Result<Buffer>> read_ranges(FragmentPointer fragment, RangeSet ranges, CacheMode cache_mode);
+
+  // Succeeds once the deletion is durable and the files are removed. Idempotent.
+  Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys);
+  // Removes the files that a crash has left for fragments without ranges.
+  Task<Result<void>> remove_orphaned_files();
+  // Returns the first `limit` fragments of the segments `first` to `last`, in order.
+  Task<Result<std::vector<FragmentKey>>> list_fragments(SegmentId first, SegmentId last,
+                                                        size_t limit);
+
+  Task<Result<proto::ScrubProgress>> load_scrub_progress();
+  Task<Result<void>> store_scrub_progress(proto::ScrubProgress progress);
+
+  const DiskSpace& get_space() const { return space_; }
+  size_t get_cached_fragment_count() const { return cache_.get_size(); }
+  const std::optional<Error>& get_failure() const {
+    return failure_ ? failure_ : journal_->get_failure();
+  }
+
+ private:
+  using RecordKind = FragmentRecordHeader::Kind;
+
+  FragmentStore(Runtime& runtime, Disk& disk, size_t disk_index, const StorageOptions& options,
+                std::unique_ptr<KeyValueStore> key_value_store, DamageHandler damage_handler);
+
+  // fragment_store.cpp
+  Result<void> check_health() const;
+  void record_failure(const Error& error);
+  void mark_dirty(const FragmentPointer& fragment);
+  uint64_t append_record(RecordKind kind, FragmentKey key, Range range,
+                         std::string_view bytes = {});
+  void forget_blocks(const FragmentPointer& fragment, Range blocks);
+  void drop_blocks(const FragmentPointer& fragment, Range blocks);
+  void drop_damaged_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
+  Task<Result<void>> remove_unused_files(std::vector<FragmentPointer> fragments);
+
+  // fragment_store_write.cpp
+  Task<Result<void>> compare_present_bytes(FragmentPointer fragment, DataPiece piece);
+  Result<void> check_admission(uint64_t length, SpaceClass space_class) const;
+  void add_pending_bytes(const FragmentPointer& fragment, uint64_t offset, const Buffer& bytes);
+  void store_new_bytes(const FragmentPointer& fragment, uint64_t offset, const Buffer& bytes);
+  void journal_bytes(Fragment& fragment, uint64_t offset, std::string_view bytes);
+  Task<void> run_direct_writer(FragmentPointer fragment);
+
+  // fragment_store_checkpoint.cpp
+  void request_checkpoint();
+  Task<void> watch_journal();
+  Task<void> run_checkpoints();
+  Task<Result<void>> write_checkpoint();
+  Task<Result<bool>> store_snapshots(std::span<const FragmentPointer> fragments,
+                                     std::span<const FragmentSnapshot> snapshots,
+                                     FragmentIndex::Batch& batch);
+  Task<void> measure_free_space();
+
+  // fragment_store_recovery.cpp
+  Result<void> recover(NodeId node_id);
+  Result<void> replay_record(const JournalRecord& record, std::set<FragmentKey>& synced_files);
+  Result<void> replay_direct_write(const FragmentPointer& fragment, Range blocks,
+                                   std::set<FragmentKey>& synced_files);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  size_t disk_index_;
+  StorageOptions options_;
+  DamageHandler damage_handler_;
+  FragmentIndex index_;
+  std::unique_ptr<Journal> journal_;
+  proto::StorageDiskState disk_state_;
+  DiskSpace space_{options_};
+  FragmentCache cache_;
+  std::optional<Error> failure_;
+
+  // The fragments that differ from their rows in the index.
+  std::vector<FragmentPointer> dirty_fragments_;
+  // Bytes of the direct writes that are queued or running.
+  uint64_t direct_write_bytes_ = 0;
+  // DiskSpace::get_added_bytes() at the start of the last checkpoint, and of the last successful
+  // one.
+  uint64_t checkpoint_start_bytes_ = 0;
+  uint64_t checkpointed_bytes_ = 0;
+  bool is_checkpoint_requested_ = false;
+  // Why the last checkpoint failed. Writes are refused with it until a retry succeeds.
+  std::optional<Error> checkpoint_error_;
+  WaitQueue checkpoint_wakeup_;
+  WaitQueue checkpoint_finished_;
+  // Excludes the removal of files while a checkpoint writes to files.
+  Semaphore file_mutex_{1};
+
+  prometheus::Counter& journaled_bytes_counter_;
+  prometheus::Counter& direct_bytes_counter_;
+  prometheus::Counter& damaged_blocks_counter_;
+  prometheus::Histogram& checkpoint_histogram_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,103 @@
+// Startup: reads the index rows of the fragments that the journal mentions, and no others.
+#include <cstring>
+
+#include "common/log.h"
+#include "storage/fragment_store.h"
+
+namespace quorumfs {
+namespace {
+
+bool is_record_valid(const FragmentRecordHeader& header, size_t data_length) {
+  using Kind = FragmentRecordHeader::Kind;
+  const Range range{header.begin, header.end};
+  if (range.begin >= range.end || range.end > kWholeFragment.end) return false;
+  if (header.shard_index >= kShardCount) return false;
+  if (header.kind == Kind::kData) return data_length == range.get_length();
+  return (header.kind == Kind::kDirectWrite || header.kind == Kind::kDrop) &&
+         range == get_overlapping_blocks(range);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FragmentStore>> FragmentStore::open(Runtime& runtime, Disk& disk,
+                                                           size_t disk_index, NodeId node_id,
+                                                           const StorageOptions& options,
+                                                           DamageHandler damage_handler) {
+  QFS_RETURN_IF_ERROR(create_storage_directories(disk));
+  QFS_ASSIGN_OR_RETURN(auto key_value_store, disk.open_key_value_store("storage/index"));
+  std::unique_ptr<FragmentStore> store(new FragmentStore(
+      runtime, disk, disk_index, options, std::move(key_value_store), std::move(damage_handler)));
+  QFS_RETURN_IF_ERROR(store->recover(node_id));
+  store->tasks_.spawn(store->run_checkpoints());
+  store->tasks_.spawn(store->watch_journal());
+  return store;
+}
+
+Result<void> FragmentStore::recover(NodeId node_id) {
+  QFS_ASSIGN_OR_RETURN(disk_state_, index_.load_or_format(node_id));
+  space_.set_totals(disk_state_.used_bytes(), disk_state_.fragment_count());
+  std::set<FragmentKey> synced_files;
+  QFS_ASSIGN_OR_RETURN(journal_,
+                       Journal::open(runtime_, disk_, "storage/journal", options_.journal_bytes,
+                                     [&](const JournalRecord& record) {
+                                       return replay_record(record, synced_files);
+                                     }));
+  QFS_ASSIGN_OR_RETURN(const DiskUsage usage, disk_.get_usage());
+  space_.set_file_system_free_bytes(usage.available_bytes, 0);
+  if (!dirty_fragments_.empty()) request_checkpoint();
+  return {};
+}
+
+Result<void> FragmentStore::replay_record(const JournalRecord& record,
+                                          std::set<FragmentKey>& synced_files) {
+  if (record.follows_gap) {
+    QFS_LOG_WARNING("disk {}: journal is corrupt before record {}; its shards will be rebuilt",
+                    disk_index_, record.sequence);
+  }
+  if (record.bytes.empty()) return {};
+  FragmentRecordHeader header;
+  if (record.bytes.size() >= sizeof header)
+    std::memcpy(&header, record.bytes.data(), sizeof header);
+  if (!is_record_valid(header, record.bytes.size() - sizeof header)) {
+    return make_error(ErrorCode::kCorruption, "record {} of {} bytes is malformed", record.sequence,
+                      record.bytes.size());
+  }
+  const FragmentPointer fragment = cache_.get_or_insert({header.segment_id, header.shard_index});
+  if (!fragment->is_loaded()) {
+    QFS_ASSIGN_OR_RETURN(RangeSet ranges, index_.get_ranges(fragment->get_key()));
+    fragment->load_stored_ranges(std::move(ranges));
+  }
+  const Range range{header.begin, header.end};
+  if (header.kind == RecordKind::kDirectWrite)
+    return replay_direct_write(fragment, range, synced_files);
+  if (header.kind == RecordKind::kDrop) {
+    forget_blocks(fragment, range);
+    return {};
+  }
+  for (const Range& part : RangeSet(range).get_difference(fragment->get_ranges())) {
+    add_pending_bytes(fragment, part.begin,
+                      Buffer::copy_from(record.bytes.substr(
+                          sizeof header + (part.begin - range.begin), part.get_length())));
+  }
+  return {};
+}
+
+Result<void> FragmentStore::replay_direct_write(const FragmentPointer& fragment, Range blocks,
+                                                std::set<FragmentKey>& synced_files) {
+  if (fragment->get_file_blocks().contains(blocks)) return {};
+  if (synced_files.insert(fragment->get_key()).second) {
+    QFS_RETURN_IF_ERROR(sync_fragment_file(disk_, fragment->get_key()));
+  }
+  RangeSet damaged_blocks;
+  FragmentFileReader reader(disk_, fragment->get_key(), CacheMode::kBypassPageCache);
+  QFS_RETURN_IF_ERROR(reader.read_blocks(blocks, [](Range, const char*) {}, damaged_blocks));
+  const RangeSet intact_blocks = RangeSet(blocks).get_difference(damaged_blocks);
+  if (intact_blocks.empty()) return {};
+  space_.record_growth(intact_blocks.get_difference(fragment->get_ranges()).get_total_length(),
+                       fragment->get_ranges().empty());
+  fragment->add_file_blocks(intact_blocks);
+  mark_dirty(fragment);
+  return {};
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,192 @@
+// The write path: small shards go to the journal, and large ones directly to their files.
+#include <algorithm>
+
+#include "storage/fragment_store.h"
+
+namespace quorumfs {
+namespace {
+
+// Bounds the cost of updating a fragment's range set, and the size of its row.
+constexpr size_t kMaxRangeCount = 1 << 16;
+// Bounds the directly written bytes that a restart has to verify.
+constexpr uint64_t kMaxBytesBetweenCheckpoints = 512 << 20;
+
+Result<void> check_range_count(const Fragment& fragment, Range range) {
+  const RangeSet& ranges = fragment.get_ranges();
+  if (ranges.get_ranges().size() >= kMaxRangeCount &&
+      ranges.get_intersection({std::max<uint64_t>(range.begin, 1) - 1, range.end + 1}).empty()) {
+    return make_error(ErrorCode::kOverloaded, "fragment {} has the maximum of {} separate ranges",
+                      format_fragment_key(fragment.get_key()), kMaxRangeCount);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<void>> FragmentStore::write_bytes(FragmentPointer fragment, uint64_t offset,
+                                              Buffer bytes, SpaceClass space_class,
+                                              Deadline deadline) {
+  const Range range{offset, offset + bytes.size()};
+  if (fragment->get_ranges().get_intersection(range).empty()) {
+    QFS_CO_RETURN_IF_ERROR(check_admission(bytes.size(), space_class));
+    QFS_CO_RETURN_IF_ERROR(check_range_count(*fragment, range));
+    store_new_bytes(fragment, offset, bytes);
+  } else {
+    QFS_CO_RETURN_IF_ERROR(co_await compare_present_bytes(fragment, {offset, bytes}));
+    const RangeSet new_ranges = RangeSet(range).get_difference(fragment->get_ranges());
+    if (!new_ranges.empty()) {
+      QFS_CO_RETURN_IF_ERROR(check_admission(new_ranges.get_total_length(), space_class));
+    }
+    for (const Range& part : new_ranges) {
+      // A slice would keep all of `bytes` in memory.
+      store_new_bytes(
+          fragment, part.begin,
+          Buffer::copy_from(bytes.get_view().substr(part.begin - offset, part.get_length())));
+    }
+  }
+  co_return co_await wait_until_durable(*fragment, range, deadline);
+}
+
+// On success, all bytes in the range of `piece` that the fragment holds now are equal to it.
+Task<Result<void>> FragmentStore::compare_present_bytes(FragmentPointer fragment, DataPiece piece) {
+  RangeSet equal_ranges;
+  while (true) {
+    const RangeSet ranges =
+        fragment->get_ranges().get_intersection(piece.get_range()).get_difference(equal_ranges);
+    if (ranges.empty()) co_return Result<void>();
+    const Result<Buffer> present = co_await read_ranges(fragment, ranges, CacheMode::kUsePageCache);
+    // The damaged blocks were dropped, so `piece` replaces them.
+    if (has_error(present, ErrorCode::kCorruption)) continue;
+    if (has_error(present, ErrorCode::kRangeMissing)) continue;
+    if (!present) co_return Failure(present.error());
+    std::string_view remaining_bytes = present->get_view();
+    for (const Range& range : ranges) {
+      if (!remaining_bytes.starts_with(
+              piece.bytes.get_view().substr(range.begin - piece.offset, range.get_length()))) {
+        co_return make_error(ErrorCode::kConflict,
+                             "fragment {} holds another value in bytes [{}, {})",
+                             format_fragment_key(fragment->get_key()), range.begin, range.end);
+      }
+      remaining_bytes.remove_prefix(range.get_length());
+    }
+    equal_ranges.add(ranges);
+  }
+}
+
+Task<Result<void>> FragmentStore::probe_write_path(SpaceClass space_class, Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(check_admission(0, space_class));
+  co_return co_await journal_->wait_until_durable(journal_->append_record({}), deadline);
+}
+
+Result<void> FragmentStore::check_admission(uint64_t length, SpaceClass space_class) const {
+  QFS_RETURN_IF_ERROR(check_health());
+  if (checkpoint_error_) return Failure(*checkpoint_error_);
+  if (!space_.has_space(length, space_class)) {
+    return make_error(ErrorCode::kNoSpace, "disk {} is full: {} of {} bytes are used", disk_index_,
+                      space_.get_used_bytes(), space_.get_capacity_bytes());
+  }
+  const uint64_t queued_bytes = journal_->get_queued_bytes() + direct_write_bytes_;
+  if (queued_bytes >= options_.max_queued_bytes) {
+    return make_error(ErrorCode::kOverloaded, "disk {} has {} bytes queued, the limit is {}",
+                      disk_index_, queued_bytes, options_.max_queued_bytes);
+  }
+  return {};
+}
+
+void FragmentStore::add_pending_bytes(const FragmentPointer& fragment, uint64_t offset,
+                                      const Buffer& bytes) {
+  space_.record_growth(bytes.size(), fragment->get_ranges().empty());
+  fragment->add_pending_bytes(offset, bytes);
+  mark_dirty(fragment);
+}
+
+void FragmentStore::store_new_bytes(const FragmentPointer& fragment, uint64_t offset,
+                                    const Buffer& bytes) {
+  add_pending_bytes(fragment, offset, bytes);
+  const Range range{offset, offset + bytes.size()};
+  const bool is_direct = options_.min_direct_write_bytes != 0 &&
+                         bytes.size() >= options_.min_direct_write_bytes &&
+                         !fragment->is_file_being_removed;
+  // The blocks include one that this shard shares with a pending neighbour, so that consecutive
+  // shards write consecutive pages.
+  const Range blocks = is_direct ? fragment->get_pending_blocks(range) : Range{};
+  if (blocks.get_length() == 0) {
+    journal_bytes(*fragment, offset, bytes.get_view());
+    return;
+  }
+
+  const Range direct{std::max(range.begin, blocks.begin), std::min(range.end, blocks.end)};
+  journal_bytes(*fragment, offset, bytes.get_view().substr(0, direct.begin - offset));
+  journal_bytes(*fragment, direct.end, bytes.get_view().substr(direct.end - offset));
+  fragment->add_journal_dependency(
+      direct, append_record(RecordKind::kDirectWrite, fragment->get_key(), blocks),
+      journal_->get_durable_sequence());
+  fragment->queue_direct_write(blocks, direct);
+  direct_write_bytes_ += blocks.get_length();
+  direct_bytes_counter_.Increment(static_cast<double>(direct.get_length()));
+  if (!std::exchange(fragment->is_direct_writer_running, true)) {
+    tasks_.spawn(run_direct_writer(fragment));
+  }
+  if (space_.get_added_bytes() - checkpoint_start_bytes_ >= kMaxBytesBetweenCheckpoints) {
+    request_checkpoint();
+  }
+}
+
+void FragmentStore::journal_bytes(Fragment& fragment, uint64_t offset, std::string_view bytes) {
+  journaled_bytes_counter_.Increment(static_cast<double>(bytes.size()));
+  const size_t max_length = journal_->get_max_record_bytes() - sizeof(FragmentRecordHeader);
+  for (size_t begin = 0; begin < bytes.size(); begin += max_length) {
+    const std::string_view part = bytes.substr(begin, max_length);
+    const Range range{offset + begin, offset + begin + part.size()};
+    fragment.add_journal_dependency(
+        range, append_record(RecordKind::kData, fragment.get_key(), range, part),
+        journal_->get_durable_sequence());
+  }
+}
+
+// The shards that arrive during one write share the next write and its sync.
+Task<void> FragmentStore::run_direct_writer(FragmentPointer fragment) {
+  const FragmentKey key = fragment->get_key();
+  while (!fragment->get_queued_blocks().empty() && !get_failure()) {
+    const DirectWrite write = fragment->take_direct_write();
+    const uint64_t drop_count = fragment->get_drop_count();
+    const bool is_new_file = fragment->get_file_blocks().empty();
+    const Result<void> result = co_await disk_.run(
+        [&] { return write_fragment_blocks(disk_, key, write.blocks, write.pieces, is_new_file); });
+    direct_write_bytes_ -= write.blocks.get_total_length();
+    if (result && fragment->get_drop_count() == drop_count) {
+      fragment->add_file_blocks(write.blocks);
+    } else if (result || is_retryable_write_error(result.error())) {
+      // The bytes are still pending, so a checkpoint makes them durable.
+      request_checkpoint();
+    } else {
+      record_failure(result.error());
+    }
+  }
+  fragment->is_direct_writer_running = false;
+}
+
+Task<Result<void>> FragmentStore::wait_until_durable(Fragment& fragment, Range range,
+                                                     Deadline deadline) {
+  const Result<void> result =
+      co_await journal_->wait_until_durable(fragment.get_last_journal_dependency(), deadline);
+  if (journal_->get_failure()) record_failure(*journal_->get_failure());
+  QFS_CO_RETURN_IF_ERROR(check_health());
+  QFS_CO_RETURN_IF_ERROR(result);
+  while (!fragment.get_unjournaled_ranges().get_intersection(range).empty()) {
+    if (!co_await fragment.get_progress_queue().wait(deadline)) {
+      co_return make_error(ErrorCode::kDeadlineExceeded,
+                           "bytes [{}, {}) of fragment {} were not durable at the deadline",
+                           range.begin, range.end, format_fragment_key(fragment.get_key()));
+    }
+    QFS_CO_RETURN_IF_ERROR(check_health());
+  }
+  if (!fragment.get_ranges().contains(range) ||
+      (fragment.get_drop_count() != 0 && !get_durable_ranges(fragment).contains(range))) {
+    co_return make_error(ErrorCode::kAborted, "bytes [{}, {}) of fragment {} were dropped",
+                         range.begin, range.end, format_fragment_key(fragment.get_key()));
+  }
+  co_return Result<void>();
+}
+
+}  // namespace quorumfs

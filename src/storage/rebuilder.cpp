@@ -1,0 +1,90 @@
+#include "storage/rebuilder.h"
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+constexpr uint64_t kPieceLength = 1 << 20;
+constexpr size_t kMaxRangesPerPiece = 1024;
+// Limits on the total length of the pieces in progress. Their sources use ten times as much memory.
+constexpr uint64_t kBackfillLengthLimit = 8 * kPieceLength;
+constexpr uint64_t kRepairLengthLimit = 4 * kPieceLength;
+constexpr uint64_t kMinChargedLength = 32 << 10;
+
+prometheus::Counter& get_bytes_counter(Runtime& runtime, const std::string& rebuild_class) {
+  return runtime.get_metrics().get_counter("storage_rebuilt_bytes_total",
+                                           "Bytes that were decoded or copied from other nodes.",
+                                           {{"class", rebuild_class}});
+}
+
+Failure make_deadline_error(FragmentKey key, const RangeSet& piece) {
+  return make_error(ErrorCode::kDeadlineExceeded,
+                    "rebuild of fragment {} reached its deadline at offset {}",
+                    format_fragment_key(key), piece.begin()->begin);
+}
+
+}  // namespace
+
+Rebuilder::Rebuilder(Runtime& runtime, DiskSet& disks, uint64_t repair_bytes_per_second)
+    : runtime_(runtime),
+      disks_(disks),
+      repair_rate_limiter_(runtime, repair_bytes_per_second),
+      backfill_memory_(kBackfillLengthLimit),
+      repair_memory_(kRepairLengthLimit),
+      backfill_bytes_counter_(get_bytes_counter(runtime, "backfill")),
+      repair_bytes_counter_(get_bytes_counter(runtime, "repair")) {}
+
+Task<Result<void>> Rebuilder::rebuild_fragment(FragmentKey key, RangeSet ranges,
+                                               SourceReader sources, RebuildClass rebuild_class,
+                                               Deadline deadline) {
+  QFS_CO_ASSIGN_OR_RETURN(LocatedFragment located, co_await disks_.locate_fragment(key));
+  Result<void> first_result;
+  for (const RangeSet& piece : split_ranges(ranges.get_difference(located.fragment->get_ranges()),
+                                            kPieceLength, kMaxRangesPerPiece)) {
+    Result<void> result = co_await rebuild_piece(key, piece, sources, rebuild_class, deadline);
+    if (!result && !has_error(result, ErrorCode::kRangeMissing)) co_return result;
+    if (first_result) first_result = std::move(result);
+  }
+  QFS_CO_RETURN_IF_ERROR(first_result);
+
+  // Bytes that a client sent may not be durable yet, and blocks may have been dropped meanwhile.
+  QFS_CO_ASSIGN_OR_RETURN(located, co_await disks_.locate_fragment(key));
+  for (const Range& range :
+       ranges.get_difference(located.store->get_durable_ranges(*located.fragment))) {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await located.store->wait_until_durable(*located.fragment, range, deadline));
+  }
+  co_return Result<void>();
+}
+
+Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, const RangeSet& piece,
+                                            SourceReader& sources, RebuildClass rebuild_class,
+                                            Deadline deadline) {
+  const bool is_repair = rebuild_class == RebuildClass::kRepair;
+  const uint64_t length = piece.get_total_length();
+  if (is_repair && !co_await repair_rate_limiter_.acquire_bytes(length, deadline)) {
+    co_return make_deadline_error(key, piece);
+  }
+  const auto permit = co_await (is_repair ? repair_memory_ : backfill_memory_)
+                          .acquire(std::max(length, kMinChargedLength), deadline);
+  if (!permit || runtime_.get_time() >= deadline) co_return make_deadline_error(key, piece);
+  QFS_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await sources.read_ranges(piece, deadline));
+
+  std::vector<Task<Result<void>>> writes;
+  size_t offset = 0;
+  for (const Range& range : piece) {
+    writes.push_back(disks_.write_bytes(key, range.begin,
+                                        bytes.get_slice(offset, range.get_length()),
+                                        SpaceClass::kReserve, deadline));
+    offset += range.get_length();
+  }
+  for (const Result<void>& write_result : co_await run_all(std::move(writes))) {
+    QFS_CO_RETURN_IF_ERROR(write_result);
+  }
+  (is_repair ? repair_bytes_counter_ : backfill_bytes_counter_)
+      .Increment(static_cast<double>(length));
+  co_return Result<void>();
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "storage/disk_set.h"
+#include "storage/rate_limiter.h"
+#include "storage/source_reader.h"
+
+namespace quorumfs {
+
+enum class RebuildClass { kBackfill, kRepair };
+
+// Stores missing ranges of this node's fragments, piece by piece, with bounded memory. Backfill and
+// repair have separate limits, so repair never delays backfill.
+class Rebuilder {
+ public:
+  Rebuilder(Runtime& runtime, DiskSet& disks, uint64_t repair_bytes_per_second);
+
+  // Succeeds once all of `ranges` is durable. Fetches only the bytes that are missing, and keeps
+  // the finished pieces after an error, so a retry continues. A piece that the sources lack does
+  // not stop the others.
+  // Errors: kDeadlineExceeded; those of SourceReader::read_ranges() and DiskSet::write_bytes().
+  Task<Result<void>> rebuild_fragment(FragmentKey key, RangeSet ranges, SourceReader sources,
+                                      RebuildClass rebuild_class, Deadline deadline);
+
+ private:
+  Task<Result<void>> rebuild_piece(FragmentKey key, const RangeSet& piece, SourceReader& sources,
+                                   RebuildClass rebuild_class, Deadline deadline);
+
+  Runtime& runtime_;
+  DiskSet& disks_;
+  RateLimiter repair_rate_limiter_;
+  Semaphore backfill_memory_;
+  Semaphore repair_memory_;
+  prometheus::Counter& backfill_bytes_counter_;
+  prometheus::Counter& repair_bytes_counter_;
+};
+
+}  // namespace quorumfs

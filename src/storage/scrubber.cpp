@@ -1,0 +1,107 @@
+#include "storage/scrubber.h"
+
+#include "common/log.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kListingLimit = 64;
+constexpr uint64_t kReadLength = 512 << 10;
+constexpr size_t kMaxRangesPerRead = 64;
+// Charged at least for each read, as the cost of a seek.
+constexpr uint64_t kMinChargedLength = 64 << 10;
+constexpr Duration kProgressInterval = 1min;
+constexpr Duration kRetryInterval = 1min;
+
+class Scrubber {
+ public:
+  Scrubber(Runtime& runtime, FragmentStore& store, RateLimiter& rate_limiter)
+      : runtime_(runtime),
+        store_(store),
+        rate_limiter_(rate_limiter),
+        bytes_counter_(runtime.get_metrics().get_counter("storage_scrubbed_bytes_total",
+                                                         "Bytes that the scrubber has read.")),
+        pass_counter_(runtime.get_metrics().get_counter("storage_scrub_passes_total",
+                                                        "Completed scrub passes over a disk.")) {}
+
+  Task<Result<void>> run_next_pass(Duration interval) {
+    QFS_CO_ASSIGN_OR_RETURN(progress_, co_await store_.load_scrub_progress());
+    if (!progress_.is_pass_running()) {
+      // The wall clock can jump, which at worst shortens the wait.
+      const Duration elapsed(runtime_.get_wall_time_ns() - progress_.pass_start_time_ns());
+      co_await runtime_.sleep_for(interval - std::clamp(elapsed, Duration(0), interval));
+      progress_.set_pass_start_time_ns(runtime_.get_wall_time_ns());
+      progress_.set_is_pass_running(true);
+      progress_.set_next_segment_id(0);
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await scrub_remaining_fragments());
+    QFS_CO_RETURN_IF_ERROR(co_await store_.remove_orphaned_files());
+    pass_counter_.Increment();
+    progress_.set_is_pass_running(false);
+    co_return co_await store_.store_scrub_progress(progress_);
+  }
+
+ private:
+  Task<Result<void>> scrub_remaining_fragments() {
+    TimePoint next_store_time = runtime_.get_time() + kProgressInterval;
+    while (true) {
+      QFS_CO_ASSIGN_OR_RETURN(
+          const std::vector<FragmentKey> keys,
+          co_await store_.list_fragments(progress_.next_segment_id(), UINT64_MAX, kListingLimit));
+      for (const FragmentKey key : keys) {
+        progress_.set_next_segment_id(key.segment_id);
+        if (runtime_.get_time() >= next_store_time) {
+          QFS_CO_RETURN_IF_ERROR(co_await store_.store_scrub_progress(progress_));
+          next_store_time = runtime_.get_time() + kProgressInterval;
+        }
+        QFS_CO_RETURN_IF_ERROR(co_await scrub_fragment(key));
+      }
+      if (keys.size() < kListingLimit) co_return Result<void>();
+    }
+  }
+
+  Task<Result<void>> scrub_fragment(FragmentKey key) {
+    QFS_CO_ASSIGN_OR_RETURN(const auto fragments, co_await store_.load_fragments({key}));
+    const FragmentPointer& fragment = fragments.front();
+    for (const RangeSet& part :
+         split_ranges(fragment->get_ranges(), kReadLength, kMaxRangesPerRead)) {
+      const RangeSet ranges = fragment->get_ranges().get_intersection(part);
+      if (ranges.empty()) continue;
+      const Result<Buffer> bytes =
+          co_await store_.read_ranges(fragment, ranges, CacheMode::kBypassPageCache);
+      if (!bytes && !has_error(bytes, ErrorCode::kCorruption) &&
+          !has_error(bytes, ErrorCode::kRangeMissing)) {
+        QFS_LOG_WARNING("cannot scrub fragment {}: {}", format_fragment_key(key),
+                        format_error(bytes.error()));
+        break;
+      }
+      bytes_counter_.Increment(static_cast<double>(ranges.get_total_length()));
+      co_await rate_limiter_.acquire_bytes(std::max(ranges.get_total_length(), kMinChargedLength));
+    }
+    co_return Result<void>();
+  }
+
+  Runtime& runtime_;
+  FragmentStore& store_;
+  RateLimiter& rate_limiter_;
+  proto::ScrubProgress progress_;
+  prometheus::Counter& bytes_counter_;
+  prometheus::Counter& pass_counter_;
+};
+
+}  // namespace
+
+Task<void> run_scrubber(Runtime& runtime, FragmentStore& store, RateLimiter& rate_limiter,
+                        Duration interval) {
+  Scrubber scrubber(runtime, store, rate_limiter);
+  // Leaves the disk to recovery and backfill after a start.
+  co_await runtime.sleep_for(runtime.add_jitter(std::min<Duration>(interval, 10min)));
+  while (!store.get_failure()) {
+    if (const Result<void> result = co_await scrubber.run_next_pass(interval); !result) {
+      QFS_LOG_WARNING("scrub pass was interrupted: {}", format_error(result.error()));
+      co_await runtime.sleep_for(kRetryInterval);
+    }
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,320 @@
+#include "storage/storage_service.h"
+
+#include "common/log.h"
+#include "storage/batches.h"
+#include "storage/disk_set.h"
+#include "storage/methods.h"
+#include "storage/rebuilder.h"
+#include "storage/scrubber.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kMaxListingLimit = 10'000;
+constexpr size_t kMaxFragmentsPerRequest = 100'000;
+constexpr int kMaxSourceCount = 64;
+constexpr size_t kLookupBatchSize = 256;
+// A bound takes at most 5 bytes, so the ranges of a response fit in one message.
+constexpr size_t kMaxResponseRangeCount = 1 << 20;
+constexpr Duration kMetricsInterval = 5s;
+
+Result<void> validate_options(const StorageOptions& options, size_t disk_count) {
+  const auto refuse = [](std::string_view key, auto value, std::string_view expected) {
+    return make_error(ErrorCode::kInvalidArgument, "storage.{} is {}, expected {}", key, value,
+                      expected);
+  };
+  if (disk_count == 0) return make_error(ErrorCode::kInvalidArgument, "storage role has no disk");
+  if (options.journal_bytes < kMinJournalBytes || options.journal_bytes > kMaxJournalBytes) {
+    return refuse("journal_bytes", options.journal_bytes,
+                  fmt::format("{} to {}", kMinJournalBytes, kMaxJournalBytes));
+  }
+  if (options.checkpoint_interval < 1ms) {
+    return refuse("checkpoint_interval_ms", options.checkpoint_interval / 1ms, "at least 1");
+  }
+  if (options.scrub_interval < 1ms) {
+    return refuse("scrub_interval_ms", options.scrub_interval / 1ms, "at least 1");
+  }
+  if (options.max_queued_bytes == 0) return refuse("max_queued_bytes", 0, "at least 1");
+  if (!(options.reserved_percent >= 0 && options.reserved_percent <= 50)) {
+    return refuse("reserved_percent", options.reserved_percent, "0 to 50");
+  }
+  return {};
+}
+
+// `message` is a FragmentId, or a request with the same two fields.
+template <typename Message>
+Result<FragmentKey> parse_key(const Message& message) {
+  if (message.shard_index() >= kShardCount) {
+    return make_error(ErrorCode::kInvalidArgument, "shard_index is {}, expected below {}",
+                      message.shard_index(), kShardCount);
+  }
+  return FragmentKey{message.segment_id(), static_cast<uint8_t>(message.shard_index())};
+}
+
+Result<std::vector<FragmentKey>> parse_keys(
+    const google::protobuf::RepeatedPtrField<proto::FragmentId>& fragments) {
+  if (static_cast<size_t>(fragments.size()) > kMaxFragmentsPerRequest) {
+    return make_error(ErrorCode::kInvalidArgument, "request names {} fragments, the limit is {}",
+                      fragments.size(), kMaxFragmentsPerRequest);
+  }
+  std::vector<FragmentKey> keys(fragments.size());
+  for (int i = 0; i < fragments.size(); ++i) {
+    QFS_ASSIGN_OR_RETURN(keys[i], parse_key(fragments[i]));
+  }
+  return keys;
+}
+
+Result<RangeSet> parse_ranges(const proto::RangeList& list) {
+  QFS_ASSIGN_OR_RETURN(RangeSet ranges, RangeSet::from_proto(list));
+  if (!ranges.empty() && ranges.get_ranges().back().end > kMaxFragmentLength) {
+    return make_error(ErrorCode::kInvalidArgument, "range ends at offset {}, the limit is {}",
+                      ranges.get_ranges().back().end, kMaxFragmentLength);
+  }
+  return ranges;
+}
+
+class DiskStorageService final : public StorageService {
+ public:
+  DiskStorageService(Runtime& runtime, RpcClient& client, ClusterView& view,
+                     const StorageOptions& options)
+      : runtime_(runtime),
+        client_(client),
+        view_(view),
+        options_(options),
+        first_incarnation_(runtime.get_random() | 1),
+        disks_(runtime),
+        rebuilder_(runtime, disks_, options.repair_bytes_per_second),
+        scrub_rate_limiter_(runtime, options.scrub_bytes_per_second),
+        write_counter_(runtime.get_metrics().get_counter("storage_shard_writes_total",
+                                                         "Shard writes that were acknowledged.")),
+        failed_write_counter_(runtime.get_metrics().get_counter(
+            "storage_failed_shard_writes_total", "Shard writes that were refused or failed.")),
+        read_bytes_counter_(runtime.get_metrics().get_counter("storage_read_bytes_total",
+                                                              "Bytes that reads returned.")),
+        tasks_(runtime) {}
+
+  Result<void> open_disks(NodeId node_id, const std::vector<Disk*>& disks) {
+    disk_count_ = disks.size();
+    std::optional<Error> first_error;
+    for (size_t i = 0; i < disks.size(); ++i) {
+      auto store = FragmentStore::open(runtime_, *disks[i], i, node_id, options_,
+                                       [this](SegmentId id) { damage_handler_(id); });
+      if (store) {
+        disks_.add_store(std::move(*store));
+        continue;
+      }
+      Error error{store.error().code, fmt::format("storage disk {}: {}", i, store.error().message)};
+      if (error.code == ErrorCode::kUnsupportedVersion ||
+          error.code == ErrorCode::kInvalidArgument) {
+        return Failure(std::move(error));
+      }
+      QFS_LOG_ERROR("{}", format_error(error));
+      if (!first_error) first_error = std::move(error);
+    }
+    if (disks_.get_stores().empty()) return Failure(*first_error);
+    return {};
+  }
+
+  void start(RpcServer& server) {
+    register_method(server, kWriteShard, &DiskStorageService::handle_write);
+    register_method(server, kReadFragment, &DiskStorageService::handle_read);
+    register_method(server, kGetDurableRanges, &DiskStorageService::handle_get_durable_ranges);
+    register_method(server, kRebuildFragment, &DiskStorageService::handle_rebuild);
+    register_method(server, kDeleteFragments, &DiskStorageService::handle_delete);
+    register_method(server, kListFragments, &DiskStorageService::handle_list);
+    tasks_.spawn(publish_metrics());
+    if (options_.scrub_bytes_per_second == 0) return;
+    for (const auto& store : disks_.get_stores()) {
+      tasks_.spawn(run_scrubber(runtime_, *store, scrub_rate_limiter_, options_.scrub_interval));
+    }
+  }
+
+  StorageStatus get_status() const override {
+    StorageStatus status{.disk_count = disk_count_, .failed_disk_count = disk_count_};
+    for (const auto& store : disks_.get_stores()) {
+      if (store->get_failure()) continue;
+      const DiskSpace& space = store->get_space();
+      --status.failed_disk_count;
+      status.capacity_bytes += space.get_capacity_bytes();
+      status.used_bytes += space.get_used_bytes();
+      status.available_bytes += space.get_available_bytes(SpaceClass::kClient);
+      status.fragment_count += space.get_fragment_count();
+    }
+    status.is_full = status.available_bytes == 0;
+    // The value stays odd, and so is never 0.
+    status.incarnation = first_incarnation_ + 2 * status.failed_disk_count;
+    return status;
+  }
+
+  void set_damage_handler(DamageHandler handler) override { damage_handler_ = std::move(handler); }
+
+ private:
+  template <typename Request, typename Response, typename Handler>
+  void register_method(RpcServer& server, Method<Request, Response> method, Handler handler) {
+    server.register_handler(method, std::bind_front(handler, this));
+  }
+
+  Task<Result<proto::Empty>> handle_write(proto::WriteShardRequest request,
+                                          RequestContext context) {
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
+    const size_t length = context.payload.size();
+    if (request.offset() > kMaxFragmentLength - length) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "shard of {} bytes at offset {} ends beyond offset {}", length,
+                           request.offset(), kMaxFragmentLength);
+    }
+    const auto space_class = request.may_use_reserve() ? SpaceClass::kReserve : SpaceClass::kClient;
+    const Result<void> result = co_await (
+        length == 0 ? disks_.probe_write_path(space_class, context.deadline)
+                    : disks_.write_bytes(key, request.offset(), std::move(context.payload),
+                                         space_class, context.deadline));
+    if (length > 0) (result ? write_counter_ : failed_write_counter_).Increment();
+    co_return result.map([] { return proto::Empty(); });
+  }
+
+  Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request,
+                                                   RequestContext context) {
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
+    QFS_CO_ASSIGN_OR_RETURN(RangeSet ranges, parse_ranges(request.ranges()));
+    const uint64_t length = ranges.get_total_length();
+    if (length > kMaxPayloadBytes) {
+      co_return make_error(ErrorCode::kInvalidArgument, "read of {} bytes exceeds the limit of {}",
+                           length, kMaxPayloadBytes);
+    }
+    const auto permit =
+        co_await read_memory_.acquire(std::max(length, kMinReadCharge), context.deadline);
+    if (!permit) {
+      co_return make_error(ErrorCode::kOverloaded,
+                           "reads of {} bytes were in progress until the deadline",
+                           kReadMemoryBytes);
+    }
+    QFS_CO_ASSIGN_OR_RETURN(LocatedFragment located, co_await disks_.locate_fragment(key));
+    QFS_CO_ASSIGN_OR_RETURN(Buffer bytes,
+                            co_await located.store->read_ranges(located.fragment, std::move(ranges),
+                                                                CacheMode::kUsePageCache));
+    read_bytes_counter_.Increment(static_cast<double>(length));
+    co_return Envelope<proto::Empty>{{}, std::move(bytes)};
+  }
+
+  Task<Result<proto::GetDurableRangesResponse>> handle_get_durable_ranges(
+      proto::GetDurableRangesRequest request, RequestContext) {
+    QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKey> keys, parse_keys(request.fragments()));
+    proto::GetDurableRangesResponse response;
+    size_t range_count = 0;
+    for (const auto& batch : split_into_batches(keys, kLookupBatchSize)) {
+      QFS_CO_ASSIGN_OR_RETURN(const std::vector<LocatedFragment> fragments,
+                              co_await disks_.locate_fragments(batch));
+      for (const LocatedFragment& located : fragments) {
+        const RangeSet ranges = located.store->get_durable_ranges(*located.fragment);
+        range_count += ranges.get_ranges().size();
+        if (range_count > kMaxResponseRangeCount) {
+          co_return make_error(ErrorCode::kTooLarge, "{} fragments have more than {} ranges",
+                               keys.size(), kMaxResponseRangeCount);
+        }
+        *response.add_ranges() = ranges.to_proto();
+      }
+    }
+    co_return response;
+  }
+
+  Task<Result<proto::Empty>> handle_rebuild(proto::RebuildFragmentRequest request,
+                                            RequestContext context) {
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
+    QFS_CO_ASSIGN_OR_RETURN(RangeSet ranges, parse_ranges(request.ranges()));
+    if (request.sources_size() > kMaxSourceCount) {
+      co_return make_error(ErrorCode::kInvalidArgument, "request has {} sources, the limit is {}",
+                           request.sources_size(), kMaxSourceCount);
+    }
+    QFS_CO_ASSIGN_OR_RETURN(SourceReader sources, SourceReader::create(client_, view_, key,
+                                                                       {request.sources().begin(),
+                                                                        request.sources().end()}));
+    QFS_CO_RETURN_IF_ERROR(co_await rebuilder_.rebuild_fragment(
+        key, std::move(ranges), std::move(sources),
+        request.is_repair() ? RebuildClass::kRepair : RebuildClass::kBackfill, context.deadline));
+    co_return proto::Empty();
+  }
+
+  Task<Result<proto::Empty>> handle_delete(proto::DeleteFragmentsRequest request, RequestContext) {
+    QFS_CO_ASSIGN_OR_RETURN(std::vector<FragmentKey> keys, parse_keys(request.fragments()));
+    QFS_CO_RETURN_IF_ERROR(co_await disks_.delete_fragments(std::move(keys)));
+    co_return proto::Empty();
+  }
+
+  Task<Result<proto::ListFragmentsResponse>> handle_list(proto::ListFragmentsRequest request,
+                                                         RequestContext) {
+    const PartitionId owner = request.owner_partition();
+    if (owner >= kMaxPartitionCount) {
+      co_return make_error(ErrorCode::kInvalidArgument, "owner_partition is {}, expected below {}",
+                           owner, kMaxPartitionCount);
+    }
+    const SegmentId first = std::max(request.start_segment_id(), make_segment_id(owner, 0, 0));
+    const SegmentId last = make_segment_id(owner, 0, 0) + (make_segment_id(1, 0, 0) - 1);
+    proto::ListFragmentsResponse response;
+    if (first > last) co_return response;
+    const size_t limit = request.limit() == 0 ? kMaxListingLimit
+                                              : std::min<size_t>(request.limit(), kMaxListingLimit);
+    // A page ends between segments, so that the next one can start after its last segment.
+    QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKey> keys,
+                            co_await disks_.list_fragments(first, last, limit + kShardCount));
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (i >= limit && keys[i].segment_id != keys[i - 1].segment_id) {
+        response.set_has_more(true);
+        break;
+      }
+      proto::FragmentId& fragment = *response.add_fragments();
+      fragment.set_segment_id(keys[i].segment_id);
+      fragment.set_shard_index(keys[i].shard_index);
+    }
+    co_return response;
+  }
+
+  Task<void> publish_metrics() {
+    const auto set_gauge = [this](const char* name, const char* help, uint64_t value) {
+      runtime_.get_metrics().get_gauge(name, help).Set(static_cast<double>(value));
+    };
+    while (true) {
+      const StorageStatus status = get_status();
+      set_gauge("storage_capacity_bytes", "Capacity of the working disks.", status.capacity_bytes);
+      set_gauge("storage_used_bytes", "Bytes in fragments.", status.used_bytes);
+      set_gauge("storage_available_bytes", "Space left for client writes.", status.available_bytes);
+      set_gauge("storage_fragments", "Number of stored fragments.", status.fragment_count);
+      set_gauge("storage_failed_disks", "Number of failed disks.", status.failed_disk_count);
+      co_await runtime_.sleep_for(kMetricsInterval);
+    }
+  }
+
+  static constexpr uint64_t kReadMemoryBytes = 4 * kMaxPayloadBytes;
+  static constexpr uint64_t kMinReadCharge = 64 << 10;
+
+  Runtime& runtime_;
+  RpcClient& client_;
+  ClusterView& view_;
+  StorageOptions options_;
+  uint64_t first_incarnation_;
+  uint32_t disk_count_ = 0;
+  DamageHandler damage_handler_ = [](SegmentId) {};
+  DiskSet disks_;
+  Rebuilder rebuilder_;
+  RateLimiter scrub_rate_limiter_;
+  Semaphore read_memory_{kReadMemoryBytes};
+  prometheus::Counter& write_counter_;
+  prometheus::Counter& failed_write_counter_;
+  prometheus::Counter& read_bytes_counter_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StorageService>> StorageService::open(Runtime& runtime, RpcServer& server,
+                                                             RpcClient& client, ClusterView& view,
+                                                             NodeId node_id,
+                                                             const std::vector<Disk*>& disks,
+                                                             const StorageOptions& options) {
+  QFS_RETURN_IF_ERROR(validate_options(options, disks.size()));
+  auto service = std::make_unique<DiskStorageService>(runtime, client, view, options);
+  QFS_RETURN_IF_ERROR(service->open_disks(node_id, disks));
+  service->start(server);
+  return service;
+}
+
+}  // namespace quorumfs

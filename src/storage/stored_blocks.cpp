@@ -1,0 +1,99 @@
+#include "storage/stored_blocks.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace quorumfs {
+namespace {
+
+std::vector<Range> list_blocks(const RangeSet& blocks) {
+  std::vector<Range> list;
+  for (const Range& range : blocks) {
+    for (uint64_t offset = range.begin; offset < range.end; offset += kBlockLength) {
+      list.push_back(get_block_at(offset));
+    }
+  }
+  return list;
+}
+
+// Appends `ranges`, which are in partial blocks, to `pieces`. Returns the damaged blocks.
+Result<RangeSet> load_partial_blocks(const FragmentIndex& index, FragmentKey key,
+                                     const RangeSet& ranges, std::vector<DataPiece>& pieces) {
+  RangeSet damaged_blocks;
+  for (const Range& block : list_blocks(get_overlapping_blocks(ranges))) {
+    QFS_ASSIGN_OR_RETURN(const std::optional<Buffer> bytes,
+                         index.get_partial_block(key, block.begin));
+    if (!bytes) {
+      damaged_blocks.add(block);
+      continue;
+    }
+    for (const Range& range : ranges.get_intersection(block)) {
+      pieces.push_back(
+          {range.begin, bytes->get_slice(range.begin - block.begin, range.get_length())});
+    }
+  }
+  return damaged_blocks;
+}
+
+}  // namespace
+
+Result<RangeSet> store_fragment_snapshot(Disk& disk, const FragmentIndex& index,
+                                         const FragmentSnapshot& snapshot,
+                                         FragmentIndex::Batch& batch) {
+  const FragmentKey key = snapshot.key;
+  QFS_ASSIGN_OR_RETURN(const RangeSet previous_ranges, index.get_ranges(key));
+  std::vector<DataPiece> pieces = snapshot.pending_pieces;
+  const RangeSet pending_ranges = get_piece_ranges(pieces);
+  const RangeSet changed_blocks = get_overlapping_blocks(pending_ranges);
+  const RangeSet changed_ranges = snapshot.ranges.get_intersection(changed_blocks);
+  QFS_ASSIGN_OR_RETURN(
+      RangeSet damaged_blocks,
+      load_partial_blocks(index, key, changed_ranges.get_difference(pending_ranges), pieces));
+  if (!damaged_blocks.empty()) return damaged_blocks;
+  sort_pieces(pieces);
+
+  QFS_RETURN_IF_ERROR(write_fragment_blocks(disk, key, get_complete_blocks(changed_ranges), pieces,
+                                            snapshot.file_blocks.empty()));
+  for (const Range& block : list_blocks(get_partial_blocks(changed_ranges))) {
+    const Range prefix{block.begin, changed_ranges.get_intersection(block).get_ranges().back().end};
+    std::string bytes(prefix.get_length(), '\0');
+    copy_from_pieces(pieces, prefix, bytes.data());
+    batch.put_partial_block(key, block.begin, std::move(bytes));
+  }
+  for (const Range& block : list_blocks(get_partial_blocks(previous_ranges)
+                                            .get_difference(get_partial_blocks(snapshot.ranges)))) {
+    batch.erase_partial_block(key, block.begin);
+  }
+  batch.put_ranges(key, snapshot.ranges);
+  return RangeSet();
+}
+
+Result<RangeSet> read_stored_bytes(Disk& disk, const FragmentIndex& index, FragmentKey key,
+                                   const RangeSet& file_blocks, std::span<const ReadTarget> targets,
+                                   CacheMode cache_mode) {
+  FragmentFileReader reader(disk, key, cache_mode);
+  RangeSet damaged_blocks;
+  for (const ReadTarget& target : targets) {
+    const auto copy_block = [&](Range block, const char* bytes) {
+      const uint64_t begin = std::max(block.begin, target.range.begin);
+      const uint64_t end = std::min(block.end, target.range.end);
+      std::memcpy(target.output + (begin - target.range.begin), bytes + (begin - block.begin),
+                  end - begin);
+    };
+    RangeSet blocks(get_overlapping_blocks(target.range));
+    for (const Range& block : list_blocks(blocks.get_difference(file_blocks))) {
+      QFS_ASSIGN_OR_RETURN(const std::optional<Buffer> bytes,
+                           index.get_partial_block(key, block.begin));
+      // Without a row, a checkpoint may have moved the block to the file since the read started.
+      if (!bytes) continue;
+      copy_block(block, bytes->data());
+      blocks.remove(block);
+    }
+    for (const Range& range : blocks) {
+      QFS_RETURN_IF_ERROR(reader.read_blocks(range, copy_block, damaged_blocks));
+    }
+  }
+  return damaged_blocks;
+}
+
+}  // namespace quorumfs
