@@ -1,0 +1,53 @@
+#include "metadata/command_codec.h"
+
+namespace quorumfs {
+namespace {
+
+std::string serialize_with_tag(char tag, const google::protobuf::MessageLite& message) {
+  std::string bytes(1 + message.ByteSizeLong(), tag);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.data() + 1));
+  return bytes;
+}
+
+}  // namespace
+
+std::string encode_partition_command(const proto::PartitionCommand& command) {
+  return serialize_with_tag(kPartitionCommandFormat, command);
+}
+
+std::string encode_segment_command(std::string_view command) {
+  return std::string(1, kSegmentCommandFormat).append(command);
+}
+
+proto::ErrorRecord make_error_record(const Error& error) {
+  proto::ErrorRecord record;
+  record.set_code(static_cast<uint32_t>(error.code));
+  record.set_message(error.message);
+  return record;
+}
+
+Error parse_error_record(const proto::ErrorRecord& record) {
+  return {static_cast<ErrorCode>(record.code()), record.message()};
+}
+
+std::string encode_success(const google::protobuf::MessageLite& response) {
+  return serialize_with_tag(kSuccessResultTag, response);
+}
+
+std::string encode_failure(const Error& error) {
+  return serialize_with_tag(kErrorResultTag, make_error_record(error));
+}
+
+Result<void> decode_result_into(std::string_view result, google::protobuf::MessageLite& response) {
+  const auto parse_body = [&](google::protobuf::MessageLite& message) {
+    return message.ParseFromArray(result.data() + 1, static_cast<int>(result.size() - 1));
+  };
+  if (result.starts_with(kSuccessResultTag) && parse_body(response)) return {};
+  if (proto::ErrorRecord record; result.starts_with(kErrorResultTag) && parse_body(record)) {
+    return Failure(parse_error_record(record));
+  }
+  return make_error(ErrorCode::kOutcomeUnknown, "malformed command result of {} bytes",
+                    result.size());
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,45 @@
+// The encoding of a partition's log commands and of their results.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/check.h"
+#include "common/result.h"
+#include "proto/partition.pb.h"
+
+namespace quorumfs {
+
+// The first byte of a command.
+inline constexpr char kPartitionCommandFormat = 1;
+inline constexpr char kSegmentCommandFormat = 2;
+// The first byte of a result.
+inline constexpr char kSuccessResultTag = 0;
+inline constexpr char kErrorResultTag = 1;
+
+std::string encode_partition_command(const proto::PartitionCommand& command);
+// Returns the partition command that passes `command` to the segment table.
+std::string encode_segment_command(std::string_view command);
+
+proto::ErrorRecord make_error_record(const Error& error);
+Error parse_error_record(const proto::ErrorRecord& record);
+
+std::string encode_success(const google::protobuf::MessageLite& response);
+std::string encode_failure(const Error& error);
+
+template <typename Response>
+std::string encode_result(const Result<Response>& result) {
+  return result ? encode_success(*result) : encode_failure(result.error());
+}
+
+// Parses a success into `response`, or returns the encoded error.
+Result<void> decode_result_into(std::string_view result, google::protobuf::MessageLite& response);
+
+template <typename Response>
+Result<Response> decode_result(std::string_view result) {
+  Response response;
+  QFS_RETURN_IF_ERROR(decode_result_into(result, response));
+  return response;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "metadata/inode_table.h"
+
+namespace quorumfs {
+
+// The flock and fcntl locks on the inodes of one partition.
+class FileLockTable {
+ public:
+  static constexpr int kMaxLocksPerInode = 4096;
+
+  explicit FileLockTable(GroupStore& store);
+
+  // Returns a lock of another owner that prevents `lock`.
+  std::optional<proto::FileLock> find_conflict(InodeId inode_id, const proto::FileLock& lock) const;
+  // The clients that hold locks, each with its number of locked inodes.
+  const std::map<uint64_t, size_t>& get_holders() const { return holders_; }
+
+  // Replaces the owner's locks in the range of `lock`. Errors: kWouldBlock, kNoSpace.
+  Result<void> set_lock(proto::InodeRecord& inode, const proto::FileLock& lock);
+  void release_inode_locks(proto::InodeRecord& inode);
+  // Releases the client's locks on a bounded number of inodes.
+  void release_client_locks(InodeTable& inodes, uint64_t client_id);
+
+ private:
+  proto::FileLockList load_locks(InodeId inode_id) const;
+  void store_locks(proto::InodeRecord& inode, const proto::FileLockList& old_list,
+                   const proto::FileLockList& new_list);
+
+  GroupStore& store_;
+  std::map<uint64_t, size_t> holders_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,182 @@
+#include "metadata/inode_operations.h"
+
+#include <algorithm>
+
+#include "metadata/extended_attributes.h"
+#include "metadata/methods.h"
+#include "metadata/reclamation_operations.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kRetainedFileBatchLength = 16;
+
+Result<proto::InodeRecord*> find_writable_file(PartitionTables& tables, InodeId inode_id,
+                                               uint64_t generation) {
+  proto::InodeRecord* inode = tables.inodes.find_inode_for_update(inode_id);
+  QFS_RETURN_IF_ERROR(check_writable(inode, inode_id, generation));
+  QFS_RETURN_IF_ERROR(check_regular_file(*inode));
+  return inode;
+}
+
+// Records a change of the contents from `offset` on. Call it before changing the size.
+void record_modification(proto::InodeAttributes& attributes, uint64_t offset, int64_t time_ns) {
+  attributes.set_version(attributes.version() + 1);
+  if (offset < attributes.size()) attributes.set_rewrite_version(attributes.version());
+  attributes.set_mtime_ns(time_ns);
+  attributes.set_ctime_ns(time_ns);
+}
+
+void clear_set_id_bits(proto::InodeAttributes& attributes) {
+  const uint32_t mode = attributes.mode();
+  attributes.set_mode(mode & ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID));
+}
+
+proto::MutationResponse make_attributes_response(const proto::InodeRecord& inode) {
+  proto::MutationResponse response;
+  *response.mutable_attributes() = export_attributes(inode);
+  return response;
+}
+
+// A time before 1970 sorts first.
+uint64_t get_retention_order(int64_t time_ns) { return std::max<int64_t>(time_ns, 0); }
+
+}  // namespace
+
+Result<proto::MutationResponse> commit_write(PartitionTables& tables,
+                                             const proto::CommitWrite& request, int64_t time_ns) {
+  QFS_ASSIGN_OR_RETURN(proto::InodeRecord* const inode,
+                       find_writable_file(tables, request.inode_id(), request.generation()));
+  QFS_RETURN_IF_ERROR(check_segments_open(tables, request.extents()));
+  proto::InodeAttributes& attributes = *inode->mutable_attributes();
+  const uint64_t offset = request.is_append() ? attributes.size() : request.offset();
+  uint64_t length = 0;
+  for (const proto::Extent& extent : request.extents()) length += extent.length();
+  if (offset > kMaxFileSize - length) {
+    return make_error(ErrorCode::kFileTooLarge, "offset={} and length={} exceed {} bytes", offset,
+                      length, kMaxFileSize);
+  }
+
+  tables.extent_map.clear_range(*inode, {offset, offset + length});
+  uint64_t end = offset;
+  for (const proto::Extent& requested_extent : request.extents()) {
+    FileExtent extent = FileExtent::from_proto(requested_extent);
+    extent.file_offset = end;
+    end += extent.length;
+    tables.extent_map.add_extent(*inode, extent);
+    update_file_hint(tables, *inode, extent);
+  }
+  record_modification(attributes, offset, time_ns);
+  attributes.set_size(std::max(attributes.size(), end));
+  if (request.clears_set_id_bits()) clear_set_id_bits(attributes);
+
+  proto::MutationResponse response;
+  response.set_offset(offset);
+  response.set_size(attributes.size());
+  response.set_version(attributes.version());
+  response.set_rewrite_version(attributes.rewrite_version());
+  return response;
+}
+
+void resize_file(PartitionTables& tables, proto::InodeRecord& inode, uint64_t size,
+                 int64_t time_ns) {
+  tables.extent_map.clear_range(inode, {size, UINT64_MAX});
+  record_modification(*inode.mutable_attributes(), size, time_ns);
+  inode.mutable_attributes()->set_size(size);
+  if (size == 0) clear_file_hint(tables, inode);
+}
+
+Result<proto::MutationResponse> allocate_range(PartitionTables& tables,
+                                               const proto::AllocateRange& request,
+                                               int64_t time_ns) {
+  QFS_ASSIGN_OR_RETURN(proto::InodeRecord* const inode,
+                       find_writable_file(tables, request.inode_id(), request.generation()));
+  const Range range{request.offset(), request.offset() + request.length()};
+  if (request.clears_range()) {
+    tables.extent_map.clear_range(*inode, range);
+    record_modification(*inode->mutable_attributes(), range.begin, time_ns);
+  }
+  if (!request.keeps_size() && range.end > inode->attributes().size()) {
+    resize_file(tables, *inode, range.end, time_ns);
+  }
+  inode->mutable_attributes()->set_ctime_ns(time_ns);
+  return make_attributes_response(*inode);
+}
+
+Result<proto::MutationResponse> set_attributes(PartitionTables& tables,
+                                               const proto::SetAttributes& request,
+                                               int64_t time_ns) {
+  proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
+  QFS_RETURN_IF_ERROR(check_writable(inode, request.inode_id(), request.generation()));
+  if (request.has_size()) {
+    QFS_RETURN_IF_ERROR(check_regular_file(*inode));
+    resize_file(tables, *inode, request.size(), time_ns);
+  }
+  proto::InodeAttributes& attributes = *inode->mutable_attributes();
+  if (request.has_mode()) {
+    attributes.set_mode((attributes.mode() & S_IFMT) | (request.mode() & ALLPERMS));
+  }
+  if (request.has_uid()) attributes.set_uid(request.uid());
+  if (request.has_gid()) attributes.set_gid(request.gid());
+  if (request.has_atime_ns()) attributes.set_atime_ns(request.atime_ns());
+  if (request.has_mtime_ns()) attributes.set_mtime_ns(request.mtime_ns());
+  if (request.sets_atime_to_now()) attributes.set_atime_ns(time_ns);
+  if (request.sets_mtime_to_now()) attributes.set_mtime_ns(time_ns);
+  attributes.set_ctime_ns(time_ns);
+  return make_attributes_response(*inode);
+}
+
+Result<proto::MutationResponse> set_file_lock(PartitionTables& tables,
+                                              const proto::SetFileLock& request,
+                                              uint64_t client_id) {
+  proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
+  if (inode == nullptr && request.lock().type() == proto::LOCK_TYPE_UNLOCKED) return {};
+  QFS_RETURN_IF_ERROR(check_readable(inode, request.inode_id(), 0));
+  proto::FileLock lock = request.lock();
+  lock.set_client_id(client_id);
+  QFS_RETURN_IF_ERROR(tables.file_locks.set_lock(*inode, lock));
+  return {};
+}
+
+void delete_inode(PartitionTables& tables, proto::InodeRecord& inode) {
+  tables.extent_map.clear_range(inode, {0, UINT64_MAX});
+  clear_file_hint(tables, inode);
+  erase_extended_attributes(tables, inode);
+  tables.file_locks.release_inode_locks(inode);
+  tables.inodes.erase_inode(inode);
+}
+
+void retain_file(PartitionTables& tables, const proto::InodeRecord& inode, int64_t time_ns) {
+  tables.store.put(keys::FixedKey(keys::kRetainedFileTag, get_retention_order(time_ns),
+                                  inode.attributes().inode_id()),
+                   {});
+  proto::PartitionStatistics& statistics = tables.get_statistics();
+  statistics.set_retained_file_count(statistics.retained_file_count() + 1);
+}
+
+std::vector<std::string> list_retained_files(const PartitionTables& tables, int64_t before_ns,
+                                             size_t limit) {
+  std::vector<std::string> retained_keys;
+  if (tables.header.statistics().retained_file_count() == 0) return retained_keys;
+  tables.store.scan(keys::get_tag_begin(keys::kRetainedFileTag),
+                    keys::FixedKey(keys::kRetainedFileTag, get_retention_order(before_ns)),
+                    [&](std::string_view key, std::string_view) {
+                      retained_keys.emplace_back(key);
+                      return retained_keys.size() < limit;
+                    });
+  return retained_keys;
+}
+
+void delete_retained_files(PartitionTables& tables, int64_t before_ns) {
+  proto::PartitionStatistics& statistics = tables.get_statistics();
+  for (const std::string& key : list_retained_files(tables, before_ns, kRetainedFileBatchLength)) {
+    const auto inode_id = decode_key_integer<InodeId>(key, key.size() - sizeof(InodeId));
+    if (proto::InodeRecord* inode = tables.inodes.find_inode_for_update(inode_id)) {
+      delete_inode(tables, *inode);
+    }
+    tables.store.erase(key);
+    statistics.set_retained_file_count(statistics.retained_file_count() - 1);
+  }
+}
+
+}  // namespace quorumfs

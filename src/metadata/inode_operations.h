@@ -1,0 +1,35 @@
+// The changes that involve a single inode. Requests have passed request_validation.h. An operation
+// that fails changes nothing.
+#pragma once
+
+#include "metadata/partition_tables.h"
+
+namespace quorumfs {
+
+Result<proto::MutationResponse> commit_write(PartitionTables& tables,
+                                             const proto::CommitWrite& request, int64_t time_ns);
+Result<proto::MutationResponse> allocate_range(PartitionTables& tables,
+                                               const proto::AllocateRange& request,
+                                               int64_t time_ns);
+Result<proto::MutationResponse> set_attributes(PartitionTables& tables,
+                                               const proto::SetAttributes& request,
+                                               int64_t time_ns);
+Result<proto::MutationResponse> set_file_lock(PartitionTables& tables,
+                                              const proto::SetFileLock& request,
+                                              uint64_t client_id);
+
+// Truncates or extends a regular file, and sets its mtime and ctime.
+void resize_file(PartitionTables& tables, proto::InodeRecord& inode, uint64_t size,
+                 int64_t time_ns);
+
+// Deletes the inode with everything that belongs to it. `inode` is invalid afterwards.
+void delete_inode(PartitionTables& tables, proto::InodeRecord& inode);
+// Keeps a file without links readable until delete_retained_files() reaches `time_ns`.
+void retain_file(PartitionTables& tables, const proto::InodeRecord& inode, int64_t time_ns);
+// Returns the retained files that were replaced before `before_ns`, as keys, oldest first.
+std::vector<std::string> list_retained_files(const PartitionTables& tables, int64_t before_ns,
+                                             size_t limit);
+// Deletes a bounded number of those files.
+void delete_retained_files(PartitionTables& tables, int64_t before_ns);
+
+}  // namespace quorumfs

@@ -1,0 +1,124 @@
+#include "metadata/metadata_service.h"
+
+#include "metadata/methods.h"
+#include "metadata/mutation_handler.h"
+#include "metadata/partition_leader.h"
+#include "metadata/proposal.h"
+#include "metadata/read_handlers.h"
+#include "metadata/request_validation.h"
+#include "metadata/transaction_methods.h"
+
+namespace quorumfs {
+namespace {
+
+Task<void> lead_partition(ServiceContext& context, Replica& replica) {
+  auto* partition = dynamic_cast<Partition*>(&replica.get_state_machine());
+  if (partition == nullptr) co_return;
+  PartitionLeader leader(context, replica, *partition);
+  co_await leader.run_background_work();
+}
+
+Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& context, Replica& replica,
+                                                          proto::PrepareBranchRequest request,
+                                                          Deadline deadline) {
+  const uint64_t client_id = request.transaction().request().session().client_id();
+  proto::PartitionCommand command;
+  *command.mutable_prepare_branch() = std::move(request);
+  QFS_CO_ASSIGN_OR_RETURN(
+      proto::BranchResponse response,
+      co_await propose_command<proto::BranchResponse>(replica, std::move(command), deadline));
+  // The steps are locked now, so no leader grants further leases on them.
+  PartitionLeader* leader = context.find_leader(replica.get_group_id());
+  if (leader == nullptr) co_return make_error(ErrorCode::kOutcomeUnknown, "leadership has moved");
+  const TimePoint now = context.runtime.get_time();
+  const TimePoint expiry_time = leader->get_leases().get_expiry_time(response.steps(), client_id);
+  if (expiry_time > now) response.set_lease_wait_ns(Duration(expiry_time - now).count());
+  co_return response;
+}
+
+Task<Result<proto::BranchResponse>> handle_finish_branch(Replica& replica, Partition& partition,
+                                                         proto::FinishBranchRequest request,
+                                                         const RequestContext& request_context) {
+  proto::PartitionCommand command;
+  *command.mutable_finish_branch() = std::move(request);
+  return propose_command<proto::BranchResponse>(replica, std::move(command),
+                                                request_context.deadline);
+}
+
+Task<Result<proto::PartitionStatistics>> handle_raise_commit_watermark(
+    Replica& replica, Partition& partition, proto::RaiseCommitWatermarkRequest request,
+    RequestContext request_context) {
+  if (request.epoch() <= partition.get_commit_watermark()) {
+    co_return partition.get_tables().header.statistics();
+  }
+  proto::PartitionCommand command;
+  command.set_raise_commit_watermark(request.epoch());
+  co_return co_await propose_command<proto::PartitionStatistics>(replica, std::move(command),
+                                                                 request_context.deadline);
+}
+
+Task<Result<proto::SwapExtentsResponse>> handle_swap_extents(Replica& replica, Partition& partition,
+                                                             proto::SwapExtentsRequest request,
+                                                             RequestContext request_context) {
+  QFS_CO_RETURN_IF_ERROR(validate_swap(request, replica.get_group_id()));
+  proto::PartitionCommand command;
+  *command.mutable_swap_extents() = std::move(request);
+  co_return co_await propose_command<proto::SwapExtentsResponse>(
+      replica, std::move(command), request_context.deadline, Priority::kBackground);
+}
+
+Task<Result<proto::Empty>> handle_clear_hints(Replica& replica, Partition& partition,
+                                              proto::HintList request,
+                                              RequestContext request_context) {
+  QFS_CO_RETURN_IF_ERROR(validate_list_length("segments", request.segments_size(), kMaxPageLength));
+  QFS_CO_RETURN_IF_ERROR(validate_list_length("files", request.files_size(), kMaxPageLength));
+  proto::PartitionCommand command;
+  *command.mutable_clear_hints() = std::move(request);
+  co_return co_await propose_command(replica, std::move(command), request_context.deadline,
+                                     Priority::kBackground);
+}
+
+}  // namespace
+
+struct MetadataService::State {
+  ServiceContext context;
+  MutationHandler mutation_handler{context};
+};
+
+MetadataService::MetadataService(Runtime& runtime, GroupClient& group_client,
+                                 ClusterView& cluster_view, MetadataOptions options)
+    : state_(new State{{runtime, group_client, cluster_view, options}}) {}
+
+MetadataService::~MetadataService() = default;
+
+std::unique_ptr<StateMachine> MetadataService::create_partition(Replica& replica) {
+  return std::make_unique<Partition>(replica.get_group_id(), replica.get_store());
+}
+
+void MetadataService::register_with(GroupHost& group_host) {
+  ServiceContext& context = state_->context;
+  group_host.add_leader_task(
+      [&context](Replica& replica) { return lead_partition(context, replica); });
+  register_read_handlers(group_host, context);
+  group_host.register_handler<Partition>(
+      kMutate, Routing::kLeader,
+      [this](Replica& replica, Partition& partition, proto::MutationRequest request,
+             const RequestContext& request_context) {
+        return state_->mutation_handler.handle_mutation(replica, partition, std::move(request),
+                                                        request_context.deadline);
+      });
+  group_host.register_handler<Partition>(
+      kPrepareBranch, Routing::kLeader,
+      [&context](Replica& replica, Partition&, proto::PrepareBranchRequest request,
+                 const RequestContext& request_context) {
+        return handle_prepare_branch(context, replica, std::move(request),
+                                     request_context.deadline);
+      });
+  group_host.register_handler<Partition>(kFinishBranch, Routing::kLeader, &handle_finish_branch);
+  group_host.register_handler<Partition>(kRaiseCommitWatermark, Routing::kLeader,
+                                         &handle_raise_commit_watermark);
+  group_host.register_handler<Partition>(kSwapExtents, Routing::kLeader, &handle_swap_extents);
+  group_host.register_handler<Partition>(kClearHints, Routing::kLeader, &handle_clear_hints);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,148 @@
+#include "metadata/mutation_handler.h"
+
+#include <algorithm>
+
+#include "metadata/partition_leader.h"
+#include "metadata/request_validation.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kMinConflictDelay = 1ms;
+constexpr Duration kMaxConflictDelay = 64ms;
+// Bounds a request whose caller set no deadline.
+constexpr Duration kMaxHandlingTime = 1min;
+
+// Returns the session's result once it is not pending, and the pending result at `deadline`.
+// Errors: kConflict (the transaction was aborted and may start again), kSessionExpired.
+Task<Result<proto::MutationResponse>> wait_for_transaction(Partition& partition,
+                                                           const proto::SessionHeader& session,
+                                                           Deadline deadline) {
+  while (true) {
+    QFS_CO_ASSIGN_OR_RETURN(const std::optional<std::string> result,
+                            partition.get_tables().sessions.find_result(session));
+    if (!result) co_return make_error(ErrorCode::kConflict, "the transaction was aborted");
+    if (*result != TransactionCoordinator::get_pending_result() ||
+        !co_await partition.get_transaction_progress_queue().wait(deadline)) {
+      co_return decode_result<proto::MutationResponse>(*result);
+    }
+  }
+}
+
+}  // namespace
+
+MutationHandler::MutationHandler(ServiceContext& context)
+    : context_(context),
+      next_directory_index_(context.runtime.get_random_below(kMaxPartitionCount)),
+      commit_counter_(context.runtime.get_metrics().get_counter(
+          "metadata_commits_total", "Commit requests that this node answered with success")),
+      other_mutation_counter_(context.runtime.get_metrics().get_counter(
+          "metadata_other_mutations_total",
+          "Mutations other than commits that this node answered with success")),
+      file_gone_counter_(context.runtime.get_metrics().get_counter(
+          "metadata_file_gone_total", "Commit requests that this node refused with file_gone")),
+      conflict_counter_(context.runtime.get_metrics().get_counter(
+          "metadata_transaction_conflicts_total",
+          "Transaction attempts that met a lock or an unreachable partition")),
+      spill_counter_(context.runtime.get_metrics().get_counter(
+          "metadata_spilled_creates_total",
+          "File creations that this node directed to another partition than the directory's")) {}
+
+Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
+    Replica& replica, Partition& partition, proto::MutationRequest request, Deadline deadline) {
+  Runtime& runtime = context_.runtime;
+  const PartitionId partition_id = replica.get_group_id();
+  const uint32_t partition_count = context_.cluster_view.get_map()->partition_count();
+  if (partition_count == 0) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
+  QFS_CO_RETURN_IF_ERROR(validate_mutation(request, partition_id, partition_count));
+  if (Result<void> alive = refuse_dead_commit(partition, request); !alive) {
+    file_gone_counter_.Increment();
+    co_return Failure(std::move(alive.error()));
+  }
+  if (request.has_set_file_lock()) {
+    PartitionLeader* leader = context_.find_leader(partition_id);
+    if (leader != nullptr) leader->renew_file_locks(request.session().client_id());
+  }
+
+  deadline = std::min(deadline, runtime.get_time() + kMaxHandlingTime);
+  const Priority priority =
+      request.has_remove_entry() && context_.options.is_commit_priority_enabled
+          ? Priority::kBackground
+          : Priority::kForeground;
+  proto::PartitionCommand command;
+  const proto::MutationRequest& mutation = *command.mutable_mutation() = std::move(request);
+  // Set while a transaction that this attempt started or joined may still commit.
+  bool may_be_pending = false;
+  for (Duration delay = kMinConflictDelay;; delay = std::min(2 * delay, kMaxConflictDelay)) {
+    command.set_time_ns(runtime.get_wall_time_ns());
+    if (mutation.has_create_inode()) {
+      command.set_inode_partition_id(choose_inode_partition(partition_id, mutation.create_inode()));
+    }
+    Result<std::string> applied =
+        co_await replica.propose(encode_partition_command(command), deadline, priority);
+    if (!applied) {
+      if (may_be_pending) applied.error().code = ErrorCode::kOutcomeUnknown;
+      co_return Failure(std::move(applied.error()));
+    }
+    auto result = decode_result<proto::MutationResponse>(*applied);
+    may_be_pending = has_error(result, ErrorCode::kOutcomeUnknown);
+    // Only a leader's state is certain to include the command.
+    const bool has_applied_command = replica.is_leader();
+    if (may_be_pending) {
+      result = co_await wait_for_transaction(partition, mutation.session(), deadline);
+      if (has_error(result, ErrorCode::kSessionExpired)) {
+        result.error().code = ErrorCode::kOutcomeUnknown;
+      }
+    }
+    if (!has_error(result, ErrorCode::kConflict)) {
+      count_result(mutation, result);
+      co_return result;
+    }
+
+    may_be_pending = may_be_pending && !has_applied_command;
+    conflict_counter_.Increment();
+    const TimePoint retry_time = runtime.get_time() + runtime.add_jitter(delay);
+    if (retry_time + kMaxConflictDelay >= deadline) {
+      result.error().code = may_be_pending ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable;
+      co_return result;
+    }
+    co_await runtime.sleep_until(retry_time);
+  }
+}
+
+// A replica that has applied the generation's end has also applied any commit before it, so the
+// absence of a result proves that no attempt has succeeded or ever will.
+Result<void> MutationHandler::refuse_dead_commit(const Partition& partition,
+                                                 const proto::MutationRequest& request) const {
+  if (!request.has_commit_write() || !context_.options.is_early_file_gone_enabled) return {};
+  const PartitionTables& tables = partition.get_tables();
+  const FileHandle handle{request.commit_write().inode_id(), request.commit_write().generation()};
+  if (!tables.inodes.is_known_gone(handle)) return {};
+  const auto stored_result = tables.sessions.find_result(request.session());
+  if (!stored_result || stored_result->has_value()) return {};
+  return make_error(ErrorCode::kFileGone, "generation {} of inode_id={} has ended",
+                    handle.generation, handle.inode_id);
+}
+
+PartitionId MutationHandler::choose_inode_partition(PartitionId partition_id,
+                                                    const proto::CreateInode& request) {
+  if (S_ISDIR(request.mode())) {
+    return next_directory_index_++ % context_.cluster_view.get_map()->partition_count();
+  }
+  PartitionLeader* leader = context_.find_leader(partition_id);
+  if (leader == nullptr || !S_ISREG(request.mode())) return partition_id;
+  const PartitionId chosen_id = leader->get_spill_policy().choose_partition();
+  if (chosen_id != partition_id) spill_counter_.Increment();
+  return chosen_id;
+}
+
+void MutationHandler::count_result(const proto::MutationRequest& request,
+                                   const Result<proto::MutationResponse>& result) {
+  if (result) {
+    (request.has_commit_write() ? commit_counter_ : other_mutation_counter_).Increment();
+  } else if (request.has_commit_write() && result.error().code == ErrorCode::kFileGone) {
+    file_gone_counter_.Increment();
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "metadata/partition.h"
+#include "metadata/service_context.h"
+#include "replication/replica.h"
+
+namespace quorumfs {
+
+// Serves kMutate for the partitions of a node.
+class MutationHandler {
+ public:
+  explicit MutationHandler(ServiceContext& context);
+
+  // Returns the mutation's replicated result. It repeats a transaction after a conflict, and waits
+  // for an unfinished one, until `deadline`.
+  Task<Result<proto::MutationResponse>> handle_mutation(Replica& replica, Partition& partition,
+                                                        proto::MutationRequest request,
+                                                        Deadline deadline);
+
+ private:
+  // Returns an error if this replica alone proves that to be the result of the commit.
+  Result<void> refuse_dead_commit(const Partition& partition,
+                                  const proto::MutationRequest& request) const;
+  PartitionId choose_inode_partition(PartitionId partition_id, const proto::CreateInode& request);
+  void count_result(const proto::MutationRequest& request,
+                    const Result<proto::MutationResponse>& result);
+
+  ServiceContext& context_;
+  uint64_t next_directory_index_;
+  prometheus::Counter& commit_counter_;
+  prometheus::Counter& other_mutation_counter_;
+  prometheus::Counter& file_gone_counter_;
+  prometheus::Counter& conflict_counter_;
+  prometheus::Counter& spill_counter_;
+};
+
+}  // namespace quorumfs

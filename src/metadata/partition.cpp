@@ -1,0 +1,174 @@
+#include "metadata/partition.h"
+
+#include <google/protobuf/arena.h>
+
+#include <algorithm>
+#include <array>
+
+#include "metadata/extended_attributes.h"
+#include "metadata/inode_operations.h"
+#include "metadata/reclamation_operations.h"
+
+namespace quorumfs {
+namespace {
+
+using Command = proto::PartitionCommand;
+using Request = proto::MutationRequest;
+
+constexpr size_t kGarbageBatchLength = 512;
+
+std::string encode_empty_success() { return encode_success(proto::Empty()); }
+
+}  // namespace
+
+Partition::Partition(PartitionId partition_id, GroupStore& store)
+    : state_(std::make_unique<State>(partition_id, store)), segment_table_(partition_id, store) {}
+
+std::string Partition::apply_command(std::string_view command, const ApplyContext& context) {
+  if (command.starts_with(kSegmentCommandFormat)) {
+    return segment_table_.apply_command(command.substr(1), context);
+  }
+  // A usual command is parsed without a heap allocation.
+  alignas(std::max_align_t) std::array<char, 2048> arena_block;
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+  Command& parsed = *google::protobuf::Arena::CreateMessage<Command>(&arena);
+  PartitionTables& tables = state_->tables;
+  if (!command.starts_with(kPartitionCommandFormat) ||
+      !parsed.ParseFromArray(command.data() + 1, static_cast<int>(command.size() - 1)) ||
+      parsed.command_case() == Command::COMMAND_NOT_SET) {
+    exit_on_unsupported_format(
+        tables.partition_id,
+        fmt::format("the command at log_index={} is unknown", context.log_index));
+  }
+
+  has_unflushed_changes_ = true;
+  tables.extents.set_log_index(context.log_index);
+  std::string result = apply_partition_command(parsed);
+  tables.trim_caches();
+  if (tables.get_statistics().garbage_range_count() > 0) has_garbage_.notify_all();
+  return result;
+}
+
+void Partition::flush_to_store() {
+  if (std::exchange(has_unflushed_changes_, false)) state_->tables.flush_caches();
+  segment_table_.flush_to_store();
+}
+
+void Partition::handle_snapshot_installed() {
+  state_ = std::make_unique<State>(state_->tables.partition_id, state_->tables.store);
+  has_unflushed_changes_ = false;
+  segment_table_.handle_snapshot_installed();
+  transaction_progressed_.notify_all();
+  file_locks_changed_.notify_all();
+}
+
+std::string Partition::apply_partition_command(const Command& command) {
+  PartitionTables& tables = state_->tables;
+  switch (command.command_case()) {
+    case Command::kMutation:
+      return apply_mutation(command);
+    case Command::kExpireSessions:
+      return encode_success(tables.sessions.expire_sessions(command.expire_sessions()));
+    case Command::kDeleteRetainedBeforeNs:
+      delete_retained_files(tables, command.delete_retained_before_ns());
+      return encode_empty_success();
+    case Command::kReleaseLocksClientId:
+      tables.file_locks.release_client_locks(tables.inodes, command.release_locks_client_id());
+      file_locks_changed_.notify_all();
+      return encode_empty_success();
+    case Command::kCollectGarbage:
+      tables.extent_map.collect_garbage(tables.inodes, kGarbageBatchLength);
+      return encode_empty_success();
+    case Command::kRaiseCommitWatermark:
+      tables.get_statistics().set_commit_watermark(
+          std::max(get_commit_watermark(), command.raise_commit_watermark()));
+      return encode_success(tables.get_statistics());
+    case Command::kSwapExtents:
+      return encode_result(swap_extents(tables, command.swap_extents()));
+    case Command::kClearHints:
+      clear_hints(tables, command.clear_hints());
+      return encode_empty_success();
+    default:
+      return apply_transaction_command(command);
+  }
+}
+
+std::string Partition::apply_transaction_command(const Command& command) {
+  if (command.has_prepare_branch()) {
+    return encode_result(state_->participant.prepare_branch(command.prepare_branch()));
+  }
+  transaction_progressed_.notify_all();
+  if (command.has_finish_branch()) {
+    return encode_success(state_->participant.finish_branch(command.finish_branch()));
+  }
+  if (command.has_advance_transaction()) {
+    state_->coordinator.advance_transaction(command.advance_transaction());
+  } else if (command.has_commit_transaction_id()) {
+    state_->coordinator.commit_after_leases(command.commit_transaction_id());
+  } else {
+    state_->coordinator.complete_transaction(command.complete_transaction());
+  }
+  return encode_empty_success();
+}
+
+std::string Partition::apply_mutation(const Command& command) {
+  const Request& request = command.mutation();
+  const Result<std::string*> reserved = state_->tables.sessions.reserve_result(request.session());
+  if (!reserved) return encode_failure(reserved.error());
+  std::string& result = **reserved;
+  if (request.has_abort_mutation() && result == TransactionCoordinator::get_pending_result()) {
+    state_->coordinator.abort_mutation(request.session());
+    transaction_progressed_.notify_all();
+  }
+  if (!result.empty()) return result;
+  if (needs_transaction(request)) return begin_transaction(command);
+  return result = encode_result(apply_inode_mutation(request, command.time_ns()));
+}
+
+bool Partition::needs_transaction(const Request& request) {
+  if (!request.has_set_attributes()) {
+    return request.has_create_inode() || request.has_remove_entry() || request.has_rename_entry() ||
+           request.has_link_inode();
+  }
+  // A change of a directory's attributes waits for leases. Its size cannot be changed.
+  const proto::InodeRecord* inode =
+      state_->tables.inodes.find_inode_for_update(request.set_attributes().inode_id());
+  return inode != nullptr && is_directory(*inode) && !request.set_attributes().has_size() &&
+         request.set_attributes().generation() <= inode->attributes().generation();
+}
+
+std::string Partition::begin_transaction(const Command& command) {
+  proto::Transaction transaction;
+  *transaction.mutable_request() = command.mutation();
+  transaction.set_time_ns(command.time_ns());
+  transaction.set_inode_partition_id(command.inode_partition_id());
+  const size_t record_count = get_coordinator().get_records().size();
+  std::string result = state_->coordinator.begin_transaction(std::move(transaction));
+  if (get_coordinator().get_records().size() > record_count) transaction_started_.notify_all();
+  return result;
+}
+
+Result<proto::MutationResponse> Partition::apply_inode_mutation(const Request& request,
+                                                                int64_t time_ns) {
+  PartitionTables& tables = state_->tables;
+  switch (request.operation_case()) {
+    case Request::kCommitWrite:
+      ++applied_commit_count_;
+      return commit_write(tables, request.commit_write(), time_ns);
+    case Request::kSetAttributes:
+      return set_attributes(tables, request.set_attributes(), time_ns);
+    case Request::kAllocateRange:
+      return allocate_range(tables, request.allocate_range(), time_ns);
+    case Request::kSetExtendedAttribute:
+      return set_extended_attribute(tables, request.set_extended_attribute(), time_ns);
+    case Request::kSetFileLock:
+      file_locks_changed_.notify_all();
+      return set_file_lock(tables, request.set_file_lock(), request.session().client_id());
+    case Request::kAbortMutation:
+      return make_error(ErrorCode::kAborted, "the client aborted the mutation");
+    default:
+      exit_on_unsupported_format(tables.partition_id, "a mutation has an unknown operation");
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "metadata/lease_table.h"
+#include "metadata/partition.h"
+#include "metadata/service_context.h"
+#include "metadata/spill_policy.h"
+#include "metadata/transaction_driver.h"
+
+namespace quorumfs {
+
+// The unreplicated state and the background work of a partition's leader. It exists for one term,
+// during which ServiceContext::find_leader() returns it.
+class PartitionLeader {
+ public:
+  PartitionLeader(ServiceContext& context, Replica& replica, Partition& partition);
+  PartitionLeader(const PartitionLeader&) = delete;
+  ~PartitionLeader();
+
+  // Runs until it is cancelled.
+  Task<void> run_background_work();
+
+  LeaseTable& get_leases() { return leases_; }
+  SpillPolicy& get_spill_policy() { return spill_policy_; }
+  // Postpones the release of the client's locks. Returns false if it holds none or is losing them.
+  bool renew_file_locks(uint64_t client_id);
+
+ private:
+  struct LockHolder {
+    TimePoint renewal_time;
+    bool has_expired = false;
+  };
+
+  Task<void> collect_garbage();
+  Task<void> expire_file_locks();
+  Task<void> expire_retained_files();
+  Task<void> expire_sessions();
+  // Sleeps for a while after a failure.
+  template <typename Response = proto::Empty>
+  Task<Result<Response>> propose_cleanup(proto::PartitionCommand command, Priority priority);
+
+  ServiceContext& context_;
+  Runtime& runtime_;
+  Replica& replica_;
+  Partition& partition_;
+  PartitionId partition_id_;
+  LeaseTable leases_;
+  SpillPolicy spill_policy_;
+  TransactionDriver transaction_driver_;
+  std::map<uint64_t, LockHolder> lock_holders_;
+};
+
+}  // namespace quorumfs

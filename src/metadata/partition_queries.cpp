@@ -1,0 +1,137 @@
+#include "metadata/partition_queries.h"
+
+#include <algorithm>
+
+#include "metadata/command_codec.h"
+#include "metadata/entry_errors.h"
+#include "metadata/methods.h"
+#include "metadata/request_validation.h"
+
+namespace quorumfs {
+namespace {
+
+int get_page_length(uint32_t requested_length, uint32_t limit) {
+  return requested_length == 0 ? limit : std::min(requested_length, limit);
+}
+
+Result<InodeId> find_parent_id(const PartitionTables& tables, InodeId directory_id) {
+  QFS_RETURN_IF_ERROR(validate_partition(directory_id, tables.partition_id));
+  proto::InodeRecord buffer;
+  const proto::InodeRecord* directory = tables.inodes.find_inode(directory_id, buffer);
+  QFS_RETURN_IF_ERROR(check_directory(directory, directory_id));
+  return directory->attributes().parent_id();
+}
+
+void add_local_attributes(const PartitionTables& tables, proto::DirectoryEntry& entry) {
+  if (get_inode_partition(entry.inode_id()) != tables.partition_id) return;
+  proto::InodeRecord buffer;
+  if (const proto::InodeRecord* inode = tables.inodes.find_inode(entry.inode_id(), buffer)) {
+    *entry.mutable_attributes() = export_attributes(*inode);
+  }
+}
+
+Result<void> read_extent_page(const PartitionTables& tables, const proto::ExtentQuery& query,
+                              int extent_limit, proto::ExtentPage& page) {
+  QFS_RETURN_IF_ERROR(validate_partition(query.inode_id(), tables.partition_id));
+  proto::InodeRecord buffer;
+  const proto::InodeRecord* inode = tables.inodes.find_inode(query.inode_id(), buffer);
+  QFS_RETURN_IF_ERROR(check_readable(inode, query.inode_id(), query.generation()));
+  QFS_RETURN_IF_ERROR(check_regular_file(*inode));
+  *page.mutable_attributes() = export_attributes(*inode);
+  page.set_end_offset(query.offset() + std::min(query.length(), UINT64_MAX - query.offset()));
+  page.set_is_unchanged(query.known_version() == inode->attributes().version());
+  if (page.is_unchanged()) return {};
+  tables.extent_map.scan_range(*inode, {query.offset(), page.end_offset()},
+                               [&](const FileExtent& extent) {
+                                 if (page.extents_size() == extent_limit) {
+                                   page.set_end_offset(extent.file_offset);
+                                   return false;
+                                 }
+                                 extent.copy_to_proto(*page.add_extents());
+                                 return true;
+                               });
+  return {};
+}
+
+}  // namespace
+
+Result<proto::LookupResponse> look_up_entry(const PartitionTables& tables,
+                                            const proto::LookupRequest& request) {
+  QFS_RETURN_IF_ERROR(validate_name(request.name()));
+  proto::LookupResponse response;
+  proto::DirectoryEntry& entry = *response.mutable_entry();
+  if (!tables.store.get_record(keys::make_entry_key(request.directory_id(), request.name()),
+                               entry)) {
+    QFS_RETURN_IF_ERROR(find_parent_id(tables, request.directory_id()));
+    return make_entry_error(ErrorCode::kNotFound, request.directory_id(), request.name(),
+                            "does not exist");
+  }
+  entry.set_name(request.name());
+  add_local_attributes(tables, entry);
+  return response;
+}
+
+Result<proto::GetAttributesResponse> get_attributes(const PartitionTables& tables,
+                                                    const proto::GetAttributesRequest& request) {
+  QFS_RETURN_IF_ERROR(validate_list_length("inode_ids", request.inode_ids_size(), kMaxPageLength));
+  proto::GetAttributesResponse response;
+  proto::InodeRecord buffer;
+  for (const InodeId inode_id : request.inode_ids()) {
+    QFS_RETURN_IF_ERROR(validate_partition(inode_id, tables.partition_id));
+    const proto::InodeRecord* inode = tables.inodes.find_inode(inode_id, buffer);
+    proto::InodeAttributes& attributes = *response.add_attributes();
+    if (inode != nullptr) attributes = export_attributes(*inode);
+  }
+  return response;
+}
+
+Result<proto::ReadDirectoryResponse> read_directory(const PartitionTables& tables,
+                                                    const proto::ReadDirectoryRequest& request) {
+  proto::ReadDirectoryResponse response;
+  QFS_ASSIGN_OR_RETURN(const InodeId parent_id, find_parent_id(tables, request.directory_id()));
+  response.set_parent_id(parent_id);
+  const int page_length = get_page_length(request.limit(), kMaxPageLength);
+  tables.store.scan(keys::make_entry_key(request.directory_id(), request.start_after_name()) + '\0',
+                    get_prefix_end(keys::make_entry_key(request.directory_id())),
+                    [&](std::string_view key, std::string_view value) {
+                      response.set_has_more(response.entries_size() == page_length);
+                      if (response.has_more()) return false;
+                      proto::DirectoryEntry& entry = *response.add_entries();
+                      QFS_CHECK(entry.ParseFromArray(value.data(), value.size()));
+                      entry.set_name(std::string(keys::get_key_name(key)));
+                      if (request.includes_attributes()) add_local_attributes(tables, entry);
+                      return true;
+                    });
+  return response;
+}
+
+Result<proto::ReadExtentsResponse> read_extents(const PartitionTables& tables,
+                                                const proto::ReadExtentsRequest& request) {
+  QFS_RETURN_IF_ERROR(validate_list_length("queries", request.queries_size(), kMaxPageLength));
+  proto::ReadExtentsResponse response;
+  int remaining_extent_count = 2 * kMaxExtentPageLength;
+  for (const proto::ExtentQuery& query : request.queries()) {
+    const int extent_limit =
+        std::clamp(remaining_extent_count, 1, get_page_length(query.limit(), kMaxExtentPageLength));
+    proto::ExtentPage& page = *response.add_pages();
+    if (const Result<void> read = read_extent_page(tables, query, extent_limit, page); !read) {
+      *page.mutable_error() = make_error_record(read.error());
+    }
+    remaining_extent_count -= page.extents_size();
+  }
+  return response;
+}
+
+Result<proto::ScanInodesResponse> scan_inodes(const PartitionTables& tables,
+                                              const proto::ScanInodesRequest& request) {
+  proto::ScanInodesResponse response;
+  const int page_length = get_page_length(request.limit(), kMaxPageLength);
+  tables.inodes.scan_inodes(request.start_inode_id(), [&](const proto::InodeRecord& inode) {
+    response.set_has_more(response.inodes_size() == page_length);
+    if (!response.has_more()) *response.add_inodes() = export_attributes(inode);
+    return !response.has_more();
+  });
+  return response;
+}
+
+}  // namespace quorumfs

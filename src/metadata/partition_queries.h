@@ -1,0 +1,20 @@
+// Answers read requests from the present state of a replica. The caller has passed a read barrier,
+// and has waited for the locks on the entries that it reads.
+#pragma once
+
+#include "metadata/partition_tables.h"
+
+namespace quorumfs {
+
+Result<proto::LookupResponse> look_up_entry(const PartitionTables& tables,
+                                            const proto::LookupRequest& request);
+Result<proto::GetAttributesResponse> get_attributes(const PartitionTables& tables,
+                                                    const proto::GetAttributesRequest& request);
+Result<proto::ReadDirectoryResponse> read_directory(const PartitionTables& tables,
+                                                    const proto::ReadDirectoryRequest& request);
+Result<proto::ReadExtentsResponse> read_extents(const PartitionTables& tables,
+                                                const proto::ReadExtentsRequest& request);
+Result<proto::ScanInodesResponse> scan_inodes(const PartitionTables& tables,
+                                              const proto::ScanInodesRequest& request);
+
+}  // namespace quorumfs

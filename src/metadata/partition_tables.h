@@ -1,0 +1,37 @@
+#pragma once
+
+#include "metadata/extent_map.h"
+#include "metadata/file_lock_table.h"
+#include "metadata/inode_table.h"
+#include "metadata/key_lock_table.h"
+#include "metadata/session_table.h"
+
+namespace quorumfs {
+
+// The tables over one partition's store, which its operations share.
+struct PartitionTables {
+  static constexpr uint32_t kFormatVersion = 1;
+
+  // Ends the process with an error message if the store has another format version.
+  PartitionTables(PartitionId id, GroupStore& group_store);
+  PartitionTables(const PartitionTables&) = delete;
+
+  proto::PartitionStatistics& get_statistics() { return *header.mutable_statistics(); }
+  void trim_caches();
+  void flush_caches();
+
+  const PartitionId partition_id;
+  GroupStore& store;
+  proto::PartitionHeader header;
+  SessionTable sessions;
+  InodeTable inodes;
+  ExtentStore extents;
+  ExtentMap extent_map;
+  FileLockTable file_locks;
+  KeyLockTable key_locks;
+};
+
+// A replica that cannot interpret its store or log would diverge, so the process must stop.
+[[noreturn]] void exit_on_unsupported_format(PartitionId partition_id, std::string_view problem);
+
+}  // namespace quorumfs

@@ -1,0 +1,181 @@
+#include "metadata/read_handlers.h"
+
+#include <algorithm>
+
+#include "metadata/extended_attributes.h"
+#include "metadata/methods.h"
+#include "metadata/partition_leader.h"
+#include "metadata/partition_queries.h"
+#include "metadata/reclamation_operations.h"
+#include "metadata/request_validation.h"
+#include "metadata/transaction_steps.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kMaxWaitTime = 30s;
+
+uint32_t to_milliseconds(Duration duration) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
+}
+
+// Waits for the transactions that hold keys in [begin, end) now. One that locks a key later takes
+// effect after the read began, so the read may precede it. Errors: kUnavailable.
+Task<Result<void>> wait_for_locked_keys(Runtime& runtime, Partition& partition, std::string begin,
+                                        std::string end, Deadline deadline) {
+  deadline = std::min(deadline, runtime.get_time() + kMaxWaitTime);
+  for (const auto& lock : partition.get_tables().key_locks.list_blocking_locks(begin, end)) {
+    while (partition.get_tables().key_locks.is_still_held(lock)) {
+      if (!co_await partition.get_transaction_progress_queue().wait(deadline)) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "an entry is locked by an unfinished transaction of partition {}",
+                             lock.second.coordinator_id);
+      }
+    }
+  }
+  co_return {};
+}
+
+// Returns the duration of the lease in milliseconds, or 0.
+uint32_t try_grant_lease(ServiceContext& context, const PartitionTables& tables,
+                         InodeId directory_id, uint64_t client_id) {
+  PartitionLeader* leader = context.find_leader(tables.partition_id);
+  if (leader == nullptr || client_id == 0 ||
+      tables.key_locks.find_lock(make_inode_lock_key(directory_id)) != nullptr) {
+    return 0;
+  }
+  return to_milliseconds(
+      leader->get_leases().grant_lease(directory_id, client_id, context.runtime.get_time()));
+}
+
+Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Replica& replica,
+                                                  Partition& partition,
+                                                  proto::LookupRequest request, Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  const std::string key = keys::make_entry_key(request.directory_id(), request.name());
+  if (partition.get_tables().key_locks.find_lock(key) != nullptr) {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await wait_for_locked_keys(context.runtime, partition, key, key + '\0', deadline));
+  }
+  const PartitionTables& tables = partition.get_tables();
+  Result<proto::LookupResponse> response = look_up_entry(tables, request);
+  if (response && S_ISDIR(response->entry().file_type()) &&
+      tables.key_locks.find_lock(key) == nullptr) {
+    response->set_lease_duration_ms(
+        try_grant_lease(context, tables, response->entry().inode_id(), request.lease_client_id()));
+  }
+  co_return response;
+}
+
+Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
+    ServiceContext& context, Replica& replica, Partition& partition,
+    proto::GetAttributesRequest request, Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  const PartitionTables& tables = partition.get_tables();
+  QFS_CO_ASSIGN_OR_RETURN(proto::GetAttributesResponse response, get_attributes(tables, request));
+  for (const proto::InodeAttributes& attributes : response.attributes()) {
+    if (!S_ISDIR(attributes.mode())) continue;
+    response.set_lease_duration_ms(
+        try_grant_lease(context, tables, attributes.inode_id(), request.lease_client_id()));
+    if (response.lease_duration_ms() == 0) break;
+  }
+  co_return response;
+}
+
+Task<Result<proto::ReadDirectoryResponse>> handle_read_directory(
+    ServiceContext& context, Replica& replica, Partition& partition,
+    proto::ReadDirectoryRequest request, Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_keys(
+      context.runtime, partition,
+      keys::make_entry_key(request.directory_id(), request.start_after_name()),
+      get_prefix_end(keys::make_entry_key(request.directory_id())), deadline));
+  co_return read_directory(partition.get_tables(), request);
+}
+
+Task<Result<proto::TestFileLockResponse>> handle_test_file_lock(ServiceContext& context,
+                                                                Replica& replica,
+                                                                Partition& partition,
+                                                                proto::TestFileLockRequest request,
+                                                                Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(validate_partition(request.inode_id(), replica.get_group_id()));
+  QFS_CO_RETURN_IF_ERROR(validate_file_lock(request.lock()));
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  const Duration wait_time =
+      std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWaitTime);
+  const Deadline wait_deadline = std::min(deadline, context.runtime.get_time() + wait_time);
+  std::optional<proto::FileLock> conflict;
+  co_await partition.get_file_lock_queue().wait_until(
+      [&] {
+        conflict =
+            partition.get_tables().file_locks.find_conflict(request.inode_id(), request.lock());
+        return !conflict;
+      },
+      wait_deadline);
+  proto::TestFileLockResponse response;
+  if (conflict) *response.mutable_conflicting_lock() = std::move(*conflict);
+  co_return response;
+}
+
+Task<Result<proto::RenewLocksResponse>> handle_renew_locks(ServiceContext& context,
+                                                           Replica& replica, Partition& partition,
+                                                           proto::RenewLocksRequest request,
+                                                           Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  PartitionLeader* leader = context.find_leader(replica.get_group_id());
+  if (leader == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
+  proto::RenewLocksResponse response;
+  response.set_holds_locks(leader->renew_file_locks(request.client_id()));
+  response.set_timeout_ms(to_milliseconds(context.options.lock_timeout));
+  co_return response;
+}
+
+// Registers a function with the signature of those above.
+template <typename Request, typename Response, typename Handler>
+void register_handler(GroupHost& group_host, ServiceContext& context,
+                      Method<Request, Response> method, Routing routing, Handler handler) {
+  group_host.register_handler<Partition>(
+      method, routing,
+      [&context, handler](Replica& replica, Partition& partition, Request request,
+                          const RequestContext& request_context) {
+        return handler(context, replica, partition, std::move(request), request_context.deadline);
+      });
+}
+
+// Answers with query(tables, request) after a read barrier, on any replica.
+template <typename Request, typename Response, typename Query>
+void register_query(GroupHost& group_host, Method<Request, Response> method, Query query) {
+  group_host.register_handler<Partition>(
+      method, Routing::kAnyReplica,
+      [query](Replica& replica, Partition& partition, Request request,
+              RequestContext request_context) -> Task<Result<Response>> {
+        QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(request_context.deadline));
+        co_return query(partition.get_tables(), request);
+      });
+}
+
+}  // namespace
+
+void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
+  constexpr Routing kAnyReplica = Routing::kAnyReplica;
+  register_handler(group_host, context, kLookup, kAnyReplica, &handle_lookup);
+  register_handler(group_host, context, kGetAttributes, kAnyReplica, &handle_get_attributes);
+  register_handler(group_host, context, kReadDirectory, kAnyReplica, &handle_read_directory);
+  register_handler(group_host, context, kTestFileLock, kAnyReplica, &handle_test_file_lock);
+  register_handler(group_host, context, kRenewLocks, Routing::kLeader, &handle_renew_locks);
+  register_query(group_host, kReadExtents, &read_extents);
+  register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
+  register_query(group_host, kGetLiveRanges, &get_live_ranges);
+  register_query(group_host, kScanInodes, &scan_inodes);
+  register_query(group_host, kListHints, &list_hints);
+  register_query(group_host, kGetPartitionStatistics,
+                 [&context](const PartitionTables& tables, const proto::Empty&) {
+                   proto::PartitionStatistics statistics = tables.header.statistics();
+                   if (PartitionLeader* leader = context.find_leader(tables.partition_id)) {
+                     statistics.set_commit_rate(leader->get_spill_policy().get_commit_rate());
+                   }
+                   return statistics;
+                 });
+}
+
+}  // namespace quorumfs

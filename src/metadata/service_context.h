@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cluster/cluster_view.h"
+#include "metadata/options.h"
+#include "replication/group_client.h"
+
+namespace quorumfs {
+
+class PartitionLeader;
+
+// What the handlers and leader tasks of a node's partitions share.
+struct ServiceContext {
+  // Returns null unless this node leads the partition. Valid until the caller suspends.
+  PartitionLeader* find_leader(PartitionId partition_id) const {
+    const auto found = leaders.find(partition_id);
+    return found == leaders.end() ? nullptr : found->second;
+  }
+
+  Runtime& runtime;
+  GroupClient& group_client;
+  ClusterView& cluster_view;
+  MetadataOptions options;
+  absl::flat_hash_map<PartitionId, PartitionLeader*> leaders;
+
+  // An epoch and when this node knew it at the latest. It outlasts changes of leadership.
+  Epoch observed_epoch = 0;
+  TimePoint epoch_observation_time;
+  // All lower epochs ended at least MetadataOptions::session_retention ago.
+  Epoch session_watermark = 0;
+};
+
+}  // namespace quorumfs

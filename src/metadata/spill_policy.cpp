@@ -1,0 +1,95 @@
+#include "metadata/spill_policy.h"
+
+#include <algorithm>
+#include <set>
+
+#include "io/task_scope.h"
+#include "metadata/methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kSamplingInterval = 500ms;
+constexpr uint32_t kSampledPartitionCount = 8;
+// A partition may have this many times the mean rate of the others without spilling.
+constexpr double kToleratedImbalance = 1.25;
+// The change of the spill fraction per interval, per unit of relative excess.
+constexpr double kFractionGain = 0.4;
+// A spilled file costs its directory's partition four more log entries (create and unlink).
+constexpr uint64_t kMinCommitsPerFile = 5;
+
+}  // namespace
+
+SpillPolicy::SpillPolicy(Runtime& runtime, Partition& partition, GroupClient& group_client,
+                         const ClusterView& cluster_view, uint64_t commit_rate_threshold)
+    : runtime_(runtime),
+      partition_(partition),
+      group_client_(group_client),
+      cluster_view_(cluster_view),
+      partition_id_(partition.get_tables().partition_id),
+      commit_rate_threshold_(commit_rate_threshold) {}
+
+Task<void> SpillPolicy::track_load() {
+  double target_rate = commit_rate_threshold_;
+  while (true) {
+    const TimePoint start_time = runtime_.get_time();
+    const uint64_t start_commit_count = partition_.get_applied_commit_count();
+    const uint64_t start_inode_counter = partition_.get_tables().header.next_inode_counter();
+    co_await runtime_.sleep_for(kSamplingInterval);
+    const uint64_t commit_count = partition_.get_applied_commit_count() - start_commit_count;
+    const uint64_t file_count =
+        partition_.get_tables().header.next_inode_counter() - start_inode_counter;
+    commit_rate_ = commit_count / to_seconds(runtime_.get_time() - start_time);
+
+    if (commit_rate_threshold_ == 0 || commit_count < kMinCommitsPerFile * file_count) {
+      spill_fraction_ = 0;
+      continue;
+    }
+    if (commit_rate_ > commit_rate_threshold_) {
+      target_rate = std::max(commit_rate_threshold_,
+                             kToleratedImbalance * co_await sample_other_partitions());
+    }
+    const double excess = (commit_rate_ - target_rate) / std::max(commit_rate_, target_rate);
+    spill_fraction_ = std::clamp(spill_fraction_ + kFractionGain * excess, 0.0, 1.0);
+  }
+}
+
+Task<double> SpillPolicy::sample_other_partitions() {
+  const uint32_t partition_count = cluster_view_.get_map()->partition_count();
+  std::set<PartitionId> sampled_ids;
+  while (sampled_ids.size() + 1 < std::min(partition_count, kSampledPartitionCount + 1)) {
+    const PartitionId partition_id = runtime_.get_random_below(partition_count);
+    if (partition_id != partition_id_) sampled_ids.insert(partition_id);
+  }
+  std::vector<Task<Result<proto::PartitionStatistics>>> calls;
+  calls.reserve(sampled_ids.size());
+  for (const PartitionId partition_id : sampled_ids) {
+    calls.push_back(group_client_.call(partition_id, kGetPartitionStatistics, {},
+                                       runtime_.get_time() + kSamplingInterval,
+                                       {.is_read_only = true}));
+  }
+  const auto responses = co_await run_all(std::move(calls));
+
+  target_ids_.clear();
+  double total_rate = 0;
+  auto response = responses.begin();
+  for (const PartitionId partition_id : sampled_ids) {
+    // A partition that does not answer counts as being as busy as this one.
+    const double rate = *response ? (*response)->commit_rate() : commit_rate_;
+    if (rate < commit_rate_) target_ids_.push_back(partition_id);
+    total_rate += rate;
+    ++response;
+  }
+  co_return sampled_ids.empty() ? commit_rate_ : total_rate / sampled_ids.size();
+}
+
+PartitionId SpillPolicy::choose_partition() {
+  constexpr uint64_t kResolution = 1024;
+  if (spill_fraction_ == 0 || target_ids_.empty() ||
+      runtime_.get_random_below(kResolution) >= spill_fraction_ * kResolution) {
+    return partition_id_;
+  }
+  return target_ids_[runtime_.get_random_below(target_ids_.size())];
+}
+
+}  // namespace quorumfs

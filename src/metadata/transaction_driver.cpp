@@ -1,0 +1,162 @@
+#include "metadata/transaction_driver.h"
+
+#include <algorithm>
+
+#include "io/task_scope.h"
+#include "metadata/proposal.h"
+#include "metadata/transaction_methods.h"
+#include "metadata/transaction_plan.h"
+
+namespace quorumfs {
+namespace {
+
+using Record = proto::CoordinatorRecord;
+
+// Covers a participant's failover. After it the transaction aborts and releases its locks.
+constexpr Duration kPrepareTimeout = 1500ms;
+constexpr Duration kAttemptTimeout = 2s;
+constexpr Duration kRetryDelay = 50ms;
+
+proto::FinishBranchRequest make_finish_request(const Record& record, proto::BranchHeader header) {
+  proto::FinishBranchRequest request;
+  request.set_is_committed(record.state() == Record::COMMITTING);
+  if (request.is_committed()) {
+    proto::Transaction& transaction = *request.mutable_transaction();
+    *transaction.mutable_request() = record.transaction().request();
+    transaction.set_time_ns(record.transaction().time_ns());
+    for (const proto::TransactionStep& step : record.transaction().steps()) {
+      if (step.branch_id() == header.branch_id()) *transaction.add_steps() = step;
+    }
+  }
+  *request.mutable_header() = std::move(header);
+  return request;
+}
+
+}  // namespace
+
+TransactionDriver::TransactionDriver(Replica& replica, Partition& partition,
+                                     GroupClient& group_client, const LeaseTable& leases)
+    : replica_(replica),
+      runtime_(replica.get_runtime()),
+      partition_(partition),
+      group_client_(group_client),
+      leases_(leases) {}
+
+Task<void> TransactionDriver::drive_transactions() {
+  TaskScope tasks(runtime_);
+  uint64_t last_started_id = 0;
+  while (true) {
+    const TransactionCoordinator::Records& records = partition_.get_coordinator().get_records();
+    for (auto record = records.upper_bound(last_started_id); record != records.end(); ++record) {
+      last_started_id = record->first;
+      tasks.spawn(drive_transaction(last_started_id));
+    }
+    co_await partition_.get_new_transaction_queue().wait();
+  }
+}
+
+Task<void> TransactionDriver::drive_transaction(uint64_t transaction_id) {
+  // Leases at branches that an earlier leader prepared end before those that this leader inherited.
+  TimePoint lease_expiry_time;
+  while (true) {
+    const TransactionCoordinator::Records& records = partition_.get_coordinator().get_records();
+    const auto found = records.find(transaction_id);
+    if (found == records.end()) co_return;
+    const Record& record = found->second;
+    proto::PartitionCommand command;
+    if (record.state() == Record::PREPARING) {
+      command = co_await prepare_last_branch(record, lease_expiry_time);
+    } else if (record.state() == Record::AWAITING_LEASES) {
+      command = co_await wait_for_leases(record, lease_expiry_time);
+    } else {
+      command = co_await finish_branches(record);
+    }
+    while (!co_await propose_command(replica_, command, runtime_.get_time() + kAttemptTimeout)) {
+      co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+    }
+  }
+}
+
+Task<proto::PartitionCommand> TransactionDriver::prepare_last_branch(Record record,
+                                                                     TimePoint& lease_expiry_time) {
+  const proto::Branch& branch = *record.branches().rbegin();
+  proto::PrepareBranchRequest request;
+  *request.mutable_header() = partition_.get_coordinator().make_branch_header(branch);
+  *request.mutable_transaction() = std::move(*record.mutable_transaction());
+  Result<proto::BranchResponse> response =
+      co_await group_client_.call(branch.partition_id(), kPrepareBranch, std::move(request),
+                                  runtime_.get_time() + kPrepareTimeout);
+
+  proto::PartitionCommand command;
+  proto::AdvanceTransaction& advance = *command.mutable_advance_transaction();
+  advance.set_transaction_id(record.transaction_id());
+  advance.set_branch_id(branch.branch_id());
+  if (response) {
+    *advance.mutable_steps() = std::move(*response->mutable_steps());
+    lease_expiry_time =
+        std::max(lease_expiry_time, runtime_.get_time() + Duration(response->lease_wait_ns()));
+    co_return command;
+  }
+  Error error = std::move(response.error());
+  if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded ||
+      error.code == ErrorCode::kOutcomeUnknown) {
+    error = {ErrorCode::kConflict,
+             fmt::format("partition {}: {}", branch.partition_id(), format_error(error))};
+  }
+  *advance.mutable_error() = make_error_record(error);
+  co_return command;
+}
+
+Task<proto::PartitionCommand> TransactionDriver::wait_for_leases(const Record& record,
+                                                                 TimePoint lease_expiry_time) {
+  proto::PartitionCommand command;
+  command.set_commit_transaction_id(record.transaction_id());
+  const proto::Transaction& transaction = record.transaction();
+  const uint64_t client_id = transaction.request().session().client_id();
+  co_await runtime_.sleep_until(
+      std::max(lease_expiry_time, leases_.get_expiry_time(transaction.steps(), client_id)));
+  co_return command;
+}
+
+Task<proto::PartitionCommand> TransactionDriver::finish_branches(Record record) {
+  std::vector<Task<proto::BranchResponse>> calls;
+  std::optional<size_t> first_call_index;
+  for (const proto::Branch& branch : record.branches()) {
+    proto::FinishBranchRequest request =
+        make_finish_request(record, partition_.get_coordinator().make_branch_header(branch));
+    if (std::ranges::any_of(request.transaction().steps(), changes_link_count)) {
+      first_call_index = calls.size();
+    }
+    calls.push_back(finish_branch(branch.partition_id(), std::move(request)));
+  }
+
+  proto::BranchResponse first_response;
+  if (first_call_index) {
+    first_response = co_await calls[*first_call_index];
+    calls.erase(calls.begin() + *first_call_index);
+  }
+  std::vector<proto::BranchResponse> responses = co_await run_all(std::move(calls));
+  if (first_call_index) {
+    responses.insert(responses.begin() + *first_call_index, std::move(first_response));
+  }
+
+  proto::PartitionCommand command;
+  proto::CompleteTransaction& complete = *command.mutable_complete_transaction();
+  complete.set_transaction_id(record.transaction_id());
+  if (!record.is_result_published()) {
+    for (const auto& response : responses) complete.mutable_steps()->MergeFrom(response.steps());
+  }
+  co_return command;
+}
+
+Task<proto::BranchResponse> TransactionDriver::finish_branch(PartitionId partition_id,
+                                                             proto::FinishBranchRequest request) {
+  for (Duration delay = kRetryDelay;; delay = std::min(2 * delay, kAttemptTimeout)) {
+    Result<proto::BranchResponse> response = co_await group_client_.call(
+        partition_id, kFinishBranch, request, runtime_.get_time() + kAttemptTimeout);
+    if (response) co_return std::move(*response);
+    co_await runtime_.sleep_for(runtime_.add_jitter(delay));
+  }
+}
+
+}  // namespace quorumfs

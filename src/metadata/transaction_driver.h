@@ -1,0 +1,40 @@
+#pragma once
+
+#include "metadata/lease_table.h"
+#include "metadata/partition.h"
+#include "replication/group_client.h"
+#include "replication/replica.h"
+
+namespace quorumfs {
+
+// Finishes the transactions that a partition coordinates, on its leader. It acts only on committed
+// records, so a new leader continues wherever the previous one stopped.
+class TransactionDriver {
+ public:
+  TransactionDriver(Replica& replica, Partition& partition, GroupClient& group_client,
+                    const LeaseTable& leases);
+
+  // Runs until it is cancelled.
+  Task<void> drive_transactions();
+
+ private:
+  Task<void> drive_transaction(uint64_t transaction_id);
+  // Each returns the command that reports its outcome. `lease_expiry_time` is raised to the end of
+  // the participant's leases.
+  Task<proto::PartitionCommand> prepare_last_branch(proto::CoordinatorRecord record,
+                                                    TimePoint& lease_expiry_time);
+  Task<proto::PartitionCommand> wait_for_leases(const proto::CoordinatorRecord& record,
+                                                TimePoint lease_expiry_time);
+  Task<proto::PartitionCommand> finish_branches(proto::CoordinatorRecord record);
+  // Retries until the participant answers.
+  Task<proto::BranchResponse> finish_branch(PartitionId partition_id,
+                                            proto::FinishBranchRequest request);
+
+  Replica& replica_;
+  Runtime& runtime_;
+  Partition& partition_;
+  GroupClient& group_client_;
+  const LeaseTable& leases_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,14 @@
+// The methods with which a transaction's coordinator calls its participants.
+#pragma once
+
+#include "proto/partition.pb.h"
+#include "rpc/method.h"
+
+namespace quorumfs {
+
+inline constexpr Method<proto::PrepareBranchRequest, proto::BranchResponse> kPrepareBranch{
+    450, "prepare_branch", Access::kNode};
+inline constexpr Method<proto::FinishBranchRequest, proto::BranchResponse> kFinishBranch{
+    451, "finish_branch", Access::kNode};
+
+}  // namespace quorumfs

@@ -1,0 +1,46 @@
+// Sequences of varints, for the stored values that are too frequent for Protocol Buffers messages.
+#pragma once
+
+#include <google/protobuf/io/coded_stream.h>
+
+#include <array>
+#include <concepts>
+#include <string>
+#include <string_view>
+
+#include "common/check.h"
+
+namespace quorumfs {
+
+template <std::unsigned_integral... Integers>
+std::string encode_varints(Integers... values) {
+  constexpr size_t kMaxVarintLength = 10;
+  std::array<uint8_t, kMaxVarintLength * sizeof...(values)> bytes;
+  uint8_t* end = bytes.data();
+  ((end = google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(values, end)), ...);
+  return {reinterpret_cast<const char*>(bytes.data()), static_cast<size_t>(end - bytes.data())};
+}
+
+// Reads a stored value, which the store has verified.
+class VarintReader {
+ public:
+  explicit VarintReader(std::string_view bytes)
+      : input_(reinterpret_cast<const uint8_t*>(bytes.data()), static_cast<int>(bytes.size())) {}
+
+  uint64_t read_varint() {
+    uint64_t value = 0;
+    QFS_CHECK(input_.ReadVarint64(&value));
+    return value;
+  }
+
+  std::string read_bytes(size_t length) {
+    std::string bytes;
+    QFS_CHECK(input_.ReadString(&bytes, static_cast<int>(length)));
+    return bytes;
+  }
+
+ private:
+  google::protobuf::io::CodedInputStream input_;
+};
+
+}  // namespace quorumfs
