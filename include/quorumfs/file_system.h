@@ -1,0 +1,126 @@
+// The blocking client library. Every method is thread-safe and throws quorumfs::api::Error.
+// Paths are arbitrary bytes and start at the root of the file system, with or without a leading
+// slash. The library does not check permissions: the client key grants access to every file.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "quorumfs/error.h"
+
+namespace quorumfs::api {
+
+// The limit of one atomic write or read.
+inline constexpr size_t kMaxTransferBytes = size_t{64} << 20;
+
+struct FileStatus {
+  uint64_t inode = 0;
+  uint64_t generation = 0;
+  // File type and permission bits, as in st_mode.
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t link_count = 0;
+  uint64_t size = 0;
+  int64_t mtime_ns = 0;
+  int64_t ctime_ns = 0;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  uint64_t inode = 0;
+  // The file type bits of st_mode.
+  uint32_t file_type = 0;
+};
+
+// What FileSystem::create_file() does if the path exists.
+enum class IfExists {
+  // Throws already_exists.
+  kFail,
+  kOpen,
+  // Empties the file, as O_TRUNC does. Other handles stay valid.
+  kTruncate,
+  // Empties the file and ends its generation: other handles get FileGoneError from then on.
+  kRecreate,
+};
+
+namespace detail {
+class Session;
+}
+
+// A handle to one generation of a regular file. It has no position, buffers nothing, holds nothing
+// on the servers and needs no closing. It keeps the session of its FileSystem alive.
+class File {
+ public:
+  // Each returns once `data` is durable and visible to every client, or throws within the write
+  // timeout (2 s by default). A write is atomic. Over kMaxTransferBytes it throws file_too_large.
+  void write(uint64_t offset, std::string_view data) const;
+  // Returns the offset at which `data` was placed.
+  uint64_t append(std::string_view data) const;
+
+  // Reads from one version of the file, which includes every write acknowledged before the call.
+  // Returns fewer than `length` bytes only at the end of the file or beyond kMaxTransferBytes.
+  size_t read(uint64_t offset, char* destination, size_t length) const;
+  std::string read(uint64_t offset, size_t length) const;
+
+  void truncate(uint64_t size) const;
+  FileStatus get_status() const;
+
+ private:
+  friend class FileSystem;
+  File(std::shared_ptr<detail::Session> session, uint64_t inode, uint64_t generation);
+
+  std::shared_ptr<detail::Session> session_;
+  uint64_t inode_;
+  uint64_t generation_;
+};
+
+// One client of a cluster, with a background thread. Copies share it. It cannot be used in the
+// child of a fork(); create another one there.
+class FileSystem {
+ public:
+  // Connects to the cluster. An empty `config_path` selects $QUORUMFS_CONFIG. `overrides` replaces
+  // keys of the configuration, for example {{"client.read_cache_bytes", "0"}}.
+  explicit FileSystem(const std::string& config_path = "",
+                      const std::map<std::string, std::string>& overrides = {});
+
+  File open_file(const std::string& path) const;
+  // A new file gets `permissions` as they are, and the effective user and group of the process.
+  File create_file(const std::string& path, IfExists if_exists = IfExists::kFail,
+                   uint32_t permissions = 0644) const;
+  File recreate_file(const std::string& path, uint32_t permissions = 0644) const {
+    return create_file(path, IfExists::kRecreate, permissions);
+  }
+  // Once the removal of the last link returns, the file's handles get FileGoneError on every
+  // client.
+  void remove_file(const std::string& path) const;
+  // Atomic. The handles of a file that it replaces get FileGoneError for writes.
+  void rename(const std::string& old_path, const std::string& new_path, bool replace = true) const;
+  FileStatus get_status(const std::string& path, bool follow_symlink = true) const;
+  void set_permissions(const std::string& path, uint32_t permissions) const;
+
+  void create_directory(const std::string& path, uint32_t permissions = 0755) const;
+  // Creates missing ancestors too, and succeeds if the directory exists.
+  void create_directories(const std::string& path, uint32_t permissions = 0755) const;
+  void remove_directory(const std::string& path) const;
+  // Returns the entries in name order, without "." and "..".
+  std::vector<DirectoryEntry> list_directory(const std::string& path) const;
+  // Calls `visitor` for each entry on the calling thread, with one page of entries in memory.
+  void visit_directory(const std::string& path,
+                       const std::function<void(const DirectoryEntry&)>& visitor) const;
+
+  void create_symlink(const std::string& target, const std::string& path) const;
+  std::string read_symlink(const std::string& path) const;
+  void create_hard_link(const std::string& existing_path, const std::string& new_path) const;
+
+ private:
+  std::shared_ptr<detail::Session> session_;
+};
+
+}  // namespace quorumfs::api

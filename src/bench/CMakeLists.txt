@@ -1,0 +1,1 @@
+add_quorumfs_module(bench quorumfs_config nlohmann_json::nlohmann_json)

@@ -1,0 +1,260 @@
+#include "bench/night_workload.h"
+
+#include <array>
+
+#include "bench/tracked_file.h"
+#include "bench/verifier.h"
+
+namespace quorumfs::bench {
+namespace {
+
+struct FileKind {
+  const char* extension;
+  double share_of_writes;
+  uint32_t min_record_bytes;
+  uint32_t max_record_bytes;
+  // Writes per arrival.
+  uint32_t min_write_count;
+  uint32_t max_write_count;
+
+  constexpr double get_arrivals_per_write() const {
+    return share_of_writes * 2 / (min_write_count + max_write_count);
+  }
+};
+
+constexpr FileKind kLog{"log", 0.70, 100, 1'100, 1, 1};
+constexpr FileKind kCache{"cache", 0.27, 4'000, 33'000, 4, 16};
+constexpr FileKind kFrame{"exr", 0.03, 128'000, 384'000, 2, 6};
+constexpr std::array kFileKinds{&kLog, &kCache, &kFrame};
+constexpr double kArrivalsPerWrite = kLog.get_arrivals_per_write() +
+                                     kCache.get_arrivals_per_write() +
+                                     kFrame.get_arrivals_per_write();
+
+// A job ends after about this many appends, and the next one starts a new log.
+constexpr uint32_t kMeanAppendsPerLog = 1000;
+// Bounds the memory of a generator whose target does not keep up. Further arrivals count as errors.
+constexpr size_t kMaxTasksPerClient = 8192;
+constexpr uint64_t kAuditConcurrency = 32;
+
+class NightWorkload {
+ public:
+  NightWorkload(Worker& worker, const DirectorySet& directories, const NightOptions& options)
+      : worker_(worker),
+        loop_(worker.loop),
+        directories_(directories),
+        options_(options),
+        machines_(worker.clients.size()) {}
+
+  Task<void> run() {
+    for (size_t index = 0; index < machines_.size(); ++index) start_machine(index);
+    TaskScope periodic_tasks(loop_);
+    if (options_.retention_seconds > 0) periodic_tasks.spawn(expire_files());
+    if (options_.client_crash_interval_seconds > 0) periodic_tasks.spawn(crash_clients());
+    co_await generate_arrivals();
+    co_await periodic_tasks.join();
+    for (const auto& machine : machines_) co_await machine->scope.join();
+    co_await auditor_scope_.join();
+  }
+
+ private:
+  struct LogSlot {
+    std::shared_ptr<TrackedFile> file;
+    Semaphore creation_mutex{1};
+  };
+
+  // One client and the jobs that run on it.
+  struct Machine {
+    Machine(Runtime& runtime, Target& target, size_t log_count)
+        : client(target), logs(log_count), scope(runtime) {}
+
+    Target& client;
+    std::vector<LogSlot> logs;
+    TaskScope scope;
+  };
+
+  bool draw_event(double probability) {
+    return std::bernoulli_distribution(probability)(loop_.get_random_engine());
+  }
+
+  Duration draw_interval(double rate) {
+    return from_seconds(std::exponential_distribution<double>(rate)(loop_.get_random_engine()));
+  }
+
+  std::shared_ptr<TrackedFile> make_file(const FileKind& kind) {
+    ExpectedFile expected = directories_.choose_new_file(
+        loop_.get_random_engine(), kind.extension, kind.min_record_bytes, kind.max_record_bytes);
+    expected.is_log = &kind == &kLog;
+    return std::make_shared<TrackedFile>(worker_, std::move(expected));
+  }
+
+  void start_machine(size_t index) {
+    machines_[index] =
+        std::make_unique<Machine>(loop_, *worker_.clients[index], options_.logs_per_client);
+    machines_[index]->scope.spawn(open_logs(*machines_[index]));
+  }
+
+  Task<void> generate_arrivals() {
+    std::discrete_distribution<size_t> kind_distribution({kLog.get_arrivals_per_write(),
+                                                          kCache.get_arrivals_per_write(),
+                                                          kFrame.get_arrivals_per_write()});
+    TimePoint arrival_time = loop_.get_time();
+    while (true) {
+      const double seconds = std::max(0.0, to_seconds(arrival_time - worker_.start_time));
+      const double write_rate = (options_.rate + options_.ramp * seconds) / worker_.worker_count;
+      arrival_time += draw_interval(write_rate * kArrivalsPerWrite);
+      if (co_await worker_.load_stopped.wait(arrival_time)) co_return;
+
+      // Shows whether the generator itself keeps up. Every latency includes it.
+      worker_.recorder.record_success("start_delay", arrival_time);
+      Machine& machine = *machines_[loop_.get_random_below(machines_.size())];
+      const FileKind& kind = *kFileKinds[kind_distribution(loop_.get_random_engine())];
+      if (machine.scope.get_task_count() >= kMaxTasksPerClient) {
+        worker_.recorder.record_error("write", arrival_time, "generator_queue_full");
+      } else if (&kind == &kLog) {
+        machine.scope.spawn(append_to_log(machine, arrival_time));
+      } else {
+        machine.scope.spawn(write_file(machine, kind, arrival_time));
+      }
+    }
+  }
+
+  Task<void> open_logs(Machine& machine) {
+    for (LogSlot& slot : machine.logs) (void)co_await replace_log(machine, slot, nullptr);
+  }
+
+  // Creates a log for `slot`, unless another task has replaced `old_log` already.
+  Task<Result<void>> replace_log(Machine& machine, LogSlot& slot, const TrackedFile* old_log) {
+    const auto permit = co_await slot.creation_mutex.acquire(1, loop_.get_time() + 2s);
+    if (slot.file.get() != old_log) co_return Result<void>{};
+    if (!permit) co_return make_error(ErrorCode::kUnavailable, "the log is not created yet");
+    std::shared_ptr<TrackedFile> log = make_file(kLog);
+    QFS_CO_RETURN_IF_ERROR(co_await log->create(machine.client, loop_.get_time()));
+    slot.file = std::move(log);
+    co_return Result<void>{};
+  }
+
+  Task<void> append_to_log(Machine& machine, TimePoint arrival_time) {
+    LogSlot& slot = machine.logs[loop_.get_random_below(machine.logs.size())];
+    if (!slot.file) {
+      if (const Result<void> created = co_await replace_log(machine, slot, nullptr); !created) {
+        worker_.recorder.record_result("write", arrival_time, created);
+        co_return;
+      }
+    }
+    const std::shared_ptr<TrackedFile> log = slot.file;
+    (void)co_await log->write_next_record(arrival_time);
+    if (draw_event(1.0 / kMeanAppendsPerLog)) (void)co_await replace_log(machine, slot, log.get());
+  }
+
+  Task<void> write_file(Machine& machine, const FileKind& kind, TimePoint arrival_time) {
+    const uint32_t write_count = std::uniform_int_distribution(
+        kind.min_write_count, kind.max_write_count)(loop_.get_random_engine());
+    const std::shared_ptr<TrackedFile> file = make_file(kind);
+    Result<void> result = co_await file->create(machine.client, arrival_time);
+    if (result && &kind == &kCache && draw_event(options_.scratch_fraction)) {
+      co_await write_scratch_file(*file, write_count);
+      co_return;
+    }
+    if (result) result = co_await write_records(*file, write_count);
+    worker_.recorder.record_result("whole_file", arrival_time, result, file->get_size());
+    if (result && draw_event(options_.read_fraction) &&
+        auditor_scope_.get_task_count() < kMaxTasksPerClient) {
+      auditor_scope_.spawn(read_back_file(file));
+    }
+  }
+
+  Task<Result<void>> write_records(TrackedFile& file, uint32_t write_count) {
+    for (uint32_t i = 0; i < write_count; ++i) {
+      QFS_CO_RETURN_IF_ERROR(co_await file.write_next_record(loop_.get_time()));
+    }
+    co_return Result<void>{};
+  }
+
+  // The delete races with the second half of the writes. If they all succeed, one more follows it.
+  Task<void> write_scratch_file(TrackedFile& file, uint32_t write_count) {
+    if (!co_await write_records(file, write_count / 2)) co_return;
+    std::vector<Task<Result<void>>> tasks;
+    tasks.push_back(write_records(file, write_count - write_count / 2 - 1));
+    tasks.push_back(file.remove(*worker_.auditor));
+    const std::vector<Result<void>> results = co_await run_all(std::move(tasks));
+    if (results.front()) (void)co_await write_records(file, 1);
+  }
+
+  // Reads from the last record to the first, so that read-ahead hides no latency.
+  Task<void> read_back_file(std::shared_ptr<TrackedFile> tracked_file) {
+    const ExpectedFile& expected = tracked_file->get_expected();
+    const TimePoint start_time = loop_.get_time();
+    const Target::OpenResult file =
+        co_await worker_.auditor->open_file(expected.path, WriteAccess::kNone);
+    worker_.recorder.record_result("open", start_time, file);
+    if (has_error(file, ErrorCode::kNotFound)) {
+      worker_.recorder.get_verification().add_failure(
+          fmt::format("{}: not found after its create was acknowledged", expected.path));
+    }
+    if (!file) co_return;
+    uint64_t offset = tracked_file->get_size();
+    for (uint32_t sequence = expected.write_count; sequence-- > 0;) {
+      offset -= expected.content.get_record_length(sequence);
+      if (!co_await read_record(worker_, **file, expected, sequence, offset)) break;
+    }
+  }
+
+  Task<void> expire_files() {
+    const Duration retention = from_seconds(options_.retention_seconds);
+    std::deque<FinishedFile>& files = worker_.finished_files;
+    while (!worker_.load_stopped.is_set()) {
+      const TimePoint now = loop_.get_time();
+      const TimePoint due_time = (files.empty() ? now : files.front().finish_time) + retention;
+      if (due_time > now) {
+        co_await worker_.load_stopped.wait(due_time);
+        continue;
+      }
+      std::optional<Semaphore::Permit> permit = co_await audit_limit_.acquire();
+      auditor_scope_.spawn(
+          verify_and_remove(std::move(files.front().expected), std::move(*permit)));
+      files.pop_front();
+    }
+  }
+
+  // A file that fails verification stays in place. A deleted one is queued again, so that its
+  // absence is verified.
+  Task<void> verify_and_remove(ExpectedFile expected, Semaphore::Permit permit) {
+    const Verification verification = co_await verify_file(*worker_.auditor, expected);
+    worker_.recorder.get_verification().merge(verification);
+    if (verification.file_count == 0) co_return;
+    (void)co_await remove_expected_file(worker_, *worker_.auditor, expected);
+    worker_.finished_files.push_back({std::move(expected), loop_.get_time()});
+  }
+
+  // Destroys a client with its writes in progress and its undelivered shards, as a crash would.
+  Task<void> crash_clients() {
+    const double rate = 1 / (options_.client_crash_interval_seconds * worker_.worker_count);
+    while (!co_await worker_.load_stopped.wait(loop_.get_time() + draw_interval(rate))) {
+      const size_t index = loop_.get_random_below(machines_.size());
+      auto replacement = co_await worker_.factory->create_target(worker_.get_global_index(index));
+      if (!replacement || worker_.load_stopped.is_set()) continue;
+      machines_[index].reset();
+      worker_.clients[index] = std::move(*replacement);
+      start_machine(index);
+      worker_.recorder.add_to_counter("crashed_clients");
+    }
+  }
+
+  Worker& worker_;
+  EventLoop& loop_;
+  const DirectorySet& directories_;
+  const NightOptions options_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+  Semaphore audit_limit_{kAuditConcurrency};
+  TaskScope auditor_scope_{loop_};
+};
+
+}  // namespace
+
+Task<void> run_night_workload(Worker& worker, const DirectorySet& directories,
+                              NightOptions options) {
+  NightWorkload workload(worker, directories, options);
+  co_await workload.run();
+}
+
+}  // namespace quorumfs::bench

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "bench/benchmark.h"
+
+namespace quorumfs::bench {
+
+struct FileSetOptions {
+  size_t file_count = 0;
+  uint32_t writes_per_file = 0;
+  uint32_t write_bytes = kRecordHeaderBytes;
+  // Files in progress.
+  size_t concurrency = 64;
+};
+
+// Creates and writes files as Benchmark::get_files(), which must be empty. They are written by the
+// auditors if `use_auditors` is set, so that the other clients have nothing of them cached.
+// Stops at the first error and returns it.
+Task<Result<void>> create_file_set(Benchmark& benchmark, FileSetOptions options, bool use_auditors);
+
+}  // namespace quorumfs::bench

@@ -1,0 +1,88 @@
+#include "cli/files/attribute_format.h"
+#include "cli/files/file_command.h"
+#include "client/directory_reader.h"
+#include "client/path_resolution.h"
+#include "io/concurrent_loop.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kAttributeConcurrency = 64;
+
+// Fetches the attributes that a page lacks, and drops entries that were removed meanwhile.
+Task<Result<void>> complete_attributes(Client& client, std::vector<DirectoryEntry>& entries) {
+  Result<void> result;
+  co_await run_with_concurrency(
+      entries.size(), kAttributeConcurrency, [&](size_t index) -> Task<void> {
+        DirectoryEntry& entry = entries[index];
+        if (entry.attributes || !result) co_return;
+        const auto attributes = co_await client.get_attributes({entry.inode_id, 0});
+        if (attributes) {
+          entry.attributes = *attributes;
+        } else if (attributes.error().code != ErrorCode::kFileGone) {
+          result = Failure(attributes.error());
+        }
+      });
+  std::erase_if(entries, [](const DirectoryEntry& entry) { return !entry.attributes; });
+  co_return result;
+}
+
+// Prints page by page, so memory does not grow with the directory.
+class ListCommand final : public FileCommand {
+  void add_command_options(CLI::App& app) override {
+    app.add_option("PATH", path_, "Directory or file in the cluster")->capture_default_str();
+    app.add_flag("-l,--long", is_long_, "Show mode, owner, size and modification time");
+    add_json_flag(app, is_json_);
+  }
+
+  Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, co_await resolve_path(client, path_));
+    if (is_json_) fmt::print("[");
+    if (attributes.is_directory()) {
+      QFS_CO_RETURN_IF_ERROR(
+          add_path_to_error(path_, co_await print_directory(client, attributes.handle.inode_id)));
+    } else {
+      print_entry({.name = get_base_name(path_), .attributes = attributes});
+    }
+    if (is_json_) fmt::print("\n]\n");
+    co_return Result<void>{};
+  }
+
+  Task<Result<void>> print_directory(Client& client, InodeId directory_id) {
+    const bool needs_attributes = is_long_ || is_json_;
+    for (DirectoryReader reader(directory_id, needs_attributes); reader.has_more();) {
+      QFS_CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
+                              co_await reader.read_page(client));
+      if (needs_attributes) QFS_CO_RETURN_IF_ERROR(co_await complete_attributes(client, entries));
+      for (const DirectoryEntry& entry : entries) print_entry(entry);
+    }
+    co_return Result<void>{};
+  }
+
+  void print_entry(const DirectoryEntry& entry) {
+    if (is_json_) {
+      Json json = {{"name", entry.name}};
+      json.update(describe_attributes(*entry.attributes));
+      fmt::print("{}\n  {}", std::exchange(json_separator_, ","),
+                 json.dump(-1, ' ', false, Json::error_handler_t::replace));
+      return;
+    }
+    if (is_long_) {
+      const FileAttributes& attributes = *entry.attributes;
+      fmt::print("{} {:>3} {:>5} {:>5} {:>12} {} ", format_file_mode(attributes.mode),
+                 attributes.link_count, attributes.uid, attributes.gid, attributes.size,
+                 format_timestamp(attributes.mtime_ns));
+    }
+    fmt::print("{}\n", escape_name(entry.name));
+  }
+
+  std::string path_ = "/";
+  bool is_long_ = false;
+  bool is_json_ = false;
+  const char* json_separator_ = "";
+};
+
+const CommandRegistration<ListCommand> kRegistration{"ls", "List a directory"};
+
+}  // namespace
+}  // namespace quorumfs

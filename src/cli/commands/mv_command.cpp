@@ -1,0 +1,37 @@
+#include "cli/files/file_command.h"
+#include "client/path_resolution.h"
+
+namespace quorumfs {
+namespace {
+
+class MoveCommand final : public FileCommand {
+  void add_command_options(CLI::App& app) override {
+    app.add_option("SOURCE", source_path_, "File or directory in the cluster")->required();
+    app.add_option("DESTINATION", destination_path_,
+                   "New path, or an existing directory to move into")
+        ->required();
+    app.add_flag("-n,--no-clobber", must_not_replace_, "Fail if the destination exists");
+  }
+
+  Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
+    const std::string new_path =
+        co_await resolve_destination(client, source_path_, destination_path_);
+    QFS_CO_ASSIGN_OR_RETURN(const EntryLocation from,
+                            co_await resolve_parent(client, source_path_));
+    QFS_CO_ASSIGN_OR_RETURN(const EntryLocation to, co_await resolve_parent(client, new_path));
+    co_return add_path_to_error(
+        fmt::format("{} to {}", source_path_, new_path),
+        co_await client.rename_entry(
+            from.directory_id, from.name, to.directory_id, to.name,
+            must_not_replace_ ? RenameMode::kNoReplace : RenameMode::kReplace));
+  }
+
+  std::string source_path_;
+  std::string destination_path_;
+  bool must_not_replace_ = false;
+};
+
+const CommandRegistration<MoveCommand> kRegistration{"mv", "Rename a file or directory atomically"};
+
+}  // namespace
+}  // namespace quorumfs

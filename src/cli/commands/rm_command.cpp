@@ -1,0 +1,67 @@
+#include "cli/files/file_command.h"
+#include "cli/files/tree_operation.h"
+#include "client/path_resolution.h"
+
+namespace quorumfs {
+namespace {
+
+// An entry that another client has removed meanwhile is no error.
+Task<Result<void>> remove_entry(Client& client, TreeOperation& operation, InodeId parent_id,
+                                DirectoryEntry entry, std::string path) {
+  Result<void> result;
+  if (S_ISDIR(entry.file_type)) {
+    QFS_CO_RETURN_IF_ERROR(co_await visit_tree_entries(
+        client, operation, path, DirectoryReader(entry.inode_id), [&](const DirectoryEntry& child) {
+          return remove_entry(client, operation, entry.inode_id, child,
+                              join_path(path, child.name));
+        }));
+    result = co_await client.remove_directory(parent_id, entry.name);
+  } else {
+    result = co_await client.remove_file(parent_id, entry.name);
+  }
+  if (has_error(result, ErrorCode::kNotFound)) co_return Result<void>{};
+  co_return add_path_to_error(path, result);
+}
+
+class RemoveCommand final : public FileCommand {
+  void add_command_options(CLI::App& app) override {
+    app.add_option("PATH", paths_, "Files or directories in the cluster")->required();
+    app.add_flag("-f,--force", ignore_missing_, "Succeed if a path does not exist");
+    options_.add_options(app);
+  }
+
+  Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
+    TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
+    for (const std::string& path : paths_) {
+      const Result<void> result = co_await remove_path(client, operation, path);
+      if (result || (ignore_missing_ && result.error().code == ErrorCode::kNotFound)) continue;
+      co_return operation.finish(result);
+    }
+    co_return operation.finish({});
+  }
+
+  Task<Result<void>> remove_path(Client& client, TreeOperation& operation, std::string path) {
+    QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
+    QFS_CO_ASSIGN_OR_RETURN(
+        const FileAttributes attributes,
+        add_path_to_error(path, co_await client.look_up_entry(entry.directory_id, entry.name)));
+    if (attributes.is_directory() && !options_.is_recursive) {
+      co_return make_error(ErrorCode::kIsDirectory, "{} is a directory; use -r", path);
+    }
+    if (!attributes.is_directory() && path.ends_with('/')) {
+      co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", path);
+    }
+    co_return co_await remove_entry(
+        client, operation, entry.directory_id,
+        {entry.name, attributes.handle.inode_id, attributes.mode & S_IFMT}, path);
+  }
+
+  std::vector<std::string> paths_;
+  bool ignore_missing_ = false;
+  TreeOptions options_;
+};
+
+const CommandRegistration<RemoveCommand> kRegistration{"rm", "Remove files or directory trees"};
+
+}  // namespace
+}  // namespace quorumfs

@@ -1,0 +1,45 @@
+#include "cli/files/attribute_format.h"
+#include "cli/files/file_command.h"
+#include "client/path_resolution.h"
+
+namespace quorumfs {
+namespace {
+
+class StatCommand final : public FileCommand {
+  void add_command_options(CLI::App& app) override {
+    app.add_option("PATH", path_, "Path in the cluster; a final symlink is not followed")
+        ->required();
+    add_json_flag(app, is_json_);
+  }
+
+  Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            co_await resolve_path(client, path_, FinalSymlink::kDoNotFollow));
+    Json report = {{"path", path_}};
+    report.update(describe_attributes(attributes));
+    if (attributes.is_symlink()) {
+      QFS_CO_ASSIGN_OR_RETURN(report["target"],
+                              co_await client.read_symlink(attributes.handle.inode_id));
+    }
+    if (is_json_) {
+      print_json(report);
+      co_return Result<void>{};
+    }
+    std::vector<std::vector<std::string>> rows;
+    for (const auto& item : report.items()) {
+      const Json& value = item.value();
+      rows.push_back(
+          {item.key(), value.is_string() ? escape_name(value.get<std::string>()) : value.dump()});
+    }
+    print_table(rows);
+    co_return Result<void>{};
+  }
+
+  std::string path_;
+  bool is_json_ = false;
+};
+
+const CommandRegistration<StatCommand> kRegistration{"stat", "Show the attributes of a path"};
+
+}  // namespace
+}  // namespace quorumfs

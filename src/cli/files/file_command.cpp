@@ -1,0 +1,69 @@
+#include "cli/files/file_command.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <unistd.h>
+
+#include "client/path_resolution.h"
+#include "config/client_config.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kConnectTimeout = 5s;
+// After this, backfill completes the shards of a slow node.
+constexpr Duration kLateShardTimeout = 200ms;
+
+mode_t read_umask() {
+  const mode_t mask = umask(0);
+  umask(mask);
+  return mask;
+}
+
+// Read before any thread exists, because reading changes it for a moment.
+const mode_t kUmask = read_umask();
+
+}  // namespace
+
+Result<void> FileCommand::run() {
+  QFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path_));
+  EventLoop loop;
+  QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
+                       create_configured_network(loop, loop.get_network(), config));
+  Client client(loop, *network, config.seeds, config.options);
+  return loop.run_task(connect_and_run(loop, client));
+}
+
+Task<Result<void>> FileCommand::connect_and_run(EventLoop& loop, Client& client) {
+  QFS_CO_RETURN_IF_ERROR(co_await client.connect(loop.get_time() + kConnectTimeout));
+  const Result<void> result = co_await run_with_client(loop, client);
+  co_await client.wait_for_late_shards(loop.get_time() + kLateShardTimeout);
+  co_return result;
+}
+
+InodeTemplate make_owned_inode(uint32_t permissions) {
+  return {.mode = permissions & 0777 & ~kUmask, .uid = geteuid(), .gid = getegid()};
+}
+
+std::string get_base_name(std::string_view path) {
+  while (path.ends_with('/')) path.remove_suffix(1);
+  return std::string(path.substr(path.rfind('/') + 1));
+}
+
+std::string join_path(std::string_view directory, std::string_view name) {
+  return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
+}
+
+Task<std::string> resolve_destination(Client& client, std::string source, std::string destination) {
+  const Result<FileAttributes> attributes = co_await resolve_path(client, destination);
+  const bool is_directory = attributes ? attributes->is_directory() : destination.ends_with('/');
+  const std::string name = get_base_name(source);
+  co_return is_directory&& name != "." && name != ".." ? join_path(destination, name) : destination;
+}
+
+std::string escape_name(std::string_view name) {
+  return absl::StrReplaceAll(absl::Utf8SafeCHexEscape(std::string(name)),
+                             {{"\\'", "'"}, {"\\\"", "\""}, {"\\\\", "\\\\"}});
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "cli/command.h"
+#include "client/client.h"
+#include "io/event_loop.h"
+
+namespace quorumfs {
+
+// A command that takes --config and accesses files through one Client.
+class FileCommand : public Command {
+ public:
+  void add_options(CLI::App& app) final {
+    add_config_option(app, config_path_);
+    add_command_options(app);
+  }
+  Result<void> run() final;
+
+ protected:
+  virtual void add_command_options(CLI::App& app) = 0;
+  virtual Task<Result<void>> run_with_client(EventLoop& loop, Client& client) = 0;
+
+ private:
+  Task<Result<void>> connect_and_run(EventLoop& loop, Client& client);
+
+  std::string config_path_;
+};
+
+// Returns a template with the process's user and group, and `permissions` less its umask.
+InodeTemplate make_owned_inode(uint32_t permissions);
+
+// Returns the last component of `path`, without trailing slashes. It is empty for the root.
+std::string get_base_name(std::string_view path);
+std::string join_path(std::string_view directory, std::string_view name);
+// As cp and mv do: returns `destination`, or if that is a directory, the base name of `source` in
+// it.
+Task<std::string> resolve_destination(Client& client, std::string source, std::string destination);
+
+// Escapes control characters and backslashes for a terminal.
+std::string escape_name(std::string_view name);
+
+// Puts `path` before the message of an error.
+template <typename T>
+Result<T> add_path_to_error(std::string_view path, Result<T> result) {
+  if (!result) return make_error(result.error().code, "{}: {}", path, result.error().message);
+  return result;
+}
+
+}  // namespace quorumfs

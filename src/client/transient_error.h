@@ -1,0 +1,14 @@
+#pragma once
+
+#include "common/result.h"
+
+namespace quorumfs {
+
+// Whether an operation of a Client may succeed if it is repeated unchanged. After kOutcomeUnknown,
+// only an idempotent operation may be repeated.
+inline bool is_transient_error(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded ||
+         error.code == ErrorCode::kOutcomeUnknown;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,40 @@
+#include "io/blocking_pool.h"
+
+namespace quorumfs {
+
+BlockingPool::~BlockingPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  call_added_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void BlockingPool::submit(std::function<void()> call) {
+  std::unique_lock lock(mutex_);
+  calls_.push_back(std::move(call));
+  const bool has_idle_thread = idle_thread_count_ >= calls_.size();
+  lock.unlock();
+  if (has_idle_thread || threads_.size() == max_thread_count_) {
+    call_added_.notify_one();
+  } else {
+    threads_.emplace_back([this] { run_calls(); });
+  }
+}
+
+void BlockingPool::run_calls() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    ++idle_thread_count_;
+    call_added_.wait(lock, [this] { return is_stopping_ || !calls_.empty(); });
+    --idle_thread_count_;
+    if (calls_.empty()) return;
+    const std::function<void()> call = std::move(calls_.front());
+    calls_.pop_front();
+    lock.unlock();
+    call();
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,68 @@
+#include <algorithm>
+
+#include "common/stripe_geometry.h"
+#include "library/session.h"
+#include "quorumfs/file_system.h"
+
+namespace quorumfs::api {
+namespace {
+
+static_assert(kMaxTransferBytes == kMaxWriteLength);
+
+uint64_t write_data(detail::Session& session, FileHandle handle, uint64_t offset,
+                    std::string_view data) {
+  if (data.size() > kMaxTransferBytes) {
+    detail::throw_error(
+        {ErrorCode::kFileTooLarge, fmt::format("a write of {} bytes exceeds the limit of {} bytes",
+                                               data.size(), kMaxTransferBytes)});
+  }
+  // Late shards refer to the data after the write has returned, so it is copied.
+  const Buffer buffer = Buffer::copy_from(data);
+  return session
+      .run_operation([&](Client& client) { return client.write_file(handle, offset, buffer); })
+      .offset;
+}
+
+Buffer read_data(detail::Session& session, FileHandle handle, uint64_t offset, size_t length) {
+  return session.run_operation([&](Client& client) {
+    return client.read_file(handle, offset, std::min(length, kMaxTransferBytes));
+  });
+}
+
+}  // namespace
+
+File::File(std::shared_ptr<detail::Session> session, uint64_t inode, uint64_t generation)
+    : session_(std::move(session)), inode_(inode), generation_(generation) {}
+
+void File::write(uint64_t offset, std::string_view data) const {
+  if (offset == kAppendOffset) {
+    detail::throw_error({ErrorCode::kFileTooLarge, fmt::format("offset {} is too large", offset)});
+  }
+  write_data(*session_, {inode_, generation_}, offset, data);
+}
+
+uint64_t File::append(std::string_view data) const {
+  return write_data(*session_, {inode_, generation_}, kAppendOffset, data);
+}
+
+size_t File::read(uint64_t offset, char* destination, size_t length) const {
+  return read_data(*session_, {inode_, generation_}, offset, length)
+      .get_view()
+      .copy(destination, length);
+}
+
+std::string File::read(uint64_t offset, size_t length) const {
+  return std::string(read_data(*session_, {inode_, generation_}, offset, length).get_view());
+}
+
+void File::truncate(uint64_t size) const {
+  session_->run_operation(
+      [&](Client& client) { return client.set_attributes({inode_, generation_}, {.size = size}); });
+}
+
+FileStatus File::get_status() const {
+  return detail::make_file_status(session_->run_operation(
+      [&](Client& client) { return client.get_attributes({inode_, generation_}); }));
+}
+
+}  // namespace quorumfs::api

@@ -1,0 +1,183 @@
+#include "quorumfs/file_system.h"
+
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "client/directory_reader.h"
+#include "client/path_resolution.h"
+#include "config/client_overrides.h"
+#include "library/session.h"
+
+namespace quorumfs::api {
+namespace {
+
+using detail::Session;
+
+Result<ClientConfig> load_config(std::string path,
+                                 const std::map<std::string, std::string>& overrides) {
+  if (const char* variable = std::getenv("QUORUMFS_CONFIG"); path.empty() && variable != nullptr) {
+    path = variable;
+  }
+  if (path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "config_path is empty and QUORUMFS_CONFIG is not set");
+  }
+  QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(path));
+  for (const auto& [key, value] : overrides) {
+    QFS_RETURN_IF_ERROR(apply_client_overrides({fmt::format("{}={}", key, value)}, config.options));
+  }
+  return config;
+}
+
+InodeTemplate make_inode_template(uint32_t permissions) {
+  return {.mode = permissions & 07777, .uid = geteuid(), .gid = getegid()};
+}
+
+CreateMode get_create_mode(IfExists if_exists) {
+  switch (if_exists) {
+    case IfExists::kOpen:
+      return CreateMode::kOpenExisting;
+    case IfExists::kTruncate:
+      return CreateMode::kTruncate;
+    case IfExists::kRecreate:
+      return CreateMode::kRecreate;
+    default:
+      return CreateMode::kExclusive;
+  }
+}
+
+// Runs `operation(client, entry)` for the last component of `path`, and names `path` in errors.
+template <typename Operation>
+auto run_on_entry(Session& session, const std::string& path, Operation operation) {
+  using OperationTask = std::invoke_result_t<Operation, Client&, const EntryLocation&>;
+  return session.run_operation([&](Client& client) -> OperationTask {
+    QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
+    auto result = co_await operation(client, entry);
+    if (!result) co_return make_error(result.error().code, "{}: {}", path, result.error().message);
+    co_return result;
+  });
+}
+
+FileAttributes get_attributes(Session& session, const std::string& path,
+                              FinalSymlink final_symlink = FinalSymlink::kFollow) {
+  return session.run_operation(
+      [&](Client& client) { return resolve_path(client, path, final_symlink); });
+}
+
+FileHandle get_regular_file_handle(const FileAttributes& attributes, const std::string& path) {
+  if (attributes.is_regular_file()) return attributes.handle;
+  detail::throw_error(
+      {attributes.is_directory() ? ErrorCode::kIsDirectory : ErrorCode::kInvalidArgument,
+       fmt::format("{} is not a regular file", path)});
+}
+
+}  // namespace
+
+FileSystem::FileSystem(const std::string& config_path,
+                       const std::map<std::string, std::string>& overrides)
+    : session_(Session::connect(detail::get_value_or_throw(load_config(config_path, overrides)))) {}
+
+File FileSystem::open_file(const std::string& path) const {
+  const FileHandle handle = get_regular_file_handle(get_attributes(*session_, path), path);
+  return {session_, handle.inode_id, handle.generation};
+}
+
+File FileSystem::create_file(const std::string& path, IfExists if_exists,
+                             uint32_t permissions) const {
+  const FileAttributes attributes =
+      run_on_entry(*session_, path, [&](Client& client, const EntryLocation& entry) {
+        return client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
+                                  make_inode_template(permissions));
+      });
+  const FileHandle handle = get_regular_file_handle(attributes, path);
+  return {session_, handle.inode_id, handle.generation};
+}
+
+void FileSystem::remove_file(const std::string& path) const {
+  run_on_entry(*session_, path, [](Client& client, const EntryLocation& entry) {
+    return client.remove_file(entry.directory_id, entry.name);
+  });
+}
+
+void FileSystem::rename(const std::string& old_path, const std::string& new_path,
+                        bool replace) const {
+  run_on_entry(*session_, old_path,
+               [&](Client& client, const EntryLocation& source) -> Task<Result<void>> {
+                 QFS_CO_ASSIGN_OR_RETURN(const EntryLocation destination,
+                                         co_await resolve_parent(client, new_path));
+                 co_return co_await client.rename_entry(
+                     source.directory_id, source.name, destination.directory_id, destination.name,
+                     replace ? RenameMode::kReplace : RenameMode::kNoReplace);
+               });
+}
+
+FileStatus FileSystem::get_status(const std::string& path, bool follow_symlink) const {
+  return detail::make_file_status(get_attributes(
+      *session_, path, follow_symlink ? FinalSymlink::kFollow : FinalSymlink::kDoNotFollow));
+}
+
+void FileSystem::set_permissions(const std::string& path, uint32_t permissions) const {
+  const FileHandle handle = get_attributes(*session_, path).handle;
+  session_->run_operation(
+      [&](Client& client) { return client.set_attributes(handle, {.mode = permissions & 07777}); });
+}
+
+void FileSystem::create_directory(const std::string& path, uint32_t permissions) const {
+  run_on_entry(*session_, path, [&](Client& client, const EntryLocation& entry) {
+    return client.create_directory(entry.directory_id, entry.name,
+                                   make_inode_template(permissions));
+  });
+}
+
+void FileSystem::create_directories(const std::string& path, uint32_t permissions) const {
+  session_->run_operation([&](Client& client) {
+    return quorumfs::create_directories(client, path, make_inode_template(permissions));
+  });
+}
+
+void FileSystem::remove_directory(const std::string& path) const {
+  run_on_entry(*session_, path, [](Client& client, const EntryLocation& entry) {
+    return client.remove_directory(entry.directory_id, entry.name);
+  });
+}
+
+std::vector<DirectoryEntry> FileSystem::list_directory(const std::string& path) const {
+  std::vector<DirectoryEntry> entries;
+  visit_directory(path, [&entries](const DirectoryEntry& entry) { entries.push_back(entry); });
+  return entries;
+}
+
+void FileSystem::visit_directory(const std::string& path,
+                                 const std::function<void(const DirectoryEntry&)>& visitor) const {
+  DirectoryReader reader(get_attributes(*session_, path + "/").handle.inode_id);
+  while (reader.has_more()) {
+    for (auto& entry :
+         session_->run_operation([&](Client& client) { return reader.read_page(client); })) {
+      visitor({std::move(entry.name), entry.inode_id, entry.file_type});
+    }
+  }
+}
+
+void FileSystem::create_symlink(const std::string& target, const std::string& path) const {
+  run_on_entry(*session_, path, [&](Client& client, const EntryLocation& entry) {
+    return client.create_symlink(entry.directory_id, entry.name, target, make_inode_template(0777));
+  });
+}
+
+std::string FileSystem::read_symlink(const std::string& path) const {
+  const InodeId inode_id =
+      get_attributes(*session_, path, FinalSymlink::kDoNotFollow).handle.inode_id;
+  return session_->run_operation([&](Client& client) { return client.read_symlink(inode_id); });
+}
+
+void FileSystem::create_hard_link(const std::string& existing_path,
+                                  const std::string& new_path) const {
+  const InodeId inode_id =
+      get_attributes(*session_, existing_path, FinalSymlink::kDoNotFollow).handle.inode_id;
+  run_on_entry(*session_, new_path, [&](Client& client, const EntryLocation& entry) {
+    return client.create_hard_link(inode_id, entry.directory_id, entry.name);
+  });
+}
+
+}  // namespace quorumfs::api

@@ -1,0 +1,80 @@
+#include "library/session.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+#include <csignal>
+
+namespace quorumfs::api::detail {
+namespace {
+
+constexpr Duration kConnectTimeout = 5s;
+// After this, backfill completes the shards of a slow node.
+constexpr Duration kLateShardTimeout = 200ms;
+
+}  // namespace
+
+void throw_error(const quorumfs::Error& error) {
+  const int errno_value = get_errno(error.code);
+  const std::string name(get_error_name(error.code));
+  if (error.code == ErrorCode::kFileGone) throw FileGoneError(errno_value, name, error.message);
+  if (error.code == ErrorCode::kOutcomeUnknown) {
+    throw OutcomeUnknownError(errno_value, name, error.message);
+  }
+  throw api::Error(errno_value, name, error.message);
+}
+
+FileStatus make_file_status(const FileAttributes& attributes) {
+  return {.inode = attributes.handle.inode_id,
+          .generation = attributes.handle.generation,
+          .mode = attributes.mode,
+          .uid = attributes.uid,
+          .gid = attributes.gid,
+          .link_count = attributes.link_count,
+          .size = attributes.size,
+          .mtime_ns = attributes.mtime_ns,
+          .ctime_ns = attributes.ctime_ns};
+}
+
+std::shared_ptr<Session> Session::connect(const ClientConfig& config) {
+  // The child of a fork() has no thread to join, and shares the parent's sockets and epoll
+  // instance, so it must not run the destructor.
+  std::shared_ptr<Session> session(new Session(config), [](Session* unused_session) {
+    if (unused_session->process_id_ == getpid()) delete unused_session;
+  });
+  session->run_operation([](Client& client) {
+    return client.connect(client.get_runtime().get_time() + kConnectTimeout);
+  });
+  return session;
+}
+
+Session::Session(const ClientConfig& config)
+    : process_id_(getpid()),
+      network_(get_value_or_throw(create_configured_network(loop_, loop_.get_network(), config))),
+      client_(std::make_unique<Client>(loop_, *network_, config.seeds, config.options)) {
+  // The thread inherits the mask, which leaves signals to the application's threads.
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
+  thread_ = std::thread([this] { loop_.run(); });
+}
+
+Session::~Session() {
+  const auto stop_loop = [this]() -> Task<void> {
+    co_await client_->wait_for_late_shards(loop_.get_time() + kLateShardTimeout);
+    loop_.stop();
+  };
+  loop_.post([&] { scope_.spawn(stop_loop()); });
+  thread_.join();
+}
+
+void Session::check_process() const {
+  if (getpid() == process_id_) return;
+  throw_error({ErrorCode::kBadHandle,
+               fmt::format("this FileSystem belongs to process {}; create a new one after fork()",
+                           process_id_)});
+}
+
+}  // namespace quorumfs::api::detail

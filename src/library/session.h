@@ -1,0 +1,65 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <future>
+#include <memory>
+#include <thread>
+
+#include "client/client.h"
+#include "config/client_config.h"
+#include "io/event_loop.h"
+#include "quorumfs/file_system.h"
+
+namespace quorumfs::api::detail {
+
+// Throws the exception of the public interface that corresponds to `error`.
+[[noreturn]] void throw_error(const quorumfs::Error& error);
+
+template <typename T>
+T get_value_or_throw(Result<T> result) {
+  if (!result) throw_error(result.error());
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+FileStatus make_file_status(const FileAttributes& attributes);
+
+// A Client on a thread of its own.
+class Session {
+ public:
+  // Throws if no node answers.
+  static std::shared_ptr<Session> connect(const ClientConfig& config);
+  ~Session();
+
+  // Runs the Task<Result<T>> `operation(client)` on the client's thread, and blocks until it ends.
+  // Returns its value or throws its error. Thread-safe.
+  template <typename Operation>
+  auto run_operation(Operation operation) {
+    using OperationResult = decltype(operation(*client_).await_resume());
+    check_process();
+    std::promise<OperationResult> promise;
+    std::future<OperationResult> future = promise.get_future();
+    loop_.post([this, &operation, &promise] {
+      scope_.spawn(fulfill_promise(operation(*client_), std::move(promise)));
+    });
+    return get_value_or_throw(future.get());
+  }
+
+ private:
+  explicit Session(const ClientConfig& config);
+
+  template <typename T>
+  static Task<void> fulfill_promise(Task<T> task, std::promise<T> promise) {
+    promise.set_value(co_await task);
+  }
+  void check_process() const;
+
+  const pid_t process_id_;
+  EventLoop loop_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<Client> client_;
+  TaskScope scope_{loop_};
+  std::thread thread_;
+};
+
+}  // namespace quorumfs::api::detail
