@@ -1,0 +1,21 @@
+"""The quorumfs client: access to a cluster's files without a mount.
+
+    file_system = quorumfs.FileSystem("/etc/quorumfs/client.toml")
+    with file_system.open("/frame.exr", "wb") as frame:
+        frame.write(pixels)  # Durable when it returns.
+"""
+
+from quorumfs._native import MAX_TRANSFER_BYTES, FileStatus
+from quorumfs.errors import FileGoneError, OutcomeUnknownError, UnavailableError
+from quorumfs.file import File
+from quorumfs.file_system import FileSystem
+
+__all__ = [
+    "MAX_TRANSFER_BYTES",
+    "File",
+    "FileGoneError",
+    "FileStatus",
+    "FileSystem",
+    "OutcomeUnknownError",
+    "UnavailableError",
+]

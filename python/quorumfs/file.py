@@ -1,0 +1,168 @@
+"""The binary file object."""
+
+from __future__ import annotations
+
+import errno
+import io
+import os
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+from quorumfs import _native
+from quorumfs._native import MAX_TRANSFER_BYTES, FileStatus
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer, WriteableBuffer
+
+_LINE_BLOCK_BYTES = 8 << 10
+_ITERATION_BLOCK_BYTES = 1 << 20
+
+
+def _check_not_negative(name: str, value: int) -> int:
+    if value < 0:
+        raise OSError(errno.EINVAL, f"{name} must not be negative: {value}")
+    return value
+
+
+class File(io.RawIOBase):
+    """An unbuffered handle to one generation of a file, from FileSystem.open().
+
+    A write is durable when it returns, and a read sees every write that was acknowledged before
+    it. Threads may share pread(), pwrite() and append(); the other methods use one position.
+    """
+
+    def __init__(self, handle: _native.File, name: str, mode: str) -> None:
+        self.name = name
+        self.mode = mode
+        self._handle: _native.File | None = handle
+        self._is_readable = "r" in mode or "+" in mode
+        self._is_writable = "r" not in mode or "+" in mode
+        self._is_appending = "a" in mode
+        self._position = 0
+
+    def __repr__(self) -> str:
+        return f"<quorumfs.File name={self.name!r} mode={self.mode!r}>"
+
+    def readable(self) -> bool:
+        return self._is_readable
+
+    def writable(self) -> bool:
+        return self._is_writable
+
+    def seekable(self) -> bool:
+        return True
+
+    def close(self) -> None:
+        self._handle = None
+        super().close()
+
+    def pread(self, length: int, offset: int) -> bytes:
+        """Reads up to `length` bytes, and at most MAX_TRANSFER_BYTES, from one file version."""
+        return self._get_readable_handle().read(
+            _check_not_negative("offset", offset), _check_not_negative("length", length)
+        )
+
+    def pwrite(self, data: ReadableBuffer, offset: int) -> None:
+        """Writes up to MAX_TRANSFER_BYTES atomically at `offset`, in every mode."""
+        self._get_writable_handle().write(_check_not_negative("offset", offset), data)
+
+    def append(self, data: ReadableBuffer) -> int:
+        """Appends up to MAX_TRANSFER_BYTES atomically, and returns the offset of `data`."""
+        return self._get_writable_handle().append(data)
+
+    def stat(self) -> FileStatus:
+        return self._get_handle().get_status()
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        """Returns fewer than `size` bytes only at the end of the file."""
+        remaining_bytes = 1 << 63 if size is None or size < 0 else size
+        blocks = []
+        while True:
+            block = self.pread(min(remaining_bytes, MAX_TRANSFER_BYTES), self._position)
+            blocks.append(block)
+            self._position += len(block)
+            remaining_bytes -= len(block)
+            if len(block) < MAX_TRANSFER_BYTES or remaining_bytes == 0:
+                return b"".join(blocks)
+
+    def readall(self) -> bytes:
+        return self.read()
+
+    def readinto(self, destination: WriteableBuffer, /) -> int:
+        byte_count = self._get_readable_handle().read_into(self._position, destination)
+        self._position += byte_count
+        return byte_count
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        """Costs at least one request. Iteration over the file is much faster."""
+        line = next(self._iterate_lines(_LINE_BLOCK_BYTES), b"")
+        if size is not None and 0 <= size < len(line):
+            self._position -= len(line) - size
+            return line[:size]
+        return line
+
+    def __iter__(self) -> Iterator[bytes]:
+        return self._iterate_lines(_ITERATION_BLOCK_BYTES)
+
+    def write(self, data: ReadableBuffer, /) -> int:
+        """Writes all of `data`. Above MAX_TRANSFER_BYTES it takes several atomic writes."""
+        handle = self._get_writable_handle()
+        with memoryview(data) as view:
+            byte_count = view.nbytes
+        for start in range(0, byte_count, MAX_TRANSFER_BYTES):
+            block = memoryview(data).cast("B")[start:start + MAX_TRANSFER_BYTES]
+            if self._is_appending:
+                self._position = handle.append(block)
+            else:
+                handle.write(self._position, block)
+            self._position += len(block)
+        return byte_count
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        handle = self._get_handle()
+        if whence == os.SEEK_CUR:
+            offset += self._position
+        elif whence == os.SEEK_END:
+            offset += handle.get_status().size
+        elif whence != os.SEEK_SET:
+            raise ValueError(f"whence must be SEEK_SET, SEEK_CUR or SEEK_END: {whence}")
+        self._position = _check_not_negative("position", offset)
+        return offset
+
+    def truncate(self, size: int | None = None, /) -> int:
+        size = self._position if size is None else _check_not_negative("size", size)
+        self._get_writable_handle().truncate(size)
+        return size
+
+    def _iterate_lines(self, block_bytes: int) -> Iterator[bytes]:
+        while True:
+            block = self.pread(block_bytes, self._position)
+            if len(block) == block_bytes:
+                block = block[:block.rfind(b"\n") + 1]
+                if not block and block_bytes == MAX_TRANSFER_BYTES:
+                    raise OSError(errno.E2BIG, f"a line exceeds {MAX_TRANSFER_BYTES} bytes")
+                if not block:
+                    block_bytes = min(block_bytes * 8, MAX_TRANSFER_BYTES)
+                    continue
+            if not block:
+                return
+            for line in io.BytesIO(block):
+                self._position = expected_position = self._position + len(line)
+                yield line
+                if self._position != expected_position:
+                    break
+
+    def _get_handle(self) -> _native.File:
+        if self._handle is None:
+            raise ValueError(f"I/O operation on closed file {self.name!r}")
+        return self._handle
+
+    def _get_readable_handle(self) -> _native.File:
+        if not self._is_readable:
+            raise io.UnsupportedOperation(f"mode {self.mode!r} does not allow reading")
+        return self._get_handle()
+
+    def _get_writable_handle(self) -> _native.File:
+        if not self._is_writable:
+            raise io.UnsupportedOperation(f"mode {self.mode!r} does not allow writing")
+        return self._get_handle()
