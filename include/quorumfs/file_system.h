@@ -97,13 +97,8 @@ class FileSystem {
   File recreate_file(const std::string& path, uint32_t permissions = 0644) const {
     return create_file(path, IfExists::kRecreate, permissions);
   }
-<<<<<<< Updated upstream
   // Once the removal of the last link returns, the file's handles get FileGoneError on every
   // client.
-=======
-  // Once the removal of the last link returns, the file's handles get FileGoneError on every
-  // client.
->>>>>>> Stashed changes
   void remove_file(const std::string& path) const;
   // Atomic. The handles of a file that it replaces get FileGoneError for writes.
   void rename(const std::string& old_path, const std::string& new_path, bool replace = true) const;

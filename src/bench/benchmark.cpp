@@ -198,19 +198,11 @@ Task<void> Benchmark::remove_files() {
     }
   };
   WorkerGroup& workers = get_workers();
-<<<<<<< Updated upstream
   co_await workers.process_items(files_.size(), kConcurrencyPerThread * workers.get_thread_count(),
                                  [&](Worker&, Target& client, size_t index) -> Task<void> {
                                    if (files_[index].existence == Existence::kAbsent) co_return;
                                    log_failure(co_await client.remove_file(files_[index].path));
                                  });
-=======
-  co_await workers.process_items(files_.size(), kConcurrencyPerThread * workers.get_thread_count(),
-                                 [&](Worker&, Target& client, size_t index) -> Task<void> {
-                                   if (files_[index].existence == Existence::kAbsent) co_return;
-                                   log_failure(co_await client.remove_file(files_[index].path));
-                                 });
->>>>>>> Stashed changes
   // Other processes may still use a directory that was named explicitly.
   if (!options_.root_directory.empty()) co_return;
   const std::vector<std::string>& paths = directories_.get_paths();

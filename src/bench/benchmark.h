@@ -64,13 +64,8 @@ class Benchmark {
   Report& get_report() { return report_; }
   const std::string& get_root_directory() const { return root_directory_; }
   const DirectorySet& get_directories() const { return directories_; }
-<<<<<<< Updated upstream
   // The files to verify. Those of Worker::finished_files are added by collect_files(), and after
   // the scenario.
-=======
-  // The files to verify. Those of Worker::finished_files are added by collect_files(), and after
-  // the scenario.
->>>>>>> Stashed changes
   std::vector<ExpectedFile>& get_files() { return files_; }
   Task<void> collect_files();
   // Has `path` removed with the other directories. Add a parent before its children.

@@ -210,13 +210,8 @@ class NightWorkload {
         continue;
       }
       std::optional<Semaphore::Permit> permit = co_await audit_limit_.acquire();
-<<<<<<< Updated upstream
       auditor_scope_.spawn(
           verify_and_remove(std::move(files.front().expected), std::move(*permit)));
-=======
-      auditor_scope_.spawn(
-          verify_and_remove(std::move(files.front().expected), std::move(*permit)));
->>>>>>> Stashed changes
       files.pop_front();
     }
   }

@@ -11,20 +11,13 @@ double to_milliseconds(uint64_t microseconds) { return static_cast<double>(micro
 double to_megabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e6; }
 
 std::string format_operations(const PhaseSummary& summary) {
-<<<<<<< Updated upstream
   std::string text =
       fmt::format("  {:<14}{:>10}{:>10}{:>9}{:>10}{:>10}{:>10}{:>10}\n", "operation", "count",
                   "per s", "MB/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
-=======
-  std::string text =
-      fmt::format("  {:<14}{:>10}{:>10}{:>9}{:>10}{:>10}{:>10}{:>10}\n", "operation", "count",
-                  "per s", "MB/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
->>>>>>> Stashed changes
   std::string error_text;
   for (const auto& [name, statistics] : summary.total.operations) {
     const Histogram& latency = statistics.latency;
     if (latency.get_count() > 0) {
-<<<<<<< Updated upstream
       text += fmt::format(
           "  {:<14}{:>10}{:>10.1f}{:>9.1f}{:>10.3f}{:>10.3f}{:>10.3f}{:>10.3f}\n", name,
           latency.get_count(), static_cast<double>(latency.get_count()) / summary.duration_seconds,
@@ -32,15 +25,6 @@ std::string format_operations(const PhaseSummary& summary) {
           to_milliseconds(latency.get_quantile_us(0.5)),
           to_milliseconds(latency.get_quantile_us(0.99)),
           to_milliseconds(latency.get_quantile_us(0.999)), to_milliseconds(latency.get_max_us()));
-=======
-      text += fmt::format(
-          "  {:<14}{:>10}{:>10.1f}{:>9.1f}{:>10.3f}{:>10.3f}{:>10.3f}{:>10.3f}\n", name,
-          latency.get_count(), static_cast<double>(latency.get_count()) / summary.duration_seconds,
-          to_megabytes(statistics.bytes) / summary.duration_seconds,
-          to_milliseconds(latency.get_quantile_us(0.5)),
-          to_milliseconds(latency.get_quantile_us(0.99)),
-          to_milliseconds(latency.get_quantile_us(0.999)), to_milliseconds(latency.get_max_us()));
->>>>>>> Stashed changes
     }
     if (statistics.errors.empty()) continue;
     error_text += fmt::format("  {} errors:", name);

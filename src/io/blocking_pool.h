@@ -16,13 +16,8 @@ namespace quorumfs {
 class BlockingPool {
  public:
   // Only the thread of `loop` may use the pool.
-<<<<<<< Updated upstream
   BlockingPool(EventLoop& loop, size_t max_thread_count)
       : loop_(loop), max_thread_count_(max_thread_count) {}
-=======
-  BlockingPool(EventLoop& loop, size_t max_thread_count)
-      : loop_(loop), max_thread_count_(max_thread_count) {}
->>>>>>> Stashed changes
   ~BlockingPool();
 
   // Returns the result of `call`, which still runs if the task is cancelled.

@@ -12,15 +12,9 @@ static_assert(kMaxTransferBytes == kMaxWriteLength);
 uint64_t write_data(detail::Session& session, FileHandle handle, uint64_t offset,
                     std::string_view data) {
   if (data.size() > kMaxTransferBytes) {
-<<<<<<< Updated upstream
     detail::throw_error(
         {ErrorCode::kFileTooLarge, fmt::format("a write of {} bytes exceeds the limit of {} bytes",
                                                data.size(), kMaxTransferBytes)});
-=======
-    detail::throw_error(
-        {ErrorCode::kFileTooLarge, fmt::format("a write of {} bytes exceeds the limit of {} bytes",
-                                               data.size(), kMaxTransferBytes)});
->>>>>>> Stashed changes
   }
   // Late shards refer to the data after the write has returned, so it is copied.
   const Buffer buffer = Buffer::copy_from(data);

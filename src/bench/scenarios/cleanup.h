@@ -22,13 +22,8 @@ struct CleanupOptions {
 };
 
 // Phases: "baseline"; "cleanup", which deletes the files; "retries", in which the last writers
-<<<<<<< Updated upstream
 // get file_gone and all keep retrying. Reports the scratch writers' operations as "scratch_write"
 // and "retry".
-=======
-// get file_gone and all keep retrying. Reports the scratch writers' operations as "scratch_write"
-// and "retry".
->>>>>>> Stashed changes
 Task<Result<void>> run_cleanup(Benchmark& benchmark, CleanupOptions options);
 
 }  // namespace quorumfs::bench

@@ -74,17 +74,10 @@ class NamespaceScenario {
     files_.push_back(file);
     // The setup above has used the second in which the phase would begin.
     benchmark_.get_timeline().skip_to_next_second();
-<<<<<<< Updated upstream
     co_await run_phase("deep_stat", options_.file_count,
                        [&](Worker& worker, Target& client, size_t) {
                          return stat_path(worker, client, file.path);
                        });
-=======
-    co_await run_phase("deep_stat", options_.file_count,
-                       [&](Worker& worker, Target& client, size_t) {
-                         return stat_path(worker, client, file.path);
-                       });
->>>>>>> Stashed changes
     co_return result;
   }
 

@@ -81,13 +81,8 @@ Result<void> BenchCommand::run() {
   if (has_no_metrics_) options_.metric_names.clear();
   const CLI::Option* defences = app_->get_option_no_throw("--defences");
   if (!mount_paths_.empty() && (!overrides_.empty() || (defences != nullptr && *defences))) {
-<<<<<<< Updated upstream
     return make_error(ErrorCode::kInvalidArgument,
                       "--set and --defences do not apply to --mount; configure the mount");
-=======
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--set and --defences do not apply to --mount; configure the mount");
->>>>>>> Stashed changes
   }
   if (!config_path_.empty()) return run_with_config();
   if (mount_paths_.empty()) {
@@ -158,13 +153,8 @@ void ScenarioCommand::add_scenario_options(CLI::App& app) {
                  "Unix time at which the measurement starts, for runs on several machines")
       ->check(CLI::Range(0.0, 9e9));
   app.add_flag("--keep", options_.keep_files, "Do not remove the files");
-<<<<<<< Updated upstream
   CLI::Option* manifest = app.add_option("--manifest", manifest_path_,
                                          "Keep the files, and list them here for 'bench verify'");
-=======
-  CLI::Option* manifest = app.add_option("--manifest", manifest_path_,
-                                         "Keep the files, and list them here for 'bench verify'");
->>>>>>> Stashed changes
   app.add_flag("--verify-later", options_.skip_verification, "Leave verification to 'bench verify'")
       ->needs(manifest);
   app.final_callback([this] { options_.keep_files |= !manifest_path_.empty(); });

@@ -65,13 +65,8 @@ class NamespaceCommand final : public ScenarioCommand {
  private:
   void add_load_options(CLI::App& app) override {
     app.add_option("--files", namespace_.file_count, "Files")->check(kFileCountRange);
-<<<<<<< Updated upstream
     app.add_option("--concurrency", namespace_.concurrency,
                    "Operations in flight, over all clients")
-=======
-    app.add_option("--concurrency", namespace_.concurrency,
-                   "Operations in flight, over all clients")
->>>>>>> Stashed changes
         ->check(kConcurrencyRange);
     app.add_flag("--rename-across", namespace_.rename_across_directories,
                  "Rename into a random directory");

@@ -136,13 +136,8 @@ class CleanupCommand final : public ScenarioCommand {
         ->check(CLI::Range(1, 100'000'000));
     app.add_option("--deleters", cleanup_.delete_concurrency, "Deletes in flight")
         ->check(CLI::Range(1, 10'000));
-<<<<<<< Updated upstream
     app.add_option("--writers", cleanup_.writer_count,
                    "Writers that each have one of the files open")
-=======
-    app.add_option("--writers", cleanup_.writer_count,
-                   "Writers that each have one of the files open")
->>>>>>> Stashed changes
         ->check(CLI::Range(1, 1'000'000));
     app.add_option("--writer-clients", cleanup_.writer_client_count, "Clients of those writers")
         ->check(CLI::Range(1, 100'000));
@@ -166,13 +161,8 @@ const CommandRegistration<NightCommand> kNight{
 const CommandRegistration<StragglersCommand> kStragglers{
     "bench stragglers", "Compare a night's latency with and without slow nodes"};
 const CommandRegistration<BackfillCommand> kBackfill{
-<<<<<<< Updated upstream
     "bench backfill",
     "Follow the backfill debt through a night with slow nodes and client crashes"};
-=======
-    "bench backfill",
-    "Follow the backfill debt through a night with slow nodes and client crashes"};
->>>>>>> Stashed changes
 const CommandRegistration<SoakCommand> kSoak{
     "bench soak", "Follow space, memory and open files through a night whose files all expire"};
 const CommandRegistration<CleanupCommand> kCleanup{

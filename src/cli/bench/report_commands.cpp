@@ -15,13 +15,8 @@ Result<Phase> parse_phase(const std::string& text) {
   if (fields.size() != 3 || !absl::SimpleAtoi(fields[1], &phase.begin_second) ||
       !absl::SimpleAtoi(fields[2], &end_second) || end_second <= phase.begin_second) {
     return make_error(ErrorCode::kInvalidArgument,
-<<<<<<< Updated upstream
                       "--phase {}: expected NAME:BEGIN:END in whole seconds, with BEGIN < END",
                       text);
-=======
-                      "--phase {}: expected NAME:BEGIN:END in whole seconds, with BEGIN < END",
-                      text);
->>>>>>> Stashed changes
   }
   phase.end_second = end_second;
   return phase;

@@ -20,13 +20,8 @@ struct Source {
 // chunk, so that a failure to read it changes nothing.
 Task<Result<void>> get_file(Transfer& transfer, Source source, std::string local_path) {
   const uint64_t size = source.attributes.size;
-<<<<<<< Updated upstream
   const size_t chunk_count =
       std::max<size_t>(1, (size + kTransferChunkBytes - 1) / kTransferChunkBytes);
-=======
-  const size_t chunk_count =
-      std::max<size_t>(1, (size + kTransferChunkBytes - 1) / kTransferChunkBytes);
->>>>>>> Stashed changes
   std::shared_ptr<LocalFile> file;
   size_t written_count = 0;
   WaitQueue chunk_ended;
@@ -46,13 +41,8 @@ Task<Result<void>> get_file(Transfer& transfer, Source source, std::string local
     // Permits are granted in request order, so the next chunk to write always gets one.
     const auto memory = co_await transfer.memory_limit.acquire(length);
     Result<Buffer> chunk;
-<<<<<<< Updated upstream
     if (length > 0)
       chunk = co_await transfer.client.read_file(source.attributes.handle, offset, length);
-=======
-    if (length > 0)
-      chunk = co_await transfer.client.read_file(source.attributes.handle, offset, length);
->>>>>>> Stashed changes
     QFS_CO_RETURN_IF_ERROR(add_path_to_error(source.path, chunk));
     if (chunk->size() < length) {
       co_return make_error(ErrorCode::kConflict, "{} was truncated during the copy", source.path);
@@ -74,15 +64,9 @@ Task<Result<void>> get_file(Transfer& transfer, Source source, std::string local
 }
 
 Task<Result<void>> get_symlink(Transfer& transfer, Source source, std::string local_path) {
-<<<<<<< Updated upstream
   QFS_CO_ASSIGN_OR_RETURN(const std::string target,
                           add_path_to_error(source.path, co_await transfer.client.read_symlink(
                                                              source.attributes.handle.inode_id)));
-=======
-  QFS_CO_ASSIGN_OR_RETURN(const std::string target,
-                          add_path_to_error(source.path, co_await transfer.client.read_symlink(
-                                                             source.attributes.handle.inode_id)));
->>>>>>> Stashed changes
   // Replaces a file of an earlier copy. If this fails, symlink() reports it.
   unlink(local_path.c_str());
   if (symlink(target.c_str(), local_path.c_str()) != 0) {
@@ -108,13 +92,8 @@ Task<Result<void>> get_entry(Transfer& transfer, DirectoryEntry entry, std::stri
 }
 
 Task<Result<void>> get_directory(Transfer& transfer, Source source, std::string local_path) {
-<<<<<<< Updated upstream
   if (mkdir(local_path.c_str(), (source.attributes.mode & 0777) | S_IRWXU) != 0 &&
       errno != EEXIST) {
-=======
-  if (mkdir(local_path.c_str(), (source.attributes.mode & 0777) | S_IRWXU) != 0 &&
-      errno != EEXIST) {
->>>>>>> Stashed changes
     co_return make_system_error(errno, "mkdir " + local_path);
   }
   co_return co_await visit_tree_entries(

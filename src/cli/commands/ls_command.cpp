@@ -12,7 +12,6 @@ constexpr size_t kAttributeConcurrency = 64;
 // Fetches the attributes that a page lacks, and drops entries that were removed meanwhile.
 Task<Result<void>> complete_attributes(Client& client, std::vector<DirectoryEntry>& entries) {
   Result<void> result;
-<<<<<<< Updated upstream
   co_await run_with_concurrency(
       entries.size(), kAttributeConcurrency, [&](size_t index) -> Task<void> {
         DirectoryEntry& entry = entries[index];
@@ -24,19 +23,6 @@ Task<Result<void>> complete_attributes(Client& client, std::vector<DirectoryEntr
           result = Failure(attributes.error());
         }
       });
-=======
-  co_await run_with_concurrency(
-      entries.size(), kAttributeConcurrency, [&](size_t index) -> Task<void> {
-        DirectoryEntry& entry = entries[index];
-        if (entry.attributes || !result) co_return;
-        const auto attributes = co_await client.get_attributes({entry.inode_id, 0});
-        if (attributes) {
-          entry.attributes = *attributes;
-        } else if (attributes.error().code != ErrorCode::kFileGone) {
-          result = Failure(attributes.error());
-        }
-      });
->>>>>>> Stashed changes
   std::erase_if(entries, [](const DirectoryEntry& entry) { return !entry.attributes; });
   co_return result;
 }
@@ -65,13 +51,8 @@ class ListCommand final : public FileCommand {
   Task<Result<void>> print_directory(Client& client, InodeId directory_id) {
     const bool needs_attributes = is_long_ || is_json_;
     for (DirectoryReader reader(directory_id, needs_attributes); reader.has_more();) {
-<<<<<<< Updated upstream
       QFS_CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
                               co_await reader.read_page(client));
-=======
-      QFS_CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
-                              co_await reader.read_page(client));
->>>>>>> Stashed changes
       if (needs_attributes) QFS_CO_RETURN_IF_ERROR(co_await complete_attributes(client, entries));
       for (const DirectoryEntry& entry : entries) print_entry(entry);
     }

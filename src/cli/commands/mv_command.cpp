@@ -7,13 +7,8 @@ namespace {
 class MoveCommand final : public FileCommand {
   void add_command_options(CLI::App& app) override {
     app.add_option("SOURCE", source_path_, "File or directory in the cluster")->required();
-<<<<<<< Updated upstream
     app.add_option("DESTINATION", destination_path_,
                    "New path, or an existing directory to move into")
-=======
-    app.add_option("DESTINATION", destination_path_,
-                   "New path, or an existing directory to move into")
->>>>>>> Stashed changes
         ->required();
     app.add_flag("-n,--no-clobber", must_not_replace_, "Fail if the destination exists");
   }
@@ -21,13 +16,8 @@ class MoveCommand final : public FileCommand {
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
     const std::string new_path =
         co_await resolve_destination(client, source_path_, destination_path_);
-<<<<<<< Updated upstream
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation from,
                             co_await resolve_parent(client, source_path_));
-=======
-    QFS_CO_ASSIGN_OR_RETURN(const EntryLocation from,
-                            co_await resolve_parent(client, source_path_));
->>>>>>> Stashed changes
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation to, co_await resolve_parent(client, new_path));
     co_return add_path_to_error(
         fmt::format("{} to {}", source_path_, new_path),

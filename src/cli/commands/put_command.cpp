@@ -35,13 +35,8 @@ Task<Result<void>> copy_contents(Transfer& transfer, LocalFile& source, FileHand
   // One byte more than a small file has, so that the first read finds its end. The size of a pipe
   // or of a file in /proc is 0 or meaningless, so chunks grow to the full size after the first.
   uint64_t chunk_bytes = std::min<uint64_t>(kTransferChunkBytes, source.get_status().st_size + 1);
-<<<<<<< Updated upstream
   const size_t concurrency =
       source.get_status().st_size > 0 && chunk_bytes < kTransferChunkBytes ? 1 : kChunkConcurrency;
-=======
-  const size_t concurrency =
-      source.get_status().st_size > 0 && chunk_bytes < kTransferChunkBytes ? 1 : kChunkConcurrency;
->>>>>>> Stashed changes
   Semaphore source_mutex(1);
   uint64_t next_offset = 0;
   bool is_at_end = false;
@@ -118,13 +113,8 @@ Task<Result<void>> store_symlink(Client& client, std::string target, const Entry
   co_return result;
 }
 
-<<<<<<< Updated upstream
 Task<Result<void>> put_leaf(Transfer& transfer, fs::directory_entry source,
                             Destination destination) {
-=======
-Task<Result<void>> put_leaf(Transfer& transfer, fs::directory_entry source,
-                            Destination destination) {
->>>>>>> Stashed changes
   std::error_code error;
   if (source.is_symlink(error)) {
     const std::string target = fs::read_symlink(source, error);

@@ -7,13 +7,8 @@ namespace {
 
 class StatCommand final : public FileCommand {
   void add_command_options(CLI::App& app) override {
-<<<<<<< Updated upstream
     app.add_option("PATH", path_, "Path in the cluster; a final symlink is not followed")
         ->required();
-=======
-    app.add_option("PATH", path_, "Path in the cluster; a final symlink is not followed")
-        ->required();
->>>>>>> Stashed changes
     add_json_flag(app, is_json_);
   }
 

@@ -58,11 +58,7 @@ Task<std::string> resolve_destination(Client& client, std::string source, std::s
   const Result<FileAttributes> attributes = co_await resolve_path(client, destination);
   const bool is_directory = attributes ? attributes->is_directory() : destination.ends_with('/');
   const std::string name = get_base_name(source);
-<<<<<<< Updated upstream
   co_return is_directory&& name != "." && name != ".." ? join_path(destination, name) : destination;
-=======
-  co_return is_directory&& name != "." && name != ".." ? join_path(destination, name) : destination;
->>>>>>> Stashed changes
 }
 
 std::string escape_name(std::string_view name) {

@@ -34,13 +34,8 @@ InodeTemplate make_owned_inode(uint32_t permissions);
 // Returns the last component of `path`, without trailing slashes. It is empty for the root.
 std::string get_base_name(std::string_view path);
 std::string join_path(std::string_view directory, std::string_view name);
-<<<<<<< Updated upstream
 // As cp and mv do: returns `destination`, or if that is a directory, the base name of `source` in
 // it.
-=======
-// As cp and mv do: returns `destination`, or if that is a directory, the base name of `source` in
-// it.
->>>>>>> Stashed changes
 Task<std::string> resolve_destination(Client& client, std::string source, std::string destination);
 
 // Escapes control characters and backslashes for a terminal.

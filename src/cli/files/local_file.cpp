@@ -51,13 +51,8 @@ Result<void> LocalFile::write_bytes(std::string_view bytes) {
 }
 
 Result<void> LocalFile::close() {
-<<<<<<< Updated upstream
   if (::close(std::exchange(descriptor_, -1)) != 0)
     return make_system_error(errno, "close " + path_);
-=======
-  if (::close(std::exchange(descriptor_, -1)) != 0)
-    return make_system_error(errno, "close " + path_);
->>>>>>> Stashed changes
   return {};
 }
 
