@@ -10,6 +10,9 @@ namespace quorumfs {
 
 using LocationList = google::protobuf::RepeatedPtrField<proto::FragmentLocation>;
 
+// Of one segment, with those that relocation has added.
+inline constexpr size_t kMaxLocationCount = 64;
+
 inline proto::FragmentLocation make_location(uint32_t shard_index, NodeId node_id) {
   proto::FragmentLocation location;
   location.set_shard_index(shard_index);
@@ -40,11 +43,12 @@ inline NodeId get_primary_node(const proto::SegmentLayout& layout, uint32_t shar
 // Returns false if `location` was retired, or its node holds another shard index (B1).
 inline bool is_location_allowed(const proto::SegmentRecord& record,
                                 const proto::FragmentLocation& location) {
-  return !contains_location(record.retired_locations(), location) &&
-         std::ranges::none_of(record.layout().locations(), [&](const auto& other) {
-           return other.node_id() == location.node_id() &&
-                  other.shard_index() != location.shard_index();
-         });
+  if (contains_location(record.layout().locations(), location)) return true;
+  return record.layout().locations_size() < int{kMaxLocationCount} &&
+         !contains_location(record.retired_locations(), location) &&
+         std::ranges::none_of(
+             record.layout().locations(),
+             [&](const auto& other) { return other.node_id() == location.node_id(); });
 }
 
 }  // namespace quorumfs

@@ -57,8 +57,6 @@ bool SegmentTable::is_reclaimed(SegmentId segment_id) const {
          !store_.get_view(encode_key(kSegmentTag, segment_id));
 }
 
-uint64_t SegmentTable::get_segment_count() const { return get_header().segment_count(); }
-
 proto::StorageNodeRecord SegmentTable::get_node(NodeId node_id) const {
   proto::StorageNodeRecord node;
   store_.get_record(encode_key(kNodeTag, node_id), node);
@@ -155,6 +153,11 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
     if (node.fragment_count() > 0) store_.put_record(encode_key(kNodeTag, node_id), node);
     return;
   }
+  if (update.has_set_sweep_start_id()) {
+    proto::SegmentTableHeader header = get_header();
+    header.set_sweep_start_id(update.set_sweep_start_id());
+    return store_.put_record(encode_key(kHeaderTag), header);
+  }
   const SegmentId segment_id = update.segment_id();
   std::optional<proto::SegmentRecord> record = find_segment(segment_id);
   if (!record) return;
@@ -230,7 +233,11 @@ void SegmentTable::record_usage(proto::SegmentRecord& record,
   }
   const std::string mark_key = encode_key(kMarkTag, segment_id);
   if (store_.get_view(mark_key) == encode_key(usage.mark_stamp())) store_.erase(mark_key);
-  if (usage.is_compaction_candidate()) store_.put(encode_key(kCandidateTag, segment_id), {});
+  if (usage.is_compaction_candidate() || record.needs_rewrite()) {
+    store_.put(encode_key(kCandidateTag, segment_id), {});
+  } else {
+    store_.erase(encode_key(kCandidateTag, segment_id));
+  }
 }
 
 void SegmentTable::delete_segment(const proto::SegmentRecord& record) {

@@ -37,7 +37,7 @@ class SegmentTable final : public StateMachine {
   // True if the segment is absent and its id can never be allocated. Even a lagging replica is
   // right when it answers true (M6).
   bool is_reclaimed(SegmentId segment_id) const;
-  uint64_t get_segment_count() const;
+  proto::SegmentTableHeader get_header() const;
   proto::StorageNodeRecord get_node(NodeId node_id) const;
   // Returns the nodes that have fragments.
   std::map<NodeId, proto::StorageNodeRecord> get_nodes() const;
@@ -50,7 +50,6 @@ class SegmentTable final : public StateMachine {
   std::vector<MarkRequest> list_mark_requests(SegmentId start_id, size_t limit) const;
 
  private:
-  proto::SegmentTableHeader get_header() const;
   std::vector<SegmentId> list_index(const std::string& prefix, SegmentId start_id,
                                     size_t limit) const;
 

@@ -1,0 +1,1 @@
+add_quorumfs_module(maintenance quorumfs_client quorumfs_metadata)

@@ -1,0 +1,144 @@
+#include "maintenance/fragment_sweeper.h"
+
+#include "maintenance/fragment_prober.h"
+#include "metadata/segment_layout.h"
+#include "storage/methods.h"
+
+namespace quorumfs {
+
+namespace {
+constexpr Duration kCallTimeout = 10s;
+constexpr uint32_t kPageLength = 256;
+constexpr size_t kConcurrentSweepCount = 16;
+}  // namespace
+
+FragmentSweeper::FragmentSweeper(const LeaderContext& context)
+    : context_(context), tasks_(context.runtime) {
+  // These nodes may have missed the deletions of earlier leaders.
+  for (const proto::NodeRecord& node : context.view.get_map()->nodes()) {
+    if (node.has_storage_role() && node.state() != proto::NODE_STATE_UP) {
+      request_sweep(node.node_id());
+    }
+  }
+  tasks_.spawn(sweep_requested_nodes());
+  tasks_.spawn(sweep_periodically());
+}
+
+void FragmentSweeper::delete_orphan(SegmentId segment_id, const proto::FragmentLocation& location) {
+  const NodeId node_id = location.node_id();
+  proto::FragmentId fragment = make_fragment_id(segment_id, location.shard_index());
+  if (!is_orphan(node_id, fragment)) return;
+  const auto [queue, is_new] = deletion_queues_.try_emplace(node_id);
+  if (is_new) tasks_.spawn(drain_queue(node_id));
+  if (queue->second.size() < kPageLength) {
+    queue->second.push_back(std::move(fragment));
+  } else {
+    request_sweep(node_id);
+  }
+}
+
+void FragmentSweeper::request_sweep(NodeId node_id) { requested_nodes_.insert(node_id); }
+
+Task<void> FragmentSweeper::sweep_all_nodes() {
+  std::vector<NodeId> node_ids;
+  for (const proto::NodeRecord& node : context_.view.get_map()->nodes()) {
+    if (node.has_storage_role()) node_ids.push_back(node.node_id());
+  }
+  const auto run_worker = [&]() -> Task<void> {
+    while (!node_ids.empty()) {
+      const NodeId node_id = node_ids.back();
+      node_ids.pop_back();
+      co_await sweep_node(node_id);
+    }
+  };
+  TaskScope workers(context_.runtime);
+  for (size_t i = 0; i < kConcurrentSweepCount; ++i) workers.spawn(run_worker());
+  co_await workers.join();
+}
+
+Task<Result<void>> FragmentSweeper::delete_fragments(NodeId node_id,
+                                                     std::vector<proto::FragmentId> fragments) {
+  if (!context_.is_node_up(node_id)) {
+    co_return make_error(ErrorCode::kNotSent, "node_id={:#x} is not up", node_id);
+  }
+  proto::DeleteFragmentsRequest request;
+  request.mutable_fragments()->Add(fragments.begin(), fragments.end());
+  QFS_CO_RETURN_IF_ERROR(
+      co_await context_.rpc_client.call(*context_.view.find_peer(node_id), kDeleteFragments,
+                                        request, context_.runtime.get_time() + kCallTimeout));
+  co_return Result<void>();
+}
+
+bool FragmentSweeper::is_orphan(NodeId node_id, const proto::FragmentId& fragment) const {
+  const auto record = context_.table.find_segment(fragment.segment_id());
+  if (!record) return context_.table.is_reclaimed(fragment.segment_id());
+  return contains_location(record->retired_locations(),
+                           make_location(fragment.shard_index(), node_id));
+}
+
+Task<void> FragmentSweeper::drain_queue(NodeId node_id) {
+  while (!deletion_queues_[node_id].empty()) {
+    if (!co_await delete_fragments(node_id, std::exchange(deletion_queues_[node_id], {}))) {
+      request_sweep(node_id);
+    }
+  }
+  deletion_queues_.erase(node_id);
+}
+
+Task<Result<SegmentId>> FragmentSweeper::sweep_page(NodeId node_id, SegmentId start_id) {
+  if (!context_.is_node_up(node_id)) {
+    co_return make_error(ErrorCode::kNotSent, "node_id={:#x} is not up", node_id);
+  }
+  proto::ListFragmentsRequest request;
+  request.set_owner_partition(context_.get_partition_id());
+  request.set_start_segment_id(start_id);
+  request.set_limit(kPageLength);
+  QFS_CO_ASSIGN_OR_RETURN(
+      const proto::ListFragmentsResponse page,
+      co_await context_.rpc_client.call(*context_.view.find_peer(node_id), kListFragments, request,
+                                        context_.runtime.get_time() + kCallTimeout));
+  std::vector<proto::FragmentId> orphans;
+  for (const proto::FragmentId& fragment : page.fragments()) {
+    if (is_orphan(node_id, fragment)) orphans.push_back(fragment);
+  }
+  if (!orphans.empty()) {
+    QFS_CO_RETURN_IF_ERROR(co_await delete_fragments(node_id, std::move(orphans)));
+  }
+  if (!page.has_more() || page.fragments().empty()) co_return SegmentId{0};
+  // The page may have ended between two fragments of its last segment.
+  co_return std::max(page.fragments().rbegin()->segment_id(), start_id + 1);
+}
+
+Task<void> FragmentSweeper::sweep_node(NodeId node_id) {
+  requested_nodes_.erase(node_id);
+  Result<SegmentId> start_id = 0;
+  do {
+    start_id = co_await sweep_page(node_id, *start_id);
+  } while (start_id && *start_id != 0);
+  if (!start_id && context_.view.find_node(node_id) != nullptr) request_sweep(node_id);
+}
+
+Task<void> FragmentSweeper::sweep_requested_nodes() {
+  while (true) {
+    co_await context_.runtime.sleep_for(
+        context_.runtime.add_jitter(context_.options.reclamation_interval));
+    for (const NodeId node_id : std::set(requested_nodes_)) co_await sweep_node(node_id);
+  }
+}
+
+// One page per interval, so the cost does not depend on the cluster's size. It finds late shards.
+Task<void> FragmentSweeper::sweep_periodically() {
+  uint64_t node_index = context_.runtime.get_random_below(1 << 20);
+  SegmentId start_id = 0;
+  while (true) {
+    co_await context_.runtime.sleep_for(
+        context_.runtime.add_jitter(context_.options.reclamation_interval));
+    const auto map = context_.view.get_map();
+    const proto::NodeRecord& node = map->nodes(static_cast<int>(node_index % map->nodes_size()));
+    start_id =
+        node.has_storage_role() ? (co_await sweep_page(node.node_id(), start_id)).value_or(0) : 0;
+    if (start_id == 0) ++node_index;
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "io/task_scope.h"
+#include "maintenance/leader_context.h"
+#include "proto/storage.pb.h"
+
+namespace quorumfs {
+
+// Deletes the fragments of reclaimed segments and of retired locations from storage nodes. Neither
+// ever becomes valid again, so a deletion is safe however late it arrives (G3).
+class FragmentSweeper {
+ public:
+  explicit FragmentSweeper(const LeaderContext& context);
+
+  // Deletes the fragment in the background if the table proves that it is an orphan. If the node
+  // does not answer, it is swept when it is up.
+  void delete_orphan(SegmentId segment_id, const proto::FragmentLocation& location);
+  // Compares all fragments of `node_id` with the table once the node is up.
+  void request_sweep(NodeId node_id);
+  // Sweeps all nodes that are up. Those that fail are swept later.
+  Task<void> sweep_all_nodes();
+
+  // Deletes `fragments`, which the caller has proved to be orphans.
+  Task<Result<void>> delete_fragments(NodeId node_id, std::vector<proto::FragmentId> fragments);
+
+ private:
+  bool is_orphan(NodeId node_id, const proto::FragmentId& fragment) const;
+  Task<void> drain_queue(NodeId node_id);
+  // Returns where the next page starts, or 0 after the last page.
+  Task<Result<SegmentId>> sweep_page(NodeId node_id, SegmentId start_id);
+  Task<void> sweep_node(NodeId node_id);
+  Task<void> sweep_requested_nodes();
+  Task<void> sweep_periodically();
+
+  const LeaderContext& context_;
+  std::map<NodeId, std::vector<proto::FragmentId>> deletion_queues_;
+  std::set<NodeId> requested_nodes_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

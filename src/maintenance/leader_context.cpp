@@ -1,0 +1,39 @@
+#include "maintenance/leader_context.h"
+
+#include "maintenance/partition_calls.h"
+#include "metadata/segment_service.h"
+
+namespace quorumfs {
+
+bool LeaderContext::is_node_up(NodeId node_id) const {
+  const proto::NodeRecord* node = view.find_node(node_id);
+  return node != nullptr && node->state() == proto::NODE_STATE_UP;
+}
+
+bool LeaderContext::is_node_leaving(NodeId node_id) const {
+  const proto::NodeRecord* node = view.find_node(node_id);
+  return node == nullptr || node->state() == proto::NODE_STATE_DEAD || node->is_draining();
+}
+
+Task<Result<void>> LeaderContext::propose_updates(std::vector<proto::SegmentUpdate> updates) const {
+  return propose_segment_updates(replica, std::move(updates),
+                                 runtime.get_time() + kPartitionCallTimeout);
+}
+
+Task<Result<void>> LeaderContext::propose_update(proto::SegmentUpdate update) const {
+  return propose_updates({std::move(update)});
+}
+
+Task<std::vector<SegmentId>> LeaderContext::list_all_segments(
+    std::function<std::vector<SegmentId>(SegmentId, size_t)> list_page) const {
+  constexpr size_t kPageLength = 512;
+  std::vector<SegmentId> segment_ids;
+  while (true) {
+    const auto page = list_page(segment_ids.empty() ? 0 : segment_ids.back() + 1, kPageLength);
+    segment_ids.insert(segment_ids.end(), page.begin(), page.end());
+    if (page.size() < kPageLength) co_return segment_ids;
+    co_await runtime.yield();
+  }
+}
+
+}  // namespace quorumfs

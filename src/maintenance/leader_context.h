@@ -1,0 +1,39 @@
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "maintenance/options.h"
+#include "metadata/partition.h"
+#include "metadata/segment_table.h"
+#include "replication/group_client.h"
+#include "replication/replica.h"
+#include "rpc/rpc_client.h"
+
+namespace quorumfs {
+
+// What the background work of one partition's leader uses. Another replica may lead already, so
+// each action must be safe even if `table` is old.
+struct LeaderContext {
+  Runtime& runtime;
+  RpcClient& rpc_client;
+  GroupClient& group_client;
+  ClusterView& view;
+  const MaintenanceOptions& options;
+  Replica& replica;
+  Partition& partition;
+  SegmentTable& table;
+
+  PartitionId get_partition_id() const { return replica.get_group_id(); }
+  bool is_node_up(NodeId node_id) const;
+  // True if the node's fragments must be rebuilt elsewhere: it is dead, removed or draining.
+  bool is_node_leaving(NodeId node_id) const;
+
+  // Errors: those of Replica::propose(); a prefix of `updates` may have been applied.
+  Task<Result<void>> propose_updates(std::vector<proto::SegmentUpdate> updates) const;
+  Task<Result<void>> propose_update(proto::SegmentUpdate update) const;
+
+  // Returns all the ids that `list_page(start_id, limit)` yields, without blocking the event loop.
+  Task<std::vector<SegmentId>> list_all_segments(
+      std::function<std::vector<SegmentId>(SegmentId, size_t)> list_page) const;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,98 @@
+#include "maintenance/maintenance_service.h"
+
+#include "maintenance/methods.h"
+#include "maintenance/status_reporter.h"
+#include "metadata/segment_methods.h"
+#include "metadata/segment_service.h"
+
+namespace quorumfs {
+
+namespace {
+
+// All background work of one partition. It exists while this node leads the partition.
+struct PartitionMaintenance {
+  using Registry = std::map<PartitionId, PartitionMaintenance*>;
+
+  PartitionMaintenance(const LeaderContext& leader_context, Registry& registry_to_join)
+      : context(leader_context), registry(registry_to_join) {
+    registry[context.get_partition_id()] = this;
+  }
+  ~PartitionMaintenance() { registry.erase(context.get_partition_id()); }
+
+  const LeaderContext context;
+  Registry& registry;
+  EpochTracker epochs{context};
+  FragmentSweeper sweeper{context};
+  SegmentMonitor segments{context, epochs, sweeper};
+  NodeMonitor nodes{context, segments, sweeper};
+  StatusReporter reporter{context, epochs, segments, nodes};
+};
+
+}  // namespace
+
+struct MaintenanceService::State {
+  Task<void> maintain_partition(Replica& replica) {
+    auto* partition = dynamic_cast<Partition*>(&replica.get_state_machine());
+    if (partition == nullptr) co_return;
+    co_await view.get_change_queue().wait_until([&] { return view.get_map()->nodes_size() > 0; });
+    PartitionMaintenance maintenance({replica.get_runtime(), rpc_client, group_client, view,
+                                      options, replica, *partition, partition->get_segment_table()},
+                                     partitions);
+    co_await std::suspend_always();
+  }
+
+  // `handler` does not suspend, because the leadership can end at any suspension.
+  template <typename Request, typename Response, typename Handler>
+  void register_leader_handler(GroupHost& group_host, Method<Request, Response> method,
+                               Handler handler) {
+    group_host.register_handler<Partition>(
+        method, Routing::kLeader,
+        [this, handler](Replica& replica, Partition&, Request request,
+                        RequestContext) -> Task<Result<Response>> {
+          const auto entry = partitions.find(replica.get_group_id());
+          if (entry == partitions.end()) {
+            co_return make_error(ErrorCode::kNotLeader, "this node does not maintain partition {}",
+                                 replica.get_group_id());
+          }
+          co_return handler(*entry->second, request);
+        });
+  }
+
+  RpcClient& rpc_client;
+  GroupClient& group_client;
+  ClusterView& view;
+  MaintenanceOptions options;
+  PartitionMaintenance::Registry partitions;
+};
+
+MaintenanceService::MaintenanceService(RpcClient& rpc_client, GroupClient& group_client,
+                                       ClusterView& cluster_view, MaintenanceOptions options)
+    : state_(std::make_unique<State>(rpc_client, group_client, cluster_view, options)) {
+  // A zero interval would make its loop spin.
+  for (Duration* interval : {&state_->options.check_interval, &state_->options.reclamation_interval,
+                             &state_->options.admission_debt_age, &state_->options.sweep_period}) {
+    *interval = std::max<Duration>(*interval, 10ms);
+  }
+}
+
+MaintenanceService::~MaintenanceService() = default;
+
+void MaintenanceService::register_with(GroupHost& group_host) {
+  register_segment_handlers(group_host, state_->view);
+  group_host.add_leader_task(std::bind_front(&State::maintain_partition, state_.get()));
+  state_->register_leader_handler(group_host, kGetMaintenanceStatus,
+                                  [](PartitionMaintenance& maintenance, const proto::Empty&) {
+                                    return maintenance.reporter.get_status();
+                                  });
+  state_->register_leader_handler(group_host, kGetWriteAdmission,
+                                  [](PartitionMaintenance& maintenance, const proto::Empty&) {
+                                    return maintenance.reporter.get_status().admission();
+                                  });
+  state_->register_leader_handler(
+      group_host, kWaitForBackfill,
+      [](PartitionMaintenance& maintenance, const proto::WaitForBackfillRequest& request) {
+        return maintenance.segments.poll_wait(request.wait_id());
+      });
+}
+
+}  // namespace quorumfs

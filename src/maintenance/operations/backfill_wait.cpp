@@ -1,0 +1,93 @@
+#include "maintenance/operations/backfill_wait.h"
+
+#include <algorithm>
+#include <set>
+
+#include "maintenance/methods.h"
+#include "maintenance/partition_calls.h"
+
+namespace quorumfs {
+
+namespace {
+
+constexpr Duration kFirstPollInterval = 10ms;
+constexpr Duration kMaxPollInterval = 250ms;
+
+// True if a node that was up in `earlier_map` has failed or restarted since.
+bool has_lost_node(const proto::ClusterMap& earlier_map, const ClusterView& view) {
+  return std::ranges::any_of(earlier_map.nodes(), [&](const proto::NodeRecord& earlier) {
+    const proto::NodeRecord* node = view.find_node(earlier.node_id());
+    return earlier.has_storage_role() && earlier.state() == proto::NODE_STATE_UP &&
+           (node == nullptr || node->state() != proto::NODE_STATE_UP ||
+            node->incarnation() != earlier.incarnation());
+  });
+}
+
+class BackfillWait {
+ public:
+  BackfillWait(GroupClient& group_client, ClusterView& view,
+               std::function<void(const BackfillProgress&)> report_progress)
+      : group_client_(group_client), view_(view), report_progress_(std::move(report_progress)) {}
+
+  Task<bool> run() {
+    // A segment that was complete early in a long wait may have lost a node since.
+    std::shared_ptr<const proto::ClusterMap> map;
+    do {
+      map = view_.get_map();
+      co_await wait_for_all_partitions();
+    } while (has_lost_node(*map, view_));
+    co_return true;
+  }
+
+  const BackfillProgress& get_progress() const { return progress_; }
+
+ private:
+  Task<void> wait_for_all_partitions() {
+    proto::WaitForBackfillRequest request;
+    request.set_wait_id(runtime_.get_random());
+    std::set<PartitionId> complete_partitions;
+    for (Duration interval = kFirstPollInterval;;
+         interval = std::min(2 * interval, kMaxPollInterval)) {
+      uint64_t remaining_segment_count = 0;
+      const auto poll_partition = [&](PartitionId partition_id) -> Task<Result<void>> {
+        if (complete_partitions.contains(partition_id)) co_return Result<void>();
+        QFS_CO_ASSIGN_OR_RETURN(
+            const proto::WaitForBackfillResponse response,
+            co_await call_partition(group_client_, partition_id, kWaitForBackfill, request));
+        remaining_segment_count += response.remaining_segment_count();
+        if (!response.is_complete()) {
+          co_return make_error(
+              ErrorCode::kBusy, "{}",
+              response.reason().empty() ? "is listing its segments" : response.reason());
+        }
+        complete_partitions.insert(partition_id);
+        co_return Result<void>();
+      };
+      const Result<void> result = co_await run_for_all_partitions(view_, poll_partition);
+      if (result) co_return;
+      progress_ = {remaining_segment_count, result.error().message};
+      report_progress_(progress_);
+      co_await runtime_.sleep_for(interval);
+    }
+  }
+
+  Runtime& runtime_ = Runtime::get_current();
+  GroupClient& group_client_;
+  ClusterView& view_;
+  std::function<void(const BackfillProgress&)> report_progress_;
+  BackfillProgress progress_{.reason = "not every partition has answered"};
+};
+
+}  // namespace
+
+Task<Result<void>> wait_for_backfill(GroupClient& group_client, ClusterView& cluster_view,
+                                     Deadline deadline,
+                                     std::function<void(const BackfillProgress&)> report_progress) {
+  BackfillWait wait(group_client, cluster_view, std::move(report_progress));
+  if (co_await run_with_deadline(wait.run(), deadline)) co_return Result<void>();
+  co_return make_error(ErrorCode::kDeadlineExceeded,
+                       "backfill is incomplete, with {} known segments left; {}",
+                       wait.get_progress().remaining_segment_count, wait.get_progress().reason);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "maintenance/fragment_prober.h"
+#include "maintenance/segment_references.h"
+#include "proto/segments.pb.h"
+
+namespace quorumfs {
+
+// What a segment needs, according to one probe.
+struct SegmentAssessment {
+  // Classifies the ranges of `snapshot`. It leaves `undecided_ranges` to resolve_ranges().
+  SegmentAssessment(const proto::SegmentRecord& record, SegmentSnapshot probed_snapshot);
+
+  // Decides the undecided ranges by `references`, which were collected before the probe. A range
+  // that was committed by then had 12 shards before the probe began.
+  void resolve_ranges(const SegmentReferences& references);
+
+  std::shared_ptr<const SegmentSnapshot> snapshot;
+  // Ten shards or more: rebuilt to 14, whether or not anything refers to them.
+  RangeSet recoverable_ranges;
+  // Fewer than ten shards: a write in progress, an abandoned write, or unavailable data.
+  RangeSet undecided_ranges;
+  // Fewer than ten shards, and referenced.
+  RangeSet unavailable_ranges;
+  // For each shard index: the recoverable ranges that its newest location lacks.
+  std::vector<RangeSet> missing_ranges;
+};
+
+}  // namespace quorumfs

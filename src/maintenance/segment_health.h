@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "common/ids.h"
+#include "common/stripe_geometry.h"
+#include "maintenance/fragment_debt.h"
+
+namespace quorumfs {
+
+// A shard index whose newest location lacks ranges or must be replaced.
+struct IncompleteFragment {
+  FragmentDebt debt;
+  NodeId node_id = 0;
+  // When `node_id` became the newest location, if that was after the debt began.
+  TimePoint relocation_time;
+  bool has_node_answered = false;
+  // The error of the last rebuild on `node_id`, if that failed.
+  std::optional<Error> rebuild_error;
+  // It has sources and a target that works, so only throughput limits its rebuild.
+  bool is_payable = false;
+
+  TimePoint get_location_start_time() const {
+    return std::max(debt.get_start_time(), relocation_time);
+  }
+};
+
+// What the leader remembers from its checks of one segment.
+struct SegmentHealth {
+  bool is_sealed = false;
+  bool has_been_checked = false;
+  // By shard index.
+  std::map<uint32_t, IncompleteFragment> incomplete_fragments;
+  uint64_t recoverable_bytes = 0;
+  uint64_t unavailable_bytes = 0;
+  int lowest_shard_count = kShardCount;
+  // The undecided ranges of the last check, and those of them that no file referred to.
+  RangeSet undecided_ranges;
+  RangeSet unreferenced_ranges;
+};
+
+}  // namespace quorumfs

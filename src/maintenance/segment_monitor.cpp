@@ -1,0 +1,352 @@
+#include "maintenance/segment_monitor.h"
+
+#include "common/log.h"
+#include "maintenance/partition_calls.h"
+#include "metadata/segment_layout.h"
+#include "metadata/segment_service.h"
+
+namespace quorumfs {
+
+namespace {
+constexpr std::array<size_t, 2> kMaxRunningChecks = {1024, 128};
+constexpr size_t kMaxReferenceBatchLength = 256;
+constexpr Duration kReferenceBatchDelay = 20ms;
+constexpr Duration kImmediateDelay = 20ms;
+constexpr Duration kAwaitedCheckInterval = 1s;
+// Multiples of the check interval: for a segment that did not change, for a sealed one that cannot
+// be repaired now, and for a sealed one whose jobs report their completion.
+constexpr int kIdleIntervalFactor = 3;
+constexpr int kStalledIntervalFactor = 6;
+constexpr int kQueuedIntervalFactor = 60;
+
+bool has_same_locations(const proto::SegmentRecord& left, const proto::SegmentRecord& right) {
+  return std::ranges::equal(left.layout().locations(), right.layout().locations(),
+                            is_same_location);
+}
+
+bool is_complete(const SegmentAssessment& assessment) {
+  return assessment.undecided_ranges.empty() && assessment.unavailable_ranges.empty() &&
+         std::ranges::all_of(assessment.missing_ranges, &RangeSet::empty);
+}
+}  // namespace
+
+SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epochs,
+                               FragmentSweeper& sweeper)
+    : context_(context),
+      epochs_(epochs),
+      sweeper_(sweeper),
+      prober_(context.rpc_client, context.view),
+      reference_batcher_(context.runtime, kMaxReferenceBatchLength, kReferenceBatchDelay,
+                         [&context](int, std::vector<SegmentId> segment_ids) {
+                           return collect_references(context.group_client, context.view,
+                                                     std::move(segment_ids));
+                         }),
+      tick_origin_(context.runtime.get_time()),
+      scheduler_(context, prober_, sweeper,
+                 std::bind_front(&SegmentMonitor::handle_job_completion, this)),
+      planner_(context, epochs, prober_, scheduler_),
+      tasks_(context.runtime) {
+  context_.table.set_pending_observer([this](SegmentId segment_id) {
+    TrackedSegment* segment = track_segment(segment_id);
+    if (segment == nullptr) return;
+    segment->is_check_requested = true;
+    schedule_check(segment_id, *segment, get_next_tick(Duration::zero()));
+  });
+  tasks_.spawn(load_pending_segments());
+  tasks_.spawn(dispatch_checks());
+  tasks_.spawn(check_closed_segments());
+}
+
+SegmentMonitor::~SegmentMonitor() { context_.table.set_pending_observer(nullptr); }
+
+void SegmentMonitor::request_check(SegmentId segment_id) {
+  TrackedSegment* segment = track_segment(segment_id);
+  if (segment == nullptr) return waits_.record_deletion(segment_id);
+  segment->is_check_requested = true;
+  schedule_check(segment_id, *segment, context_.runtime.get_time());
+}
+
+Task<void> SegmentMonitor::request_checks(const std::vector<SegmentId>& segment_ids) {
+  for (size_t i = 0; i < segment_ids.size(); ++i) {
+    request_check(segment_ids[i]);
+    if (i % 256 == 255) co_await context_.runtime.yield();
+  }
+}
+
+bool SegmentMonitor::is_check_settled(SegmentId segment_id) const {
+  const auto entry = segments_.find(segment_id);
+  if (entry == segments_.end()) return true;
+  const TrackedSegment& segment = entry->second;
+  return !segment.health.is_sealed && !segment.is_check_requested && !segment.is_checking;
+}
+
+bool SegmentMonitor::has_segments_to_seal() const {
+  return std::ranges::any_of(segments_, [&](const auto& entry) {
+    const SegmentHealth& health = entry.second.health;
+    return !health.is_sealed && epochs_.is_segment_closed(entry.first) &&
+           health.unavailable_bytes == 0 &&
+           std::ranges::all_of(health.incomplete_fragments,
+                               [](const auto& fragment) { return fragment.second.is_payable; });
+  });
+}
+
+Result<proto::WaitForBackfillResponse> SegmentMonitor::poll_wait(uint64_t wait_id) {
+  waits_.remove_expired_waits(context_.runtime.get_time());
+  QFS_ASSIGN_OR_RETURN(const bool is_new, waits_.renew_wait(wait_id, context_.runtime.get_time()));
+  if (is_new) tasks_.spawn(start_wait(wait_id));
+  proto::WaitForBackfillResponse progress = waits_.get_progress(wait_id);
+  if (const std::optional<SegmentId> segment_id = waits_.find_remaining_segment(wait_id)) {
+    progress.set_reason(
+        fmt::format("segment {:016x} {}", *segment_id, describe_health(*segment_id)));
+  }
+  return progress;
+}
+
+SegmentMonitor::TrackedSegment* SegmentMonitor::track_segment(SegmentId segment_id) {
+  if (const auto entry = segments_.find(segment_id); entry != segments_.end())
+    return &entry->second;
+  const auto record = context_.table.find_segment(segment_id);
+  if (!record) return nullptr;
+  TrackedSegment& segment = segments_[segment_id];
+  segment.health.is_sealed = record->is_sealed();
+  segment.due_time = kNoDeadline;
+  return &segment;
+}
+
+void SegmentMonitor::schedule_check(SegmentId segment_id, TrackedSegment& segment,
+                                    TimePoint due_time) {
+  if (due_time >= segment.due_time) return;
+  if (!segment.is_checking) {
+    CheckQueue& queue = queues_[segment.health.is_sealed];
+    queue.due_checks.erase({segment.due_time, segment_id});
+    queue.due_checks.insert({due_time, segment_id});
+    queues_changed_.notify_all();
+  }
+  segment.due_time = due_time;
+}
+
+TimePoint SegmentMonitor::get_next_tick(Duration delay) const {
+  const Duration interval = context_.options.check_interval;
+  const TimePoint now = context_.runtime.get_time();
+  if (delay > Duration::zero() && delay < interval) return now + delay;
+  return now - (now - tick_origin_) % interval + std::max(delay, interval);
+}
+
+void SegmentMonitor::handle_job_completion(const RebuildJob& job, const Result<void>& result) {
+  const auto entry = segments_.find(job.segment_id);
+  if (entry == segments_.end()) return;
+  TrackedSegment& segment = entry->second;
+  const auto fragment = segment.health.incomplete_fragments.find(job.target.shard_index());
+  if (fragment != segment.health.incomplete_fragments.end() &&
+      fragment->second.node_id == job.target.node_id()) {
+    fragment->second.rebuild_error = result ? std::nullopt : std::optional(result.error());
+  }
+  // The next regular check of an open segment is soon enough, and covers more new writes.
+  const bool is_urgent = result && (job.is_repair || epochs_.is_segment_closed(job.segment_id) ||
+                                    waits_.is_segment_awaited(job.segment_id));
+  schedule_check(job.segment_id, segment,
+                 get_next_tick(is_urgent ? kImmediateDelay : context_.options.check_interval));
+}
+
+Task<void> SegmentMonitor::load_pending_segments() {
+  co_await request_checks(co_await context_.list_all_segments(
+      std::bind_front(&SegmentTable::list_pending_segments, &context_.table)));
+}
+
+Task<void> SegmentMonitor::dispatch_checks() {
+  while (true) {
+    const TimePoint now = context_.runtime.get_time();
+    waits_.remove_expired_waits(now);
+    Deadline wakeup_time = kNoDeadline;
+    for (size_t i = 0; i < queues_.size(); ++i) {
+      CheckQueue& queue = queues_[i];
+      while (!queue.due_checks.empty() && queue.running_count < kMaxRunningChecks[i]) {
+        const auto [due_time, segment_id] = *queue.due_checks.begin();
+        if (due_time > now) {
+          wakeup_time = std::min(wakeup_time, due_time);
+          break;
+        }
+        queue.due_checks.erase(queue.due_checks.begin());
+        ++queue.running_count;
+        segments_.at(segment_id).is_checking = true;
+        tasks_.spawn(run_check(segment_id, queue));
+      }
+    }
+    co_await queues_changed_.wait(wakeup_time);
+  }
+}
+
+Task<void> SegmentMonitor::check_closed_segments() {
+  while (true) {
+    co_await epochs_.get_closure_queue().wait();
+    for (auto& [segment_id, segment] : segments_) {
+      if (!segment.health.is_sealed && epochs_.is_segment_closed(segment_id)) {
+        schedule_check(segment_id, segment, context_.runtime.get_time());
+      }
+    }
+  }
+}
+
+Task<void> SegmentMonitor::start_wait(uint64_t wait_id) {
+  while (!co_await context_.replica.wait_for_read_barrier(context_.runtime.get_time() +
+                                                          kPartitionCallTimeout)) {
+    co_await context_.runtime.sleep_for(kAwaitedCheckInterval);
+    if (!waits_.has_wait(wait_id)) co_return;
+  }
+  const std::vector<SegmentId> segment_ids = co_await context_.list_all_segments(
+      std::bind_front(&SegmentTable::list_segments, &context_.table));
+  waits_.set_segments(wait_id, segment_ids);
+  co_await request_checks(segment_ids);
+}
+
+Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {
+  TrackedSegment& segment = segments_.at(segment_id);
+  segment.is_check_requested = false;
+  segment.due_time = kNoDeadline;
+  const std::optional<Duration> delay = co_await check_segment(segment_id, segment.health);
+  --queue.running_count;
+  queues_changed_.notify_all();
+  segment.is_checking = false;
+  TimePoint due_time = std::exchange(segment.due_time, kNoDeadline);
+  if (delay) due_time = std::min(due_time, get_next_tick(*delay));
+  if (delay || segment.is_check_requested) {
+    schedule_check(segment_id, segment, due_time);
+  } else {
+    segments_.erase(segment_id);
+  }
+}
+
+Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id,
+                                                            SegmentHealth& health) {
+  const std::optional<proto::SegmentRecord> record = context_.table.find_segment(segment_id);
+  if (!record) {
+    for (const auto& entry : health.incomplete_fragments)
+      scheduler_.cancel_job(segment_id, entry.first);
+    waits_.record_deletion(segment_id);
+    co_return std::nullopt;
+  }
+  // Both are read before the probe: it then sees every write that the seal or the wait covers.
+  const bool is_closed = record->is_sealed() || epochs_.is_segment_closed(segment_id);
+  const uint64_t wait_generation = waits_.get_generation();
+  SegmentAssessment assessment(*record, co_await prober_.probe_segment(record->layout()));
+  std::optional<proto::SegmentRecord> current = context_.table.find_segment(segment_id);
+  if (!current || !has_same_locations(*record, *current)) co_return kImmediateDelay;
+
+  const uint64_t recoverable_bytes = assessment.recoverable_ranges.get_total_length();
+  const bool has_changed =
+      std::exchange(health.recoverable_bytes, recoverable_bytes) != recoverable_bytes;
+  health.is_sealed = record->is_sealed();
+  health.lowest_shard_count =
+      assessment.snapshot->get_lowest_shard_count(assessment.recoverable_ranges);
+  const bool is_awaited = waits_.is_segment_awaited(segment_id);
+  auto updates = planner_.plan_rebuilds(*record, assessment, is_awaited, health);
+  health.has_been_checked = true;
+  (void)co_await context_.propose_updates(std::move(updates));
+
+  co_await resolve_undecided_ranges(*record, is_closed || is_awaited, assessment, health);
+  waits_.record_check(segment_id, wait_generation, assessment);
+  if (is_closed && is_complete(assessment)) {
+    co_await seal_segment(*record, assessment.recoverable_ranges);
+    current = context_.table.find_segment(segment_id);
+    health.is_sealed = current && current->is_sealed();
+    if (current && !is_segment_pending(*current) && health.incomplete_fragments.empty() &&
+        !waits_.is_segment_awaited(segment_id)) {
+      co_return std::nullopt;
+    }
+  }
+
+  const Duration interval = context_.options.check_interval;
+  const bool has_job = std::ranges::any_of(health.incomplete_fragments, [&](const auto& entry) {
+    return scheduler_.find_job(segment_id, entry.first) != nullptr;
+  });
+  if (waits_.is_segment_awaited(segment_id)) {
+    co_return health.is_sealed&& has_job ? interval : std::min(interval, kAwaitedCheckInterval);
+  }
+  if (health.is_sealed)
+    co_return interval*(has_job ? kQueuedIntervalFactor : kStalledIntervalFactor);
+  const bool has_payable_debt = std::ranges::any_of(
+      health.incomplete_fragments, [](const auto& entry) { return entry.second.is_payable; });
+  co_return has_changed || has_payable_debt ? interval : interval* kIdleIntervalFactor;
+}
+
+Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& record,
+                                                    bool is_answer_needed,
+                                                    SegmentAssessment& assessment,
+                                                    SegmentHealth& health) {
+  // In an open segment, most undecided ranges are writes in progress, and gone by the next check.
+  const RangeSet lasting_ranges = assessment.undecided_ranges.get_intersection(
+      std::exchange(health.undecided_ranges, assessment.undecided_ranges));
+  health.unreferenced_ranges = health.unreferenced_ranges.get_intersection(lasting_ranges);
+  if (assessment.undecided_ranges.empty()) health.unavailable_bytes = 0;
+  if (assessment.undecided_ranges.empty() || (!is_answer_needed && health.unavailable_bytes == 0 &&
+                                              lasting_ranges == health.unreferenced_ranges)) {
+    co_return;
+  }
+
+  const SegmentId segment_id = record.layout().segment_id();
+  const Result<SegmentReferences> references =
+      co_await reference_batcher_.submit_item(0, segment_id).take_answer();
+  if (!references) {
+    // Unknown counts as missing (B2).
+    const RangeSet unknown_ranges =
+        assessment.undecided_ranges.get_difference(health.unreferenced_ranges);
+    health.unavailable_bytes = unknown_ranges.get_total_length();
+    health.lowest_shard_count = std::min(
+        health.lowest_shard_count, assessment.snapshot->get_lowest_shard_count(unknown_ranges));
+    co_return;
+  }
+  health.unreferenced_ranges = lasting_ranges.get_difference(references->ranges);
+  if (!references->ranges.get_difference(assessment.recoverable_ranges).empty()) {
+    assessment = SegmentAssessment(record, co_await prober_.probe_segment(record.layout()));
+  }
+  assessment.resolve_ranges(*references);
+  const uint64_t unavailable_bytes = assessment.unavailable_ranges.get_total_length();
+  if (std::exchange(health.unavailable_bytes, unavailable_bytes) == 0 && unavailable_bytes > 0) {
+    QFS_LOG_WARNING("segment_id={:016x}: {} referenced bytes have fewer than {} reachable shards",
+                    segment_id, unavailable_bytes, kDataShardCount);
+  }
+  health.lowest_shard_count =
+      std::min(health.lowest_shard_count,
+               assessment.snapshot->get_lowest_shard_count(assessment.unavailable_ranges));
+}
+
+Task<void> SegmentMonitor::seal_segment(const proto::SegmentRecord& record,
+                                        const RangeSet& ranges) {
+  if (!is_segment_pending(record) &&
+      RangeSet::from_proto(record.sealed_ranges()).value_or(RangeSet()) == ranges) {
+    co_return;
+  }
+  const SegmentId segment_id = record.layout().segment_id();
+  proto::SegmentUpdate update = make_segment_update(segment_id);
+  *update.mutable_seal()->mutable_ranges() = ranges.to_proto();
+  *update.mutable_seal()->mutable_checked_locations() = record.layout().locations();
+  update.mutable_seal()->set_resolved_damage_stamp(record.damage_stamp());
+  (void)co_await context_.propose_update(std::move(update));
+  if (record.layout().locations_size() == kShardCount) co_return;
+  for (const proto::FragmentLocation& location : record.layout().locations()) {
+    sweeper_.delete_orphan(segment_id, location);
+  }
+}
+
+std::string SegmentMonitor::describe_health(SegmentId segment_id) const {
+  const auto entry = segments_.find(segment_id);
+  if (entry == segments_.end() || !entry->second.health.has_been_checked)
+    return "is not checked yet";
+  const SegmentHealth& health = entry->second.health;
+  if (health.unavailable_bytes > 0) {
+    return fmt::format("has {} bytes with fewer than {} reachable shards", health.unavailable_bytes,
+                       kDataShardCount);
+  }
+  if (health.incomplete_fragments.empty()) return "is being checked";
+  const auto& [shard_index, fragment] = *health.incomplete_fragments.begin();
+  const proto::NodeRecord* node = context_.view.find_node(fragment.node_id);
+  std::string state = "is being rebuilt";
+  if (fragment.rebuild_error)
+    state = "failed with " + std::string(get_error_name(fragment.rebuild_error->code));
+  if (!fragment.has_node_answered) state = "does not answer";
+  return fmt::format("lacks {} bytes of shard {} on {}, which {}",
+                     fragment.debt.get_missing_ranges().get_total_length(), shard_index,
+                     node != nullptr ? node->name() : "a removed node", state);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "maintenance/backfill_waits.h"
+#include "maintenance/rebuild_planner.h"
+
+namespace quorumfs {
+
+// Checks the partition's pending segments, and others on request, until each is sealed and has 14
+// durable shards. Every check is a task of its own, so no segment waits for another.
+class SegmentMonitor {
+ public:
+  struct TrackedSegment {
+    SegmentHealth health;
+    // While `is_checking`: the earliest time that was requested for the next check.
+    TimePoint due_time;
+    bool is_checking = false;
+    // No check has started since the last request_check().
+    bool is_check_requested = false;
+  };
+
+  SegmentMonitor(const LeaderContext& context, EpochTracker& epochs, FragmentSweeper& sweeper);
+  ~SegmentMonitor();
+
+  // Checks the segment as soon as possible. Does nothing if it is absent.
+  void request_check(SegmentId segment_id);
+  // Like request_check(), without blocking the event loop.
+  Task<void> request_checks(const std::vector<SegmentId>& segment_ids);
+  // True if the segment was checked after the last request, and any leader knows what it lacks.
+  bool is_check_settled(SegmentId segment_id) const;
+  // True while a closed segment is neither sealed nor known to lack shards.
+  bool has_segments_to_seal() const;
+
+  const std::map<SegmentId, TrackedSegment>& get_tracked_segments() const { return segments_; }
+
+  // Starts or continues a `backfill wait`. Errors: kBusy.
+  Result<proto::WaitForBackfillResponse> poll_wait(uint64_t wait_id);
+
+ private:
+  // Open and sealed segments have a queue each, so that a check of all segments does not delay
+  // backfill.
+  struct CheckQueue {
+    std::set<std::pair<TimePoint, SegmentId>> due_checks;
+    size_t running_count = 0;
+  };
+
+  TrackedSegment* track_segment(SegmentId segment_id);
+  void schedule_check(SegmentId segment_id, TrackedSegment& segment, TimePoint due_time);
+  TimePoint get_next_tick(Duration delay) const;
+  void handle_job_completion(const RebuildJob& job, const Result<void>& result);
+
+  Task<void> load_pending_segments();
+  Task<void> dispatch_checks();
+  Task<void> check_closed_segments();
+  Task<void> start_wait(uint64_t wait_id);
+
+  Task<void> run_check(SegmentId segment_id, CheckQueue& queue);
+  // Returns the delay until the next check, or nullopt if the segment needs none.
+  Task<std::optional<Duration>> check_segment(SegmentId segment_id, SegmentHealth& health);
+  Task<void> resolve_undecided_ranges(const proto::SegmentRecord& record, bool is_answer_needed,
+                                      SegmentAssessment& assessment, SegmentHealth& health);
+  Task<void> seal_segment(const proto::SegmentRecord& record, const RangeSet& ranges);
+  std::string describe_health(SegmentId segment_id) const;
+
+  const LeaderContext& context_;
+  EpochTracker& epochs_;
+  FragmentSweeper& sweeper_;
+  FragmentProber prober_;
+  RequestBatcher<int, SegmentId, SegmentReferences> reference_batcher_;
+  BackfillWaits waits_;
+  std::map<SegmentId, TrackedSegment> segments_;
+  // Indexed by SegmentHealth::is_sealed.
+  std::array<CheckQueue, 2> queues_;
+  WaitQueue queues_changed_;
+  // Checks are due at multiples of the interval from here, so that they share requests.
+  TimePoint tick_origin_;
+  RebuildScheduler scheduler_;
+  RebuildPlanner planner_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs
