@@ -4,54 +4,79 @@
 
 #include "cli/output.h"
 #include "cluster/map_subscriber.h"
+#include "rpc/secure_network.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr Duration kConnectTimeout = 5s;
 
-Task<Result<void>> connect_and_run(const ClientConfig& config, EventLoop& loop, Network& network,
-                                   const ConnectedFunction& function) {
-  RpcClient rpc_client(loop, network);
+Task<Result<void>> run_after_first_map(MapSubscriber& subscriber, ClusterConnection& cluster,
+                                       const ConnectedFunction& function) {
+  QFS_CO_RETURN_IF_ERROR(co_await subscriber.wait_for_map(cluster.get_deadline(kConnectTimeout)));
+  co_return co_await function(cluster);
+}
+
+Result<void> connect_and_run(const std::string& config_path, Access access, bool waits_for_map,
+                             const ConnectedFunction& function) {
+  QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
+  if (access == Access::kNode) {
+    config.key_file = config.admin_key_file;
+    QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
+    if (key.access != Access::kNode) {
+      return make_error(
+          ErrorCode::kPermissionDenied,
+          "{} is a client key; this command needs the node key as admin_key_file in {}",
+          config.key_file, config_path);
+    }
+  }
+  EventLoop loop;
+  QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
+                       create_configured_network(loop, loop.get_network(), config));
+  RpcClient rpc_client(loop, *network);
   ClusterView view;
   MapSubscriber subscriber(rpc_client, view, config.seeds);
-  QFS_CO_RETURN_IF_ERROR(co_await subscriber.wait_for_map(loop.get_time() + kConnectTimeout));
   GroupClient group_client(rpc_client, view);
-  ClusterConnection cluster{config, loop, network, rpc_client, view, group_client};
-  co_return co_await function(cluster);
+  ClusterConnection cluster{config, loop, *network, rpc_client, view, group_client};
+  return loop.run_task(waits_for_map ? run_after_first_map(subscriber, cluster, function)
+                                     : function(cluster));
 }
 
 }  // namespace
 
 Result<void> run_with_connection(const std::string& config_path, Access access,
                                  const ConnectedFunction& function) {
-  QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
-  if (access == Access::kNode) config.key_file = config.admin_key_file;
-  EventLoop loop;
-  QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
-                       create_configured_network(loop, loop.get_network(), config));
-  return loop.run_task(connect_and_run(config, loop, *network, function));
+  return connect_and_run(config_path, access, true, function);
 }
 
-Result<proto::NodeRecord> resolve_node(const proto::ClusterMap& map, const std::string& text) {
-  const proto::NodeRecord* match = nullptr;
-  std::vector<std::string> matching_ids;
+Result<void> run_without_map(const std::string& config_path, Access access,
+                             const ConnectedFunction& function) {
+  return connect_and_run(config_path, access, false, function);
+}
+
+Result<proto::NodeRecord> resolve_node(const proto::ClusterMap& map, const std::string& text,
+                                       bool prefers_up_node) {
+  std::vector<const proto::NodeRecord*> matches;
   for (const proto::NodeRecord& node : map.nodes()) {
     if (text == node.name() || "node." + text == node.name() || text == node.address() ||
         text == format_id(node.node_id())) {
-      match = &node;
-      matching_ids.push_back(format_id(node.node_id()));
+      matches.push_back(&node);
     }
   }
-  if (match == nullptr) {
+  if (matches.empty()) {
     return make_error(ErrorCode::kNotFound, "no node has the name, address or id \"{}\"", text);
   }
-  if (matching_ids.size() > 1) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "\"{}\" matches several nodes; give one of the ids {}", text,
-                      fmt::join(matching_ids, ", "));
-  }
-  return *match;
+  const auto is_preferred = [&](const proto::NodeRecord* node) {
+    return (node->state() == proto::NODE_STATE_UP) == prefers_up_node;
+  };
+  if (std::ranges::any_of(matches, is_preferred)) std::erase_if(matches, std::not_fn(is_preferred));
+  if (matches.size() == 1) return *matches.front();
+  std::vector<std::string> ids;
+  ids.reserve(matches.size());
+  for (const proto::NodeRecord* node : matches) ids.push_back(format_id(node->node_id()));
+  return make_error(ErrorCode::kInvalidArgument,
+                    "\"{}\" matches several nodes; give one of the ids {}", text,
+                    fmt::join(ids, ", "));
 }
 
 }  // namespace quorumfs

@@ -30,6 +30,10 @@ using ConnectedFunction = std::function<Task<Result<void>>(ClusterConnection&)>;
 Result<void> run_with_connection(const std::string& config_path, Access access,
                                  const ConnectedFunction& function);
 
+// The same without waiting for a map, for a cluster that may not have been bootstrapped yet.
+Result<void> run_without_map(const std::string& config_path, Access access,
+                             const ConnectedFunction& function);
+
 // A command that takes --config and runs as one coroutine.
 class ClusterCommand : public Command {
  public:
@@ -52,8 +56,10 @@ class ClusterCommand : public Command {
   std::string config_path_;
 };
 
-// Finds a node by name, address, hexadecimal id, or the index I of the name "node.I".
-// Errors: kNotFound; kInvalidArgument if several nodes match.
-Result<proto::NodeRecord> resolve_node(const proto::ClusterMap& map, const std::string& text);
+// Finds a node by name, address, hexadecimal id, or the index I of the name "node.I". A node that
+// replaces another has the same name and address; `prefers_up_node` selects between the two.
+// Errors: kNotFound; kInvalidArgument if several nodes still match.
+Result<proto::NodeRecord> resolve_node(const proto::ClusterMap& map, const std::string& text,
+                                       bool prefers_up_node = true);
 
 }  // namespace quorumfs

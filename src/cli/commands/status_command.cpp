@@ -1,0 +1,139 @@
+#include <fmt/format.h>
+
+#include "cli/status_report.h"
+#include "common/stripe_geometry.h"
+
+namespace quorumfs {
+namespace {
+
+// Longer tables show only the rows that need attention, unless --all is given.
+constexpr size_t kMaxFullTableLength = 40;
+constexpr size_t kMaxProblemCount = 20;
+
+std::string format_cell(const Json& value) {
+  if (value.is_null() || value == "") return "-";
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string format_bytes(const Json& value) {
+  return value.is_null() ? "-" : format_byte_count(value);
+}
+
+std::string format_node_state(const Json& node) {
+  std::string state = node["state"];
+  if (state == "up" && !node["is_responding"]) state += ",unresponsive";
+  for (const std::string flag : {"slow", "draining", "full"}) {
+    if (node["is_" + flag]) state += "," + flag;
+  }
+  if (node["failed_disk_count"] != 0) state += ",disk-failed";
+  return state;
+}
+
+void print_summary(const Json& report) {
+  const Json& nodes = report["nodes"];
+  const Json& capacity = report["capacity"];
+  const Json& backfill = report["backfill"];
+  const auto count_state = [&](const char* state) {
+    return std::ranges::count_if(nodes, [&](const Json& node) { return node["state"] == state; });
+  };
+  const std::string incomplete =
+      backfill["unknown_partition_count"] != 0 || backfill["unchecked_segment_count"] != 0
+          ? fmt::format(" (incomplete: {} partitions unknown, {} segments unchecked)",
+                        format_cell(backfill["unknown_partition_count"]),
+                        format_cell(backfill["unchecked_segment_count"]))
+          : "";
+  const uint64_t available_bytes = capacity["available_bytes"];
+  print_table(
+      {{"Cluster",
+        fmt::format("{}, {}; map version {}, epoch {}", format_cell(report["cluster_id"]),
+                    report["is_healthy"] ? "healthy" : "degraded",
+                    format_cell(report["map_version"]), format_cell(report["epoch"]))},
+       {"Nodes",
+        fmt::format("{} up, {} down, {} dead; {} slow", count_state("up"), count_state("down"),
+                    count_state("dead"), report["slow_nodes"].size())},
+       {"Capacity",
+        fmt::format("{} used of {} raw; room for {} of file data",
+                    format_bytes(capacity["used_bytes"]), format_bytes(capacity["capacity_bytes"]),
+                    format_byte_count(available_bytes / kShardCount * kDataShardCount))},
+       {"Backfill",
+        fmt::format("{} of debt, oldest {:.1f} s{}", format_bytes(backfill["debt_bytes"]),
+                    backfill["oldest_debt_age_seconds"].get<double>(), incomplete)},
+       {"Repair", fmt::format("{} to rebuild, oldest {:.1f} s; lowest redundancy {} of {} shards",
+                              format_bytes(backfill["repair_bytes"]),
+                              backfill["oldest_repair_age_seconds"].get<double>(),
+                              format_cell(backfill["lowest_shard_count"]), kShardCount)}});
+}
+
+void print_problems(const Json& problems, bool shows_all) {
+  if (problems.empty()) return;
+  fmt::print("\nProblems\n");
+  const size_t count = shows_all ? problems.size() : std::min(problems.size(), kMaxProblemCount);
+  for (size_t i = 0; i < count; ++i) fmt::print("  {}\n", format_cell(problems[i]));
+  if (count < problems.size()) fmt::print("  and {} more; see --all\n", problems.size() - count);
+}
+
+void print_rows(const std::vector<std::vector<std::string>>& rows, size_t total_count,
+                std::string_view noun) {
+  fmt::print("\n");
+  if (rows.size() > 1) print_table(rows);
+  const size_t hidden_count = total_count + 1 - rows.size();
+  if (hidden_count > 0) fmt::print("{} healthy {} are not shown; see --all\n", hidden_count, noun);
+}
+
+void print_nodes(const Json& nodes, bool shows_all) {
+  std::vector<std::vector<std::string>> rows{
+      {"NODE", "ID", "ADDRESS", "RACK", "STATE", "USED", "RTT_MS", "DISK_MS", "REPLICAS", "LEADS"}};
+  for (const Json& node : nodes) {
+    const std::string state = format_node_state(node);
+    if (state == "up" && nodes.size() > kMaxFullTableLength && !shows_all) continue;
+    rows.push_back({node["name"], node["id"], node["address"], format_cell(node["rack"]), state,
+                    format_bytes(node["used_bytes"]), format_cell(node["round_trip_ms"]),
+                    format_cell(node["disk_latency_ms"]), format_cell(node["replica_count"]),
+                    format_cell(node["leader_count"])});
+  }
+  print_rows(rows, nodes.size(), "nodes");
+}
+
+void print_groups(const Json& report, bool shows_all) {
+  Json groups = report["partitions"];
+  groups.insert(groups.begin(), report["controller"]);
+  std::vector<std::vector<std::string>> rows{{"GROUP", "LEADER", "TERM", "HEALTHY_VOTERS"}};
+  for (const Json& group : groups) {
+    const bool is_changing = group["is_changing_members"];
+    const bool is_healthy = group["healthy_voter_count"] == kVoterCount && !is_changing;
+    if (is_healthy && groups.size() > kMaxFullTableLength && !shows_all) continue;
+    rows.push_back(
+        {group["name"], format_cell(group["leader"]), format_cell(group["term"]),
+         format_cell(group["healthy_voter_count"]) + (is_changing ? ", changing members" : "")});
+  }
+  print_rows(rows, groups.size(), "groups");
+}
+
+class StatusCommand final : public ClusterCommand {
+  void add_command_options(CLI::App& app) override {
+    add_json_flag(app, is_json_);
+    app.add_flag("--all", shows_all_, "List healthy nodes and groups of a large cluster too");
+  }
+
+  Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
+    const Json report = co_await collect_status_report(cluster);
+    if (is_json_) {
+      print_json(report);
+      co_return {};
+    }
+    print_summary(report);
+    print_problems(report["problems"], shows_all_);
+    print_nodes(report["nodes"], shows_all_);
+    print_groups(report, shows_all_);
+    co_return {};
+  }
+
+  bool is_json_ = false;
+  bool shows_all_ = false;
+};
+
+const CommandRegistration<StatusCommand> kRegistration{
+    "status", "Show nodes, partitions, capacity and backfill debt"};
+
+}  // namespace
+}  // namespace quorumfs

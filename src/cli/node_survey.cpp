@@ -1,0 +1,115 @@
+#include "cli/node_survey.h"
+
+#include <algorithm>
+
+#include "cluster/map_update.h"
+#include "cluster/methods.h"
+
+namespace quorumfs {
+namespace {
+
+using Observations = std::map<NodeId, NodeObservation>;
+
+constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kHandshakeTimePerNode = 3ms;
+// A node is slow above both this latency and this multiple of the median.
+constexpr Duration kMinSlowLatency = 15ms;
+constexpr int kSlowFactor = 5;
+constexpr int kMaxSampleCount = 3;
+
+Task<void> sample_node(ClusterConnection& cluster, NodeId node_id, bool probes_disks,
+                       Deadline deadline, NodeObservation& observation) {
+  const std::optional<Peer> peer = cluster.view.find_peer(node_id);
+  if (!peer) co_return;
+  proto::GetNodeStatusRequest request;
+  request.set_probe_disks(probes_disks);
+  const TimePoint start_time = cluster.loop.get_time();
+  Result<proto::NodeStatus> status =
+      co_await cluster.rpc_client.call(*peer, kGetNodeStatus, request, deadline);
+  if (!status) co_return;
+  double disk_seconds = 0;
+  for (const proto::DiskStatus& disk : status->disks()) {
+    disk_seconds = std::max(disk_seconds, disk.latency_seconds());
+  }
+  if (probes_disks) {
+    observation.disk_latency = std::min(observation.disk_latency, from_seconds(disk_seconds));
+  }
+  observation.round_trip = std::min(
+      observation.round_trip, cluster.loop.get_time() - start_time - from_seconds(disk_seconds));
+  observation.status = std::move(*status);
+}
+
+// Opens connections to the nodes of the view that have no observation yet.
+Task<void> contact_new_nodes(ClusterConnection& cluster, Observations& observations) {
+  const auto& nodes = cluster.view.get_map()->nodes();
+  const Deadline deadline =
+      cluster.get_deadline(kRequestTimeout + kHandshakeTimePerNode * nodes.size());
+  TaskScope scope(cluster.loop);
+  for (const proto::NodeRecord& node : nodes) {
+    if (node.state() == proto::NODE_STATE_DEAD || observations.contains(node.node_id())) continue;
+    scope.spawn(
+        sample_node(cluster, node.node_id(), false, deadline, observations[node.node_id()]));
+  }
+  co_await scope.join();
+}
+
+// The seed that supplied the map may be cut off from the controller.
+Task<void> fetch_newest_map(ClusterConnection& cluster, const Observations& observations) {
+  proto::GetClusterMapRequest request;
+  request.set_known_version(cluster.view.get_map()->version());
+  uint64_t newest_version = request.known_version();
+  std::optional<Peer> source;
+  for (const auto& [node_id, observation] : observations) {
+    if (!observation.status || observation.status->map_version() <= newest_version) continue;
+    newest_version = observation.status->map_version();
+    source = cluster.view.find_peer(node_id);
+  }
+  if (!source) co_return;
+  Result<proto::ClusterMapUpdate> update = co_await cluster.rpc_client.call(
+      *source, kGetClusterMap, request, cluster.get_deadline(kRequestTimeout));
+  if (update) std::ignore = apply_map_update(cluster.view, std::move(*update));
+}
+
+Duration compute_slow_threshold(const Observations& observations,
+                                Duration NodeObservation::* latency) {
+  std::vector<Duration> samples;
+  for (const auto& [node_id, observation] : observations) {
+    if (observation.*latency != Duration::max()) samples.push_back(observation.*latency);
+  }
+  if (samples.empty()) return kMinSlowLatency;
+  std::ranges::sort(samples);
+  return std::max(kMinSlowLatency, kSlowFactor * samples[(samples.size() - 1) / 2]);
+}
+
+void mark_slow_nodes(Observations& observations) {
+  const Duration network = compute_slow_threshold(observations, &NodeObservation::round_trip);
+  const Duration disk = compute_slow_threshold(observations, &NodeObservation::disk_latency);
+  for (auto& [node_id, observation] : observations) {
+    observation.is_slow =
+        observation.status && (observation.round_trip > network || observation.disk_latency > disk);
+  }
+}
+
+}  // namespace
+
+Task<Observations> survey_nodes(ClusterConnection& cluster) {
+  Observations observations;
+  co_await contact_new_nodes(cluster, observations);
+  co_await fetch_newest_map(cluster, observations);
+  co_await contact_new_nodes(cluster, observations);
+  const Deadline deadline = cluster.get_deadline(kRequestTimeout);
+  // Only suspects are sampled again, so that one delayed response does not make a node slow.
+  for (int sample = 0; sample < kMaxSampleCount; ++sample) {
+    TaskScope scope(cluster.loop);
+    for (auto& [node_id, observation] : observations) {
+      if (observation.status && (sample == 0 || observation.is_slow)) {
+        scope.spawn(sample_node(cluster, node_id, true, deadline, observation));
+      }
+    }
+    co_await scope.join();
+    mark_slow_nodes(observations);
+  }
+  co_return observations;
+}
+
+}  // namespace quorumfs

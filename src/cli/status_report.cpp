@@ -1,0 +1,233 @@
+#include "cli/status_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/node_survey.h"
+#include "cluster/map_records.h"
+#include "common/stripe_geometry.h"
+#include "maintenance/methods.h"
+
+namespace quorumfs {
+namespace {
+
+using Observations = std::map<NodeId, NodeObservation>;
+using MaintenanceStatuses = std::vector<Result<proto::MaintenanceStatus>>;
+
+constexpr Duration kPartitionTimeout = 1500ms;
+
+Json to_milliseconds(Duration latency) {
+  return latency == Duration::max() ? Json() : Json(std::round(to_seconds(latency) * 1e5) / 100);
+}
+
+// Orders "node.2" before "node.10".
+bool is_name_less(const proto::NodeRecord& left, const proto::NodeRecord& right) {
+  const auto get_sort_key = [](std::string_view name) {
+    return std::tuple(name.substr(0, name.find_first_of("0123456789")), name.size(), name);
+  };
+  return get_sort_key(left.name()) < get_sort_key(right.name());
+}
+
+Json describe_node(const proto::NodeRecord& node, const NodeObservation& observation) {
+  const proto::NodeStatus& status =
+      observation.status ? *observation.status : proto::NodeStatus::default_instance();
+  Json roles = Json::array();
+  if (node.has_storage_role()) roles.push_back("storage");
+  if (node.has_metadata_role()) roles.push_back("metadata");
+  const auto probe_failure_count = std::ranges::count_if(
+      status.disks(), [](const proto::DiskStatus& disk) { return !disk.error().empty(); });
+  const auto if_known = [&](uint64_t value) { return observation.status ? Json(value) : Json(); };
+  return {{"name", node.name()},
+          {"id", format_id(node.node_id())},
+          {"address", node.address()},
+          {"rack", node.rack()},
+          {"roles", roles},
+          {"state", get_node_state_name(node.state())},
+          {"is_responding", observation.status.has_value()},
+          {"is_slow", observation.is_slow},
+          {"is_draining", node.is_draining()},
+          {"is_full", node.is_full()},
+          {"round_trip_ms", to_milliseconds(observation.round_trip)},
+          {"disk_latency_ms", to_milliseconds(observation.disk_latency)},
+          {"failed_disk_count", std::max<int64_t>(status.failed_disk_count(), probe_failure_count)},
+          {"capacity_bytes", node.capacity_bytes()},
+          {"used_bytes", if_known(status.usage().used_bytes())},
+          {"available_bytes", if_known(status.usage().available_bytes())},
+          {"fragment_count", if_known(status.usage().fragment_count())},
+          {"replica_count", if_known(status.replicas_size())},
+          {"leader_count",
+           std::ranges::count(status.replicas(), "leader", &proto::ReplicaStatus::role)}};
+}
+
+Json describe_nodes(const proto::ClusterMap& map, Observations& observations) {
+  std::vector<proto::NodeRecord> records(map.nodes().begin(), map.nodes().end());
+  std::ranges::sort(records, is_name_less);
+  Json nodes = Json::array();
+  for (const proto::NodeRecord& node : records) {
+    nodes.push_back(describe_node(node, observations[node.node_id()]));
+  }
+  return nodes;
+}
+
+Json describe_group(const proto::ClusterMap& map, const proto::GroupRecord& group,
+                    Observations& observations) {
+  const auto get_name = [&](NodeId node_id) {
+    const proto::NodeRecord* node = find_node_record(map, node_id);
+    return node == nullptr ? format_id(node_id) : node->name();
+  };
+  Json members = Json::array();
+  Json leader;
+  proto::ReplicaStatus leader_status;
+  for (const NodeId node_id : group.member_ids()) {
+    members.push_back(get_name(node_id));
+    if (!observations[node_id].status) continue;
+    for (const proto::ReplicaStatus& replica : observations[node_id].status->replicas()) {
+      if (replica.group_id() == group.group_id() && replica.role() == "leader" &&
+          replica.term() >= leader_status.term()) {
+        leader = get_name(node_id);
+        leader_status = replica;
+      }
+    }
+  }
+  const auto healthy_count = std::ranges::count_if(
+      leader_status.healthy_voter_ids(),
+      [&](NodeId node_id) { return observations[node_id].status.has_value(); });
+  return {{"id", group.group_id()},
+          {"name", get_group_name(group.group_id())},
+          {"leader", leader},
+          {"term", leader_status.term()},
+          {"commit_index", leader_status.commit_index()},
+          {"healthy_voter_count", healthy_count},
+          {"is_changing_members", group.joining_node_id() != 0 || group.leaving_node_id() != 0},
+          {"members", members}};
+}
+
+Json sum_capacity(const Json& nodes) {
+  Json capacity = {{"capacity_bytes", 0U}, {"used_bytes", 0U}, {"available_bytes", 0U}};
+  for (const Json& node : nodes) {
+    if (!node["is_responding"]) continue;
+    for (const auto& item : capacity.items()) {
+      item.value() = item.value().get<uint64_t>() + node[item.key()].get<uint64_t>();
+    }
+  }
+  return capacity;
+}
+
+Json sum_maintenance(const MaintenanceStatuses& statuses) {
+  using Status = proto::MaintenanceStatus;
+  const auto reduce = [&](auto field, auto combine, uint64_t total) {
+    for (const Result<Status>& status : statuses) {
+      if (status) total = combine(total, uint64_t{((*status).*field)()});
+    }
+    return total;
+  };
+  const auto sum = [&](auto field) { return reduce(field, std::plus(), 0); };
+  const auto get_age = [&](auto field) { return reduce(field, std::ranges::max, 0) / 1000.0; };
+  return {
+      {"debt_bytes", sum(&Status::debt_bytes)},
+      {"debt_segment_count", sum(&Status::debt_segment_count)},
+      {"oldest_debt_age_seconds", get_age(&Status::oldest_debt_age_ms)},
+      {"repair_bytes", sum(&Status::repair_bytes)},
+      {"repair_segment_count", sum(&Status::repair_segment_count)},
+      {"oldest_repair_age_seconds", get_age(&Status::oldest_repair_age_ms)},
+      {"unavailable_bytes", sum(&Status::unavailable_bytes)},
+      {"unavailable_segment_count", sum(&Status::unavailable_segment_count)},
+      {"lowest_shard_count", reduce(&Status::lowest_shard_count, std::ranges::min, kShardCount)},
+      {"segment_count", sum(&Status::segment_count)},
+      {"unchecked_segment_count", sum(&Status::unchecked_segment_count)},
+      {"unknown_partition_count",
+       std::ranges::count_if(statuses, [](const Result<Status>& status) { return !status; })}};
+}
+
+std::vector<std::string> list_problems(const Json& report) {
+  std::vector<std::string> problems;
+  int writable_count = 0;
+  for (const Json& node : report["nodes"]) {
+    const std::string name = node["name"];
+    if (node["state"] != "up") {
+      problems.push_back(fmt::format("{} is {}", name, node["state"].get<std::string>()));
+    } else if (!node["is_responding"]) {
+      problems.push_back(name + " does not respond");
+    }
+    if (node["is_slow"]) problems.push_back(name + " is slow");
+    if (node["is_full"]) problems.push_back(name + " is full");
+    if (node["failed_disk_count"] != 0) problems.push_back(name + " has a failed disk");
+    writable_count += node["is_responding"] && !node["is_full"] && node["capacity_bytes"] != 0;
+  }
+  if (writable_count < kWriteQuorum) {
+    problems.push_back(fmt::format("{} storage nodes accept writes, and a write needs {}",
+                                   writable_count, kWriteQuorum));
+  }
+  Json groups = report["partitions"];
+  groups.push_back(report["controller"]);
+  for (const Json& group : groups) {
+    const std::string name = group["name"];
+    const int voter_count = group["healthy_voter_count"];
+    if (group["leader"].is_null()) {
+      problems.push_back(name + " has no leader");
+    } else if (voter_count < kVoterCount) {
+      problems.push_back(fmt::format("{} has {} of {} voters", name, voter_count, kVoterCount));
+    }
+  }
+  const Json& backfill = report["backfill"];
+  for (const auto& [key, text] :
+       {std::pair{"unknown_partition_count", "partitions did not report their backfill debt"},
+        {"unavailable_segment_count", "segments have data with fewer than 10 reachable shards"},
+        {"repair_segment_count", "segments await repair"}}) {
+    if (backfill[key] != 0) problems.push_back(fmt::format("{} {}", backfill[key].dump(), text));
+  }
+  return problems;
+}
+
+Task<MaintenanceStatuses> fetch_maintenance_statuses(ClusterConnection& cluster) {
+  const uint32_t partition_count = cluster.view.get_map()->partition_count();
+  const Deadline deadline = cluster.get_deadline(kPartitionTimeout + 5ms * partition_count);
+  std::vector<Task<Result<proto::MaintenanceStatus>>> calls;
+  for (PartitionId partition = 0; partition < partition_count; ++partition) {
+    calls.push_back(cluster.group_client.call(partition, kGetMaintenanceStatus, {}, deadline,
+                                              {.is_read_only = true}));
+  }
+  return run_all(std::move(calls));
+}
+
+}  // namespace
+
+Task<Json> collect_status_report(ClusterConnection& cluster) {
+  std::optional<MaintenanceStatuses> maintenance_statuses;
+  TaskScope scope(cluster.loop);
+  scope.spawn(detail::store_result(fetch_maintenance_statuses(cluster), maintenance_statuses));
+  Observations observations = co_await survey_nodes(cluster);
+  const std::shared_ptr<const proto::ClusterMap> map = cluster.view.get_map();
+  co_await scope.join();
+
+  const Json nodes = describe_nodes(*map, observations);
+  Json slow_nodes = Json::array();
+  for (const Json& node : nodes) {
+    if (node["is_slow"] || (node["state"] == "up" && !node["is_responding"])) {
+      slow_nodes.push_back(node["name"]);
+    }
+  }
+  Json partitions = Json::array();
+  for (const proto::GroupRecord& group : map->groups()) {
+    partitions.push_back(describe_group(*map, group, observations));
+  }
+  const Json controller = partitions.back();
+  partitions.erase(partitions.size() - 1);
+  Json report = {{"cluster_id", format_id(map->cluster_id())},
+                 {"map_version", map->version()},
+                 {"epoch", map->epoch()},
+                 {"is_healthy", nullptr},
+                 {"problems", nullptr},
+                 {"capacity", sum_capacity(nodes)},
+                 {"backfill", sum_maintenance(*maintenance_statuses)},
+                 {"slow_nodes", slow_nodes},
+                 {"nodes", nodes},
+                 {"controller", controller},
+                 {"partitions", partitions}};
+  report["problems"] = list_problems(report);
+  report["is_healthy"] = report["problems"].empty();
+  co_return report;
+}
+
+}  // namespace quorumfs

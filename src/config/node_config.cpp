@@ -1,0 +1,92 @@
+#include "config/node_config.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+
+#include "config/config_reader.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kMaxLabelLength = 255;
+
+void read_label(ConfigReader& reader, std::string_view key, std::string& label) {
+  reader(key, label);
+  const bool is_printable = std::ranges::none_of(
+      label, [](unsigned char character) { return character < ' ' || character == 0x7f; });
+  reader.require(label.size() <= kMaxLabelLength && is_printable, key,
+                 "must have at most 255 bytes and no control characters");
+}
+
+void read_roles(ConfigReader& reader, NodeOptions& options) {
+  std::vector<std::string> roles{"storage", "metadata"};
+  reader("roles", roles);
+  options.has_storage_role = std::erase(roles, "storage") > 0;
+  options.has_metadata_role = std::erase(roles, "metadata") > 0;
+  reader.require(roles.empty() && (options.has_storage_role || options.has_metadata_role), "roles",
+                 R"(expected "storage", "metadata" or both)");
+}
+
+bool is_wildcard_address(std::string_view address) {
+  return address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
+}
+
+void read_addresses(ConfigReader& reader, NodeOptions& options) {
+  reader.read_address("listen_address", options.listen_address);
+  options.advertised_address = options.listen_address;
+  reader.read_address("advertised_address", options.advertised_address);
+  reader.require(!is_wildcard_address(options.advertised_address), "advertised_address",
+                 "others cannot connect to a wildcard address; give this machine's host:port");
+}
+
+void read_directories(ConfigReader& reader, std::vector<std::string>& directories) {
+  reader.read_paths("directories", directories);
+  reader.require(!directories.empty(), "directories", "at least one directory is required");
+  std::set<std::filesystem::path> distinct_paths;
+  for (const std::string& directory : directories) {
+    reader.require(
+        distinct_paths.insert((std::filesystem::path(directory) / "").lexically_normal()).second,
+        "directories", directory + " is listed twice");
+  }
+}
+
+void read_controller_section(ConfigReader& reader, ControllerOptions& options) {
+  reader.read_section("controller", options);
+  reader.require(options.heartbeat_interval >= 10ms, "controller.heartbeat_interval_ms",
+                 "must be at least 10");
+  reader.require(options.down_timeout >= 2 * options.heartbeat_interval,
+                 "controller.down_timeout_ms",
+                 "must be at least twice controller.heartbeat_interval_ms");
+  reader.require(options.epoch_interval >= 1s, "controller.epoch_interval_ms",
+                 "must be at least 1000");
+}
+
+}  // namespace
+
+Result<NodeConfig> load_node_config(const std::string& path) {
+  QFS_ASSIGN_OR_RETURN(ConfigReader reader, ConfigReader::open_file(path));
+  return read_node_config(reader);
+}
+
+Result<NodeConfig> read_node_config(ConfigReader& reader) {
+  NodeConfig config;
+  NodeOptions& options = config.options;
+  read_connection_config(reader, config);
+  read_directories(reader, config.directories);
+  read_addresses(reader, options);
+  read_label(reader, "name", options.name);
+  read_label(reader, "cluster_name", options.cluster_name);
+  read_label(reader, "rack", options.rack);
+  read_roles(reader, options);
+  reader("allow_fault_injection", options.allow_fault_injection);
+  reader.read_section("storage", options.storage);
+  reader.read_section("replication", options.replication);
+  reader.read_section("metadata", options.metadata);
+  reader.read_section("maintenance", options.maintenance);
+  read_controller_section(reader, options.controller);
+  QFS_RETURN_IF_ERROR(reader.finish());
+  return config;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/client_config.h"
+#include "controller/options.h"
+#include "maintenance/options.h"
+#include "metadata/options.h"
+#include "replication/options.h"
+#include "storage/storage_options.h"
+
+namespace quorumfs {
+
+// What a Node needs besides its runtime, network and disks. docs/configuration.md has the keys.
+struct NodeOptions {
+  // Defaults to the advertised address.
+  std::string name;
+  // Stored on the disks, which a node with another cluster name then refuses.
+  std::string cluster_name = "quorumfs";
+  std::string listen_address = "127.0.0.1:7400";
+  // Where others connect. Defaults to `listen_address`.
+  std::string advertised_address;
+  std::string rack;
+  bool has_storage_role = true;
+  bool has_metadata_role = true;
+  // On: obeys `quorumfs fault`, which tests need. Off because it lets an administrator's mistake
+  // stall a production node.
+  bool allow_fault_injection = false;
+
+  StorageOptions storage;
+  ReplicationOptions replication;
+  MetadataOptions metadata;
+  MaintenanceOptions maintenance;
+  ControllerOptions controller;
+};
+
+struct NodeConfig : ConnectionConfig {
+  // One per disk.
+  std::vector<std::string> directories;
+  NodeOptions options;
+};
+
+// Errors: kInvalidArgument, with the file, line and key; system errors.
+Result<NodeConfig> load_node_config(const std::string& path);
+Result<NodeConfig> read_node_config(ConfigReader& reader);
+
+}  // namespace quorumfs

@@ -1,0 +1,48 @@
+#include "node/disk_prober.h"
+
+#include <cstring>
+
+namespace quorumfs {
+
+DiskProber::DiskProber(Runtime& runtime, const std::vector<Disk*>& disks)
+    : runtime_(runtime), scope_(runtime) {
+  for (Disk* disk : disks) probes_.push_back({disk});
+}
+
+Task<std::vector<proto::DiskStatus>> DiskProber::probe_disks(Deadline deadline) {
+  for (Probe& probe : probes_) {
+    if (probe.start_time) continue;
+    probe.start_time = runtime_.get_time();
+    scope_.spawn(run_probe(probe));
+  }
+  co_await scope_.join(deadline);
+  std::vector<proto::DiskStatus> statuses;
+  for (const Probe& probe : probes_) {
+    proto::DiskStatus& status = statuses.emplace_back(probe.status);
+    if (probe.start_time) {
+      status.set_latency_seconds(to_seconds(runtime_.get_time() - *probe.start_time));
+    }
+  }
+  co_return statuses;
+}
+
+Task<void> DiskProber::run_probe(Probe& probe) {
+  const Result<void> result = co_await write_block(probe);
+  probe.status.set_latency_seconds(to_seconds(runtime_.get_time() - *probe.start_time));
+  probe.status.set_error(result || has_error(result, ErrorCode::kNoSpace) ? ""
+                                                                          : result.error().message);
+  probe.start_time.reset();
+}
+
+Task<Result<void>> DiskProber::write_block(Probe& probe) {
+  if (!probe.file) {
+    QFS_CO_ASSIGN_OR_RETURN(probe.file, co_await probe.disk->run([&] {
+      return probe.disk->open_file("probe", {.create = true, .is_direct = true});
+    }));
+  }
+  Buffer block = Buffer::allocate_aligned(kDirectIoAlignment);
+  std::memset(block.get_mutable_data(), 0, block.size());
+  co_return co_await probe.file->write_durably(0, std::move(block));
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+
+#include "controller/options.h"
+#include "io/task_scope.h"
+#include "proto/controller.pb.h"
+#include "replication/group_client.h"
+
+namespace quorumfs {
+
+// Reports a node to the controller periodically, from the first cluster map on.
+class HeartbeatSender {
+ public:
+  // Fills in `node` and `usage`.
+  using ReportFunction = std::function<proto::HeartbeatRequest()>;
+
+  HeartbeatSender(RpcClient& rpc_client, ClusterView& view, const ControllerOptions& options,
+                  ReportFunction create_report);
+
+  // Ends the periodic heartbeats and asks the controller to mark the node down now.
+  Task<void> announce_stop(Deadline deadline);
+  // Why the controller refused the latest heartbeat that it answered. Empty if it did not.
+  const std::string& get_refusal() const { return refusal_; }
+
+ private:
+  Task<void> send_heartbeats();
+  Task<void> send_heartbeat(proto::HeartbeatRequest request, Deadline deadline);
+
+  Runtime& runtime_;
+  ClusterView& view_;
+  const Duration interval_;
+  const ReportFunction create_report_;
+  GroupClient group_client_;
+  std::string refusal_;
+  TaskScope scope_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "io/disk.h"
+#include "io/task_scope.h"
+
+namespace quorumfs {
+
+// Keeps the newest cluster map in the file "cluster_map", so that the nodes find each other and
+// serve clients after a restart, before the controller has a leader.
+class MapCache {
+ public:
+  MapCache(Runtime& runtime, Disk& disk, ClusterView& view);
+
+  // Installs the stored map in the view, and from then on stores new versions in the background.
+  // A damaged file is ignored. Blocks. Errors: kUnsupportedVersion.
+  Result<void> load_map();
+  // Returns once the view's present map is durable.
+  Task<Result<void>> save_map();
+
+ private:
+  Task<void> save_new_versions();
+
+  Runtime& runtime_;
+  Disk& disk_;
+  ClusterView& view_;
+  uint64_t saved_version_ = 0;
+  Semaphore file_mutex_{1};
+  TaskScope scope_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,41 @@
+#include "node/metadata_role.h"
+
+#include "cluster/map_records.h"
+#include "io/task_scope.h"
+
+namespace quorumfs {
+
+MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_server,
+                           GroupClient& group_client, ClusterView& view, NodeId node_id,
+                           const NodeOptions& options)
+    : node_id_(node_id),
+      controller_service_(rpc_client.get_runtime(), group_client, view, options.controller),
+      metadata_service_(rpc_client.get_runtime(), group_client, view, options.metadata),
+      maintenance_service_(rpc_client, group_client, view, options.maintenance),
+      host_(rpc_client.get_runtime(), disk, rpc_client, rpc_server, view, node_id,
+            options.replication, [this](Replica& replica) {
+              return replica.get_group_id() == kControllerGroupId
+                         ? controller_service_.create_controller(replica)
+                         : metadata_service_.create_partition(replica);
+            }) {
+  controller_service_.register_with(host_);
+  metadata_service_.register_with(host_);
+  maintenance_service_.register_with(host_);
+}
+
+Task<Result<void>> MetadataRole::found_groups(const proto::BootstrapNodeRequest& request) {
+  std::vector<Task<Result<void>>> tasks;
+  for (const proto::GroupRecord& group : request.map().groups()) {
+    const bool is_controller = group.group_id() == kControllerGroupId;
+    if (is_controller != request.founds_controller() || !is_group_member(group, node_id_)) continue;
+    tasks.push_back(host_.found_group(group.group_id(),
+                                      {group.member_ids().begin(), group.member_ids().end()},
+                                      is_controller ? encode_initial_command(request.map()) : ""));
+  }
+  for (Result<void>& result : co_await run_all(std::move(tasks))) {
+    QFS_CO_RETURN_IF_ERROR(std::move(result));
+  }
+  co_return {};
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "config/node_config.h"
+#include "controller/controller_service.h"
+#include "maintenance/maintenance_service.h"
+#include "metadata/metadata_service.h"
+#include "replication/group_host.h"
+
+namespace quorumfs {
+
+// A node's replicas of partitions and of the controller, with the services that run on them.
+class MetadataRole {
+ public:
+  // The arguments, except `options`, must outlive it. Call get_host().start() next.
+  MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_server, GroupClient& group_client,
+               ClusterView& view, NodeId node_id, const NodeOptions& options);
+
+  GroupHost& get_host() { return host_; }
+  // Creates the replicas that version 1 of the map gives this node.
+  Task<Result<void>> found_groups(const proto::BootstrapNodeRequest& request);
+
+ private:
+  const NodeId node_id_;
+  ControllerService controller_service_;
+  MetadataService metadata_service_;
+  MaintenanceService maintenance_service_;
+  GroupHost host_;
+};
+
+}  // namespace quorumfs

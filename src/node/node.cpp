@@ -1,0 +1,216 @@
+#include "node/node.h"
+
+#include <algorithm>
+
+#include "cluster/map_records.h"
+#include "cluster/map_update.h"
+#include "common/log.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kMaxMapWait = 30s;
+constexpr Duration kDiskProbeTimeout = 250ms;
+// Lets requests that are in flight finish, and the new map reach the clients.
+constexpr Duration kStopDelay = 100ms;
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> Node::start(NodeEnvironment environment, NodeOptions options) {
+  if (options.advertised_address.empty()) options.advertised_address = options.listen_address;
+  if (options.name.empty()) options.name = options.advertised_address;
+  QFS_CO_ASSIGN_OR_RETURN(
+      NodeIdentity identity,
+      establish_identity(environment.runtime, environment.disks, options.cluster_name));
+  std::unique_ptr<Node> node(
+      new Node(std::move(environment), std::move(options), std::move(identity)));
+  QFS_CO_RETURN_IF_ERROR(co_await node->start_roles());
+  co_return node;
+}
+
+Node::Node(NodeEnvironment environment, NodeOptions options, NodeIdentity identity)
+    : environment_(std::move(environment)),
+      options_(std::move(options)),
+      identity_(std::move(identity)),
+      incarnation_(environment_.runtime.get_random()),
+      rpc_client_(environment_.runtime, environment_.network),
+      rpc_server_(environment_.runtime, environment_.network, identity_.node_id),
+      group_client_(rpc_client_, view_),
+      map_cache_(environment_.runtime, get_metadata_disk(), view_),
+      disk_prober_(environment_.runtime, identity_.disks),
+      damage_reporter_(environment_.runtime, group_client_) {}
+
+Node::~Node() { rpc_server_.stop(); }
+
+Task<Result<void>> Node::start_roles() {
+  QFS_CO_RETURN_IF_ERROR(map_cache_.load_map());
+  if (options_.has_storage_role) {
+    QFS_CO_ASSIGN_OR_RETURN(
+        storage_, StorageService::open(environment_.runtime, rpc_server_, rpc_client_, view_,
+                                       get_node_id(), identity_.disks, options_.storage));
+    storage_->set_damage_handler(
+        [this](SegmentId segment_id) { damage_reporter_.report_damage(segment_id); });
+  }
+  if (options_.has_metadata_role) {
+    metadata_.emplace(get_metadata_disk(), rpc_client_, rpc_server_, group_client_, view_,
+                      get_node_id(), options_);
+    const Result<void> started = co_await metadata_->get_host().start();
+    has_started_replicas_ = started.has_value();
+    // The fragments are still worth serving. The controller replaces the replicas.
+    const bool is_damaged =
+        has_error(started, ErrorCode::kCorruption) || has_error(started, ErrorCode::kIoError);
+    if (!started && !(is_damaged && storage_)) co_return started;
+    if (!started) QFS_LOG_ERROR("running without replicas: {}", format_error(started.error()));
+  }
+  register_handlers();
+  QFS_CO_RETURN_IF_ERROR(rpc_server_.listen(options_.listen_address));
+  map_subscriber_.emplace(rpc_client_, view_, environment_.seed_addresses,
+                          MapSource::kControllerReplica);
+  heartbeat_sender_.emplace(rpc_client_, view_, options_.controller,
+                            [this] { return create_report(); });
+  QFS_LOG_INFO("node {} ({:016x}) listens on {}{}", options_.name, get_node_id(),
+               options_.listen_address,
+               view_.get_map()->version() == 0 ? " and waits for a cluster map" : "");
+  co_return {};
+}
+
+Task<void> Node::prepare_stop(Deadline deadline) {
+  Runtime& runtime = environment_.runtime;
+  if (has_working_replicas() && !co_await metadata_->get_host().hand_over_leaderships(deadline)) {
+    QFS_LOG_WARNING("stopping while a replica still leads");
+  }
+  co_await heartbeat_sender_->announce_stop(deadline);
+  co_await runtime.sleep_until(std::min(deadline, runtime.get_time() + kStopDelay));
+}
+
+void Node::register_handlers() {
+  rpc_server_.register_handler(
+      kGetClusterMap,
+      [this](proto::GetClusterMapRequest request,
+             RequestContext) -> Task<Result<proto::ClusterMapUpdate>> {
+        const Duration wait = std::min<Duration>(request.wait_ms() * 1ms, kMaxMapWait);
+        co_return co_await wait_for_map_update(view_, request.known_version(),
+                                               environment_.runtime.get_time() + wait);
+      });
+  rpc_server_.register_handler(kGetNodeStatus, [this](auto request, RequestContext) {
+    return get_status(std::move(request));
+  });
+  rpc_server_.register_handler(kBootstrapNode, [this](auto request, RequestContext) {
+    return bootstrap_node(std::move(request));
+  });
+  rpc_server_.register_handler(kInjectFault, [this](auto request, RequestContext) {
+    return inject_fault(std::move(request));
+  });
+}
+
+bool Node::has_working_replicas() {
+  return has_started_replicas_ && !metadata_->get_host().get_disk_error();
+}
+
+// A role whose disks have failed is reported as lost, so that the cluster rebuilds it elsewhere.
+proto::HeartbeatRequest Node::create_report() {
+  proto::HeartbeatRequest report;
+  proto::NodeRecord& node = *report.mutable_node();
+  node.set_node_id(get_node_id());
+  node.set_name(options_.name);
+  node.set_address(options_.advertised_address);
+  node.set_rack(options_.rack);
+  node.set_has_storage_role(options_.has_storage_role);
+  node.set_has_metadata_role(has_working_replicas());
+  node.set_incarnation(incarnation_);
+  if (!storage_) {
+    if (!node.has_metadata_role()) node.set_state(proto::NODE_STATE_DOWN);
+    return report;
+  }
+  const StorageStatus status = storage_->get_status();
+  if (status.failed_disk_count == status.disk_count) node.set_state(proto::NODE_STATE_DOWN);
+  node.set_incarnation(status.incarnation);
+  node.set_capacity_bytes(status.capacity_bytes);
+  node.set_is_full(status.is_full);
+  const uint64_t usable_bytes = status.used_bytes + status.available_bytes;
+  node.set_used_percent(usable_bytes == 0 ? 100 : status.used_bytes * 100 / usable_bytes);
+  proto::StorageUsage& usage = *report.mutable_usage();
+  usage.set_capacity_bytes(status.capacity_bytes);
+  usage.set_used_bytes(status.used_bytes);
+  usage.set_available_bytes(status.available_bytes);
+  usage.set_fragment_count(status.fragment_count);
+  return report;
+}
+
+Task<Result<proto::NodeStatus>> Node::get_status(proto::GetNodeStatusRequest request) {
+  proto::NodeStatus status;
+  if (request.probe_disks()) {
+    const Deadline deadline = environment_.runtime.get_time() + kDiskProbeTimeout;
+    for (proto::DiskStatus& disk : co_await disk_prober_.probe_disks(deadline)) {
+      *status.add_disks() = std::move(disk);
+    }
+  }
+  const proto::HeartbeatRequest report = create_report();
+  *status.mutable_node() = report.node();
+  *status.mutable_usage() = report.usage();
+  status.set_cluster_id(view_.get_map()->cluster_id());
+  status.set_map_version(view_.get_map()->version());
+  status.set_refusal(heartbeat_sender_->get_refusal());
+  const uint32_t storage_failure_count = storage_ ? storage_->get_status().failed_disk_count : 0;
+  status.set_failed_disk_count(
+      environment_.disks.size() - identity_.disks.size() +
+      std::max<uint32_t>(storage_failure_count, metadata_ && !has_working_replicas()));
+  if (has_started_replicas_) {
+    for (proto::ReplicaStatus& replica : metadata_->get_host().get_statuses()) {
+      *status.add_replicas() = std::move(replica);
+    }
+  }
+  if (request.metric_prefixes().empty()) co_return status;
+
+  if (environment_.update_process_metrics) environment_.update_process_metrics();
+  for (const auto& [key, value] : environment_.runtime.get_metrics().get_values()) {
+    const auto matches = [&key](const std::string& prefix) { return key.starts_with(prefix); };
+    if (std::ranges::any_of(request.metric_prefixes(), matches)) {
+      (*status.mutable_metric_values())[key] = value;
+    }
+  }
+  co_return status;
+}
+
+Task<Result<proto::Empty>> Node::bootstrap_node(proto::BootstrapNodeRequest request) {
+  const proto::ClusterMap& map = request.map();
+  QFS_CO_RETURN_IF_ERROR(validate_map(map));
+  if (map.version() != 1 || find_node_record(map, get_node_id()) == nullptr) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "expected version 1 of a map that has node {:016x}", get_node_id());
+  }
+  const proto::ClusterMap& current = *view_.get_map();
+  if (current.version() != 0 && current.cluster_id() != map.cluster_id()) {
+    co_return make_error(ErrorCode::kAlreadyExists, "node {} belongs to cluster {:016x} already",
+                         options_.name, current.cluster_id());
+  }
+  // The groups are in use by now, and a founder would vote without catching up.
+  if (current.version() > 1) co_return proto::Empty();
+  view_.update_map(map);
+  QFS_CO_RETURN_IF_ERROR(co_await map_cache_.save_map());
+  if (metadata_) QFS_CO_RETURN_IF_ERROR(co_await metadata_->found_groups(request));
+  co_return proto::Empty();
+}
+
+Task<Result<proto::Empty>> Node::inject_fault(proto::InjectFaultRequest request) {
+  if (!options_.allow_fault_injection) {
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "node {} is not configured with allow_fault_injection = true",
+                         options_.name);
+  }
+  if (request.has_network_delay_ms()) {
+    if (!environment_.set_network_delay) {
+      co_return make_error(ErrorCode::kNotSupported, "node {} cannot delay its network",
+                           options_.name);
+    }
+    QFS_LOG_INFO("injected network_delay_ms={}", request.network_delay_ms());
+    environment_.set_network_delay(request.network_delay_ms() * 1ms);
+  }
+  if (request.has_disk_delay_ms()) {
+    QFS_LOG_INFO("injected disk_delay_ms={}", request.disk_delay_ms());
+    for (Disk* disk : identity_.disks) disk->set_injected_delay(request.disk_delay_ms() * 1ms);
+  }
+  co_return proto::Empty();
+}
+
+}  // namespace quorumfs

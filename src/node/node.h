@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "cluster/map_subscriber.h"
+#include "cluster/methods.h"
+#include "config/node_config.h"
+#include "metadata/segment_damage_reporter.h"
+#include "node/disk_prober.h"
+#include "node/heartbeat_sender.h"
+#include "node/map_cache.h"
+#include "node/metadata_role.h"
+#include "node/node_identity.h"
+#include "rpc/rpc_server.h"
+#include "storage/storage_service.h"
+
+namespace quorumfs {
+
+// The machine that a node runs on, real or simulated. What it refers to must outlive the node.
+struct NodeEnvironment {
+  Runtime& runtime;
+  Network& network;
+  std::vector<NodeDisk> disks;
+  // Where a node without a stored map fetches its first one. Must not be empty.
+  std::vector<std::string> seed_addresses;
+  // Optional. Serves `quorumfs fault --network-delay-ms`.
+  std::function<void(Duration)> set_network_delay;
+  // Optional. Called before metric values are reported.
+  std::function<void()> update_process_metrics;
+};
+
+// One node with all its roles. Destroying it is a crash.
+class Node {
+ public:
+  // Formats or recovers the disks and listens. A node that is in no cluster yet then waits for
+  // bootstrap_cluster(), or joins the cluster of its seeds.
+  // Errors: those of establish_identity(), StorageService::open() and RpcServer::listen().
+  static Task<Result<std::unique_ptr<Node>>> start(NodeEnvironment environment,
+                                                   NodeOptions options);
+  ~Node();
+
+  // Has the controller mark the node down and hands its leaderships over, so that destroying it
+  // afterwards delays no write. Gives up at `deadline`.
+  Task<void> prepare_stop(Deadline deadline);
+
+  NodeId get_node_id() const { return identity_.node_id; }
+  ClusterView& get_cluster_view() { return view_; }
+  // Null without the metadata role.
+  GroupHost* find_group_host() { return metadata_ ? &metadata_->get_host() : nullptr; }
+  // The disk of the Raft state.
+  Disk& get_metadata_disk() { return *identity_.disks.front(); }
+
+ private:
+  Node(NodeEnvironment environment, NodeOptions options, NodeIdentity identity);
+
+  Task<Result<void>> start_roles();
+  void register_handlers();
+  bool has_working_replicas();
+  proto::HeartbeatRequest create_report();
+  Task<Result<proto::NodeStatus>> get_status(proto::GetNodeStatusRequest request);
+  Task<Result<proto::Empty>> bootstrap_node(proto::BootstrapNodeRequest request);
+  Task<Result<proto::Empty>> inject_fault(proto::InjectFaultRequest request);
+
+  const NodeEnvironment environment_;
+  const NodeOptions options_;
+  const NodeIdentity identity_;
+  // Of a node without the storage role.
+  const uint64_t incarnation_;
+  ClusterView view_;
+  RpcClient rpc_client_;
+  RpcServer rpc_server_;
+  GroupClient group_client_;
+  MapCache map_cache_;
+  DiskProber disk_prober_;
+  SegmentDamageReporter damage_reporter_;
+  std::unique_ptr<StorageService> storage_;
+  std::optional<MetadataRole> metadata_;
+  bool has_started_replicas_ = false;
+  std::optional<MapSubscriber> map_subscriber_;
+  std::optional<HeartbeatSender> heartbeat_sender_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,106 @@
+#include "node/node_process.h"
+
+#include <filesystem>
+
+#include "common/log.h"
+#include "io/delayed_network.h"
+#include "io/event_loop.h"
+#include "node/metrics_endpoint.h"
+#include "node/node.h"
+#include "rpc/secure_network.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kGracefulStopTimeout = 2s;
+constexpr Duration kDiskSampleInterval = 5s;
+
+uint64_t sum_replica_file_sizes(const std::vector<std::string>& directories) {
+  uint64_t byte_count = 0;
+  for (const std::filesystem::path directory : directories) {
+    // The store deletes files at any time, so errors are expected.
+    std::error_code error;
+    std::filesystem::recursive_directory_iterator entry(directory / "replication", error);
+    for (; entry != end(entry); entry.increment(error)) {
+      const uintmax_t size = entry->file_size(error);
+      if (!error) byte_count += size;
+    }
+  }
+  return byte_count;
+}
+
+Task<void> sample_metadata_size(Runtime& runtime, Disk& disk, const NodeConfig& config) {
+  prometheus::Gauge& gauge = runtime.get_metrics().get_gauge(
+      "metadata_disk_bytes", "Size of the replicas' store and journal");
+  while (true) {
+    gauge.Set(co_await disk.run([&] { return sum_replica_file_sizes(config.directories); }));
+    co_await runtime.sleep_for(kDiskSampleInterval);
+  }
+}
+
+struct StopSignals {
+  Event first;
+  Event second;
+};
+
+Task<void> stop_gracefully(Node& node, Deadline deadline, Event& finished) {
+  co_await node.prepare_stop(deadline);
+  finished.set();
+}
+
+Task<Result<void>> serve_until_stopped(NodeEnvironment environment, const NodeConfig& config,
+                                       StopSignals& signals) {
+  Runtime& runtime = environment.runtime;
+  QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node,
+                          co_await Node::start(std::move(environment), config.options));
+  QFS_CO_ASSIGN_OR_RETURN(const std::shared_ptr<void> endpoint,
+                          start_metrics_endpoint(runtime.get_metrics(), config.metrics_address));
+  TaskScope scope(runtime);
+  if (config.options.has_metadata_role) {
+    scope.spawn(sample_metadata_size(runtime, node->get_metadata_disk(), config));
+  }
+  co_await signals.first.wait();
+  QFS_LOG_INFO("stopping");
+  scope.spawn(stop_gracefully(*node, runtime.get_time() + kGracefulStopTimeout, signals.second));
+  co_await signals.second.wait();
+  co_return {};
+}
+
+}  // namespace
+
+Result<void> run_node_process(const NodeConfig& config) {
+  EventLoop loop;
+  StopSignals signals;
+  loop.handle_termination_signals(
+      [&] { (signals.first.is_set() ? signals.second : signals.first).set(); });
+
+  QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
+  if (key.access != Access::kNode) {
+    return make_error(ErrorCode::kInvalidArgument, "key_file {} is a client key, not the node key",
+                      config.key_file);
+  }
+  DelayedNetwork delayed_network(loop, loop.get_network());
+  const std::unique_ptr<Network> network = create_secure_network(
+      loop, config.options.allow_fault_injection ? delayed_network : loop.get_network(), key,
+      config.encrypt);
+
+  NodeEnvironment environment{
+      .runtime = loop,
+      .network = *network,
+      .seed_addresses = config.seeds,
+      .set_network_delay = [&](Duration delay) { delayed_network.set_delay(delay); },
+      .update_process_metrics = [&] { update_process_metrics(loop.get_metrics()); }};
+  std::vector<std::unique_ptr<Disk>> disks;
+  for (const std::string& directory : config.directories) {
+    Result<std::unique_ptr<Disk>> disk = loop.open_disk(directory);
+    if (!disk && (has_error(disk, ErrorCode::kBusy) || config.directories.size() == 1)) {
+      return Failure(disk.error());
+    }
+    if (!disk) QFS_LOG_ERROR("{}", format_error(disk.error()));
+    disks.push_back(disk ? std::move(*disk) : nullptr);
+    environment.disks.push_back({disks.back().get(), directory});
+  }
+  return loop.run_task(serve_until_stopped(std::move(environment), config, signals));
+}
+
+}  // namespace quorumfs
