@@ -57,7 +57,8 @@ bool Consensus::append_entries(const Message& request) {
   Result<std::vector<LogEntry>> entries = decode_entries(request.entries());
   if (!entries) return false;
   for (LogEntry& entry : *entries) {
-    if (++index <= follower_.match_index || get_log().contains({entry.term, index})) continue;
+    ++index;
+    if (index <= follower_.match_index || get_log().contains({entry.term, index})) continue;
     if (index <= get_log().get_last_index()) state.truncate(index);
     state.append(std::move(entry));
   }

@@ -111,9 +111,9 @@ TEST(AvailabilityTest, WriteToLeaderWithSlowNetworkIsNotDelayedForLong) {
 TEST(AvailabilityTest, LeadersSpreadOverNodesAndStayAfterwards) {
   ReplicatedCluster cluster(1, 18);
   cluster.simulator.run_for(15s);
-  std::vector<NodeId> leader_ids;
+  std::vector<NodeId> leader_ids(18);
   for (GroupId group_id = 0; group_id < 18; ++group_id) {
-    leader_ids.push_back(cluster.find_leader(group_id));
+    leader_ids[group_id] = cluster.find_leader(group_id);
   }
   for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
     EXPECT_EQ(std::ranges::count(leader_ids, node_id), 2);

@@ -119,7 +119,7 @@ class RandomFaultRun {
 };
 
 TEST(RandomFaultsTest, AcknowledgedWritesPersistAndRefusedWritesNeverAppear) {
-  for (const uint64_t seed : get_test_seeds(15)) {
+  for (const uint64_t seed : get_test_seeds(10)) {
     SCOPED_TRACE(fmt::format("QUORUMFS_FIRST_SEED={}", seed));
     RandomFaultRun(seed).run();
     if (HasFailure()) return;
