@@ -71,6 +71,16 @@ class LocalCluster:
     def get_report(self, *arguments, **options):
         return json.loads(self.run_command(*arguments, "--json", **options).stdout)
 
+    def get_leader_indexes(self):
+        """Return the leaders of the partitions and the controller, without duplicates."""
+
+        def find_leaders():
+            status = self.get_report("status", check=False)
+            names = [group["leader"] for group in [*status["partitions"], status["controller"]]]
+            return all(names) and [int(name.removeprefix("node.")) for name in dict.fromkeys(names)]
+
+        return wait_until(find_leaders)
+
     def get_pid(self, index, role="node"):
         return int((self.directory / "run" / f"{role}.{index}.pid").read_text())
 

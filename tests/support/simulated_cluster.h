@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "node/node.h"
+#include "simulation/simulator.h"
+
+namespace quorumfs {
+
+// Production nodes on a Simulator, on the hosts "node.0", "node.1" and so on.
+class SimulatedCluster {
+ public:
+  struct Options {
+    int node_count = 18;
+    // The first this many nodes have only the metadata role, and the others only the storage role.
+    // With 0, every node has both.
+    int metadata_node_count = 0;
+    uint32_t partition_count = 4;
+    NodeOptions node = get_default_node_options();
+  };
+
+  // Small journals and buffers, so that short runs reach checkpoints and snapshots.
+  static NodeOptions get_default_node_options();
+
+  // Starts the nodes and bootstraps the cluster.
+  SimulatedCluster(Simulator& simulator, Options options);
+
+  int get_node_count() const { return static_cast<int>(nodes_.size()); }
+  SimulatedHost& get_host(int index);
+  // Null while the node is stopped.
+  Node* find_node(int index) { return nodes_[index].get(); }
+  // Resumes the node's host, and starts the node unless it is running. Runs the simulation.
+  Result<void> start_node(int index);
+  // Kills the node and drops or tears its unsynced writes.
+  void crash_node(int index);
+  // Returns the nodes that believe that they lead a group.
+  std::vector<int> get_leader_indexes();
+
+  // Returns a client on the host `host_name`, not connected yet.
+  std::unique_ptr<Client> create_client(const std::string& host_name, ClientOptions options = {});
+  // Runs the simulation until the client has connected.
+  std::unique_ptr<Client> connect_client(const std::string& host_name, ClientOptions options = {});
+
+ private:
+  Simulator& simulator_;
+  Options options_;
+  std::vector<std::string> seed_addresses_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+};
+
+}  // namespace quorumfs
