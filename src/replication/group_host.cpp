@@ -15,7 +15,7 @@ class GroupHost::State {
  public:
   State(Runtime& runtime, Disk& disk, RpcClient& rpc_client, ClusterView& cluster_view,
         NodeId node_id, ReplicationOptions options, StateMachineFactory state_machine_factory)
-      : storage(runtime, disk, [this] { environment.runtime.schedule(stop_callback_); }),
+      : storage(runtime, disk, [this] { environment.runtime.schedule(stop_callback); }),
         batcher(rpc_client, cluster_view, node_id),
         environment{runtime, rpc_client, cluster_view, storage,
                     batcher, node_id,    options,      std::move(state_machine_factory)},
@@ -27,6 +27,8 @@ class GroupHost::State {
   std::vector<proto::ReplicaStatus> get_statuses() const;
   Task<void> run_housekeeping();
 
+  // Declared first, because the destructors of replicas use the disk and can detect an error.
+  Callback stop_callback{[this] { replicas.stop_replicas(); }};
   ReplicaStorage storage;
   MessageBatcher batcher;
   ReplicaEnvironment environment;
@@ -43,7 +45,6 @@ class GroupHost::State {
 
   // The number of groups that each peer leads, as it last reported.
   absl::flat_hash_map<NodeId, uint32_t> leader_counts_;
-  Callback stop_callback_{[this] { replicas.stop_replicas(); }};
 };
 
 void GroupHost::State::register_handlers(RpcServer& rpc_server) {
