@@ -5,19 +5,21 @@
 namespace quorumfs {
 namespace {
 
-proto::ClusterMap copy_scalar_fields(const proto::ClusterMap& source) {
+proto::ClusterMap copy_header_fields(const proto::ClusterMap& source) {
   proto::ClusterMap map;
   map.set_cluster_id(source.cluster_id());
   map.set_version(source.version());
   map.set_epoch(source.epoch());
   map.set_partition_count(source.partition_count());
   map.set_oldest_delta_base_version(source.oldest_delta_base_version());
+  *map.mutable_backup_retention() = source.backup_retention();
+  map.set_are_partitions_suspended(source.are_partitions_suspended());
   return map;
 }
 
 Result<proto::ClusterMap> merge_delta(const proto::ClusterMap& base,
                                       const proto::ClusterMap& delta) {
-  proto::ClusterMap map = copy_scalar_fields(delta);
+  proto::ClusterMap map = copy_header_fields(delta);
   *map.mutable_nodes() = base.nodes();
   *map.mutable_groups() = base.groups();
   for (const proto::NodeRecord& node : delta.nodes()) put_node_record(map, node);
@@ -39,7 +41,7 @@ proto::ClusterMapUpdate create_map_update(const proto::ClusterMap& map, uint64_t
     return update;
   }
   update.set_base_version(known_version);
-  proto::ClusterMap& delta = *update.mutable_map() = copy_scalar_fields(map);
+  proto::ClusterMap& delta = *update.mutable_map() = copy_header_fields(map);
   if (known_version >= map.version()) return update;
   for (const proto::NodeRecord& node : map.nodes()) {
     if (node.modified_version() > known_version) *delta.add_nodes() = node;
