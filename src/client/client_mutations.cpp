@@ -32,6 +32,16 @@ std::vector<EntryName> get_changed_entries(const proto::MutationRequest& request
   }
 }
 
+// Returns whether `request` is known to change a directory, which may wait for other leases.
+bool may_wait_for_leases(const DirectoryCache& cache, const proto::MutationRequest& request) {
+  if (request.has_rename_entry()) {
+    const proto::RenameEntry& rename = request.rename_entry();
+    return cache.find_entry(rename.source_directory_id(), rename.source_name()).has_value();
+  }
+  return request.remove_entry().is_directory() ||
+         cache.find_attributes(request.set_attributes().inode_id());
+}
+
 void update_directory_cache(DirectoryCache& cache, const proto::MutationRequest& request,
                             const proto::MutationResponse& response) {
   if (request.has_create_inode() && !response.is_created()) return;
@@ -111,8 +121,9 @@ Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
     proto::MutationRequest request) {
   // A mutation that is cancelled or unanswered may have changed any directory.
   absl::Cleanup invalidate_cache = [this] { directory_cache.invalidate_all(); };
-  Result<proto::MutationResponse> response =
-      co_await session.send_mutation(request, get_operation_deadline());
+  Result<proto::MutationResponse> response = co_await session.send_mutation(
+      request, get_operation_deadline(),
+      {.is_long_running = may_wait_for_leases(directory_cache, request)});
   if (!has_error(response, ErrorCode::kOutcomeUnknown)) std::move(invalidate_cache).Cancel();
   if (response) {
     update_directory_cache(directory_cache, request, *response);

@@ -1,5 +1,7 @@
 #include "client/extent_query_batcher.h"
 
+#include "metadata/command_codec.h"
+
 namespace quorumfs {
 namespace {
 
@@ -41,9 +43,7 @@ Task<Result<proto::ExtentPage>> ExtentQueryBatcher::fetch_page(proto::ExtentQuer
                          partition_id, index);
   }
   proto::ExtentPage& page = *batch->response->mutable_pages(index);
-  if (page.has_error()) {
-    co_return Failure(Error{static_cast<ErrorCode>(page.error().code()), page.error().message()});
-  }
+  if (page.has_error()) co_return Failure(parse_error_record(page.error()));
   co_return std::move(page);
 }
 

@@ -1,0 +1,80 @@
+"""Helpers for the tests of the FUSE mount."""
+
+import contextlib
+import errno
+import multiprocessing
+import os
+import signal
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from local_cluster import wait_until
+
+FORK_CONTEXT = multiprocessing.get_context("fork")
+
+
+@contextlib.contextmanager
+def expect_errno(expected):
+    with pytest.raises(OSError) as caught:
+        yield
+    assert errno.errorcode[caught.value.errno] == errno.errorcode[expected]
+
+
+@contextlib.contextmanager
+def open_descriptor(path, flags, mode=0o644):
+    descriptor = os.open(path, flags, mode)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def start_process(function, *arguments):
+    process = FORK_CONTEXT.Process(target=function, args=arguments, daemon=True)
+    process.start()
+    return process
+
+
+def join_processes(*processes, timeout=60):
+    """Wait for the processes, and fail unless each returned without an exception."""
+    for process in processes:
+        process.join(timeout)
+        assert process.exitcode == 0
+
+
+def run_as_user(uid, function, groups=()):
+    """Call function() in a child process whose user and group id are uid."""
+    def switch_user_and_call():
+        os.setgroups(groups)
+        os.setgid(uid)
+        os.setuid(uid)
+        function()
+
+    join_processes(start_process(switch_user_and_call))
+
+
+def is_process_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+@contextlib.contextmanager
+def add_mount(cluster, *arguments):
+    """Yield the mount point and the process id of one more mount of the cluster."""
+    mount_point = Path(tempfile.mkdtemp(dir=cluster.directory))
+    pid_path = mount_point.with_suffix(".pid")
+    log_path = cluster.directory / "log" / f"{mount_point.name}.log"
+    cluster.run_command(
+        "mount", mount_point, "--pid-file", pid_path, "--log-file", log_path, *arguments
+    )
+    pid = int(pid_path.read_text())
+    try:
+        yield mount_point, pid
+    finally:
+        if pid_path.exists():
+            os.kill(int(pid_path.read_text()), signal.SIGTERM)
+            wait_until(lambda: not pid_path.exists(), description="the mount to exit")
