@@ -1,0 +1,44 @@
+# Runtime, cancellation and RPC
+
+## Problem
+
+The same protocol code has to run on real sockets and in a seeded simulation that can kill a node at
+any suspension point. A write costs 15 request/response pairs, so the per-message cost matters too.
+
+## Options
+
+None of these was benchmarked against another; the choice was made on the requirements.
+
+| Option | Verdict |
+|---|---|
+| Asio's own coroutines throughout | Their timers use real clocks and cancellation is cooperative, so a simulated crash would run clean-up code that a real crash does not. Every translation unit would include Asio |
+| Hand-written epoll loop | Fewest system calls, but resolver, timers, signals and thread pool would all be ours |
+| A small `Task` and `Runtime` over Asio, confined to three files | Chosen |
+
+## Decisions
+
+- **Cancellation is destruction.** Every awaiter unlinks itself in its destructor, and a `TaskScope`
+  destroys its frames. A simulated crash is `node.reset()`. Disk jobs are the exception that needs
+  care: cancelling one waits for the worker, so that lambdas can capture by reference.
+- **One loop per process.** No locks in protocol code. A machine with many cores runs several nodes.
+- **Batches form when the loop is idle** (`schedule_when_idle`), never on a timer.
+- **The timer only moves earlier.** Nearly every deadline is cancelled, and rearming is a system call.
+- **Every request names its node id**, so a wiped node at the same address cannot acknowledge for its
+  predecessor.
+- **`kNotSent` and `kNoResponse` are different errors.** Definite answers to writes depend on it.
+- **`TCP_USER_TIMEOUT` is 3 s.** Otherwise TCP's exponential backoff keeps a connection silent for
+  about as long again as a partition lasted.
+
+## Checksums inside the stripe
+
+The starting design had one client checksum per stripe. Kept in the extent, it would force a 4 KiB read
+to fetch a whole stripe and would have to be recomputed when extents are split. Cells of 4,092 bytes
+with an in-band CRC32C, seeded with segment, shard index and offset, cost 40 bytes on a 13 KB write,
+are covered by parity, and also catch misplaced data.
+
+## Sessions without a round trip
+
+3,000 clients and 256 partitions make 768,000 sessions, too many to open and keep alive. A mutation
+instead carries the epoch in which it was first sent. A partition opens the session implicitly if that
+epoch is not below its replicated session watermark, and only drops sessions below the watermark. A
+retry carries the same epoch, so it either finds its result or is refused; it cannot apply twice.

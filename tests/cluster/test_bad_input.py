@@ -1,0 +1,97 @@
+"""Bad frames and bad starts give clear errors, and leave the cluster and its data intact."""
+
+import os
+import socket
+import struct
+import subprocess
+import tomllib
+
+import pytest
+
+from local_cluster import run_quorumfs
+
+FRAME_MAGIC = 0x31534651
+
+
+def encode_header(magic=FRAME_MAGIC, version=1, kind=1, message_length=0, payload_length=0):
+    return struct.pack(
+        "<IBBHQQIIII", magic, version, kind, 200, 1, 0, 0, message_length, payload_length, 0
+    )
+
+
+def send_with_client_key(cluster, address, request):
+    """Return what the node answers to `request` before it closes the TLS connection."""
+    secret = (cluster.directory / "client.key").read_text().split()[1]
+    command = ["openssl", "s_client", "-quiet", "-connect", address, "-alpn", "qfs",
+               "-psk_identity", "client", "-psk", secret]
+    return subprocess.run(command, input=request, capture_output=True, timeout=30).stdout
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path):
+    """A cluster with one file. After the test, the file and every node must be intact."""
+    cluster = start_cluster(node_count=14, mount_count=0)
+    contents = os.urandom(100_000)
+    (tmp_path / "original").write_bytes(contents)
+    cluster.run_command("put", tmp_path / "original", "/file")
+    pids = [cluster.get_pid(index) for index in range(cluster.node_count)]
+    yield cluster
+    cluster.start()
+    assert [cluster.get_pid(index) for index in range(cluster.node_count)] == pids
+    cluster.run_command("get", "/file", tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == contents
+
+
+def get_node_config_path(cluster):
+    return cluster.directory / "config/node.0.toml"
+
+
+def get_listen_address(cluster):
+    return tomllib.loads(get_node_config_path(cluster).read_text())["listen_address"]
+
+
+def start_edited_node(cluster, old_text, new_text):
+    """Run node 0 again with an edited configuration, and return its error output."""
+    text = get_node_config_path(cluster).read_text()
+    assert old_text in text
+    edited_path = cluster.directory / "config/edited.toml"
+    edited_path.write_text(text.replace(old_text, new_text))
+    result = run_quorumfs("node", "--config", edited_path, check=False, timeout=60)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def test_malformed_and_oversized_frames_get_errors(cluster):
+    address = get_listen_address(cluster)
+    for request, expected_message in [
+        (encode_header(magic=7), b"malformed frame: magic is 0x7"),
+        (encode_header(version=2), b"protocol version 2"),
+        (encode_header(kind=9), b"unknown kind 9"),
+        (encode_header(payload_length=2**32 - 1), b"oversized frame"),
+        (encode_header(message_length=4) + b"data", b"expected checksum"),
+    ]:
+        assert expected_message in send_with_client_key(cluster, address, request)
+
+    host, port = address.split(":")
+    with socket.create_connection((host, int(port)), timeout=30) as connection:
+        connection.sendall(b"GET / HTTP/1.1\r\n\r\n")
+        while connection.recv(4096):
+            pass
+    assert "TLS handshake failed" in cluster.read_log(0)
+
+
+def test_bad_node_starts_name_their_cause(cluster):
+    locked = start_edited_node(cluster, 'name = "node.0"', 'name = "second"')
+    assert "node.0 is locked by another node" in locked
+
+    port_in_use = start_edited_node(cluster, "../node.0", "../another-directory")
+    assert "Address already in use" in port_in_use
+    assert get_listen_address(cluster).split(":")[0] in port_in_use
+
+    unknown_key = start_edited_node(cluster, "allow_fault_injection", "alow_fault_injection")
+    assert "edited.toml:1" in unknown_key and "alow_fault_injection" in unknown_key
+
+    wrong_type = start_edited_node(cluster, "= true", '= "yes"')
+    assert "edited.toml:1" in wrong_type and "allow_fault_injection" in wrong_type
+
+    assert "edited.toml:1" in start_edited_node(cluster, "= true", "= = true")
