@@ -18,9 +18,11 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 add_subdirectory(proto)
-file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt python/CMakeLists.txt
-     packaging/CMakeLists.txt tests/CMakeLists.txt)
+file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 foreach(component_list ${component_lists})
   get_filename_component(component_directory ${component_list} DIRECTORY)
   add_subdirectory(${component_directory})
 endforeach()
+add_subdirectory(python)
+add_subdirectory(packaging)
+add_subdirectory(tests)

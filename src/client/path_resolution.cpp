@@ -7,9 +7,6 @@
 namespace quorumfs {
 namespace {
 
-// The limit of Linux.
-constexpr int kMaxSymlinkCount = 40;
-
 std::vector<std::string> split_path(const std::string& path) {
   return absl::StrSplit(path, '/', absl::SkipEmpty());
 }

@@ -8,6 +8,9 @@
 
 namespace quorumfs {
 
+// The limit of Linux.
+inline constexpr int kMaxSymlinkCount = 40;
+
 enum class FinalSymlink { kFollow, kDoNotFollow };
 
 // Errors: kNotFound, kNotDirectory, kNameTooLong, kSymlinkLoop.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <filesystem>
 
 #include "client/directory_reader.h"
 #include "client/path_resolution.h"
@@ -85,13 +86,22 @@ File FileSystem::open_file(const std::string& path) const {
 
 File FileSystem::create_file(const std::string& path, IfExists if_exists,
                              uint32_t permissions) const {
-  const FileAttributes attributes =
-      run_on_entry(*session_, path, [&](Client& client, const EntryLocation& entry) {
-        return client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
-                                  make_inode_template(permissions));
-      });
-  const FileHandle handle = get_regular_file_handle(attributes, path);
-  return {session_, handle.inode_id, handle.generation};
+  std::string target_path = path;
+  for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount; ++symlink_count) {
+    const FileAttributes attributes =
+        run_on_entry(*session_, target_path, [&](Client& client, const EntryLocation& entry) {
+          return client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
+                                    make_inode_template(permissions));
+        });
+    if (!attributes.is_symlink()) {
+      const FileHandle handle = get_regular_file_handle(attributes, path);
+      return {session_, handle.inode_id, handle.generation};
+    }
+    target_path = std::filesystem::path(target_path).parent_path() / read_symlink(target_path);
+  }
+  detail::throw_error(
+      {ErrorCode::kSymlinkLoop,
+       fmt::format("{} leads through more than {} symlinks", path, kMaxSymlinkCount)});
 }
 
 void FileSystem::remove_file(const std::string& path) const {

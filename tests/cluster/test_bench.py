@@ -1,0 +1,123 @@
+"""The benchmark commands, at sizes that check their function and not the speed."""
+
+import json
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import BINARY, run_quorumfs
+
+SHORT_RUN = ["--clients", 2, "--directories", 2, "--warmup", 0.5]
+
+
+def get_operation(report, phase, name):
+    return report["summary"][phase]["operations"][name]
+
+
+def test_night_has_the_documented_mix(tmp_path):
+    result = run_quorumfs("bench", "night", "--mount", tmp_path, "--rate", 2000, "--duration", 4,
+                          "--scratch-fraction", 0, "--json", *SHORT_RUN)
+    writes = get_operation(json.loads(result.stdout), "night", "write")
+    # Both ranges are over five standard deviations wide on each side.
+    assert 6500 < writes["latency"]["count"] < 9500
+    assert 7000 < writes["bytes"] / writes["latency"]["count"] < 19_000
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_night_through_two_mounts_sees_deletes(shared_cluster):
+    report = shared_cluster.get_report(
+        "bench", "night", "--mount", *shared_cluster.mounts, "--duration", 3,
+        "--scratch-fraction", 1, *SHORT_RUN)
+    assert get_operation(report, "night", "write")["errors"]["file_gone"] > 0
+    assert report["verification"]["bytes"] > 0
+    assert report["summary"]["night"]["server_cpu_us_per_write"] > 0
+
+
+def test_processes_share_a_start_time_merge_and_verify_later(shared_cluster, tmp_path):
+    start_time = round(time.time()) + 5
+
+    def run_process(index):
+        return shared_cluster.get_report(
+            "bench", "night", "--duration", 2, "--root", tmp_path.name, "--start-at", start_time,
+            "--report", tmp_path / f"report{index}", "--manifest", tmp_path / f"manifest{index}",
+            "--verify-later", *SHORT_RUN)
+
+    reports = list(ThreadPoolExecutor(2).map(run_process, range(2)))
+    merged = json.loads(run_quorumfs("bench", "merge", *tmp_path.glob("report*"), "--json",
+                                     "--phase", "first:0:1", "--phase", "second:1:2").stdout)
+    assert merged["start_time"] == pytest.approx(start_time, abs=0.4)
+    assert sum(get_operation(merged, phase, "write")["latency"]["count"]
+               for phase in ("first", "second")) == sum(
+        get_operation(report, "night", "write")["latency"]["count"] for report in reports)
+
+    verify_command = ["bench", "verify", *tmp_path.glob("manifest*")]
+    assert shared_cluster.get_report(*verify_command)["verification"]["bytes"] > 0
+    log_path = max((shared_cluster.mounts[0] / tmp_path.name).glob("*/*.log"),
+                   key=lambda path: path.stat().st_size)
+    with open(log_path, "r+b") as log:
+        log.seek(50)
+        log.write(b"damaged!")
+    result = shared_cluster.run_command(*verify_command, check=False)
+    assert result.returncode == 1 and log_path.name in result.stderr
+
+
+@pytest.mark.parametrize("arguments, phase, operation", [
+    (["append", "--duration", 1, "--writers", 4, "--size", "1KiB"], "append", "write"),
+    (["append", "--duration", 1, "--writers", 4, "--shared-file"], "append", "write"),
+    (["append", "--duration", 1, "--writers", 4, "--create"], "append", "whole_file"),
+    (["read", "--files", 8, "--size", "1MB", "--block", "100KB", "--duration", 1], "hot", "read"),
+    (["namespace", "--files", 100, "--rename-across"], "rename", "rename"),
+    (["soak", "--duration", 3, "--retention", 0.5, "--crash-interval", 0.5], "night", "delete"),
+])
+def test_scenario_verifies_its_files(shared_cluster, arguments, phase, operation):
+    report = shared_cluster.get_report("bench", *arguments, *SHORT_RUN)
+    assert get_operation(report, phase, operation)["latency"]["count"] > 0
+    assert report["verification"]["file_count"] > 0
+
+
+def test_cleanup_floods_metadata_only_with_the_defence_off(start_cluster):
+    cluster = start_cluster(mount_count=0)
+
+    def count_refused_requests(*arguments):
+        report = cluster.get_report(
+            "bench", "cleanup", "--files", 100, "--writers", 10, "--writer-clients", 2,
+            "--rate", 50, "--duration", 2, "--write-interval", 0.5, "--retry-interval", 0.01,
+            *SHORT_RUN, *arguments)
+        assert report["counters"]["dead_handles"] == 10
+        return report["cluster_samples"][-1]["values"]["metadata_file_gone_total"]
+
+    assert count_refused_requests() <= 10
+    assert count_refused_requests("--set", "client.remember_file_gone=false") > 30
+
+
+def test_stragglers_delay_writes_that_wait_for_all_shards(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    report = cluster.get_report(
+        "bench", "stragglers", "--rate", 50, "--duration", 2, "--rounds", 1, "--defences", "none",
+        "--slow-kind", "network", "--slow-min-ms", 200, "--slow-max-ms", 200, *SHORT_RUN)
+    assert get_operation(report, "slow", "write")["latency"]["p50_us"] >= 200_000
+    assert "unconfirmed_fault_requests" not in report["counters"]
+
+
+def test_interrupted_run_still_verifies_and_reports(tmp_path):
+    command = [BINARY, "bench", "night", "--mount", tmp_path, "--duration", "1000", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        next(line for line in process.stderr if b"p99" in line)
+        process.send_signal(signal.SIGINT)
+        report = json.loads(process.stdout.read())
+    assert process.returncode == 1
+    assert report["verification"]["bytes"] > 0
+
+
+@pytest.mark.parametrize("arguments, expected_text", [
+    (["--rate", 0], "--rate"),
+    (["--set", "client.no_such_key=1"], "no_such_key"),
+    (["--start-at", 1000], "start time"),
+    (["--manifest", "/nonexistent/manifest"], "/nonexistent/manifest"),
+])
+def test_bad_option_is_named(shared_cluster, arguments, expected_text):
+    result = shared_cluster.run_command("bench", "night", *arguments, *SHORT_RUN, check=False)
+    assert result.returncode != 0 and expected_text in result.stderr

@@ -1,0 +1,122 @@
+#include "bench/scenarios/night.h"
+
+#include <gmock/gmock.h>
+
+#include "support/result_assertions.h"
+#include "unit/bench/memory_target.h"
+
+namespace quorumfs::bench {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class NightTest : public testing::Test {
+ protected:
+  Report run_short_night() {
+    EventLoop loop;
+    Benchmark benchmark(loop, options_, get_memory_factory_creator(file_system_), std::nullopt);
+    const Benchmark::Scenario scenario = [this](Benchmark& running) {
+      return run_night(running, night_);
+    };
+    Report report = get_value(loop.run_task(benchmark.run_scenario(scenario)));
+    files_ = benchmark.get_files();
+    return report;
+  }
+
+  static OperationStatistics get_writes(const Report& report) {
+    return summarize_phases(report).at(0).total.operations.at("write");
+  }
+
+  MemoryFileSystem file_system_;
+  BenchmarkOptions options_{.thread_count = 2, .warmup_seconds = 0, .show_progress = false};
+  NightScenarioOptions night_{.load = {.rate = 3000, .scratch_fraction = 0.3},
+                              .duration_seconds = 1};
+  std::vector<ExpectedFile> files_;
+};
+
+TEST_F(NightTest, CorrectTargetPassesAndItsFilesAreRemoved) {
+  night_.load.read_fraction = 0.5;
+  night_.load.retention_seconds = 0.3;
+  night_.load.client_crash_interval_seconds = 0.03;
+  const Report report = run_short_night();
+  EXPECT_THAT(report.verification.failures, testing::IsEmpty());
+  EXPECT_GT(report.verification.bytes, 0);
+  EXPECT_GT(report.verification.absent_file_count, 0);
+  EXPECT_GT(report.counters.at("crashed_clients"), 0);
+  EXPECT_GT(get_writes(report).errors.at("file_gone"), 0);
+  EXPECT_TRUE(file_system_.files.empty());
+}
+
+TEST_F(NightTest, RefusedWritesThatAreInvisiblePass) {
+  file_system_.write_fault = WriteFault::kRefuseWrite;
+  const Report report = run_short_night();
+  EXPECT_THAT(report.verification.failures, testing::IsEmpty());
+  EXPECT_GT(report.verification.refused_write_count, 0);
+  EXPECT_GT(get_writes(report).errors.at("unavailable"), 0);
+}
+
+TEST_F(NightTest, UnknownWritesPassWhetherAppliedOrNot) {
+  file_system_.write_fault = WriteFault::kReportUnknown;
+  const Report report = run_short_night();
+  EXPECT_THAT(report.verification.failures, testing::IsEmpty());
+  EXPECT_GT(get_writes(report).errors.at("outcome_unknown"), 0);
+}
+
+TEST_F(NightTest, WriteAfterAcknowledgedDeleteFails) {
+  file_system_.accepts_writes_after_delete = true;
+  EXPECT_THAT(run_short_night().verification.failures,
+              Contains(HasSubstr("succeeded after the delete")));
+}
+
+TEST_F(NightTest, ReappearingFileFails) {
+  file_system_.keeps_deleted_files = true;
+  EXPECT_THAT(run_short_night().verification.failures,
+              Contains(HasSubstr("exists after its delete")));
+}
+
+// A closed loop would record one long write per client; an open loop records every arrival.
+TEST_F(NightTest, StallDelaysEveryArrivalInIt) {
+  file_system_.stall_end = std::chrono::steady_clock::now() + 1500ms;
+  const OperationStatistics writes = get_writes(run_short_night());
+  EXPECT_GT(writes.latency.get_count(), 100);
+  EXPECT_GT(writes.latency.get_quantile_us(0.5), 400'000);
+}
+
+TEST_F(NightTest, ManifestVerifiesInALaterRunUntilAFileIsLost) {
+  options_.keep_files = true;
+  const Report first_report = run_short_night();
+  const auto verify_manifest = [&] {
+    EventLoop loop;
+    Benchmark benchmark(loop, options_, get_memory_factory_creator(file_system_), std::nullopt);
+    const auto files = get_value(parse_manifest(format_manifest(files_)));
+    return get_value(loop.run_task(benchmark.run_verification(files))).verification;
+  };
+  EXPECT_EQ(verify_manifest().bytes, first_report.verification.bytes);
+  EXPECT_EQ(verify_manifest().failure_count, 0);
+  file_system_.files.erase(file_system_.files.begin());
+  EXPECT_EQ(verify_manifest().failure_count, 1);
+}
+
+class WriteFaultTest : public NightTest,
+                       public testing::WithParamInterface<std::pair<WriteFault, std::string>> {};
+
+TEST_P(WriteFaultTest, IsDetectedAndTheFilesAreKept) {
+  file_system_.write_fault = GetParam().first;
+  EXPECT_THAT(run_short_night().verification.failures,
+              Contains(testing::ContainsRegex(GetParam().second)));
+  EXPECT_FALSE(file_system_.files.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Faults, WriteFaultTest,
+    testing::Values(std::pair{WriteFault::kLoseWrite, "is missing"},
+                    std::pair{WriteFault::kApplyRefusedWrite, "was refused but is visible"},
+                    std::pair{WriteFault::kApplyTwice, "is present twice"},
+                    std::pair{WriteFault::kFlipBit, "has wrong bytes"},
+                    std::pair{WriteFault::kTearUnknownWrite, "a partial write|has wrong bytes"},
+                    std::pair{WriteFault::kReportFileGone, "but the file was not deleted"}),
+    [](const auto& info) { return std::to_string(info.index); });
+
+}  // namespace
+}  // namespace quorumfs::bench
