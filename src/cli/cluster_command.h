@@ -56,6 +56,26 @@ class ClusterCommand : public Command {
   std::string config_path_;
 };
 
+// Calls a method of the controller, and waits until the view has the resulting map.
+template <typename Request, typename Response>
+Task<Result<Response>> change_cluster_map(ClusterConnection& cluster,
+                                          Method<Request, Response> method, Request request) {
+  const Deadline deadline = cluster.get_deadline(15s);
+  QFS_CO_ASSIGN_OR_RETURN(const Response response,
+                          co_await cluster.group_client.call(kControllerGroupId, method, request,
+                                                             deadline, {.is_long_running = true}));
+  while (cluster.view.get_map()->version() < response.map_version()) {
+    if (cluster.loop.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kDeadlineExceeded, "no node has returned map version {}",
+                           response.map_version());
+    }
+    if (!co_await cluster.view.get_change_queue().wait(cluster.get_deadline(250ms))) {
+      cluster.view.request_refresh();
+    }
+  }
+  co_return response;
+}
+
 // Finds a node by name, address, hexadecimal id, or the index I of the name "node.I". A node that
 // replaces another has the same name and address; `prefers_up_node` selects between the two.
 // Errors: kNotFound; kInvalidArgument if several nodes still match.

@@ -19,6 +19,14 @@ void assign_value(toml::table& table, const std::string& key, const std::string&
   }
 }
 
+Result<void> store_key(const std::string& path, const ClusterKey& key) {
+  Result<void> written = write_key_file(path, key);
+  if (!has_error(written, ErrorCode::kAlreadyExists)) return written;
+  QFS_ASSIGN_OR_RETURN(const ClusterKey existing_key, read_key_file(path));
+  if (existing_key.secret == key.secret) return {};
+  return make_error(ErrorCode::kAlreadyExists, "{} holds the key of another cluster", path);
+}
+
 }  // namespace
 
 Result<void> apply_assignments(const std::vector<std::string>& assignments, ConfigKind kind,
@@ -66,13 +74,15 @@ toml::array make_toml_array(const std::vector<std::string>& values) {
 }
 
 Result<void> create_key_files(const std::filesystem::path& directory) {
-  const auto create_key_file = [&](std::string_view name, const ClusterKey& key) {
-    const Result<void> result = write_key_file(directory / name, key);
-    return has_error(result, ErrorCode::kAlreadyExists) ? Result<void>() : result;
-  };
-  QFS_RETURN_IF_ERROR(create_key_file("node.key", generate_node_key()));
+  const Result<void> created = write_key_file(directory / "node.key", generate_node_key());
+  if (!has_error(created, ErrorCode::kAlreadyExists)) QFS_RETURN_IF_ERROR(created);
   QFS_ASSIGN_OR_RETURN(const ClusterKey node_key, read_key_file(directory / "node.key"));
-  return create_key_file("client.key", derive_client_key(node_key));
+  return store_key(directory / "client.key", derive_client_key(node_key));
+}
+
+Result<void> copy_key_file(const std::string& source_path, const std::string& destination_path) {
+  QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(source_path));
+  return store_key(destination_path, key);
 }
 
 Result<void> create_directory_tree(const std::filesystem::path& directory) {

@@ -27,6 +27,9 @@ toml::array make_toml_array(const std::vector<std::string>& values);
 // Creates node.key and client.key in `directory`, unless they exist.
 Result<void> create_key_files(const std::filesystem::path& directory);
 
+// Errors: kAlreadyExists if `destination_path` holds another key.
+Result<void> copy_key_file(const std::string& source_path, const std::string& destination_path);
+
 // Succeeds if `directory` exists.
 Result<void> create_directory_tree(const std::filesystem::path& directory);
 

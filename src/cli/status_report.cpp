@@ -142,6 +142,9 @@ Json sum_maintenance(const MaintenanceStatuses& statuses) {
 
 std::vector<std::string> list_problems(const Json& report) {
   std::vector<std::string> problems;
+  if (report["are_partitions_suspended"]) {
+    problems.emplace_back("a restore is running, or was interrupted and must be repeated");
+  }
   int writable_count = 0;
   for (const Json& node : report["nodes"]) {
     const std::string name = node["name"];
@@ -217,6 +220,8 @@ Task<Json> collect_status_report(ClusterConnection& cluster) {
   Json report = {{"cluster_id", format_id(map->cluster_id())},
                  {"map_version", map->version()},
                  {"epoch", map->epoch()},
+                 {"are_partitions_suspended", map->are_partitions_suspended()},
+                 {"backup_retention_seconds", map->backup_retention().duration_seconds()},
                  {"is_healthy", nullptr},
                  {"problems", nullptr},
                  {"capacity", sum_capacity(nodes)},

@@ -20,4 +20,8 @@ inline constexpr Method<proto::BootstrapNodeRequest, proto::Empty> kBootstrapNod
 inline constexpr Method<proto::InjectFaultRequest, proto::Empty> kInjectFault{103, "inject_fault",
                                                                               Access::kNode};
 
+// Hands a node a newer map of its cluster, when a lost controller is rebuilt.
+inline constexpr Method<proto::ClusterMapUpdate, proto::Empty> kInstallMap{104, "install_map",
+                                                                           Access::kNode};
+
 }  // namespace quorumfs

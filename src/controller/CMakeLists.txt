@@ -1,1 +1,1 @@
-add_quorumfs_module(controller quorumfs_replication)
+add_quorumfs_module(controller quorumfs_metadata)

@@ -52,6 +52,10 @@ bool Controller::apply_change(proto::MapChange& change) {
     map_.set_epoch(change.epoch());
     epoch_start_time_ = replica_.get_runtime().get_time();
   }
+  if (change.has_backup_retention()) *map_.mutable_backup_retention() = change.backup_retention();
+  if (change.has_are_partitions_suspended()) {
+    map_.set_are_partitions_suspended(change.are_partitions_suspended());
+  }
   for (proto::NodeRecord& node : *change.mutable_nodes()) {
     node.set_modified_version(map_.version());
     put_node_record(map_, std::move(node));

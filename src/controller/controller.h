@@ -51,7 +51,7 @@ class Controller final : public StateMachine {
   Semaphore change_mutex_{1};
 };
 
-// Returns the first command of a new controller group.
+// Returns the first command of a new or rebuilt controller group.
 std::string encode_initial_command(const proto::ClusterMap& map);
 
 }  // namespace quorumfs

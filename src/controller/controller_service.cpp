@@ -52,6 +52,7 @@ Task<Result<proto::MapVersionResponse>> change_current_map(Replica& replica, Con
   QFS_CO_RETURN_IF_ERROR(co_await controller.change_map(std::move(planner), deadline));
   proto::MapVersionResponse response;
   response.set_map_version(controller.get_map().version());
+  response.set_epoch(controller.get_map().epoch());
   co_return response;
 }
 
@@ -66,13 +67,46 @@ Task<Result<proto::MapVersionResponse>> handle_drain_node(Replica& replica, Cont
       context.deadline);
 }
 
-Task<Result<proto::MapVersionResponse>> handle_remove_node(Replica& replica, Controller& controller,
-                                                           proto::RemoveNodeRequest request,
+Task<Result<proto::MapVersionResponse>> handle_remove_node(GroupClient& group_client,
+                                                           Replica& replica, Controller& controller,
+                                                           NodeId node_id, Deadline deadline) {
+  std::optional<uint64_t> segment_count;
+  const proto::NodeRecord* node = find_node_record(controller.get_map(), node_id);
+  if (node != nullptr && node->state() == proto::NODE_STATE_UP && node->is_draining()) {
+    QFS_CO_ASSIGN_OR_RETURN(segment_count, co_await count_node_segments(
+                                               group_client, controller.get_map().partition_count(),
+                                               node_id, deadline));
+  }
+  co_return co_await change_current_map(
+      replica, controller,
+      [&](const proto::ClusterMap& map, proto::MapChange& change) {
+        return plan_removal(map, node_id, segment_count, change);
+      },
+      deadline);
+}
+
+Task<Result<proto::MapVersionResponse>> handle_retain_data(Replica& replica, Controller& controller,
+                                                           proto::RetainDataRequest request,
                                                            RequestContext context) {
   co_return co_await change_current_map(
       replica, controller,
       [&](const proto::ClusterMap& map, proto::MapChange& change) {
-        return plan_removal(map, controller.get_monitor(), request.node_id(), change);
+        return plan_retention(map, request.duration_seconds(),
+                              replica.get_runtime().get_wall_time_ns(), change);
+      },
+      context.deadline);
+}
+
+Task<Result<proto::MapVersionResponse>> handle_suspend_partitions(
+    Replica& replica, Controller& controller, proto::SuspendPartitionsRequest request,
+    RequestContext context) {
+  co_return co_await change_current_map(
+      replica, controller,
+      [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
+        change.set_are_partitions_suspended(request.is_suspended());
+        // A segment may have been opened one epoch ahead.
+        if (request.is_suspended()) change.set_epoch(map.epoch() + 2);
+        return {};
       },
       context.deadline);
 }
@@ -120,7 +154,15 @@ void ControllerService::register_with(GroupHost& group_host) {
   group_host.register_handler<Controller>(kHeartbeat, Routing::kLeader, &handle_heartbeat);
   group_host.register_handler<Controller>(kRaiseEpoch, Routing::kLeader, &handle_raise_epoch);
   group_host.register_handler<Controller>(kDrainNode, Routing::kLeader, &handle_drain_node);
-  group_host.register_handler<Controller>(kRemoveNode, Routing::kLeader, &handle_remove_node);
+  group_host.register_handler<Controller>(
+      kRemoveNode, Routing::kLeader,
+      [this](Replica& replica, Controller& controller, auto request, RequestContext context) {
+        return handle_remove_node(group_client_, replica, controller, request.node_id(),
+                                  context.deadline);
+      });
+  group_host.register_handler<Controller>(kRetainData, Routing::kLeader, &handle_retain_data);
+  group_host.register_handler<Controller>(kSuspendPartitions, Routing::kLeader,
+                                          &handle_suspend_partitions);
   group_host.register_handler<Controller>(kGetClusterUsage, Routing::kLeader,
                                           &handle_get_cluster_usage);
   group_host.add_leader_task([this](Replica& replica) -> Task<void> {
@@ -146,6 +188,10 @@ Task<void> ControllerService::monitor_nodes(Controller& controller) {
     }
     if (now - controller.get_epoch_start_time() >= options_.epoch_interval) {
       change.set_epoch(map.epoch() + 1);
+    }
+    const proto::BackupRetention& retention = map.backup_retention();
+    if (retention.epoch() != 0 && runtime_.get_wall_time_ns() >= retention.expiry_time_ns()) {
+      change.mutable_backup_retention();
     }
     // A version above 1 tells `cluster bootstrap` that it has nothing left to do.
     if (map.version() == 1) change.set_base_version(1);

@@ -27,4 +27,11 @@ inline constexpr Method<proto::RemoveNodeRequest, proto::MapVersionResponse> kRe
 inline constexpr Method<proto::Empty, proto::StorageUsage> kGetClusterUsage{
     604, "get_cluster_usage", Access::kClient};
 
+// Starts or extends ClusterMap.backup_retention for a backup that is about to be taken.
+inline constexpr Method<proto::RetainDataRequest, proto::MapVersionResponse> kRetainData{
+    605, "retain_data", Access::kNode};
+// Sets ClusterMap.are_partitions_suspended. Suspending also starts an epoch that no segment has.
+inline constexpr Method<proto::SuspendPartitionsRequest, proto::MapVersionResponse>
+    kSuspendPartitions{606, "suspend_partitions", Access::kNode};
+
 }  // namespace quorumfs

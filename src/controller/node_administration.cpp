@@ -4,6 +4,8 @@
 
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
+#include "io/task_scope.h"
+#include "metadata/segment_methods.h"
 
 namespace quorumfs {
 namespace {
@@ -44,22 +46,15 @@ Result<void> plan_drain(const proto::ClusterMap& map, const proto::DrainNodeRequ
   return {};
 }
 
-Result<void> plan_removal(const proto::ClusterMap& map, const NodeMonitor& monitor, NodeId node_id,
-                          proto::MapChange& change) {
+Result<void> plan_removal(const proto::ClusterMap& map, NodeId node_id,
+                          std::optional<uint64_t> segment_count, proto::MapChange& change) {
   const proto::NodeRecord* node = find_node_record(map, node_id);
   if (node == nullptr) return {};
   if (node->state() == proto::NODE_STATE_UP) {
-    const proto::StorageUsage* usage = monitor.find_usage(node_id);
-    if (usage == nullptr) {
-      return make_error(ErrorCode::kUnavailable, "{} has not reported to this leader",
-                        node->name());
-    }
-    const int replica_count = count_replicas(map, node_id);
-    if (!node->is_draining() || replica_count > 0 || usage->fragment_count() > 0) {
+    if (!node->is_draining() || count_replicas(map, node_id) > 0 || segment_count != 0) {
       return make_error(ErrorCode::kBusy,
-                        "{} is up with {} fragments and {} replicas; run `quorumfs admin drain` "
-                        "first",
-                        node->name(), usage->fragment_count(), replica_count);
+                        "{} is up and has not been drained; run `quorumfs admin drain` first",
+                        node->name());
     }
     change.set_is_removal_final(true);
   }
@@ -86,6 +81,41 @@ Result<void> plan_removal(const proto::ClusterMap& map, const NodeMonitor& monit
   }
   change.set_removed_node_id(node_id);
   return {};
+}
+
+Result<void> plan_retention(const proto::ClusterMap& map, uint64_t duration_seconds,
+                            int64_t wall_time_ns, proto::MapChange& change) {
+  if (duration_seconds > kMaxRetentionSeconds) {
+    return make_error(ErrorCode::kInvalidArgument, "duration_seconds={} exceeds {}",
+                      duration_seconds, kMaxRetentionSeconds);
+  }
+  proto::BackupRetention& retention = *change.mutable_backup_retention();
+  if (duration_seconds == 0) return {};
+  const proto::BackupRetention& current = map.backup_retention();
+  const Duration duration = std::chrono::seconds(duration_seconds);
+  // A segment may be opened one epoch ahead, and the epoch may advance before the snapshots.
+  retention.set_epoch(map.epoch() + 2);
+  retention.set_duration_seconds(std::max(current.duration_seconds(), duration_seconds));
+  retention.set_expiry_time_ns(std::max(current.expiry_time_ns(), wall_time_ns + duration.count()));
+  return {};
+}
+
+Task<Result<uint64_t>> count_node_segments(GroupClient& group_client, uint32_t partition_count,
+                                           NodeId node_id, Deadline deadline) {
+  proto::GetSegmentCountsRequest request;
+  request.add_node_ids(node_id);
+  std::vector<Task<Result<proto::GetSegmentCountsResponse>>> calls;
+  calls.reserve(partition_count);
+  for (PartitionId partition = 0; partition < partition_count; ++partition) {
+    calls.push_back(
+        group_client.call(partition, kGetSegmentCounts, request, deadline, {.is_read_only = true}));
+  }
+  uint64_t segment_count = 0;
+  for (auto& result : co_await run_all(std::move(calls))) {
+    QFS_CO_ASSIGN_OR_RETURN(const proto::GetSegmentCountsResponse response, std::move(result));
+    for (const uint64_t count : response.fragment_counts()) segment_count += count;
+  }
+  co_return segment_count;
 }
 
 }  // namespace quorumfs

@@ -1,7 +1,10 @@
 // Checks an operator's requests against the map, and plans their changes.
 #pragma once
 
-#include "controller/node_monitor.h"
+#include <optional>
+
+#include "proto/controller.pb.h"
+#include "replication/group_client.h"
 
 namespace quorumfs {
 
@@ -10,8 +13,19 @@ Result<void> plan_drain(const proto::ClusterMap& map, const proto::DrainNodeRequ
                         proto::MapChange& change);
 
 // A node that is not up may register again later, with its data. A drained node that is up may not.
+// `segment_count` is the result of count_node_segments(), which only a node that is up needs.
 // Errors: those of kRemoveNode.
-Result<void> plan_removal(const proto::ClusterMap& map, const NodeMonitor& monitor, NodeId node_id,
-                          proto::MapChange& change);
+Result<void> plan_removal(const proto::ClusterMap& map, NodeId node_id,
+                          std::optional<uint64_t> segment_count, proto::MapChange& change);
+
+// Never shortens the retention of earlier backups, unless `duration_seconds` is 0.
+// Errors: kInvalidArgument above kMaxRetentionSeconds.
+Result<void> plan_retention(const proto::ClusterMap& map, uint64_t duration_seconds,
+                            int64_t wall_time_ns, proto::MapChange& change);
+inline constexpr uint64_t kMaxRetentionSeconds = 366 * 24 * 3600;
+
+// Returns the number of segments, in all partitions, that have a location on `node_id`.
+Task<Result<uint64_t>> count_node_segments(GroupClient& group_client, uint32_t partition_count,
+                                           NodeId node_id, Deadline deadline);
 
 }  // namespace quorumfs

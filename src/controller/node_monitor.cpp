@@ -138,18 +138,13 @@ const NodeMonitor::Report* NodeMonitor::find_recent_report(NodeId node_id) const
   return is_recent ? &found->second : nullptr;
 }
 
-const proto::StorageUsage* NodeMonitor::find_usage(NodeId node_id) const {
-  const auto found = reports_.find(node_id);
-  return found == reports_.end() ? nullptr : &found->second.heartbeat.usage();
-}
-
 proto::StorageUsage NodeMonitor::sum_usage(const proto::ClusterMap& map) const {
   proto::StorageUsage sum;
   for (const proto::NodeRecord& node : map.nodes()) {
     if (!node.has_storage_role() || node.state() == proto::NODE_STATE_DEAD) continue;
     proto::StorageUsage usage;
-    if (const proto::StorageUsage* reported = find_usage(node.node_id())) {
-      usage = *reported;
+    if (const auto report = reports_.find(node.node_id()); report != reports_.end()) {
+      usage = report->second.heartbeat.usage();
     } else {
       usage.set_capacity_bytes(node.capacity_bytes());
       usage.set_used_bytes(node.capacity_bytes() / 100 * std::min(node.used_percent(), 100U));

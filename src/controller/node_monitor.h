@@ -30,8 +30,6 @@ class NodeMonitor {
   Duration get_check_interval() const { return options_.heartbeat_interval / 4; }
   void forget_node(NodeId node_id) { reports_.erase(node_id); }
 
-  // Returns null if the node has not reported to this leader.
-  const proto::StorageUsage* find_usage(NodeId node_id) const;
   proto::StorageUsage sum_usage(const proto::ClusterMap& map) const;
 
  private:

@@ -16,20 +16,24 @@ constexpr Duration kAuditInterval = 2s;
 
 using Membership = proto::Membership;
 
-// Returns `group` with the membership that its completed move has produced.
-proto::GroupRecord complete_move(proto::GroupRecord group, const Membership& membership) {
+proto::GroupRecord complete_move(proto::GroupRecord group) {
+  auto& member_ids = *group.mutable_member_ids();
+  member_ids.erase(std::remove(member_ids.begin(), member_ids.end(), group.leaving_node_id()),
+                   member_ids.end());
   group.clear_joining_node_id();
   group.clear_leaving_node_id();
-  *group.mutable_member_ids() = membership.voter_ids();
   return group;
 }
 
-// Returns a move that brings the group's membership closer to its record, if they differ. A request
-// of a former leader that arrives late can cause that.
-std::optional<proto::GroupRecord> plan_correction(proto::GroupRecord group,
+// Returns a move that brings the group's membership closer to its record, if they differ. That
+// follows an abandoned move, a recovery or a restore.
+std::optional<proto::GroupRecord> plan_correction(const proto::ClusterMap& map,
+                                                  proto::GroupRecord group,
                                                   const Membership& membership) {
   for (const NodeId node_id : group.member_ids()) {
-    if (std::ranges::count(membership.voter_ids(), node_id) == 0) {
+    const proto::NodeRecord* node = find_node_record(map, node_id);
+    if (node != nullptr && node->state() == proto::NODE_STATE_UP &&
+        std::ranges::count(membership.voter_ids(), node_id) == 0) {
       group.set_joining_node_id(node_id);
       return group;
     }
@@ -91,8 +95,9 @@ class ReplicaMover {
         group.group_id(), kReplaceVoter, request, get_deadline(), {.is_long_running = true});
     if (response && response->is_complete() && !response->membership().voter_ids().empty()) {
       const std::optional<proto::GroupRecord> updated =
-          has_replica_move(group) ? complete_move(group, response->membership())
-                                  : plan_correction(group, response->membership());
+          has_replica_move(group)
+              ? complete_move(group)
+              : plan_correction(controller_.get_map(), group, response->membership());
       // After a failure the next step repeats the request.
       std::ignore = co_await controller_.change_map(
           [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {

@@ -25,6 +25,17 @@ bool can_receive_replica(const proto::NodeRecord* node) {
   return can_keep_replica(node) && node->state() == proto::NODE_STATE_UP;
 }
 
+// A group without a majority cannot finish a move, so the limits on moves ignore it. It still gets
+// a new member, which a restore can use.
+bool has_majority(const proto::ClusterMap& map, const proto::GroupRecord& group) {
+  const int voter_count = group.member_ids_size() - (group.joining_node_id() != 0 ? 1 : 0);
+  return std::ranges::count_if(group.member_ids(), [&](NodeId node_id) {
+           const proto::NodeRecord* node = find_node_record(map, node_id);
+           return node_id != group.joining_node_id() && node != nullptr &&
+                  node->state() == proto::NODE_STATE_UP;
+         }) > voter_count / 2;
+}
+
 // Orders equally loaded nodes differently for each group, so that groups share few members.
 uint64_t compute_tie_breaker(NodeId node_id, GroupId group_id) {
   const uint64_t product = (node_id ^ (group_id * 0x9e3779b97f4a7c15)) * 0xbf58476d1ce4e5b9;
@@ -41,7 +52,7 @@ class ReplicaPlanner {
     for (const proto::GroupRecord& group : map.groups()) {
       for (const NodeId node_id : group.member_ids()) ++replica_counts_[node_id];
       --replica_counts_[group.leaving_node_id()];
-      ++join_counts_[group.joining_node_id()];
+      if (has_majority(map, group)) ++join_counts_[group.joining_node_id()];
     }
   }
 
@@ -128,7 +139,8 @@ class ReplicaPlanner {
 
   std::optional<proto::GroupRecord> start_move(const proto::GroupRecord& group,
                                                const proto::NodeRecord* target, NodeId leaving_id) {
-    if (target == nullptr || join_counts_[target->node_id()] >= kMaxJoinCountPerNode) {
+    if (target == nullptr ||
+        (join_counts_[target->node_id()] >= kMaxJoinCountPerNode && has_majority(map_, group))) {
       return std::nullopt;
     }
     return record_move(group, target->node_id(), leaving_id);
@@ -139,7 +151,7 @@ class ReplicaPlanner {
     group.set_joining_node_id(joining_id);
     group.set_leaving_node_id(leaving_id);
     ++replica_counts_[joining_id];
-    ++join_counts_[joining_id];
+    if (has_majority(map_, group)) ++join_counts_[joining_id];
     --replica_counts_[leaving_id];
     return group;
   }
@@ -208,13 +220,7 @@ std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
       idle_groups.emplace(planner.count_working_members(group), &group);
       continue;
     }
-    // A group without a majority cannot finish its move, and must not block those of the others.
-    const auto up_count = std::ranges::count_if(group.member_ids(), [&](NodeId node_id) {
-      const proto::NodeRecord* node = find_node_record(map, node_id);
-      return node_id != group.joining_node_id() && node != nullptr &&
-             node->state() == proto::NODE_STATE_UP;
-    });
-    if (up_count > kVoterCount / 2) ++move_count;
+    if (has_majority(map, group)) ++move_count;
     const NodeId joining_id = group.joining_node_id();
     if (joining_id != 0 && !can_keep_replica(find_node_record(map, joining_id))) {
       proto::GroupRecord& abandoned = changes.emplace_back(group);
@@ -228,7 +234,7 @@ std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
       if (move_count >= options.max_replica_moves) return;
       if (std::optional<proto::GroupRecord> change = (planner.*plan_move)(*group)) {
         changes.push_back(std::move(*change));
-        ++move_count;
+        if (has_majority(map, *group)) ++move_count;
       }
     }
   };

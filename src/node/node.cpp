@@ -98,6 +98,13 @@ void Node::register_handlers() {
   rpc_server_.register_handler(kBootstrapNode, [this](auto request, RequestContext) {
     return bootstrap_node(std::move(request));
   });
+  rpc_server_.register_handler(
+      kInstallMap,
+      [this](proto::ClusterMapUpdate update, RequestContext) -> Task<Result<proto::Empty>> {
+        QFS_CO_RETURN_IF_ERROR(apply_map_update(view_, std::move(update)));
+        QFS_CO_RETURN_IF_ERROR(co_await map_cache_.save_map());
+        co_return proto::Empty();
+      });
   rpc_server_.register_handler(kInjectFault, [this](auto request, RequestContext) {
     return inject_fault(std::move(request));
   });
