@@ -1,0 +1,1 @@
+add_quorumfs_test(cluster_simulation quorumfs_test_support)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "simulation/cluster/workload.h"
+#include "support/simulated_cluster.h"
+
+namespace quorumfs {
+
+// Injects faults drawn from the simulator's seed. Each method runs the simulation.
+class FaultInjector {
+ public:
+  FaultInjector(Simulator& simulator, SimulatedCluster& cluster, Workload& workload)
+      : simulator_(simulator), cluster_(cluster), workload_(workload) {}
+
+  // Returns `count` distinct nodes. Leaders come first half of the time.
+  std::vector<int> draw_nodes(int count);
+  // Crashes or pauses `count` nodes, at once or shortly after each other.
+  void stop_nodes(int count);
+  // Injects one fault that destroys no synced data, with no limit on its extent.
+  void inject_transient_fault();
+  // Wipes, rolls back or corrupts the disks of `count` nodes.
+  void damage_disks(int count);
+  // Ends all transient faults and starts all nodes.
+  void heal_cluster();
+  void run_for_random_time(Duration max_duration);
+  uint64_t draw_below(uint64_t bound) { return simulator_.get_random_engine()() % bound; }
+
+ private:
+  void partition_network(bool is_one_way);
+
+  Simulator& simulator_;
+  SimulatedCluster& cluster_;
+  Workload& workload_;
+  std::vector<int> failed_disk_indexes_;
+  std::vector<int> paused_client_indexes_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,211 @@
+#include "simulation/cluster/workload.h"
+
+#include "common/log.h"
+#include "common/stripe_geometry.h"
+#include "support/result_assertions.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr int kDirectoryCount = 6;
+constexpr size_t kActiveFileCount = 8;
+constexpr int kTasksPerClient = 2;
+constexpr Duration kMeanOperationInterval = 120ms;
+constexpr Duration kWriteDeadline = 2s;
+
+size_t draw_record_length(Runtime& runtime) {
+  const uint64_t max_length = runtime.get_random_below(20) == 0 ? 150'000 : 4'000;
+  return FileModel::kMinRecordLength + runtime.get_random_below(max_length);
+}
+
+std::string get_token_name(int index) { return fmt::format("token-{}", index); }
+
+}  // namespace
+
+Workload::Workload(Simulator& simulator, SimulatedCluster& cluster, ClientOptions client_options)
+    : simulator_(simulator), cluster_(cluster), client_options_(client_options) {
+  const std::unique_ptr<Client> client = cluster_.connect_client("administrator");
+  simulator_.run_task(simulator_.get_host("administrator"), create_files(*client));
+  for (int i = 0; i < kClientCount; ++i) restart_client(i);
+}
+
+SimulatedHost& Workload::get_client_host(int index) {
+  return simulator_.get_host(fmt::format("client.{}", index));
+}
+
+void Workload::restart_client(int index) {
+  ClientProcess& process = processes_[index];
+  SimulatedHost& host = get_client_host(index);
+  process.tasks = std::make_unique<TaskScope>(host);
+  process.client = cluster_.create_client(host.get_name(), client_options_);
+  process.tasks->spawn(run_client(index));
+}
+
+void Workload::set_client_paused(int index, bool is_paused) {
+  ++processes_[index].pause_count;
+  get_client_host(index).set_paused(is_paused);
+}
+
+void Workload::stop_clients() {
+  is_stopping_ = true;
+  for (ClientProcess& process : processes_) {
+    EXPECT_TRUE(simulator_.run_until([&] { return process.tasks->get_task_count() == 0; }, 60s))
+        << "a client hangs";
+  }
+  processes_.clear();
+}
+
+void Workload::verify_files() {
+  const std::unique_ptr<Client> client = cluster_.connect_client("verifier");
+  simulator_.run_task(simulator_.get_host("verifier"), verify_with_client(*client));
+}
+
+Task<void> Workload::create_files(Client& client) {
+  for (int i = 0; i < kDirectoryCount; ++i) {
+    const auto directory = co_await client.create_directory(kRootInodeId, std::to_string(i));
+    directory_ids_.push_back(get_value(directory).handle.inode_id);
+  }
+  for (int i = 0; i < kClientCount; ++i) {
+    const auto token =
+        co_await client.create_file(directory_ids_[0], get_token_name(i), CreateMode::kExclusive);
+    tokens_.push_back({get_value(token).handle, {directory_ids_[0]}});
+  }
+  while (files_.size() < kActiveFileCount) get_value(co_await add_file(client));
+}
+
+Task<Result<void>> Workload::add_file(Client& client) {
+  Runtime& runtime = client.get_runtime();
+  const InodeId directory_id = directory_ids_[runtime.get_random_below(kDirectoryCount)];
+  const std::string name = fmt::format("file-{}", ++last_id_);
+  const Result<FileAttributes> created =
+      co_await client.create_file(directory_id, name, CreateMode::kExclusive);
+  EXPECT_FALSE(has_error(created, ErrorCode::kAlreadyExists)) << "a retried create applied twice";
+  QFS_CO_RETURN_IF_ERROR(created);
+  const auto kind =
+      runtime.get_random_below(2) == 0 ? FileModel::Kind::kLog : FileModel::Kind::kRegister;
+  files_.push_back({{name, kind}, directory_id, created->handle, draw_record_length(runtime)});
+  co_return Result<void>();
+}
+
+Task<void> Workload::run_client(int index) {
+  ClientProcess& process = processes_[index];
+  Runtime& runtime = process.client->get_runtime();
+  while (!is_stopping_ && !co_await process.client->connect(runtime.get_time() + 1s)) {
+  }
+  for (int i = 0; i < kTasksPerClient; ++i) process.tasks->spawn(run_operations(index));
+  while (!is_stopping_) {
+    co_await move_token(*process.client, index);
+    co_await runtime.sleep_for(runtime.add_jitter(4 * kMeanOperationInterval));
+  }
+}
+
+Task<void> Workload::run_operations(int index) {
+  ClientProcess& process = processes_[index];
+  Client& client = *process.client;
+  Runtime& runtime = client.get_runtime();
+  while (!is_stopping_) {
+    File& file = files_[files_.size() - 1 - runtime.get_random_below(kActiveFileCount)];
+    const uint64_t choice = runtime.get_random_below(100);
+    if (choice < 60) {
+      co_await write_file(process, file);
+    } else if (choice < 95) {
+      std::ignore = co_await read_file(client, file);
+    } else if (choice < 99) {
+      std::ignore = co_await add_file(client);
+    } else if (!file.model.may_be_deleted()) {
+      co_await delete_file(client, file);
+    }
+    // Operations come in bursts, so that those of different clients overlap.
+    if (runtime.get_random_below(3) == 0) {
+      const Duration period = 3 * kMeanOperationInterval;
+      co_await runtime.sleep_for(period - runtime.get_time().time_since_epoch() % period);
+    }
+  }
+}
+
+Task<void> Workload::write_file(ClientProcess& process, File& file) {
+  Runtime& runtime = process.client->get_runtime();
+  const bool is_log = file.model.get_kind() == FileModel::Kind::kLog;
+  const uint64_t write_id = ++last_id_;
+  const std::string record =
+      file.model.begin_write(write_id, is_log ? draw_record_length(runtime) : file.register_length);
+  const FileModel::Observation start = file.model.get_observation();
+  const TimePoint start_time = runtime.get_time();
+  const uint64_t pause_count = process.pause_count;
+  const Result<WriteResult> result = co_await process.client->write_file(
+      file.handle, is_log ? kAppendOffset : 0, Buffer::copy_from(record));
+  if (process.pause_count == pause_count) {
+    EXPECT_LE(to_seconds(runtime.get_time() - start_time), to_seconds(kWriteDeadline));
+  }
+  file.model.finish_write(write_id, start, result);
+
+  statistics_.acknowledged_write_count += result.has_value();
+  if (!result && result.error().code != ErrorCode::kFileGone) {
+    ++statistics_.write_error_counts[std::string(get_error_name(result.error().code))];
+    QFS_LOG_INFO("write {} failed: {}", write_id, format_error(result.error()));
+  }
+  statistics_.history_checksum = statistics_.history_checksum * 31 +
+                                 runtime.get_time().time_since_epoch().count() +
+                                 (result ? result->version : 0);
+}
+
+Task<Result<void>> Workload::read_file(Client& client, File& file) {
+  const FileModel::Observation start = file.model.get_observation();
+  const Result<Buffer> contents = co_await client.read_file(file.handle, 0, kMaxWriteLength);
+  file.model.check_read(
+      start, contents.map([](const Buffer& buffer) { return std::string(buffer.get_view()); }));
+  statistics_.successful_read_count += contents.has_value();
+  co_return contents.map([](const Buffer&) {});
+}
+
+Task<void> Workload::delete_file(Client& client, File& file) {
+  file.model.begin_delete();
+  const Result<void> result = co_await client.remove_file(file.directory_id, file.model.get_name());
+  EXPECT_FALSE(has_error(result, ErrorCode::kNotFound)) << file.model.get_name() << " was lost";
+  if (result) file.model.finish_delete();
+}
+
+Task<void> Workload::move_token(Client& client, int index) {
+  Runtime& runtime = client.get_runtime();
+  std::set<InodeId>& possible_ids = tokens_[index].possible_directory_ids;
+  const std::set<InodeId> old_possible_ids = possible_ids;
+  const InodeId source_id =
+      *std::next(possible_ids.begin(), runtime.get_random_below(possible_ids.size()));
+  const InodeId destination_id = directory_ids_[runtime.get_random_below(kDirectoryCount)];
+  possible_ids.insert(destination_id);
+  const Result<void> result = co_await client.rename_entry(source_id, get_token_name(index),
+                                                           destination_id, get_token_name(index));
+  if (has_error(result, ErrorCode::kOutcomeUnknown)) co_return;
+  possible_ids = old_possible_ids;
+  if (has_error(result, ErrorCode::kNotFound)) {
+    EXPECT_GT(possible_ids.size(), 1) << get_token_name(index) << " was lost";
+  } else if (result) {
+    // A rename with an unknown outcome may still apply later, so uncertainty never shrinks.
+    if (possible_ids.size() == 1) possible_ids.clear();
+    possible_ids.insert(destination_id);
+  }
+}
+
+Task<void> Workload::verify_with_client(Client& client) {
+  for (File& file : files_) {
+    const Result<void> result = co_await read_file(client, file);
+    EXPECT_TRUE(result || has_error(result, ErrorCode::kFileGone))
+        << file.model.get_name() << ": " << format_error(result.error());
+    const auto entry = co_await client.look_up_entry(file.directory_id, file.model.get_name());
+    EXPECT_TRUE(result ? is_ok(entry) : is_error(entry, ErrorCode::kNotFound))
+        << file.model.get_name();
+  }
+  for (int i = 0; i < kClientCount; ++i) {
+    int entry_count = 0;
+    for (const InodeId directory_id : directory_ids_) {
+      const auto entry = co_await client.look_up_entry(directory_id, get_token_name(i));
+      if (!entry) continue;
+      ++entry_count;
+      EXPECT_TRUE(entry->handle == tokens_[i].handle);
+      EXPECT_TRUE(tokens_[i].possible_directory_ids.contains(directory_id)) << get_token_name(i);
+    }
+    EXPECT_EQ(entry_count, 1) << get_token_name(i);
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "simulation/cluster/file_model.h"
+#include "support/simulated_cluster.h"
+
+namespace quorumfs {
+
+// Clients that write, read, delete and move shared files at random, and check every answer.
+class Workload {
+ public:
+  static constexpr int kClientCount = 4;
+
+  struct Statistics {
+    uint64_t acknowledged_write_count = 0;
+    uint64_t successful_read_count = 0;
+    // Without file_gone.
+    std::map<std::string, uint64_t> write_error_counts;
+    // Depends on the time and result of every write.
+    uint64_t history_checksum = 0;
+  };
+
+  // Creates the directories and files on a healthy cluster, and starts the clients.
+  Workload(Simulator& simulator, SimulatedCluster& cluster, ClientOptions client_options);
+
+  SimulatedHost& get_client_host(int index);
+  // Kills a client in the middle of its operations and starts a new one.
+  void restart_client(int index);
+  // The deadline is not checked for writes that overlap a pause of their client.
+  void set_client_paused(int index, bool is_paused);
+  // Lets running operations finish, and then kills the clients.
+  void stop_clients();
+  // Reads everything through a new client. Every read must succeed.
+  void verify_files();
+  const Statistics& get_statistics() const { return statistics_; }
+
+ private:
+  struct File {
+    FileModel model;
+    InodeId directory_id = 0;
+    FileHandle handle;
+    size_t register_length = 0;
+  };
+  // A file that one client moves between directories.
+  struct Token {
+    FileHandle handle;
+    // More than one after a rename with an unknown outcome.
+    std::set<InodeId> possible_directory_ids;
+  };
+  struct ClientProcess {
+    std::unique_ptr<Client> client;
+    std::unique_ptr<TaskScope> tasks;
+    uint64_t pause_count = 0;
+  };
+
+  Task<void> create_files(Client& client);
+  Task<Result<void>> add_file(Client& client);
+  Task<void> run_client(int index);
+  Task<void> run_operations(int index);
+  Task<void> write_file(ClientProcess& process, File& file);
+  Task<Result<void>> read_file(Client& client, File& file);
+  Task<void> delete_file(Client& client, File& file);
+  Task<void> move_token(Client& client, int index);
+  Task<void> verify_with_client(Client& client);
+
+  Simulator& simulator_;
+  SimulatedCluster& cluster_;
+  ClientOptions client_options_;
+  std::vector<InodeId> directory_ids_;
+  std::deque<File> files_;
+  std::vector<Token> tokens_;
+  uint64_t last_id_ = 0;
+  bool is_stopping_ = false;
+  Statistics statistics_;
+  std::vector<ClientProcess> processes_{kClientCount};
+};
+
+}  // namespace quorumfs
