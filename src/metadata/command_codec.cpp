@@ -19,6 +19,12 @@ std::string encode_segment_command(std::string_view command) {
   return std::string(1, kSegmentCommandFormat).append(command);
 }
 
+std::string encode_fence_command(Epoch epoch) {
+  proto::PartitionCommand command;
+  command.set_fence_epoch(epoch);
+  return encode_partition_command(command);
+}
+
 proto::ErrorRecord make_error_record(const Error& error) {
   proto::ErrorRecord record;
   record.set_code(static_cast<uint32_t>(error.code));

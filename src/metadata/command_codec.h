@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "common/check.h"
+#include "common/ids.h"
 #include "common/result.h"
 #include "proto/partition.pb.h"
 
@@ -20,6 +20,9 @@ inline constexpr char kErrorResultTag = 1;
 std::string encode_partition_command(const proto::PartitionCommand& command);
 // Returns the partition command that passes `command` to the segment table.
 std::string encode_segment_command(std::string_view command);
+// Returns the first command after a partition has lost the end of its log or was restored from a
+// backup. It skips the ids, and refuses the sessions and segments, of all epochs below `epoch`.
+std::string encode_fence_command(Epoch epoch);
 
 proto::ErrorRecord make_error_record(const Error& error);
 Error parse_error_record(const proto::ErrorRecord& record);

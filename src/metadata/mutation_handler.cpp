@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kMinConflictDelay = 1ms;
 constexpr Duration kMaxConflictDelay = 64ms;
+// Per partition. Bounds the work of a bulk delete that can precede a commit in the log.
+constexpr uint64_t kMaxConcurrentRemovalCount = 16;
 // Bounds a request whose caller set no deadline.
 constexpr Duration kMaxHandlingTime = 1min;
 
@@ -65,10 +67,8 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
   }
 
   deadline = std::min(deadline, runtime.get_time() + kMaxHandlingTime);
-  const Priority priority =
-      request.has_remove_entry() && context_.options.is_commit_priority_enabled
-          ? Priority::kBackground
-          : Priority::kForeground;
+  const bool is_throttled =
+      request.has_remove_entry() && context_.options.is_commit_priority_enabled;
   proto::PartitionCommand command;
   const proto::MutationRequest& mutation = *command.mutable_mutation() = std::move(request);
   // Set while a transaction that this attempt started or joined may still commit.
@@ -78,8 +78,10 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
     if (mutation.has_create_inode()) {
       command.set_inode_partition_id(choose_inode_partition(partition_id, mutation.create_inode()));
     }
+    std::string encoded_command = encode_partition_command(command);
     Result<std::string> applied =
-        co_await replica.propose(encode_partition_command(command), deadline, priority);
+        co_await (is_throttled ? propose_removal(replica, std::move(encoded_command), deadline)
+                               : replica.propose(std::move(encoded_command), deadline));
     if (!applied) {
       if (may_be_pending) applied.error().code = ErrorCode::kOutcomeUnknown;
       co_return Failure(std::move(applied.error()));
@@ -108,6 +110,19 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
     }
     co_await runtime.sleep_until(retry_time);
   }
+}
+
+Task<Result<std::string>> MutationHandler::propose_removal(Replica& replica, std::string command,
+                                                           Deadline deadline) {
+  Semaphore& slots =
+      removal_slots_.try_emplace(replica.get_group_id(), kMaxConcurrentRemovalCount).first->second;
+  // The margin lets the refusal reach the client before its deadline.
+  const auto slot = co_await slots.acquire(1, deadline - kMaxConflictDelay);
+  if (!slot) {
+    co_return make_error(ErrorCode::kOverloaded, "partition {} has too many removals queued",
+                         replica.get_group_id());
+  }
+  co_return co_await replica.propose(std::move(command), deadline);
 }
 
 // A replica that has applied the generation's end has also applied any commit before it, so the

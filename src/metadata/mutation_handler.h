@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "metadata/partition.h"
 #include "metadata/service_context.h"
 #include "replication/replica.h"
@@ -18,6 +20,9 @@ class MutationHandler {
                                                         Deadline deadline);
 
  private:
+  // Like Replica::propose(), with a limit on concurrent calls.
+  Task<Result<std::string>> propose_removal(Replica& replica, std::string command,
+                                            Deadline deadline);
   // Returns an error if this replica alone proves that to be the result of the commit.
   Result<void> refuse_dead_commit(const Partition& partition,
                                   const proto::MutationRequest& request) const;
@@ -26,6 +31,7 @@ class MutationHandler {
                     const Result<proto::MutationResponse>& result);
 
   ServiceContext& context_;
+  std::map<PartitionId, Semaphore> removal_slots_;
   uint64_t next_directory_index_;
   prometheus::Counter& commit_counter_;
   prometheus::Counter& other_mutation_counter_;

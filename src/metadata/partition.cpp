@@ -19,6 +19,15 @@ constexpr size_t kGarbageBatchLength = 512;
 
 std::string encode_empty_success() { return encode_success(proto::Empty()); }
 
+// Assumes fewer than 2^24 inodes and 2^32 transactions per epoch, on average since the last fence.
+void fence_earlier_epochs(proto::PartitionHeader& header, Epoch epoch) {
+  header.set_next_inode_counter(std::max(header.next_inode_counter(), uint64_t{epoch} << 24));
+  header.set_next_transaction_id(std::max(header.next_transaction_id(), uint64_t{epoch} << 32));
+  header.set_session_watermark(std::max(header.session_watermark(), epoch));
+  proto::PartitionStatistics& statistics = *header.mutable_statistics();
+  statistics.set_commit_watermark(std::max(statistics.commit_watermark(), epoch));
+}
+
 }  // namespace
 
 Partition::Partition(PartitionId partition_id, GroupStore& store)
@@ -83,6 +92,9 @@ std::string Partition::apply_partition_command(const Command& command) {
       tables.get_statistics().set_commit_watermark(
           std::max(get_commit_watermark(), command.raise_commit_watermark()));
       return encode_success(tables.get_statistics());
+    case Command::kFenceEpoch:
+      fence_earlier_epochs(tables.header, command.fence_epoch());
+      return encode_empty_success();
     case Command::kSwapExtents:
       return encode_result(swap_extents(tables, command.swap_extents()));
     case Command::kClearHints:

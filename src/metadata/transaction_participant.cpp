@@ -87,6 +87,8 @@ bool TransactionParticipant::raise_watermark(const proto::BranchHeader& header) 
                       encode_varints(watermark));
     const auto end = records_.lower_bound({coordinator_id, watermark});
     for (auto record = records_.lower_bound({coordinator_id, 0}); record != end;) {
+      // Only a coordinator that has lost the end of its log leaves a branch unfinished.
+      if (!record->second.is_finished()) abort_steps(tables_, record->second.steps());
       tables_.store.erase(make_branch_key(record->first));
       record = records_.erase(record);
     }
