@@ -171,6 +171,7 @@ Result<RecoveredJournal> replay_journal_file(File& file, const JournalReplayHand
   QFS_ASSIGN_OR_RETURN(const auto headers, find_batch_headers(file, superblock));
 
   uint64_t end_position = superblock.start_position;
+  uint64_t last_sequence = 0;
   for (const JournalBatchHeader& header : headers) {
     // A write that was torn in an earlier run, and superseded at another position.
     if (header.previous_end_position < end_position) continue;
@@ -181,8 +182,12 @@ Result<RecoveredJournal> replay_journal_file(File& file, const JournalReplayHand
     const std::string_view batch = blocks.get_view().substr(0, header.length);
     if (compute_journal_batch_checksum(batch) != header.checksum) continue;
 
+    if (header.first_sequence <= last_sequence) {
+      return make_error(ErrorCode::kCorruption, "journal record {} follows record {}",
+                        header.first_sequence, last_sequence);
+    }
     const bool follows_gap = header.previous_end_position > end_position;
-    QFS_ASSIGN_OR_RETURN(const uint64_t last_sequence,
+    QFS_ASSIGN_OR_RETURN(last_sequence,
                          replay_records(batch.substr(sizeof header), header.first_sequence,
                                         superblock.released_sequence, follows_gap, handler));
     end_position = header.position + blocks.size();

@@ -20,6 +20,10 @@ LocatedFragment DiskSet::choose_candidate(Candidates candidates) {
     return located.fragment->get_ranges().get_total_length();
   });
   if (!largest->fragment->get_ranges().empty()) return std::move(*largest);
+  // A crash may undo a recent drop, and would then leave two copies.
+  for (LocatedFragment& candidate : candidates) {
+    if (candidate.fragment->get_drop_count() > 0) return std::move(candidate);
+  }
 
   for (const SpaceClass space_class : {SpaceClass::kClient, SpaceClass::kReserve}) {
     LocatedFragment* chosen = nullptr;

@@ -57,6 +57,8 @@ void FragmentIndex::Batch::put_scrub_progress(const proto::ScrubProgress& progre
 }
 
 Result<proto::StorageDiskState> FragmentIndex::load_or_format(NodeId node_id) {
+  // Recovery relies on the rows that it reads, and a killed process may not have flushed them.
+  QFS_RETURN_IF_ERROR(store_->flush());
   QFS_ASSIGN_OR_RETURN(auto state, read_message<proto::StorageDiskState>(*store_, kDiskStateKey));
   if (state.format_version() == 0) {
     state.set_format_version(kStorageFormatVersion);

@@ -1,0 +1,1 @@
+add_quorumfs_test(range_set quorumfs_common)

@@ -1,0 +1,1 @@
+add_quorumfs_test(storage quorumfs_storage quorumfs_simulation)

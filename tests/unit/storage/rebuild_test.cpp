@@ -1,0 +1,143 @@
+#include "storage_cluster.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr SegmentId kSegmentId = make_segment_id(0, 1, 1);
+constexpr int kTargetNodeIndex = kShardCount;
+
+// Node i holds shard index i. The target node is empty.
+class RebuildTest : public testing::Test, public StorageCluster {
+ protected:
+  RebuildTest() {
+    options.repair_bytes_per_second = 100'000;
+    for (int i = 0; i <= kTargetNodeIndex; ++i) get_value(start_node(i));
+  }
+
+  void write_to_sources(Range range, int source_count = kShardCount) {
+    for (int i = 0; i < source_count; ++i) {
+      get_value(run(get_client(i).write({kSegmentId, static_cast<uint8_t>(i)}, range)));
+    }
+  }
+
+  // Uses the first `source_count` nodes other than `shard_index` as sources.
+  static proto::RebuildFragmentRequest make_request(int shard_index, const RangeSet& ranges,
+                                                    int source_count = kShardCount - 1) {
+    proto::RebuildFragmentRequest request;
+    request.set_segment_id(kSegmentId);
+    request.set_shard_index(shard_index);
+    *request.mutable_ranges() = ranges.to_proto();
+    for (int i = 0; request.sources_size() < source_count; ++i) {
+      if (i != shard_index) add_source(request, i);
+    }
+    return request;
+  }
+
+  static void add_source(proto::RebuildFragmentRequest& request, int node_index) {
+    proto::FragmentLocation& source = *request.add_sources();
+    source.set_shard_index(node_index);
+    source.set_node_id(get_node_id(node_index));
+  }
+
+  Result<proto::Empty> rebuild(const proto::RebuildFragmentRequest& request) {
+    return run(rpc_client.call(target.peer, kRebuildFragment, request, target.get_deadline()));
+  }
+
+  Result<void> verify_target(uint8_t shard_index, const RangeSet& ranges) {
+    return run(target.read_and_verify({kSegmentId, shard_index}, ranges));
+  }
+
+  double get_source_read_bytes() {
+    double total_bytes = 0;
+    for (int i = 0; i < kShardCount; ++i) total_bytes += get_metric("storage_read_bytes_total", i);
+    return total_bytes;
+  }
+
+  StorageClient& target = get_client(kTargetNodeIndex);
+};
+
+TEST_F(RebuildTest, DataAndParityShardsAreDecodedDurablyFromTenSources) {
+  write_to_sources({0, 1'500'000});
+  const RangeSet ranges = make_range_set({{3, 1000}, {2000, 1'400'000}, {1'499'999, 1'500'000}});
+  for (const uint8_t shard_index : {2, 12}) {
+    ASSERT_TRUE(is_ok(rebuild(make_request(shard_index, ranges))));
+    restart_after_power_loss(kTargetNodeIndex);
+    EXPECT_TRUE(is_ok(verify_target(shard_index, ranges)));
+  }
+  EXPECT_EQ(get_source_read_bytes(), 2 * kDataShardCount * ranges.get_total_length());
+}
+
+TEST_F(RebuildTest, OnlyMissingBytesAreFetched) {
+  write_to_sources({0, 10'000});
+  get_value(run(target.write({kSegmentId, 0}, {0, 9000})));
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(is_ok(rebuild(make_request(0, RangeSet({0, 10'000})))));
+  EXPECT_EQ(get_source_read_bytes(), kDataShardCount * 1000);
+}
+
+TEST_F(RebuildTest, SourceWithSameIndexIsCopiedWithDecodingAsFallback) {
+  write_to_sources({0, 2000});
+  auto request = make_request(5, RangeSet({0, 1000}));
+  add_source(request, 5);
+  ASSERT_TRUE(is_ok(rebuild(request)));
+  EXPECT_EQ(get_source_read_bytes(), 1000);
+  get_host(5).set_paused(true);
+  *request.mutable_ranges() = RangeSet({0, 2000}).to_proto();
+  ASSERT_TRUE(is_ok(rebuild(request)));
+  EXPECT_TRUE(is_ok(verify_target(5, RangeSet({0, 2000}))));
+}
+
+TEST_F(RebuildTest, PausedStoppedAndEmptySourcesAreReplaced) {
+  const RangeSet ranges({0, 2'500'000});
+  write_to_sources(*ranges.begin());
+  get_host(1).set_paused(true);
+  stop_node(2);
+  get_value(run(get_client(3).delete_fragment({kSegmentId, 3})));
+  // Allows the hedge delay for the first piece only.
+  target.timeout = 490ms;
+  ASSERT_TRUE(is_ok(rebuild(make_request(0, ranges))));
+  EXPECT_TRUE(is_ok(verify_target(0, ranges)));
+}
+
+TEST_F(RebuildTest, SlowSourceIsAwaitedWhenNoOtherRemains) {
+  write_to_sources({0, 1000});
+  get_host(1).set_network_delay(1s);
+  EXPECT_TRUE(is_ok(rebuild(make_request(0, RangeSet({0, 1000}), kDataShardCount))));
+  stop_node(1);
+  EXPECT_TRUE(is_error(rebuild(make_request(2, RangeSet({0, 1000}), kDataShardCount)),
+                       ErrorCode::kUnavailable));
+}
+
+TEST_F(RebuildTest, RangeOnTooFewSourcesDoesNotStopOtherPieces) {
+  write_to_sources({0, 100}, 9);
+  write_to_sources({100, 1'200'000});
+  EXPECT_TRUE(
+      is_error(rebuild(make_request(13, RangeSet({0, 1'200'000}))), ErrorCode::kRangeMissing));
+  EXPECT_TRUE(is_ok(verify_target(13, RangeSet({1 << 20, 1'200'000}))));
+  EXPECT_TRUE(is_error(verify_target(13, RangeSet({0, 1})), ErrorCode::kRangeMissing));
+}
+
+TEST_F(RebuildTest, RepairIsRateLimitedAndBackfillIsNot) {
+  write_to_sources({0, 400'000});
+  const auto measure_rebuilds = [&](int shard_index, bool is_repair) {
+    const TimePoint start_time = simulator.get_time();
+    for (uint64_t offset = 0; offset < 400'000; offset += 100'000) {
+      auto request = make_request(shard_index, RangeSet({offset, offset + 100'000}));
+      request.set_is_repair(is_repair);
+      get_value(rebuild(request));
+    }
+    return simulator.get_time() - start_time;
+  };
+  EXPECT_GE(measure_rebuilds(0, true), 3s);
+  EXPECT_LT(measure_rebuilds(1, false), 1s);
+}
+
+TEST_F(RebuildTest, InsufficientOrInvalidSourcesAreRefused) {
+  auto request = make_request(0, RangeSet({0, 1}), 9);
+  add_source(request, 1);
+  EXPECT_TRUE(is_error(rebuild(request), ErrorCode::kInvalidArgument));
+  add_source(request, kShardCount);
+  EXPECT_TRUE(is_error(rebuild(request), ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace quorumfs
