@@ -2,6 +2,7 @@
 
 #include "common/stripe_geometry.h"
 #include "maintenance/partition_calls.h"
+#include "metadata/command_codec.h"
 #include "metadata/methods.h"
 
 namespace quorumfs {
@@ -29,7 +30,7 @@ Task<Result<proto::ExtentPage>> read_extent_page(GroupClient& group_client, File
   }
   proto::ExtentPage& page = *response.mutable_pages(0);
   if (page.has_error()) {
-    co_return Failure(Error{static_cast<ErrorCode>(page.error().code()), page.error().message()});
+    co_return Failure(parse_error_record(page.error()));
   }
   co_return std::move(page);
 }

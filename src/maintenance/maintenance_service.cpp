@@ -1,7 +1,8 @@
 #include "maintenance/maintenance_service.h"
 
+#include "client/data/remote_segment_directory.h"
 #include "maintenance/methods.h"
-#include "maintenance/status_reporter.h"
+#include "maintenance/reclaimer.h"
 #include "metadata/segment_methods.h"
 #include "metadata/segment_service.h"
 
@@ -13,8 +14,11 @@ namespace {
 struct PartitionMaintenance {
   using Registry = std::map<PartitionId, PartitionMaintenance*>;
 
-  PartitionMaintenance(const LeaderContext& leader_context, Registry& registry_to_join)
-      : context(leader_context), registry(registry_to_join) {
+  PartitionMaintenance(const LeaderContext& leader_context, DataPath& data_path,
+                       Registry& registry_to_join)
+      : context(leader_context),
+        registry(registry_to_join),
+        reclaimer(context, epochs, segments, sweeper, reporter, data_path) {
     registry[context.get_partition_id()] = this;
   }
   ~PartitionMaintenance() { registry.erase(context.get_partition_id()); }
@@ -26,6 +30,7 @@ struct PartitionMaintenance {
   SegmentMonitor segments{context, epochs, sweeper};
   NodeMonitor nodes{context, segments, sweeper};
   StatusReporter reporter{context, epochs, segments, nodes};
+  Reclaimer reclaimer;
 };
 
 }  // namespace
@@ -37,7 +42,7 @@ struct MaintenanceService::State {
     co_await view.get_change_queue().wait_until([&] { return view.get_map()->nodes_size() > 0; });
     PartitionMaintenance maintenance({replica.get_runtime(), rpc_client, group_client, view,
                                       options, replica, *partition, partition->get_segment_table()},
-                                     partitions);
+                                     data_path, partitions);
     co_await std::suspend_always();
   }
 
@@ -62,6 +67,9 @@ struct MaintenanceService::State {
   GroupClient& group_client;
   ClusterView& view;
   MaintenanceOptions options;
+  RemoteSegmentDirectory segment_directory{rpc_client.get_runtime(), group_client, view};
+  // The partitions that the node leads share the segments that compaction writes.
+  DataPath data_path{rpc_client.get_runtime(), rpc_client, view, segment_directory, {}};
   PartitionMaintenance::Registry partitions;
 };
 
@@ -92,6 +100,11 @@ void MaintenanceService::register_with(GroupHost& group_host) {
       group_host, kWaitForBackfill,
       [](PartitionMaintenance& maintenance, const proto::WaitForBackfillRequest& request) {
         return maintenance.segments.poll_wait(request.wait_id());
+      });
+  state_->register_leader_handler(
+      group_host, kRunReclamation,
+      [](PartitionMaintenance& maintenance, const proto::RunReclamationRequest& request) {
+        return maintenance.reclaimer.poll_step(request);
       });
 }
 

@@ -43,7 +43,7 @@ std::vector<proto::SegmentUpdate> RebuildPlanner::plan_rebuilds(const proto::Seg
 
   std::vector<proto::SegmentUpdate> updates;
   // Earlier relocations have used up the other nodes. A new segment can use them again.
-  if (!has_targets && has_enough_nodes_for_rewrite()) {
+  if (!has_targets && !record.is_retained() && has_enough_nodes_for_rewrite()) {
     epochs_.request_closure(segment_id);
     if (!record.needs_rewrite()) {
       updates.emplace_back(make_segment_update(segment_id)).mutable_request_rewrite();

@@ -225,6 +225,7 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
     waits_.record_deletion(segment_id);
     co_return std::nullopt;
   }
+  if (record->is_retained()) waits_.record_deletion(segment_id);
   // Both are read before the probe: it then sees every write that the seal or the wait covers.
   const bool is_closed = record->is_sealed() || epochs_.is_segment_closed(segment_id);
   const uint64_t wait_generation = waits_.get_generation();

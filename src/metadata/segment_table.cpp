@@ -169,7 +169,6 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
       seal_segment(*record, update.seal());
       break;
     case proto::SegmentUpdate::kRecordUsage:
-      if (update.record_usage().live_bytes() == 0) return delete_segment(*record);
       record_usage(*record, update.record_usage());
       break;
     case proto::SegmentUpdate::kSetDebtTimestamps:
@@ -179,11 +178,17 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
       record->set_damage_stamp(log_index);
       break;
     case proto::SegmentUpdate::kRequestRewrite:
+      if (record->is_retained()) return;
       record->set_needs_rewrite(true);
       store_.put(encode_key(kCandidateTag, segment_id), {});
       break;
     case proto::SegmentUpdate::kRequestMark:
       return store_.put(encode_key(kMarkTag, segment_id), encode_key(log_index));
+    case proto::SegmentUpdate::kDeleteSegment:
+      return delete_segment(*record);
+    case proto::SegmentUpdate::kRemoveCandidate:
+      if (record->live_bytes() != update.remove_candidate() || record->needs_rewrite()) return;
+      return store_.erase(encode_key(kCandidateTag, segment_id));
     default:
       return;
   }
@@ -227,12 +232,17 @@ void SegmentTable::seal_segment(proto::SegmentRecord& record,
 void SegmentTable::record_usage(proto::SegmentRecord& record,
                                 const proto::SegmentUpdate::Usage& usage) {
   const SegmentId segment_id = record.layout().segment_id();
-  if (record.live_bytes() != usage.live_bytes()) {
+  const bool is_retained = usage.live_bytes() == 0;
+  if (record.live_bytes() != usage.live_bytes() || record.is_retained() != is_retained) {
+    record.set_is_retained(is_retained);
     record.set_live_bytes(usage.live_bytes());
     record.set_live_bytes_changed_ns(usage.time_ns());
   }
+  if (is_retained) record.set_needs_rewrite(false);
   const std::string mark_key = encode_key(kMarkTag, segment_id);
-  if (store_.get_view(mark_key) == encode_key(usage.mark_stamp())) store_.erase(mark_key);
+  // The mark request of a retained segment stays, and leads to its deletion.
+  if (!is_retained && store_.get_view(mark_key) == encode_key(usage.mark_stamp()))
+    store_.erase(mark_key);
   if (usage.is_compaction_candidate() || record.needs_rewrite()) {
     store_.put(encode_key(kCandidateTag, segment_id), {});
   } else {

@@ -1,0 +1,186 @@
+#include "maintenance/extent_rewriter.h"
+
+#include <algorithm>
+
+#include "common/stripe_geometry.h"
+#include "io/concurrent_loop.h"
+#include "maintenance/partition_calls.h"
+#include "metadata/methods.h"
+
+namespace quorumfs {
+
+namespace {
+
+// A batch becomes one stripe.
+constexpr uint64_t kMaxBatchBytes = kMaxStripeLength;
+constexpr size_t kMaxBatchExtentCount = 16384;
+// Applying a swap blocks the partition's commits, so it stays well below kMaxSwapExtentCount.
+constexpr size_t kMaxExtentsPerSwap = 256;
+constexpr size_t kConcurrentSwapCount = 8;
+// An extent's metadata costs the cluster about as much as this much data.
+constexpr uint64_t kExtentCostBytes = 1024;
+constexpr Duration kTransferTimeout = 15s;
+
+// Returns the maximal runs of `elements` with equal `get_key(element)`.
+template <typename Element, typename KeyFunction>
+std::vector<std::span<Element>> split_into_groups(std::vector<Element>& elements,
+                                                  KeyFunction get_key) {
+  std::vector<std::span<Element>> groups;
+  for (auto begin = elements.begin(); begin != elements.end();) {
+    const auto end = std::find_if(begin, elements.end(), [&](const Element& element) {
+      return get_key(element) != get_key(*begin);
+    });
+    groups.emplace_back(begin, end);
+    begin = end;
+  }
+  return groups;
+}
+
+// `extent` follows the last of `extents` in their common stripe.
+void append_merged(const FileExtent& extent,
+                   google::protobuf::RepeatedPtrField<proto::Extent>& extents) {
+  if (!extents.empty() &&
+      FileExtent::from_proto(*extents.rbegin()).get_end() == extent.file_offset) {
+    extents.rbegin()->set_length(extents.rbegin()->length() + extent.length);
+  } else {
+    extent.copy_to_proto(*extents.Add());
+  }
+}
+
+}  // namespace
+
+ExtentRewriter::ExtentRewriter(const LeaderContext& context, DataPath& data_path, Throttle throttle)
+    : context_(context),
+      data_path_(data_path),
+      throttle_(std::move(throttle)),
+      written_bytes_counter_(context.runtime.get_metrics().get_counter(
+          "compaction_written_bytes_total", "File bytes that compaction and merging rewrote")) {}
+
+Task<Result<void>> ExtentRewriter::add_extent(InodeId inode_id, FileExtent extent) {
+  if (batch_bytes_ + extent.length > kMaxBatchBytes || batch_.size() == kMaxBatchExtentCount) {
+    QFS_CO_RETURN_IF_ERROR(co_await flush_batch());
+  }
+  if (!unreadable_segments_.contains(extent.segment_id)) {
+    batch_bytes_ += extent.length;
+    batch_.push_back({inode_id, extent});
+  }
+  co_return Result<void>();
+}
+
+Task<Result<void>> ExtentRewriter::flush_batch() {
+  std::vector<Item> items = std::exchange(batch_, {});
+  const uint64_t cost_bytes = std::exchange(batch_bytes_, 0) + items.size() * kExtentCostBytes;
+  co_await read_batch(items);
+  std::ranges::sort(items, {}, [](const Item& item) {
+    return std::pair(item.inode_id, item.extent.file_offset);
+  });
+  // The reverse index also lists dead extents that await removal, which can overlap live ones. The
+  // segment of whichever is dropped here stays a candidate.
+  std::vector<Item> kept_items;
+  std::string data;
+  for (Item& item : items) {
+    const bool has_overlap = !kept_items.empty() && kept_items.back().inode_id == item.inode_id &&
+                             kept_items.back().extent.get_end() > item.extent.file_offset;
+    if (item.data.empty() || has_overlap) continue;
+    data += item.data.get_view();
+    kept_items.push_back({item.inode_id, item.extent});
+  }
+  items.clear();
+  if (data.empty()) co_return Result<void>();
+
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::vector<proto::Extent> stripes,
+      co_await data_path_.write_data(data, context_.runtime.get_time() + kTransferTimeout,
+                                     WriteMode::kCompaction));
+  QFS_CHECK(stripes.size() == 1);
+  written_bytes_counter_.Increment(static_cast<double>(data.size()));
+  rewritten_bytes_ += data.size();
+
+  const auto files = split_into_groups(kept_items, [](const Item& item) { return item.inode_id; });
+  std::vector<FileExtent> replacements;
+  FileExtent next_replacement = FileExtent::from_proto(stripes.front());
+  for (const std::span<Item> file : files) {
+    replacements.push_back(next_replacement);
+    for (const Item& item : file) next_replacement.stripe_data_offset += item.extent.length;
+  }
+  Result<void> result;
+  co_await run_with_concurrency(
+      files.size(), kConcurrentSwapCount, [&](size_t index) -> Task<void> {
+        if (!result) co_return;
+        const Result<void> swap_result = co_await swap_file(files[index], replacements[index]);
+        if (!swap_result) result = swap_result;
+      });
+  if (has_error(result, ErrorCode::kSegmentClosed)) {
+    // The unswapped extents stay where they are, and a later pass finds them again.
+    data_path_.abandon_segments(next_replacement.segment_id);
+  }
+  co_await throttle_(cost_bytes);
+  co_return result;
+}
+
+Task<Result<void>> ExtentRewriter::read_items(std::span<Item> items) {
+  std::vector<proto::Extent> extents;
+  uint64_t length = 0;
+  for (const Item& item : items) {
+    item.extent.copy_to_proto(extents.emplace_back());
+    extents.back().set_file_offset(length);
+    length += item.extent.length;
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const Buffer data,
+                          co_await data_path_.read_data(
+                              std::move(extents), 0, length,
+                              context_.runtime.get_time() + kTransferTimeout, ReadMode::kUncached));
+  uint64_t offset = 0;
+  for (Item& item : items) {
+    item.data = data.get_slice(offset, item.extent.length);
+    offset += item.extent.length;
+  }
+  co_return Result<void>();
+}
+
+Task<void> ExtentRewriter::read_batch(std::vector<Item>& items) {
+  std::ranges::sort(items, {}, [](const Item& item) {
+    return std::tuple(item.extent.segment_id, item.extent.fragment_offset,
+                      item.extent.stripe_data_offset);
+  });
+  const auto segments =
+      split_into_groups(items, [](const Item& item) { return item.extent.segment_id; });
+  const auto read_segment = [&](size_t index) -> Task<void> {
+    const Result<void> result = co_await read_items(segments[index]);
+    if (!result) unreadable_segments_.insert(segments[index].front().extent.segment_id);
+    // No file refers to a reclaimed segment any more, so nothing is left to move.
+    if (read_result_ && !has_error(result, ErrorCode::kSegmentReclaimed)) read_result_ = result;
+  };
+  co_await run_with_concurrency(segments.size(), kConcurrentSwapCount, read_segment);
+}
+
+Task<Result<void>> ExtentRewriter::swap_file(std::span<const Item> items, FileExtent replacement) {
+  const InodeId inode_id = items.front().inode_id;
+  const auto send_swap = [&](proto::SwapExtentsRequest request) {
+    request.set_inode_id(inode_id);
+    return call_partition(context_.group_client, get_inode_partition(inode_id), kSwapExtents,
+                          std::move(request));
+  };
+  proto::SwapExtentsRequest request;
+  proto::SwapExtentsRequest whole_file;
+  for (const Item& item : items) {
+    replacement.file_offset = item.extent.file_offset;
+    replacement.length = item.extent.length;
+    item.extent.copy_to_proto(*request.add_expected_extents());
+    append_merged(replacement, *request.mutable_replacement_extents());
+    append_merged(replacement, *whole_file.mutable_replacement_extents());
+    replacement.stripe_data_offset += item.extent.length;
+    if (request.expected_extents_size() == kMaxExtentsPerSwap || &item == &items.back()) {
+      QFS_CO_RETURN_IF_ERROR(co_await send_swap(std::exchange(request, {})));
+    }
+  }
+  // Each swap left an extent of its own. Swapping the new mapping with itself joins them.
+  if (items.size() > kMaxExtentsPerSwap &&
+      whole_file.replacement_extents_size() <= int{kMaxExtentsPerSwap}) {
+    *whole_file.mutable_expected_extents() = whole_file.replacement_extents();
+    QFS_CO_RETURN_IF_ERROR(co_await send_swap(std::move(whole_file)));
+  }
+  co_return Result<void>();
+}
+
+}  // namespace quorumfs

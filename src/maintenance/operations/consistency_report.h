@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace quorumfs {
+
+struct ConsistencyProblem {
+  // A snake_case name that docs/design/reclamation.md explains.
+  std::string kind;
+  std::string description;
+};
+
+// The result of one pass over the file system, or of the whole check.
+struct ConsistencyReport {
+  // `identity` stays the same from pass to pass only while the objects involved do not change.
+  void add_problem(const std::string& kind, const std::string& identity, std::string description) {
+    problems.try_emplace(kind + ' ' + identity, kind, std::move(description));
+  }
+
+  uint64_t directory_count = 0;
+  uint64_t file_count = 0;
+  uint64_t extent_count = 0;
+  uint64_t referenced_segment_count = 0;
+  // Readable, with fewer than 14 reachable shards of some referenced range. Not a problem: backfill
+  // and repair complete them.
+  uint64_t degraded_segment_count = 0;
+  std::map<std::string, ConsistencyProblem> problems;
+};
+
+}  // namespace quorumfs

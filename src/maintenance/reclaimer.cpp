@@ -1,0 +1,176 @@
+#include "maintenance/reclaimer.h"
+
+#include "cluster/placement.h"
+#include "common/log.h"
+#include "maintenance/file_merger.h"
+#include "maintenance/partition_calls.h"
+#include "metadata/command_codec.h"
+
+namespace quorumfs {
+
+namespace {
+using Request = proto::RunReclamationRequest;
+
+constexpr size_t kMaxStepCount = 256;
+constexpr Duration kStepRetention = 10s;
+constexpr Duration kSealTimeout = 30s;
+constexpr Duration kPollInterval = 50ms;
+// Automatic rewrites pause while backfill is this far behind.
+constexpr Duration kPauseDebtAge = 45s;
+constexpr uint32_t kLowSpaceUsedPercent = 85;
+}  // namespace
+
+Reclaimer::Reclaimer(const LeaderContext& context, EpochTracker& epochs, SegmentMonitor& monitor,
+                     FragmentSweeper& sweeper, const StatusReporter& reporter, DataPath& data_path)
+    : context_(context),
+      epochs_(epochs),
+      monitor_(monitor),
+      sweeper_(sweeper),
+      reporter_(reporter),
+      data_path_(data_path),
+      marker_(context, epochs, monitor, sweeper),
+      compactor_(context, epochs, monitor),
+      rewrite_tasks_(context.runtime),
+      tasks_(context.runtime) {
+  tasks_.spawn(mark_periodically());
+  rewrite_tasks_.spawn(rewrite_periodically());
+}
+
+Result<proto::RunReclamationResponse> Reclaimer::poll_step(const Request& request) {
+  const TimePoint now = context_.runtime.get_time();
+  std::erase_if(steps_, [&](const auto& entry) {
+    return entry.second.response.is_complete() &&
+           entry.second.last_poll_time + kStepRetention < now;
+  });
+  const std::pair<uint64_t, int> key(request.run_id(), request.step());
+  if (!steps_.contains(key)) {
+    if (steps_.size() >= kMaxStepCount) {
+      return make_error(ErrorCode::kBusy, "{} steps of gc runs are recent or in progress",
+                        steps_.size());
+    }
+    tasks_.spawn(run_step(request, steps_[key].response));
+  }
+  steps_[key].last_poll_time = now;
+  return steps_[key].response;
+}
+
+Task<void> Reclaimer::mark_periodically() {
+  while (true) {
+    // Uniform over two intervals, so that even a short leadership gets a share of the passes.
+    co_await context_.runtime.sleep_for(Duration(
+        context_.runtime.get_random_below(2 * context_.options.reclamation_interval.count())));
+    log_failure("the periodic sweep", co_await marker_.advance_sweep());
+    if (!context_.options.is_reclamation_enabled) continue;
+    log_failure("forwarding hints", co_await marker_.forward_hints());
+    log_failure("marking", (co_await marker_.mark_segments()).map([](uint64_t) {}));
+  }
+}
+
+Task<void> Reclaimer::rewrite_periodically() {
+  using Scope = SegmentCompactor::Scope;
+  while (true) {
+    co_await context_.runtime.sleep_for(
+        context_.runtime.add_jitter(context_.options.reclamation_interval));
+    if (!context_.options.is_reclamation_enabled) continue;
+    const auto throttle = std::bind_front(&Reclaimer::throttle_rewrites, this);
+    // Merging goes first: it also empties the segments that compaction would copy unmerged. Its
+    // time is limited, so that a backlog of files does not stop the reclamation of space.
+    if (context_.options.is_compaction_enabled && has_space_for_merging()) {
+      ExtentRewriter rewriter(context_, data_path_, throttle);
+      const auto result = co_await run_with_deadline(
+          merge_fragmented_files(context_, rewriter, /*is_urgent=*/false),
+          context_.runtime.get_time() +
+              std::max<Duration>(3 * context_.options.reclamation_interval, 1min));
+      log_failure("merging", result.value_or(Result<void>()));
+    }
+    Scope scope = is_space_low() ? Scope::kAllSegments : Scope::kIdleSegments;
+    if (!context_.options.is_compaction_enabled) scope = Scope::kRequiredOnly;
+    ExtentRewriter rewriter(context_, data_path_, throttle);
+    log_failure("compaction", co_await compactor_.compact_segments(scope, rewriter));
+    log_failure("a read for compaction", rewriter.get_read_result());
+  }
+}
+
+Task<void> Reclaimer::throttle_rewrites(uint64_t cost_bytes) {
+  if (const uint64_t rate = context_.options.compaction_bytes_per_second; rate > 0) {
+    co_await context_.runtime.sleep_for(
+        from_seconds(static_cast<double>(cost_bytes) / static_cast<double>(rate)));
+  }
+  while (reporter_.get_payable_debt_age() > kPauseDebtAge) {
+    co_await context_.runtime.sleep_for(context_.options.check_interval);
+  }
+}
+
+void Reclaimer::log_failure(const char* activity, const Result<void>& result) const {
+  if (result) return;
+  QFS_LOG_INFO("partition {}: {} failed and will be repeated: {}", context_.get_partition_id(),
+               activity, format_error(result.error()));
+}
+
+// Merging frees nothing at once, so it must not use the reserve that compaction needs.
+bool Reclaimer::has_space_for_merging() const {
+  return std::ranges::count_if(context_.view.get_map()->nodes(), [](const auto& node) {
+           return is_node_writable(node);
+         }) >= kShardCount;
+}
+
+bool Reclaimer::is_space_low() const {
+  int64_t excess_percent = 0;
+  for (const proto::NodeRecord& node : context_.view.get_map()->nodes()) {
+    if (!is_node_writable(node, /*may_use_reserve=*/true)) continue;
+    excess_percent += int64_t{node.is_full() ? 100 : node.used_percent()} - kLowSpaceUsedPercent;
+  }
+  return excess_percent > 0;
+}
+
+Task<void> Reclaimer::run_step(Request request, proto::RunReclamationResponse& response) {
+  const auto permit = co_await step_mutex_.acquire();
+  rewrite_tasks_.cancel_all();
+  ExtentRewriter rewriter(context_, data_path_, [&](uint64_t) -> Task<void> {
+    response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
+    co_return;
+  });
+  uint64_t deleted_segment_count = 0;
+  Result<void> result = co_await execute_step(request, rewriter, deleted_segment_count);
+  if (result) result = rewriter.get_read_result();
+  if (!result) *response.mutable_error() = make_error_record(result.error());
+  response.set_deleted_segment_count(deleted_segment_count);
+  response.set_is_complete(true);
+  rewrite_tasks_.spawn(rewrite_periodically());
+}
+
+Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewriter& rewriter,
+                                           uint64_t& deleted_segment_count) {
+  // The table must have the mark requests of the run's earlier steps.
+  QFS_CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_read_barrier(
+      context_.runtime.get_time() + kPartitionCallTimeout));
+  if (epochs_.get_closed_epoch() < request.epoch()) {
+    QFS_CO_RETURN_IF_ERROR(co_await epochs_.refresh_closed_epoch());
+  }
+  switch (request.step()) {
+    case Request::STEP_FORWARD_HINTS:
+      co_return co_await marker_.forward_hints();
+    case Request::STEP_MERGE_FILES:
+      if (!has_space_for_merging()) co_return Result<void>();
+      co_return co_await merge_fragmented_files(context_, rewriter, /*is_urgent=*/true);
+    case Request::STEP_COMPACT_SEGMENTS: {
+      QFS_CO_ASSIGN_OR_RETURN(deleted_segment_count, co_await marker_.mark_segments());
+      // A segment's garbage is known once it is sealed.
+      const Deadline deadline = context_.runtime.get_time() + kSealTimeout;
+      while (monitor_.has_segments_to_seal() && context_.runtime.get_time() < deadline) {
+        co_await context_.runtime.sleep_for(kPollInterval);
+      }
+      co_return co_await compactor_.compact_segments(SegmentCompactor::Scope::kAllSegments,
+                                                     rewriter);
+    }
+    case Request::STEP_DELETE_SEGMENTS: {
+      QFS_CO_ASSIGN_OR_RETURN(deleted_segment_count, co_await marker_.mark_segments());
+      co_await sweeper_.sweep_all_nodes();
+      co_return Result<void>();
+    }
+    default:
+      co_return make_error(ErrorCode::kInvalidArgument, "unknown step {}", int{request.step()});
+  }
+}
+
+}  // namespace quorumfs

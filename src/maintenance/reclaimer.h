@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+
+#include "maintenance/segment_compactor.h"
+#include "maintenance/segment_marker.h"
+#include "maintenance/status_reporter.h"
+
+namespace quorumfs {
+
+// Schedules marking, compaction and merging for one partition: periodically at a limited rate, and
+// at full speed for `gc run`.
+class Reclaimer {
+ public:
+  Reclaimer(const LeaderContext& context, EpochTracker& epochs, SegmentMonitor& monitor,
+            FragmentSweeper& sweeper, const StatusReporter& reporter, DataPath& data_path);
+
+  // Starts a step of `gc run` or returns its progress. Errors: kBusy.
+  Result<proto::RunReclamationResponse> poll_step(const proto::RunReclamationRequest& request);
+
+ private:
+  struct StepState {
+    proto::RunReclamationResponse response;
+    TimePoint last_poll_time;
+  };
+
+  Task<void> mark_periodically();
+  Task<void> rewrite_periodically();
+  Task<void> throttle_rewrites(uint64_t cost_bytes);
+  void log_failure(const char* activity, const Result<void>& result) const;
+
+  bool has_space_for_merging() const;
+  bool is_space_low() const;
+
+  Task<void> run_step(proto::RunReclamationRequest request,
+                      proto::RunReclamationResponse& response);
+  Task<Result<void>> execute_step(const proto::RunReclamationRequest& request,
+                                  ExtentRewriter& rewriter, uint64_t& deleted_segment_count);
+
+  const LeaderContext& context_;
+  EpochTracker& epochs_;
+  SegmentMonitor& monitor_;
+  FragmentSweeper& sweeper_;
+  const StatusReporter& reporter_;
+  DataPath& data_path_;
+  SegmentMarker marker_;
+  SegmentCompactor compactor_;
+  // By run id and step.
+  std::map<std::pair<uint64_t, int>, StepState> steps_;
+  Semaphore step_mutex_{1};
+  // Cancelled while a step runs.
+  TaskScope rewrite_tasks_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,88 @@
+#include "maintenance/segment_compactor.h"
+
+#include "maintenance/compaction_policy.h"
+#include "metadata/segment_service.h"
+
+namespace quorumfs {
+
+namespace {
+constexpr size_t kCandidatePageLength = 512;
+// Segments that are rewritten together, so that their space is freed before the next ones start.
+constexpr size_t kMaxGroupLength = 64;
+constexpr uint64_t kMaxGroupBytes = 64 << 20;
+}  // namespace
+
+Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, ExtentRewriter& rewriter) {
+  // Compaction creates segments, which must not prolong the pass.
+  const SegmentId end_id =
+      make_segment_id(context_.get_partition_id(), epochs_.get_closed_epoch(), 0);
+  for (SegmentId start_id = 0;;) {
+    auto segment_ids = context_.table.list_compaction_candidates(start_id, kCandidatePageLength);
+    std::erase_if(segment_ids, [&](SegmentId segment_id) { return segment_id >= end_id; });
+    if (segment_ids.empty()) co_return Result<void>();
+    start_id = segment_ids.back() + 1;
+    const auto candidates = co_await load_candidates(std::move(segment_ids), scope);
+    const auto selected = select_segments_to_compact(context_.options, candidates,
+                                                     context_.runtime.get_wall_time_ns(),
+                                                     scope == Scope::kAllSegments);
+    std::vector<SegmentId> group;
+    uint64_t group_bytes = 0;
+    for (const proto::SegmentRecord* record : selected) {
+      group.push_back(record->layout().segment_id());
+      group_bytes += record->live_bytes();
+      if (group.size() == kMaxGroupLength || group_bytes >= kMaxGroupBytes ||
+          record == selected.back()) {
+        group_bytes = 0;
+        QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::exchange(group, {}), rewriter));
+      }
+    }
+    co_await context_.runtime.yield();
+  }
+}
+
+Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_candidates(
+    std::vector<SegmentId> segment_ids, Scope scope) {
+  std::vector<proto::SegmentRecord> candidates;
+  std::vector<proto::SegmentUpdate> updates;
+  for (const SegmentId segment_id : segment_ids) {
+    std::optional<proto::SegmentRecord> record = context_.table.find_segment(segment_id);
+    if (!record) continue;
+    const auto tracked = monitor_.get_tracked_segments().find(segment_id);
+    const bool is_unavailable = tracked != monitor_.get_tracked_segments().end() &&
+                                tracked->second.health.unavailable_bytes > 0;
+    if (!is_compaction_candidate(context_.options, *record, record->live_bytes())) {
+      updates.emplace_back(make_segment_update(segment_id))
+          .set_remove_candidate(record->live_bytes());
+    } else if (!is_unavailable && (scope != Scope::kRequiredOnly || record->needs_rewrite())) {
+      candidates.push_back(std::move(*record));
+    }
+  }
+  (void)co_await context_.propose_updates(std::move(updates));
+  co_return candidates;
+}
+
+Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<SegmentId> segment_ids,
+                                                      ExtentRewriter& rewriter) {
+  const uint32_t partition_count = context_.view.get_map()->partition_count();
+  for (PartitionId partition_id = 0; partition_id < partition_count; ++partition_id) {
+    ReferenceCursor cursor(context_.group_client, partition_id, segment_ids,
+                           /*includes_extents=*/true);
+    while (!cursor.is_at_end()) {
+      QFS_CO_ASSIGN_OR_RETURN(const proto::GetLiveRangesResponse page, co_await cursor.read_page());
+      for (const proto::SegmentUsage& usage : page.segments()) {
+        for (const proto::FileExtent& reference : usage.extents()) {
+          QFS_CO_RETURN_IF_ERROR(co_await rewriter.add_extent(
+              reference.inode_id(), FileExtent::from_proto(reference.extent())));
+        }
+      }
+    }
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await rewriter.flush_batch());
+  std::vector<proto::SegmentUpdate> updates;
+  for (const SegmentId segment_id : segment_ids) {
+    updates.emplace_back(make_segment_update(segment_id)).mutable_request_mark();
+  }
+  co_return co_await context_.propose_updates(std::move(updates));
+}
+
+}  // namespace quorumfs

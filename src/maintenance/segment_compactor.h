@@ -1,0 +1,37 @@
+#pragma once
+
+#include "maintenance/extent_rewriter.h"
+#include "maintenance/segment_monitor.h"
+
+namespace quorumfs {
+
+// Moves the live data out of the partition's sparse and small segments, which the next mark then
+// deletes.
+class SegmentCompactor {
+ public:
+  enum class Scope {
+    // Only segments that repair or a checksum mismatch needs rewritten.
+    kRequiredOnly,
+    kIdleSegments,
+    kAllSegments,
+  };
+
+  SegmentCompactor(const LeaderContext& context, const EpochTracker& epochs,
+                   const SegmentMonitor& monitor)
+      : context_(context), epochs_(epochs), monitor_(monitor) {}
+
+  // Makes one pass over the candidates.
+  Task<Result<void>> compact_segments(Scope scope, ExtentRewriter& rewriter);
+
+ private:
+  // Also removes the segments that turned out not to be candidates from the index.
+  Task<std::vector<proto::SegmentRecord>> load_candidates(std::vector<SegmentId> segment_ids,
+                                                          Scope scope);
+  Task<Result<void>> rewrite_segments(std::vector<SegmentId> segment_ids, ExtentRewriter& rewriter);
+
+  const LeaderContext& context_;
+  const EpochTracker& epochs_;
+  const SegmentMonitor& monitor_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "maintenance/segment_monitor.h"
+
+namespace quorumfs {
+
+// Mark and sweep: collects the references to the partition's closed segments from all partitions,
+// and deletes the segments that have none (G1).
+class SegmentMarker {
+ public:
+  SegmentMarker(const LeaderContext& context, const EpochTracker& epochs, SegmentMonitor& monitor,
+                FragmentSweeper& sweeper);
+
+  // Tells the owners of the segments that lost extents of this partition's files.
+  Task<Result<void>> forward_hints();
+  // Marks the closed segments that have a mark request. Returns the number that it deleted.
+  Task<Result<uint64_t>> mark_segments();
+  // Requests a mark and a check of the next segments in id order: the share of the table that
+  // belongs to one reclamation interval of the sweep period.
+  Task<Result<void>> advance_sweep();
+
+ private:
+  Task<Result<uint64_t>> mark_batch(std::vector<SegmentTable::MarkRequest> requests);
+
+  // `record` has no references.
+  bool is_needed_by_backup(const proto::SegmentRecord& record) const;
+
+  const LeaderContext& context_;
+  const EpochTracker& epochs_;
+  SegmentMonitor& monitor_;
+  FragmentSweeper& sweeper_;
+  prometheus::Counter& deleted_segment_counter_;
+  prometheus::Counter& reclaimed_bytes_counter_;
+};
+
+}  // namespace quorumfs
