@@ -1,0 +1,1 @@
+add_quorumfs_test(metadata_simulation quorumfs_metadata quorumfs_simulation)

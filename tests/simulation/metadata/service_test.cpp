@@ -1,0 +1,194 @@
+#include <numeric>
+
+#include "metadata_cluster.h"
+
+namespace quorumfs {
+namespace {
+
+class ServiceTest : public testing::Test, public MetadataCluster {
+ protected:
+  explicit ServiceTest(MetadataOptions options = {}) : MetadataCluster(1, options) {}
+
+  // Returns when the lease of client 1 on the entry ends.
+  TimePoint acquire_lease(InodeId directory_id, const std::string& name) {
+    MetadataClient& client = get_client(1);
+    while (true) {
+      const TimePoint start_time = simulator.get_time();
+      const auto request = make_lookup(directory_id, name, client.client_id);
+      const auto response = get_value(run(client.read(directory_id, kLookup, request), 1));
+      if (response.lease_duration_ms() > 0) return start_time + response.lease_duration_ms() * 1ms;
+    }
+  }
+
+  bool renew_locks(int client_index) {
+    MetadataClient& client = get_client(client_index);
+    proto::RenewLocksRequest request;
+    request.set_client_id(client.client_id);
+    return get_value(run(client.read(kRootInodeId, kRenewLocks, request), client_index))
+        .holds_locks();
+  }
+
+  const proto::PartitionStatistics& get_statistics(PartitionId partition_id = 0) {
+    return get_tables(partition_id).header.statistics();
+  }
+
+  const proto::InodeAttributes file = mutate_inode(make_create(kRootInodeId, "file"));
+};
+
+TEST_F(ServiceTest, WriteToADeletedFileIsRefusedWithoutALogEntry) {
+  get_value(mutate(make_remove(kRootInodeId, "file")));
+  const uint64_t session_count = get_statistics().session_count();
+  EXPECT_TRUE(is_error(mutate(make_append(file, make_extent(1)), 1), ErrorCode::kFileGone));
+  EXPECT_EQ(get_statistics().session_count(), session_count);
+  EXPECT_EQ(get_metric("metadata_file_gone_total"), 1);
+}
+
+TEST_F(ServiceTest, RetryOfAnAppliedWriteSucceedsAfterTheDelete) {
+  const proto::MutationRequest write = add_session(make_append(file, make_extent(1)), 5, 1, 1);
+  const auto send_write = [&] {
+    return run(get_client().group_client.call(0, kMutate, write, simulator.get_time() + 2s));
+  };
+  get_value(send_write());
+  get_value(mutate(make_remove(kRootInodeId, "file")));
+  EXPECT_TRUE(is_ok(send_write()));
+}
+
+TEST_F(ServiceTest, OpposingDirectoryMovesCannotBothSucceed) {
+  const InodeId first_parent_id = create_directory(kRootInodeId, "first", 1);
+  const InodeId second_parent_id = create_directory(kRootInodeId, "second", 2);
+  const InodeId first_id = create_directory(first_parent_id, "a", 2);
+  const InodeId second_id = create_directory(second_parent_id, "a", 1);
+  std::vector<Task<Result<proto::MutationResponse>>> moves;
+  moves.push_back(get_client(1).mutate(make_rename(first_parent_id, "a", second_id, "b")));
+  moves.push_back(get_client(2).mutate(make_rename(second_parent_id, "a", first_id, "b")));
+  std::optional<Result<proto::MutationResponse>> second_result;
+  TaskScope scope(get_client(2).host);
+  scope.spawn(detail::store_result(std::move(moves[1]), second_result));
+  const auto first_result = run(std::move(moves[0]), 1);
+  ASSERT_TRUE(simulator.run_until([&] { return second_result.has_value(); }, 10s));
+  EXPECT_NE(first_result.has_value(), second_result->has_value());
+  EXPECT_TRUE(is_error(first_result ? *second_result : first_result, ErrorCode::kInvalidArgument));
+  expect_consistent_state();
+}
+
+TEST_F(ServiceTest, DirectoryChangesWaitForTheLeasesOfOtherClientsOnly) {
+  const InodeId parent_id = create_directory(kRootInodeId, "parent", 1);
+  const InodeId directory_id = create_directory(parent_id, "a", 1);
+  TimePoint expiry_time = acquire_lease(parent_id, "a");
+  get_value(mutate(make_rename(parent_id, "a", parent_id, "b"), 1));
+  get_value(mutate(make_create(directory_id, "file")));
+  get_value(mutate(make_remove(directory_id, "file")));
+  EXPECT_LT(simulator.get_time(), expiry_time);
+  get_value(mutate(make_chmod(directory_id, 0700)));
+  EXPECT_GE(simulator.get_time(), expiry_time);
+
+  // The replaced directory's lease is at a participant.
+  create_directory(kRootInodeId, "replacement", 2);
+  expiry_time = acquire_lease(parent_id, "b");
+  get_value(mutate(make_rename(kRootInodeId, "replacement", parent_id, "b")));
+  EXPECT_GE(simulator.get_time(), expiry_time);
+}
+
+TEST_F(ServiceTest, NewLeaderWaitsForTheLeasesOfTheOldOne) {
+  create_directory(kRootInodeId, "a", 1);
+  const TimePoint expiry_time = acquire_lease(kRootInodeId, "a");
+  crash_node(find_leader(0));
+  get_value(mutate(make_remove(kRootInodeId, "a", true)));
+  EXPECT_GE(simulator.get_time(), expiry_time);
+}
+
+TEST_F(ServiceTest, RenewedLockSurvivesFailoverAndIsReleasedWhenRenewalsStop) {
+  const proto::MutationRequest lock = make_lock(file.inode_id(), proto::LOCK_TYPE_EXCLUSIVE);
+  get_value(mutate(lock, 1));
+  for (int i = 0; i < 12; ++i) {
+    if (i == 5) crash_node(find_leader(0));
+    simulator.run_for(2500ms);
+    EXPECT_TRUE(renew_locks(1));
+  }
+  const TimePoint renewal_time = simulator.get_time();
+  EXPECT_TRUE(is_error(mutate(lock), ErrorCode::kWouldBlock));
+
+  proto::TestFileLockRequest test;
+  test.set_inode_id(file.inode_id());
+  *test.mutable_lock() = lock.set_file_lock().lock();
+  test.set_wait_ms(300);
+  while (
+      get_value(run(get_client().read(kRootInodeId, kTestFileLock, test))).has_conflicting_lock()) {
+    ASSERT_LT(simulator.get_time(), renewal_time + 12s);
+  }
+  EXPECT_GT(simulator.get_time(), renewal_time + 9900ms);
+  EXPECT_FALSE(renew_locks(1));
+  EXPECT_TRUE(is_ok(mutate(lock)));
+}
+
+TEST_F(ServiceTest, NewLeaderRemovesTheExtentsOfADeletedFile) {
+  proto::MutationRequest write = make_append(file, make_extent(1));
+  for (int i = 1; i < 1000; ++i) *write.mutable_commit_write()->add_extents() = make_extent(1, i);
+  for (int i = 0; i < 10; ++i) get_value(mutate(write));
+  get_value(mutate(make_remove(kRootInodeId, "file")));
+  EXPECT_GT(get_statistics().extent_count(), 0);
+  crash_node(find_leader(0));
+  expect_consistent_state();
+  EXPECT_EQ(get_statistics().extent_count(), 0);
+}
+
+class ExpiryTest : public ServiceTest {
+ protected:
+  ExpiryTest() : ServiceTest({.replaced_file_retention = 10s, .session_retention = 10s}) {}
+};
+
+TEST_F(ExpiryTest, ReplacedFileIsDeletedAfterItsRetention) {
+  get_value(mutate(make_create(kRootInodeId, "new")));
+  get_value(mutate(make_rename(kRootInodeId, "new", kRootInodeId, "file")));
+  simulator.run_for(9900ms);
+  EXPECT_EQ(get_statistics().file_count(), 2);
+  simulator.run_for(2s);
+  EXPECT_EQ(get_statistics().file_count(), 1);
+}
+
+TEST_F(ExpiryTest, SessionIsDroppedOnlyAfterItsEpochHasEndedLongAgo) {
+  simulator.run_for(25s);
+  raise_epoch();
+  simulator.run_for(9900ms);
+  EXPECT_EQ(get_statistics().session_count(), 1);
+  simulator.run_for(15s);
+  EXPECT_EQ(get_statistics().session_count(), 0);
+  EXPECT_TRUE(is_ok(mutate(make_append(file, make_extent(1)))));
+}
+
+class SpillTest : public ServiceTest {
+ protected:
+  SpillTest() : ServiceTest({.spill_commit_rate = 50}) {}
+
+  // Returns the number of files per partition.
+  std::vector<int> write_files(Duration duration, int commits_per_file) {
+    std::vector<int> file_counts(kPartitionCount);
+    for (const TimePoint end_time = simulator.get_time() + duration;
+         simulator.get_time() < end_time;) {
+      const proto::InodeAttributes frame = mutate_inode(make_create(kRootInodeId, "frame"));
+      ++file_counts[get_inode_partition(frame.inode_id())];
+      for (int i = 0; i < commits_per_file; ++i) {
+        get_value(mutate(make_append(frame, make_extent(1))));
+      }
+      get_value(mutate(make_remove(kRootInodeId, "frame")));
+      EXPECT_TRUE(is_error(mutate(make_append(frame, make_extent(1))), ErrorCode::kFileGone));
+    }
+    return file_counts;
+  }
+};
+
+TEST_F(SpillTest, FilesOfAHotDirectorySpreadOverThePartitions) {
+  write_files(4s, 10);
+  const std::vector<int> file_counts = write_files(4s, 10);
+  const int total_count = std::accumulate(file_counts.begin(), file_counts.end(), 0);
+  for (const int file_count : file_counts) EXPECT_GT(file_count, total_count / 5);
+  expect_consistent_state();
+}
+
+TEST_F(SpillTest, FilesWithOneWriteStayInTheirDirectorysPartition) {
+  write_files(3s, 1);
+  EXPECT_EQ(get_metric("metadata_spilled_creates_total"), 0);
+}
+
+}  // namespace
+}  // namespace quorumfs
