@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "bench/tracked_file.h"
 #include "bench/verifier.h"
 #include "common/log.h"
 #include "io/concurrent_loop.h"
@@ -13,6 +14,7 @@ namespace {
 
 // Of directory creation, verification and removal.
 constexpr size_t kConcurrencyPerThread = 16;
+constexpr size_t kConnectConcurrency = 8;
 
 std::string choose_root_directory(Runtime& runtime, const std::string& requested_path) {
   if (requested_path.empty()) return fmt::format("/bench-{:08x}", runtime.get_random() >> 32);
@@ -70,6 +72,7 @@ Task<Result<WorkerGroup*>> Benchmark::add_workers(size_t client_count) {
 
 Task<Result<void>> Benchmark::start_timeline() {
   const Duration warmup = from_seconds(options_.warmup_seconds);
+  if (warmup > Duration(0)) co_await open_connections();
   Duration delay = warmup;
   if (options_.start_time > 0) {
     delay = from_seconds(options_.start_time) - Duration(loop_.get_wall_time_ns());
@@ -131,6 +134,7 @@ void Benchmark::start_load(WorkerGroup& workers, WorkerGroup::WorkerFunction fun
 
 Task<void> Benchmark::stop_load() {
   co_await run_on_all_workers([](Worker& worker) -> Task<void> {
+    worker.stop_time = worker.loop.get_time();
     worker.load_stopped.set();
     co_return;
   });
@@ -157,6 +161,22 @@ Task<Result<void>> Benchmark::create_directories() {
   co_await get_workers().process_items(paths.size(), kConcurrencyPerThread, create_directory);
   for (const Result<void>& result : results) QFS_CO_RETURN_IF_ERROR(result);
   co_return Result<void>{};
+}
+
+// A client connects on first use. Hundreds of clients that did so at once on one thread would miss
+// their deadlines, which says nothing about a farm with one client per machine.
+Task<void> Benchmark::open_connections() {
+  print_step(fmt::format("Connecting {} clients", report_.client_count));
+  co_await run_on_all_workers([this](Worker& worker) {
+    return run_with_concurrency(
+        worker.clients.size(), kConnectConcurrency, [&](size_t index) -> Task<void> {
+          TrackedFile file(worker, directories_.choose_new_file(worker.loop.get_random_engine(),
+                                                                "warmup", 100, 100));
+          if (co_await file.create(*worker.clients[index], worker.loop.get_time())) {
+            (void)co_await file.write_next_record(worker.loop.get_time());
+          }
+        });
+  });
 }
 
 Task<void> Benchmark::collect_measurements() {

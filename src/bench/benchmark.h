@@ -91,6 +91,7 @@ class Benchmark {
  private:
   Task<void> run_on_all_workers(WorkerGroup::WorkerFunction function);
   Task<Result<void>> create_directories();
+  Task<void> open_connections();
   Task<void> collect_measurements();
   Task<void> verify_files();
   Task<void> remove_files();

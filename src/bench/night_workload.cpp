@@ -34,6 +34,7 @@ constexpr double kArrivalsPerWrite = kLog.get_arrivals_per_write() +
 constexpr uint32_t kMeanAppendsPerLog = 1000;
 // Bounds the memory of a generator whose target does not keep up. Further arrivals count as errors.
 constexpr size_t kMaxTasksPerClient = 8192;
+constexpr uint64_t kMaxArrivalsWithoutYield = 4096;
 constexpr uint64_t kAuditConcurrency = 32;
 
 class NightWorkload {
@@ -98,11 +99,14 @@ class NightWorkload {
                                                           kCache.get_arrivals_per_write(),
                                                           kFrame.get_arrivals_per_write()});
     TimePoint arrival_time = loop_.get_time();
-    while (true) {
+    for (uint64_t arrival_count = 1;; ++arrival_count) {
+      if (arrival_count % kMaxArrivalsWithoutYield == 0) co_await loop_.yield();
       const double seconds = std::max(0.0, to_seconds(arrival_time - worker_.start_time));
       const double write_rate = (options_.rate + options_.ramp * seconds) / worker_.worker_count;
       arrival_time += draw_interval(write_rate * kArrivalsPerWrite);
-      if (co_await worker_.load_stopped.wait(arrival_time)) co_return;
+      // Arrivals that are due start without a suspension, so a busy loop cannot lower the rate.
+      if (arrival_time > loop_.get_time()) co_await worker_.load_stopped.wait(arrival_time);
+      if (worker_.load_stopped.is_set() && arrival_time > worker_.stop_time) co_return;
 
       // Shows whether the generator itself keeps up. Every latency includes it.
       worker_.recorder.record_success("start_delay", arrival_time);

@@ -35,6 +35,7 @@ struct Worker {
   // Second 0 of the run.
   TimePoint start_time;
   Event load_stopped;
+  TimePoint stop_time;
   std::unique_ptr<TargetFactory> factory;
   std::vector<std::unique_ptr<Target>> clients;
   // A further client, which deletes and reads back what the others wrote.

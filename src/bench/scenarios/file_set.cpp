@@ -26,6 +26,8 @@ Task<Result<void>> create_file_set(Benchmark& benchmark, FileSetOptions options,
         if (!result && !has_failed.exchange(true)) first_error = result;
       });
   co_await benchmark.collect_files();
+  std::ranges::partition(benchmark.get_files(),
+                         [](const ExpectedFile& file) { return file.path.ends_with(".data"); });
   co_return first_error;
 }
 

@@ -12,9 +12,9 @@ struct FileSetOptions {
   size_t concurrency = 64;
 };
 
-// Creates and writes files as Benchmark::get_files(), which must be empty. They are written by the
-// auditors if `use_auditors` is set, so that the other clients have nothing of them cached.
-// Stops at the first error and returns it.
+// Creates and writes files, which become the first elements of Benchmark::get_files(). They are
+// written by the auditors if `use_auditors` is set, so that the other clients have nothing of them
+// cached. Stops at the first error and returns it.
 Task<Result<void>> create_file_set(Benchmark& benchmark, FileSetOptions options, bool use_auditors);
 
 }  // namespace quorumfs::bench

@@ -33,9 +33,10 @@ class NamespaceScenario {
     QFS_CO_RETURN_IF_ERROR(co_await create_file_set(benchmark_, file_set, /*use_auditors=*/false));
     benchmark_.get_timeline().end_phase();
 
-    co_await run_phase("stat", files_.size(), [this](Worker& worker, Target& client, size_t index) {
-      return stat_path(worker, client, files_[index].path);
-    });
+    co_await run_phase("stat", options_.file_count,
+                       [this](Worker& worker, Target& client, size_t index) {
+                         return stat_path(worker, client, files_[index].path);
+                       });
     QFS_CO_RETURN_IF_ERROR(co_await stat_deep_path());
     co_await rename_files();
     co_await list_directories();

@@ -51,7 +51,7 @@ Task<Result<void>> run_read(Benchmark& benchmark, ReadOptions options) {
   const std::vector<ExpectedFile>& files = benchmark.get_files();
   co_await timeline.begin_phase("cold");
   co_await benchmark.get_workers().process_items(
-      files.size(), options.reader_count, [&](Worker& worker, Target& client, size_t index) {
+      options.file_count, options.reader_count, [&](Worker& worker, Target& client, size_t index) {
         return read_file_once(worker, client, files[index]);
       });
   timeline.end_phase();

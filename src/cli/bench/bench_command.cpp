@@ -29,12 +29,23 @@ std::map<std::string, std::string> get_option_values(const CLI::App& app) {
   return values;
 }
 
+Result<void> check_writes_succeeded(const Report& report) {
+  OperationStatistics writes;
+  for (const Interval& interval : report.intervals) {
+    const auto entry = interval.operations.find("write");
+    if (entry != interval.operations.end()) writes.merge(entry->second);
+  }
+  if (writes.errors.empty() || writes.latency.get_count() > 0) return {};
+  return make_error(ErrorCode::kUnavailable, "all {} writes failed",
+                    writes.error_latency.get_count());
+}
+
 }  // namespace
 
 Result<void> print_report(const Report& report, bool is_json) {
   fmt::print("{}", is_json ? format_report_as_json(report) : format_report_as_text(report));
   const Verification& verification = report.verification;
-  if (verification.failure_count == 0) return {};
+  if (verification.failure_count == 0) return check_writes_succeeded(report);
   return make_error(ErrorCode::kCorruption, "{} verification failures; the first: {}",
                     verification.failure_count,
                     verification.failures.empty() ? "not listed" : verification.failures.front());

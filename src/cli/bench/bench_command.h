@@ -9,7 +9,8 @@
 
 namespace quorumfs::bench {
 
-// Prints `report`. Errors: kCorruption if it has a verification failure.
+// Prints `report`. Errors: kCorruption if it has a verification failure; kUnavailable if every
+// write failed.
 Result<void> print_report(const Report& report, bool is_json);
 // Reads a report or manifest, which can be large.
 Result<std::string> read_document(const std::string& path);
