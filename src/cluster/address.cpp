@@ -14,7 +14,7 @@ bool is_valid_host(std::string_view host) {
   const bool is_ipv6 = host.starts_with('[') && host.ends_with(']');
   if (is_ipv6) host = host.substr(1, host.size() - 2);
   const std::string_view punctuation = is_ipv6 ? ".:%" : ".-_";
-  return !host.empty() && host.size() <= kMaxHostLength &&
+  return !host.empty() && !host.starts_with('.') && host.size() <= kMaxHostLength &&
          std::ranges::all_of(host, [&](char character) {
            return absl::ascii_isalnum(character) ||
                   punctuation.find(character) != std::string_view::npos;

@@ -12,7 +12,7 @@ proto::ClusterMap copy_header_fields(const proto::ClusterMap& source) {
   map.set_epoch(source.epoch());
   map.set_partition_count(source.partition_count());
   map.set_oldest_delta_base_version(source.oldest_delta_base_version());
-  *map.mutable_backup_retention() = source.backup_retention();
+  if (source.has_backup_retention()) *map.mutable_backup_retention() = source.backup_retention();
   map.set_are_partitions_suspended(source.are_partitions_suspended());
   return map;
 }

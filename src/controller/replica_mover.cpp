@@ -16,15 +16,6 @@ constexpr Duration kAuditInterval = 2s;
 
 using Membership = proto::Membership;
 
-proto::GroupRecord complete_move(proto::GroupRecord group) {
-  auto& member_ids = *group.mutable_member_ids();
-  member_ids.erase(std::remove(member_ids.begin(), member_ids.end(), group.leaving_node_id()),
-                   member_ids.end());
-  group.clear_joining_node_id();
-  group.clear_leaving_node_id();
-  return group;
-}
-
 // Returns a move that brings the group's membership closer to its record, if they differ. That
 // follows an abandoned move, a recovery or a restore.
 std::optional<proto::GroupRecord> plan_correction(const proto::ClusterMap& map,
@@ -96,7 +87,7 @@ class ReplicaMover {
     if (response && response->is_complete() && !response->membership().voter_ids().empty()) {
       const std::optional<proto::GroupRecord> updated =
           has_replica_move(group)
-              ? complete_move(group)
+              ? complete_replica_move(group)
               : plan_correction(controller_.get_map(), group, response->membership());
       // After a failure the next step repeats the request.
       std::ignore = co_await controller_.change_map(

@@ -247,4 +247,13 @@ bool has_replica_move(const proto::GroupRecord& group) {
   return group.joining_node_id() != 0 || group.leaving_node_id() != 0;
 }
 
+proto::GroupRecord complete_replica_move(proto::GroupRecord group) {
+  auto& member_ids = *group.mutable_member_ids();
+  member_ids.erase(std::remove(member_ids.begin(), member_ids.end(), group.leaving_node_id()),
+                   member_ids.end());
+  group.clear_joining_node_id();
+  group.clear_leaving_node_id();
+  return group;
+}
+
 }  // namespace quorumfs

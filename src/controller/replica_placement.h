@@ -24,5 +24,7 @@ std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
                                                    const ControllerOptions& options);
 
 bool has_replica_move(const proto::GroupRecord& group);
+// Returns `group` as it is once its move has completed.
+proto::GroupRecord complete_replica_move(proto::GroupRecord group);
 
 }  // namespace quorumfs

@@ -1,0 +1,175 @@
+#include <set>
+
+#include "cluster/map_records.h"
+#include "controller/bootstrap.h"
+#include "controller/methods.h"
+#include "support/result_assertions.h"
+#include "support/seeds.h"
+#include "support/simulated_cluster.h"
+
+namespace quorumfs {
+namespace {
+
+class ControllerTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static SimulatedCluster::Options get_options() {
+    SimulatedCluster::Options options;
+    options.node.controller.dead_timeout = 10s;
+    return options;
+  }
+
+  ControllerTest() {
+    for (int i = 0; i < cluster_.get_node_count(); ++i) {
+      node_ids_.push_back(cluster_.find_node(i)->get_node_id());
+    }
+    EXPECT_TRUE(wait_until_groups_are_whole());
+  }
+
+  const proto::ClusterMap& get_map() { return *client_->get_cluster_view().get_map(); }
+
+  bool wait_for_state(int index, proto::NodeState state, Duration timeout) {
+    return simulator_.run_until(
+        [&] {
+          const proto::NodeRecord* node = find_node_record(get_map(), node_ids_[index]);
+          return node != nullptr && node->state() == state;
+        },
+        timeout);
+  }
+
+  // Returns the leader's index, or -1.
+  int find_leader(GroupId group_id) {
+    for (int i = 0; i < cluster_.get_node_count(); ++i) {
+      Node* node = cluster_.find_node(i);
+      const auto replica = node ? node->find_group_host()->find_replica(group_id) : nullptr;
+      if (replica && replica->is_leader()) return i;
+    }
+    return -1;
+  }
+
+  // The map and the leader agree on nine voters, which have all caught up.
+  bool is_group_whole(const proto::GroupRecord& group) {
+    const int leader = find_leader(group.group_id());
+    if (leader < 0 || group.member_ids_size() != kVoterCount) return false;
+    const proto::ReplicaStatus status =
+        cluster_.find_node(leader)->find_group_host()->find_replica(group.group_id())->get_status();
+    return status.healthy_voter_ids_size() == kVoterCount &&
+           status.membership().learner_ids().empty() &&
+           std::ranges::is_permutation(status.membership().voter_ids(), group.member_ids());
+  }
+
+  bool wait_until_groups_are_whole() {
+    for (int step = 0; step < 900; ++step) {
+      simulator_.run_for(100ms);
+      const auto is_whole = [this](const auto& group) { return is_group_whole(group); };
+      if (std::ranges::all_of(get_map().groups(), is_whole)) return true;
+    }
+    return false;
+  }
+
+  template <typename Request, typename Response>
+  Result<Response> call_controller(Method<Request, Response> method, Request request = {}) {
+    return simulator_.run_task(
+        host_, group_client_.call(kControllerGroupId, method, request, host_.get_time() + 10s));
+  }
+
+  Simulator simulator_{GetParam()};
+  SimulatedCluster cluster_{simulator_, get_options()};
+  SimulatedHost& host_ = simulator_.get_host("client");
+  std::unique_ptr<Client> client_ = cluster_.connect_client("client");
+  GroupClient group_client_{client_->get_rpc_client(), client_->get_cluster_view()};
+  std::vector<NodeId> node_ids_;
+};
+
+TEST_P(ControllerTest, LossOfTheLeaderMarksOnlyThatNodeDown) {
+  const int leader = find_leader(kControllerGroupId);
+  const uint64_t version = get_map().version();
+  cluster_.crash_node(leader);
+  ASSERT_TRUE(wait_for_state(leader, proto::NODE_STATE_DOWN, 20s));
+  for (const proto::NodeRecord& node : get_map().nodes()) {
+    EXPECT_EQ(node.modified_version() > version, node.node_id() == node_ids_[leader]);
+  }
+}
+
+TEST_P(ControllerTest, RestartChangesTheIncarnation) {
+  const uint64_t incarnation = find_node_record(get_map(), node_ids_[3])->incarnation();
+  cluster_.crash_node(3);
+  ASSERT_TRUE(is_ok(cluster_.start_node(3)));
+  EXPECT_TRUE(simulator_.run_until(
+      [&] { return find_node_record(get_map(), node_ids_[3])->incarnation() != incarnation; },
+      20s));
+}
+
+TEST_P(ControllerTest, EightSuccessiveLossesOfOneGroupAreReplaced) {
+  for (int round = 0; round < 2; ++round) {
+    const proto::GroupRecord group = *get_map().groups().rbegin();
+    std::vector<NodeId> lost_ids(group.member_ids().begin(), group.member_ids().begin() + 4);
+    for (const NodeId node_id : lost_ids) {
+      cluster_.crash_node(std::ranges::find(node_ids_, node_id) - node_ids_.begin());
+    }
+    simulator_.run_for(1s);
+    ASSERT_TRUE(wait_until_groups_are_whole());
+    for (const NodeId node_id : lost_ids) EXPECT_EQ(count_replicas(get_map(), node_id), 0);
+  }
+  EXPECT_TRUE(is_ok(call_controller(kRaiseEpoch)));
+}
+
+TEST_P(ControllerTest, ErasedNodeJoinsAsANewNodeAndReceivesReplicas) {
+  const NodeId old_id = node_ids_[5];
+  cluster_.crash_node(5);
+  cluster_.get_host(5).get_disk().erase_contents();
+  ASSERT_TRUE(is_ok(cluster_.start_node(5)));
+  ASSERT_TRUE(wait_for_state(5, proto::NODE_STATE_DEAD, 20s));
+  node_ids_[5] = cluster_.find_node(5)->get_node_id();
+  ASSERT_TRUE(wait_until_groups_are_whole());
+  EXPECT_EQ(count_replicas(get_map(), old_id), 0);
+  EXPECT_GT(count_replicas(get_map(), node_ids_[5]), 0);
+}
+
+TEST_P(ControllerTest, DrainedLeaderIsRemovedAndCannotRegisterAgain) {
+  const NodeId node_id = node_ids_[find_leader(kControllerGroupId)];
+  proto::RemoveNodeRequest removal;
+  removal.set_node_id(node_id);
+  EXPECT_TRUE(is_error(call_controller(kRemoveNode, removal), ErrorCode::kBusy));
+  proto::DrainNodeRequest drain;
+  drain.set_node_id(node_id);
+  drain.set_is_draining(true);
+  ASSERT_TRUE(is_ok(call_controller(kDrainNode, drain)));
+  ASSERT_TRUE(simulator_.run_until([&] { return count_replicas(get_map(), node_id) == 0; }, 60s));
+  ASSERT_TRUE(is_ok(call_controller(kRemoveNode, removal)));
+  simulator_.run_for(5s);
+  EXPECT_EQ(find_node_record(get_map(), node_id), nullptr);
+  EXPECT_TRUE(wait_until_groups_are_whole());
+}
+
+TEST_P(ControllerTest, ColdStartKeepsTheEpochAndRefusesASecondBootstrap) {
+  const Epoch epoch = get_value(call_controller(kRaiseEpoch)).epoch();
+  std::vector<std::string> addresses;
+  for (const proto::NodeRecord& node : get_map().nodes()) addresses.push_back(node.address());
+  for (int i = 0; i < cluster_.get_node_count(); ++i) cluster_.crash_node(i);
+  for (int i = 0; i < cluster_.get_node_count(); ++i) ASSERT_TRUE(is_ok(cluster_.start_node(i)));
+  EXPECT_GT(get_value(call_controller(kRaiseEpoch)).epoch(), epoch);
+  EXPECT_FALSE(get_value(simulator_.run_task(
+      host_, bootstrap_cluster(client_->get_rpc_client(), addresses, 4, host_.get_time() + 5s))));
+}
+
+TEST_P(ControllerTest, RandomCrashesDuringReplicaMovesConverge) {
+  std::mt19937_64& random = simulator_.get_random_engine();
+  std::set<int> stopped_indexes;
+  for (int step = 0; step < 12; ++step) {
+    const int index = stopped_indexes.size() < 3 ? random() % 18 : *stopped_indexes.begin();
+    if (stopped_indexes.erase(index) > 0) {
+      ASSERT_TRUE(is_ok(cluster_.start_node(index)));
+    } else {
+      cluster_.crash_node(index);
+      stopped_indexes.insert(index);
+    }
+    simulator_.run_for(random() % 8000 * 1ms);
+  }
+  for (const int index : stopped_indexes) ASSERT_TRUE(is_ok(cluster_.start_node(index)));
+  EXPECT_TRUE(wait_until_groups_are_whole());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ControllerTest, testing::ValuesIn(get_test_seeds(2)));
+
+}  // namespace
+}  // namespace quorumfs

@@ -1,0 +1,1 @@
+add_quorumfs_test(node quorumfs_test_support)
