@@ -146,6 +146,20 @@ TEST_F(DiskFaultTest, NothingIsAcknowledgedAfterAnyFailedOperation) {
   }
 }
 
+TEST_F(DiskFaultTest, RangesReportedAfterProcessCrashSurvivePowerLoss) {
+  for (uint32_t i = 0; i < 80; ++i) {
+    get_value(start_node());
+    get_disk().fail_after(i % 8);
+    std::ignore = write(Range{0, 100'000}, get_key(i));
+    get_disk().fail_after(UINT64_MAX);
+    get_value(start_node());
+    const RangeSet ranges = get_durable_ranges(get_key(i));
+    restart_after_power_loss();
+    ASSERT_TRUE(is_ok(run(get_client().read_and_verify(get_key(i), ranges))));
+    wait_for_checkpoint();
+  }
+}
+
 TEST_F(DiskFaultTest, OtherDisksWorkAfterOneFailsReturnsOrIsReplaced) {
   disk_indexes = {0, 1, 2};
   get_value(start_node());

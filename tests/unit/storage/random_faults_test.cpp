@@ -155,13 +155,14 @@ void run_seed(uint64_t seed, bool is_corruption_injected) {
     // A failure stops the disk in the middle of a worker's function, where no crash is simulated.
     const bool is_failure_injected = !has_several_disks && host.get_random_below(2) == 0;
     if (is_failure_injected) cluster.get_disk().fail_after(host.get_random_below(300));
-    cluster.get_disk().set_injected_delay(100us * host.get_random_below(4));
     {
       TaskScope tasks(host);
       tasks.spawn(workload.run_for(1h));
-      for (uint64_t step = host.get_random_below(8); step > 0; --step) {
+      for (uint64_t step = host.get_random_below(16); step > 0; --step) {
+        // A change of the delay reorders disk operations.
+        cluster.get_disk().set_injected_delay(host.get_random_below(3) == 0 ? 2ms : 0ms);
         if (is_corruption_injected) cluster.get_disk().flip_random_bit("storage/fragments");
-        cluster.simulator.run_for(1us * host.get_random_below(5000));
+        cluster.simulator.run_for(1us * host.get_random_below(3000));
       }
     }
     cluster.stop_node();

@@ -144,6 +144,33 @@ TEST_F(WriteReadTest, LateShardDoesNotReviveDeletedBytes) {
   EXPECT_THAT(get_value(run(get_client().list_fragments(1, 10))), ElementsAre(kKey));
 }
 
+TEST_F(WriteReadTest, ReadOverlappingDeletionIsNotReportedAsCorruption) {
+  ASSERT_TRUE(is_ok(write({0, 100'000})));
+  get_disk().set_injected_delay(1s);
+  std::optional<Result<void>> read_result;
+  TaskScope tasks(client_host);
+  tasks.spawn(
+      detail::store_result(get_client().read_and_verify(kKey, RangeSet({0, 10})), read_result));
+  simulator.run_for(100ms);
+  get_disk().set_injected_delay(0s);
+  ASSERT_TRUE(is_ok(run(get_client().delete_fragment(kKey))));
+  run(tasks.join());
+  EXPECT_TRUE(is_error(*read_result, ErrorCode::kRangeMissing));
+  EXPECT_THAT(damaged_segments, IsEmpty());
+}
+
+TEST_F(WriteReadTest, ShardAcknowledgedDuringFileRemovalIsKept) {
+  ASSERT_TRUE(is_ok(write({0, 100'000})));
+  // The deletion is durable after 1 s, and the file is removed after 1.5 s.
+  get_disk().set_injected_delay(1s);
+  get_client().timeout = 1200ms;
+  EXPECT_FALSE(run(get_client().delete_fragment(kKey)));
+  get_disk().set_injected_delay(0s);
+  ASSERT_TRUE(is_ok(write({100'000, 200'000})));
+  wait_for_checkpoint();
+  EXPECT_TRUE(is_ok(read({100'000, 200'000})));
+}
+
 TEST_F(WriteReadTest, DeletionLeavesOnlyDiskStateInIndex) {
   for (uint64_t offset = 0; offset < 50'000; offset += 2500) {
     ASSERT_TRUE(is_ok(write({offset, offset + 2500 - offset % 3})));
