@@ -2,8 +2,14 @@
 
 #include "client/client_components.h"
 #include "common/stripe_geometry.h"
+#include "controller/methods.h"
 
 namespace quorumfs {
+namespace {
+
+constexpr Duration kUsageLifetime = 1s;
+
+}  // namespace
 
 Client::Components::Components(Runtime& runtime, Network& network,
                                std::vector<std::string> seed_addresses,
@@ -47,16 +53,21 @@ Task<bool> Client::wait_for_late_shards(Deadline deadline) {
   return components_->data_path.wait_for_late_shards(deadline);
 }
 
-FileSystemUsage Client::get_usage() const {
-  FileSystemUsage usage;
-  for (const proto::NodeRecord& node : components_->cluster_view.get_map()->nodes()) {
-    if (!node.has_storage_role() || node.state() == proto::NODE_STATE_DEAD) continue;
-    const uint64_t capacity_bytes = node.capacity_bytes() / kShardCount * kDataShardCount;
-    usage.capacity_bytes += capacity_bytes;
-    if (node.is_full() || node.is_draining()) continue;
-    usage.available_bytes += capacity_bytes / 100 * (100 - std::min(node.used_percent(), 100U));
+Task<Result<FileSystemUsage>> Client::get_usage() {
+  Components& client = *components_;
+  const TimePoint now = client.runtime.get_time();
+  if (client.usage && now < client.usage_expiry) co_return *client.usage;
+  const Result<proto::StorageUsage> raw_usage = co_await client.group_client.call(
+      kControllerGroupId, kGetClusterUsage, {},
+      client.usage ? now + kUsageLifetime : client.get_operation_deadline(),
+      {.is_read_only = true});
+  if (raw_usage) {
+    client.usage = {raw_usage->capacity_bytes() / kShardCount * kDataShardCount,
+                    raw_usage->available_bytes() / kShardCount * kDataShardCount};
   }
-  return usage;
+  if (!client.usage) co_return Failure(raw_usage.error());
+  client.usage_expiry = client.runtime.get_time() + kUsageLifetime;
+  co_return *client.usage;
 }
 
 LockManager& Client::get_lock_manager() { return components_->lock_manager; }

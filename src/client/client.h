@@ -93,8 +93,8 @@ class Client {
 
   LockManager& get_lock_manager();
 
-  // Computed from the cluster map, without a request.
-  FileSystemUsage get_usage() const;
+  // A few seconds old, or the last known value while the controller does not answer.
+  Task<Result<FileSystemUsage>> get_usage();
 
   Runtime& get_runtime();
   ClusterView& get_cluster_view();

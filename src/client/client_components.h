@@ -42,6 +42,8 @@ struct Client::Components {
   LockManager lock_manager;
   FileWriter writer;
   FileReader reader;
+  std::optional<FileSystemUsage> usage;
+  TimePoint usage_expiry;
 };
 
 }  // namespace quorumfs

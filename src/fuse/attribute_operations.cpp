@@ -8,18 +8,7 @@
 namespace quorumfs {
 namespace {
 
-constexpr Duration kRecentLookupLifetime = 10ms;
 constexpr uint64_t kUsageBlockBytes = 4096;
-
-// A system call on a path sends lookup and then getattr. While the file is not open, no other call
-// can send getattr, so the lookup's result is from within the same call (O_PATH excepted).
-std::optional<FileAttributes> take_recent_lookup(KernelRequest& request, Node& node) {
-  if (!node.recent_lookup || node.recent_lookup->thread_id != request.get_caller().pid) return {};
-  const std::unique_ptr<Node::RecentLookup> lookup = std::move(node.recent_lookup);
-  const TimePoint now = request.get_context().client.get_runtime().get_time();
-  if (now - lookup->time > kRecentLookupLifetime) return {};
-  return std::move(lookup->attributes);
-}
 
 KernelRequest::Handler handle_getattr(KernelRequest& request, fuse_ino_t node_id, fuse_file_info) {
   MountContext& context = request.get_context();
@@ -60,14 +49,16 @@ KernelRequest::Handler handle_setattr(KernelRequest& request, fuse_ino_t node_id
   co_return reply_with_attributes(request, *node, attributes);
 }
 
-void handle_statfs(fuse_req_t request, fuse_ino_t) {
-  const FileSystemUsage usage = KernelSession::get_context(request).client.get_usage();
+KernelRequest::Handler handle_statfs(KernelRequest& request, fuse_ino_t) {
+  QFS_CO_ASSIGN_OR_RETURN(const FileSystemUsage usage,
+                          co_await request.get_context().client.get_usage());
   struct statvfs status{};
   status.f_bsize = status.f_frsize = kUsageBlockBytes;
   status.f_blocks = usage.capacity_bytes / kUsageBlockBytes;
   status.f_bfree = status.f_bavail = usage.available_bytes / kUsageBlockBytes;
   status.f_namemax = kMaxNameLength;
-  fuse_reply_statfs(request, &status);
+  fuse_reply_statfs(request.get_raw_request(), &status);
+  co_return Result<void>{};
 }
 
 // Nothing would enforce stored ACLs or security labels. The kernel and ls ask for them often, and
@@ -142,7 +133,7 @@ void handle_removexattr(fuse_req_t request, fuse_ino_t node_id, const char* name
 void register_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = dispatch_request<handle_getattr>;
   operations.setattr = dispatch_request<handle_setattr>;
-  operations.statfs = handle_statfs;
+  operations.statfs = dispatch_request<handle_statfs>;
   operations.getxattr = dispatch_request<handle_getxattr>;
   operations.listxattr = dispatch_request<handle_listxattr>;
   operations.setxattr = handle_setxattr;

@@ -6,6 +6,7 @@ namespace {
 // Tools size their buffers by st_blksize. A write of this size is never split by the kernel.
 constexpr blksize_t kPreferredIoBytes = 512 << 10;
 constexpr uint64_t kStatBlockBytes = 512;
+constexpr Duration kRecentLookupLifetime = 10ms;
 
 timespec to_timespec(int64_t time_ns) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
@@ -33,7 +34,7 @@ double get_cache_seconds(MountContext& context, const FileAttributes& attributes
                          TimePoint fetch_time) {
   const TimePoint expiry =
       std::max(attributes.lease_expiry, fetch_time + context.options.attribute_timeout);
-  return std::max(to_seconds(expiry - context.client.get_runtime().get_time()), 0.0);
+  return std::max(to_seconds(expiry - context.get_time()), 0.0);
 }
 
 }  // namespace
@@ -49,10 +50,12 @@ fuse_entry_param make_entry_parameters(MountContext& context, const FileAttribut
 
 Result<void> reply_with_entry(KernelRequest& request, const FileAttributes& attributes) {
   MountContext& context = request.get_context();
-  const fuse_entry_param entry =
-      make_entry_parameters(context, attributes, context.client.get_runtime().get_time());
+  return send_entry(request, make_entry_parameters(context, attributes, context.get_time()));
+}
+
+Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry) {
   if (fuse_reply_entry(request.get_raw_request(), &entry) != 0) {
-    context.nodes.remove_references(entry.ino, 1);
+    request.get_context().nodes.remove_references(entry.ino, 1);
   }
   return {};
 }
@@ -63,8 +66,24 @@ Result<void> reply_with_attributes(KernelRequest& request, Node& node,
   node.mode = attributes.mode;
   const struct stat status = to_stat(attributes);
   fuse_reply_attr(request.get_raw_request(), &status,
-                  get_cache_seconds(context, attributes, context.client.get_runtime().get_time()));
+                  get_cache_seconds(context, attributes, context.get_time()));
   return {};
+}
+
+void remember_lookup(const KernelRequest& request, Node& node, const FileAttributes& attributes) {
+  const MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  // A thread outside the mount's PID namespace has id 0. With a timeout, no getattr follows.
+  if (thread_id == 0 || attributes.is_directory() || context.options.attribute_timeout > 0s) return;
+  node.recent_lookup =
+      std::make_unique<Node::RecentLookup>(thread_id, context.get_time(), attributes);
+}
+
+std::optional<FileAttributes> take_recent_lookup(const KernelRequest& request, Node& node) {
+  if (!node.recent_lookup || node.recent_lookup->thread_id != request.get_caller().pid) return {};
+  const std::unique_ptr<Node::RecentLookup> lookup = std::move(node.recent_lookup);
+  if (request.get_context().get_time() - lookup->time > kRecentLookupLifetime) return {};
+  return std::move(lookup->attributes);
 }
 
 InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode) {

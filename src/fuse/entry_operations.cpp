@@ -17,16 +17,11 @@ KernelRequest::Handler handle_lookup(KernelRequest& request, fuse_ino_t parent, 
     co_await wait_for_buffered_writes(*node);
     QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.look_up_entry(directory_id, name));
   }
-  const pid_t thread_id = request.get_caller().pid;
-  QFS_CO_RETURN_IF_ERROR(reply_with_entry(request, attributes));
-
-  node = context.nodes.find_node(attributes.handle);
-  // A thread outside the mount's PID namespace has id 0.
-  if (node && node->open_count == 0 && !attributes.is_directory() && thread_id != 0) {
-    node->recent_lookup = std::make_unique<Node::RecentLookup>(
-        thread_id, context.client.get_runtime().get_time(), std::move(attributes));
-  }
-  co_return Result<void>{};
+  const fuse_entry_param entry = make_entry_parameters(context, attributes, context.get_time());
+  node = context.nodes.get_node(entry.ino);
+  node->recent_lookup.reset();
+  if (node->open_count == 0) remember_lookup(request, *node, attributes);
+  co_return send_entry(request, entry);
 }
 
 void handle_forget(fuse_req_t request, fuse_ino_t node_id, uint64_t count) {

@@ -27,7 +27,7 @@ bool has_fatal_signal(pid_t thread_id) {
 void log_failure(MountContext& context, const Error& error) {
   const int errno_value = get_errno(error.code);
   if (errno_value != EIO && errno_value != ETIMEDOUT && errno_value != EPROTO) return;
-  const TimePoint now = context.client.get_runtime().get_time();
+  const TimePoint now = context.get_time();
   if (now < context.next_error_log_time) return;
   context.next_error_log_time = now + 1s;
   QFS_LOG_WARNING("a request failed with {}", format_error(error));

@@ -27,6 +27,8 @@ struct OpenDirectory {
 struct MountContext {
   MountContext(EventLoop& loop, Client& mount_client, MountOptions mount_options);
 
+  TimePoint get_time() const { return client.get_runtime().get_time(); }
+
   Client& client;
   const MountOptions options;
   prometheus::Counter& request_counter;

@@ -14,7 +14,7 @@ namespace quorumfs {
 // One generation of an inode that the kernel knows. A new generation gets a new node id, because
 // the kernel would otherwise turn the old handles' errors into EIO.
 struct Node {
-  // The result of a lookup, kept for the getattr that follows it in the same system call.
+  // The result of a lookup or create, kept for the getattr that follows it in the same system call.
   struct RecentLookup {
     pid_t thread_id = 0;
     TimePoint time;

@@ -111,9 +111,10 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                           co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
                                                        name, mode, file.flags));
-  const fuse_entry_param entry =
-      make_entry_parameters(context, attributes, context.client.get_runtime().get_time());
-  add_open_file(context, context.nodes.get_node(entry.ino), file);
+  const fuse_entry_param entry = make_entry_parameters(context, attributes, context.get_time());
+  const std::shared_ptr<Node> node = context.nodes.get_node(entry.ino);
+  add_open_file(context, node, file);
+  remember_lookup(request, *node, attributes);
   if (fuse_reply_create(request.get_raw_request(), &entry, &file) != 0) {
     remove_open_file(context, file.fh);
     context.nodes.remove_references(entry.ino, 1);

@@ -14,6 +14,7 @@
 #include "config/text_file.h"
 #include "fuse/mount.h"
 #include "fuse/mount_point.h"
+#include "node/metrics_endpoint.h"
 
 namespace quorumfs {
 namespace {
@@ -51,6 +52,8 @@ class MountCommand final : public Command {
     app.add_flag("-f,--foreground", is_foreground_, "Run until unmounted, instead of returning");
     app.add_option("--pid-file", pid_path_, "Holds the mount's process id while it runs");
     app.add_option("--log-file", log_path_, "Append the log to this file");
+    app.add_option("--metrics-address", metrics_address_,
+                   "host:port of the Prometheus endpoint, instead of the configured one");
     app.add_option("--timeout", connect_timeout_seconds_, "Seconds to wait for the cluster")
         ->check(CLI::Range(0.0, 86400.0))
         ->capture_default_str();
@@ -80,6 +83,9 @@ class MountCommand final : public Command {
     EventLoop loop;
     QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
                          create_configured_network(loop, loop.get_network(), config));
+    QFS_ASSIGN_OR_RETURN(const std::shared_ptr<void> metrics_endpoint,
+                         start_metrics_endpoint(loop.get_metrics(),
+                                                metrics_address_.value_or(config.metrics_address)));
     Client client(loop, *network, config.seeds, config.options);
     QFS_RETURN_IF_ERROR(
         loop.run_task(client.connect(loop.get_time() + from_seconds(connect_timeout_seconds_))));
@@ -148,6 +154,7 @@ class MountCommand final : public Command {
   bool is_foreground_ = false;
   std::string pid_path_;
   std::string log_path_;
+  std::optional<std::string> metrics_address_;
   double connect_timeout_seconds_ = 15;
   int ready_descriptor_ = -1;
   bool has_pid_file_ = false;
