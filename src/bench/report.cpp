@@ -111,9 +111,9 @@ std::optional<double> PhaseSummary::get_server_cpu_us_per_write() const {
   return divide_by_write_count(*this, entry->second);
 }
 
-std::vector<PhaseSummary> summarize_phases(const Report& report) {
+std::vector<PhaseSummary> summarize_phases(const Report& report, const std::vector<Phase>& phases) {
   std::vector<PhaseSummary> summaries;
-  for (const Phase& phase : report.phases) {
+  for (const Phase& phase : phases) {
     auto summary = std::ranges::find(summaries, phase.name, &PhaseSummary::name);
     if (summary == summaries.end()) summary = summaries.insert(summary, {.name = phase.name});
     summary->duration_seconds += phase.end_second - static_cast<double>(phase.begin_second);

@@ -97,7 +97,11 @@ struct PhaseSummary {
   std::optional<double> get_server_cpu_us_per_write() const;
 };
 
-std::vector<PhaseSummary> summarize_phases(const Report& report);
+// Returns one summary per name, in order of first appearance.
+std::vector<PhaseSummary> summarize_phases(const Report& report, const std::vector<Phase>& phases);
+inline std::vector<PhaseSummary> summarize_phases(const Report& report) {
+  return summarize_phases(report, report.phases);
+}
 
 std::string format_report_as_json(const Report& report);
 // Errors: kInvalidArgument, kUnsupportedVersion.

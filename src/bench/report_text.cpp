@@ -7,6 +7,9 @@
 namespace quorumfs::bench {
 namespace {
 
+constexpr double kMinTrendSeconds = 30;
+constexpr uint64_t kTrendRowCount = 10;
+
 double to_milliseconds(uint64_t microseconds) { return static_cast<double>(microseconds) / 1e3; }
 double to_megabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e6; }
 
@@ -75,6 +78,33 @@ std::string format_ratios(const PhaseSummary& summary, const PhaseSummary& refer
   return text;
 }
 
+// Shows how a long run developed: each row summarizes a tenth of it.
+std::string format_trend(const Report& report) {
+  if (report.phases.size() != 1 || report.phases.front().end_second < kMinTrendSeconds) return "";
+  const auto end_second = static_cast<uint64_t>(report.phases.front().end_second);
+  std::vector<Phase> parts;
+  for (uint64_t i = 0; i < kTrendRowCount; ++i) {
+    const uint64_t part_end = end_second * (i + 1) / kTrendRowCount;
+    parts.push_back(
+        {std::to_string(part_end), end_second * i / kTrendRowCount, static_cast<double>(part_end)});
+  }
+  std::map<std::string, double> columns = summarize_phases(report).front().cluster_values;
+  columns.erase(kServerCpuSeconds);
+  std::string text = "\nuntil s  writes/s  p99 ms  client MB";
+  for (const auto& column : columns) text += "  " + column.first;
+  for (PhaseSummary& part : summarize_phases(report, parts)) {
+    const Histogram& latency = part.total.operations["write"].latency;
+    text += fmt::format("\n{:>7}{:>10.0f}{:>8.1f}{:>11.0f}", part.name,
+                        static_cast<double>(latency.get_count()) / part.duration_seconds,
+                        to_milliseconds(latency.get_quantile_us(0.99)),
+                        to_megabytes(part.total.client_memory_bytes));
+    for (const auto& column : columns) {
+      text += fmt::format("  {:>{}.0f}", part.cluster_values[column.first], column.first.size());
+    }
+  }
+  return text + "\n";
+}
+
 std::string format_verification(const Verification& verification) {
   std::string text = fmt::format(
       "Verified {} files ({:.1f} MB), {} absent files and {} refused writes: {} failures\n",
@@ -96,7 +126,7 @@ std::string format_report_as_text(const Report& report) {
     if (&summary != &summaries.front()) text += format_ratios(summary, summaries.front());
     text += format_resource_usage(summary);
   }
-  text += "\n";
+  text += format_trend(report) + "\n";
   for (const auto& [name, count] : report.counters) text += fmt::format("{}: {}\n", name, count);
   return text + format_verification(report.verification);
 }
