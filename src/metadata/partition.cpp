@@ -94,6 +94,7 @@ std::string Partition::apply_partition_command(const Command& command) {
       return encode_success(tables.get_statistics());
     case Command::kFenceEpoch:
       fence_earlier_epochs(tables.header, command.fence_epoch());
+      segment_table_.raise_epoch(command.fence_epoch());
       return encode_empty_success();
     case Command::kSwapExtents:
       return encode_result(swap_extents(tables, command.swap_extents()));

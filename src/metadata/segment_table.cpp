@@ -40,6 +40,14 @@ std::string SegmentTable::apply_command(std::string_view bytes, const ApplyConte
   return response.SerializeAsString();
 }
 
+void SegmentTable::raise_epoch(Epoch epoch) {
+  proto::SegmentTableHeader header = get_header();
+  if (epoch <= header.epoch()) return;
+  header.set_epoch(epoch);
+  header.set_next_counter(0);
+  store_.put_record(encode_key(kHeaderTag), header);
+}
+
 void SegmentTable::set_pending_observer(std::function<void(SegmentId)> observer) {
   pending_observer_ = std::move(observer);
 }
@@ -122,11 +130,8 @@ std::vector<SegmentId> SegmentTable::list_index(const std::string& prefix, Segme
 }
 
 SegmentId SegmentTable::open_segment(const proto::OpenSegmentRequest& request, uint64_t log_index) {
+  raise_epoch(request.min_epoch());
   proto::SegmentTableHeader header = get_header();
-  if (request.min_epoch() > header.epoch()) {
-    header.set_epoch(request.min_epoch());
-    header.set_next_counter(0);
-  }
   if (header.next_counter() >= kMaxSegmentCounter) return 0;
   const SegmentId segment_id =
       make_segment_id(partition_id_, header.epoch(), header.next_counter());

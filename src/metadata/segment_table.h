@@ -30,6 +30,9 @@ class SegmentTable final : public StateMachine {
 
   std::string apply_command(std::string_view command, const ApplyContext& context) override;
 
+  // Part of applying a command: makes every later id have `epoch` or a higher one.
+  void raise_epoch(Epoch epoch);
+
   // `observer` is called from apply_command() when a segment is opened or reported as damaged.
   void set_pending_observer(std::function<void(SegmentId)> observer);
 
