@@ -70,11 +70,11 @@ void GroupHost::State::register_handlers(RpcServer& rpc_server) {
   rpc_server.register_handler(kImportGroup, [this](auto request, RequestContext) {
     return replicas.import_records(std::move(request));
   });
-  rpc_server.register_handler(
-      kRecoverGroup, [this](auto request, RequestContext) -> Task<Result<proto::Empty>> {
-        QFS_CO_RETURN_IF_ERROR(co_await replicas.recover_group(request.group_id()));
-        co_return proto::Empty();
-      });
+  rpc_server.register_handler(kRecoverGroup,
+                              [this](auto request, RequestContext) -> Task<Result<proto::Empty>> {
+                                QFS_CO_RETURN_IF_ERROR(co_await replicas.recover_group(request));
+                                co_return proto::Empty();
+                              });
 }
 
 Task<Result<proto::Empty>> GroupHost::State::deliver_batch(proto::RaftBatch batch) {
@@ -162,10 +162,16 @@ GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcSer
                                      std::move(state_machine_factory))) {
   state_->register_handlers(rpc_server);
   register_handler<StateMachine>(
-      kReplaceVoter, Routing::kLeader,
+      kReplaceVoter, Routing::kLeaderEvenIfSuspended,
       [this](Replica& replica, StateMachine&, auto request, RequestContext context) {
         return replace_voter(static_cast<RaftReplica&>(replica), state_->environment,
                              std::move(request), context.deadline);
+      });
+  register_handler<StateMachine>(
+      kPauseProposals, Routing::kLeader,
+      [](Replica& replica, StateMachine&, auto request, RequestContext context) {
+        return static_cast<RaftReplica&>(replica).pause_proposals(1ms * request.duration_ms(),
+                                                                  context.deadline);
       });
 }
 
@@ -217,6 +223,7 @@ Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& co
   if (routing == Routing::kAnyReplica) co_return Route{std::move(replica)};
   QFS_CO_ASSIGN_OR_RETURN(const NodeId leader_id,
                           co_await replica->wait_for_leader(context.deadline));
+  if (routing == Routing::kLeader) QFS_CO_RETURN_IF_ERROR(replica->check_not_suspended());
   if (leader_id == state_->environment.node_id) co_return Route{std::move(replica)};
   std::optional<Peer> leader = state_->environment.cluster_view.find_peer(leader_id);
   if (header.is_forwarded || !leader) {

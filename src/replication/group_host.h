@@ -14,12 +14,14 @@
 
 namespace quorumfs {
 
-// Where a group handler runs. With kLeader, a follower forwards the whole request.
-enum class Routing { kAnyReplica, kLeader };
+// Where a group handler runs. For the leader, a follower forwards the whole request.
+enum class Routing { kAnyReplica, kLeader, kLeaderEvenIfSuspended };
 
 // All replicas of one node, with their shared journal and store in the directory "replication" of
 // `disk`. It follows the cluster map: it starts an empty replica of each group whose member_ids
 // name this node, and deletes the replica of each group whose member_ids do not.
+// While the map suspends the partitions, they replicate and change members, but refuse proposals
+// and read barriers, and run no leader tasks.
 // Call RpcServer::stop() before destroying it.
 class GroupHost {
  public:

@@ -16,6 +16,9 @@ inline constexpr Method<proto::GetReplicaStatusesRequest, proto::GetReplicaStatu
 // response has `is_complete`.
 inline constexpr Method<proto::ReplaceVoterRequest, proto::ReplaceVoterResponse> kReplaceVoter{
     301, "replace_voter", Access::kNode};
+// Addressed to a group through GroupClient.
+inline constexpr Method<proto::PauseProposalsRequest, proto::PauseProposalsResponse>
+    kPauseProposals{305, "pause_proposals", Access::kNode};
 
 // Addressed to a node that the cluster map names as a member of the group. After an import or a
 // recovery, kReplaceVoter promotes each of the other members.

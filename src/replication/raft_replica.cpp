@@ -201,7 +201,7 @@ void RaftReplica::update_leadership() {
     announced_leader_ = current_leader;
     leader_changed_.notify_all();
   }
-  if (is_leader() && (leader == nullptr || leadership_term_ != get_term())) {
+  if (is_leader() && (leader == nullptr || leadership_term_ != get_term() || is_suspended())) {
     QFS_LOG_INFO("group_id={}: no longer the leader of term={}", get_group_id(), leadership_term_);
     leadership_term_ = 0;
     environment_.batcher.adjust_leader_count(-1);
@@ -209,7 +209,7 @@ void RaftReplica::update_leadership() {
     state_machine_->handle_leadership_lost();
   }
   if (!is_leader() && leader != nullptr && applied_index_ >= leader->get_first_index() &&
-      !is_stopped()) {
+      !is_stopped() && !is_suspended()) {
     QFS_LOG_INFO("group_id={}: the leader of term={}", get_group_id(), get_term());
     leadership_term_ = get_term();
     environment_.batcher.adjust_leader_count(1);

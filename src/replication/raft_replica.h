@@ -53,9 +53,16 @@ class RaftReplica final : public Replica {
   void handle_message(NodeId sender_id, const proto::RaftMessage& message);
   // Like propose(), but fails with kNotLeader instead of forwarding.
   Task<Result<std::string>> propose_as_leader(Buffer command, Deadline deadline, Priority priority);
-  // Returns the leader's id, which is this node's only if is_leader(). Waits a short time for one.
+  // Returns the leader's id, which is this node's only if is_leader() or the group is suspended.
+  // Waits a short time for one.
   // Errors: kUnavailable.
   Task<Result<NodeId>> wait_for_leader(Deadline deadline);
+  // Like wait_for_read_barrier(), but also in a suspended group.
+  Task<Result<void>> wait_for_read_index(Deadline deadline);
+  // See kPauseProposals.
+  Task<Result<proto::PauseProposalsResponse>> pause_proposals(Duration duration, Deadline deadline);
+  // Errors: kUnavailable if the cluster map suspends this group.
+  Result<void> check_not_suspended() const;
   // True if this replica does not lead, and has answered the proposals that it appended.
   bool has_handed_over() const {
     return consensus_.get_leader() == nullptr && pending_proposals_.empty();
@@ -94,6 +101,8 @@ class RaftReplica final : public Replica {
   Deadline get_leader_wait_deadline(Deadline deadline) const;
   Task<Result<std::string>> forward_proposal(Buffer command, Deadline deadline, Priority priority);
   Task<void> wait_for_leader_change(uint64_t term);
+  Task<Result<void>> wait_until_applied(uint64_t index, Deadline deadline);
+  bool is_suspended() const;
   bool is_overloaded() const;
   void complete_proposal(Result<std::string> result);
   void abandon_proposals(std::string_view reason);
@@ -131,6 +140,7 @@ class RaftReplica final : public Replica {
   std::tuple<uint64_t, NodeId, bool> announced_leader_;
   // Ordered by position.
   IntrusiveList<PendingProposal> pending_proposals_;
+  TimePoint pause_end_time_;
   Semaphore background_slots_;
   uint32_t background_proposal_count_ = 0;
   prometheus::Counter& proposal_counter_;

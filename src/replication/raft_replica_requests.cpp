@@ -10,6 +10,7 @@ namespace {
 // Covers an election. The caller then tries another replica, in case this one is cut off.
 constexpr Duration kMaxLeaderWait = 500ms;
 constexpr Duration kMaxReadWait = 2s;
+constexpr Duration kMaxPause = 500ms;
 // How long a forwarded proposal still waits for a leader that has been replaced.
 constexpr Duration kForwardingGracePeriod = 10ms;
 constexpr uint64_t kMaxPendingProposalBytes = 4 * kMaxCommandBytes;
@@ -29,6 +30,17 @@ Failure RaftReplica::make_unavailable_error() const {
                     is_stopped() ? "has stopped its replica" : "reaches no leader with a quorum");
 }
 
+bool RaftReplica::is_suspended() const {
+  return get_group_id() != kControllerGroupId &&
+         environment_.cluster_view.get_map()->are_partitions_suspended();
+}
+
+Result<void> RaftReplica::check_not_suspended() const {
+  if (!is_suspended()) return {};
+  return make_error(ErrorCode::kUnavailable, "group_id={} is suspended for a metadata restore",
+                    get_group_id());
+}
+
 // Leaves time for the refusal to reach the caller, so that it knows that nothing was applied.
 Deadline RaftReplica::get_leader_wait_deadline(Deadline deadline) const {
   const TimePoint now = runtime_.get_time();
@@ -39,7 +51,8 @@ Task<Result<NodeId>> RaftReplica::wait_for_leader(Deadline deadline) {
   const Deadline wait_deadline = get_leader_wait_deadline(deadline);
   while (!is_stopped()) {
     const NodeId leader_id = get_leader_id();
-    if (leader_id == environment_.node_id ? is_leader() : leader_id != 0) co_return leader_id;
+    const bool is_ready = leader_id != environment_.node_id || is_leader() || is_suspended();
+    if (leader_id != 0 && is_ready) co_return leader_id;
     if (!co_await leader_changed_.wait(wait_deadline)) break;
   }
   co_return make_unavailable_error();
@@ -84,12 +97,17 @@ Task<Result<std::string>> RaftReplica::propose_as_leader(Buffer command, Deadlin
   if (is_background && background_proposal_count_ <= kMaxWaitingBackgroundProposals) {
     background_slot = co_await background_slots_.acquire(1, get_leader_wait_deadline(deadline));
   }
-  while (!is_stopped() && consensus_.get_leader() != nullptr &&
-         consensus_.get_leader()->is_transferring()) {
-    if (!co_await leader_changed_.wait(get_leader_wait_deadline(deadline))) {
+  while (!is_stopped() && consensus_.get_leader() != nullptr) {
+    const bool is_paused = runtime_.get_time() < pause_end_time_;
+    if (!is_paused && !consensus_.get_leader()->is_transferring()) break;
+    const Deadline wait_deadline = get_leader_wait_deadline(deadline);
+    if (is_paused && pause_end_time_ <= wait_deadline) {
+      co_await leader_changed_.wait(pause_end_time_);
+    } else if (!co_await leader_changed_.wait(wait_deadline)) {
       co_return make_unavailable_error();
     }
   }
+  QFS_CO_RETURN_IF_ERROR(check_not_suspended());
   if (is_stopped() || consensus_.get_leader() == nullptr) {
     co_return make_error(ErrorCode::kNotLeader, "node_id={:016x} does not lead group_id={}",
                          environment_.node_id, get_group_id());
@@ -170,7 +188,32 @@ Task<Result<std::string>> RaftReplica::forward_proposal(Buffer command, Deadline
   co_return Failure(std::move(error));
 }
 
+Task<Result<proto::PauseProposalsResponse>> RaftReplica::pause_proposals(Duration duration,
+                                                                         Deadline deadline) {
+  if (duration > kMaxPause) {
+    co_return make_error(ErrorCode::kInvalidArgument, "duration_ms={} exceeds the limit of {}",
+                         duration / 1ms, kMaxPause / 1ms);
+  }
+  if (duration > 0s) {
+    pause_end_time_ = runtime_.get_time() + duration;
+    const uint64_t last_index = consensus_.get_log().get_last_index();
+    QFS_CO_RETURN_IF_ERROR(co_await wait_until_applied(last_index, pause_end_time_));
+  } else {
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_read_barrier(deadline));
+    pause_end_time_ = {};
+    leader_changed_.notify_all();
+  }
+  proto::PauseProposalsResponse response;
+  response.set_last_index(consensus_.get_commit_index());
+  co_return response;
+}
+
 Task<Result<void>> RaftReplica::wait_for_read_barrier(Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(check_not_suspended());
+  co_return co_await wait_for_read_index(deadline);
+}
+
+Task<Result<void>> RaftReplica::wait_for_read_index(Deadline deadline) {
   if (is_stopped()) co_return make_unavailable_error();
   // Bounds the wait of a caller without a deadline, and the number of waiters.
   deadline = std::min(deadline, runtime_.get_time() + kMaxReadWait);
@@ -178,8 +221,11 @@ Task<Result<void>> RaftReplica::wait_for_read_barrier(Deadline deadline) {
   while (!is_stopped() && consensus_.get_confirmed_read().read_id < read_id) {
     if (!co_await read_progressed_.wait(deadline)) co_return make_unavailable_error();
   }
-  const uint64_t read_index = consensus_.get_confirmed_read().index;
-  while (!is_stopped() && applied_index_ < read_index) {
+  co_return co_await wait_until_applied(consensus_.get_confirmed_read().index, deadline);
+}
+
+Task<Result<void>> RaftReplica::wait_until_applied(uint64_t index, Deadline deadline) {
+  while (!is_stopped() && applied_index_ < index) {
     if (!co_await read_progressed_.wait(deadline)) co_return make_unavailable_error();
   }
   if (is_stopped()) co_return make_unavailable_error();

@@ -17,6 +17,16 @@ proto::RaftState make_initial_state(raft::Membership membership, uint64_t base_i
   return state;
 }
 
+// Appends `command`, unless it is empty, and commits the whole log.
+void commit_first_command(const std::string& command, proto::RaftState& state) {
+  if (!command.empty()) {
+    raft::encode_entry({state.term(), raft::EntryKind::kCommand, Buffer::copy_from(command)},
+                       *state.mutable_entries());
+  }
+  // DurableState limits it to the last index.
+  state.set_commit_index(UINT64_MAX);
+}
+
 }  // namespace
 
 ReplicaSet::ReplicaSet(ReplicaEnvironment& environment)
@@ -138,6 +148,8 @@ Task<void> ReplicaSet::follow_cluster_map() {
     for (const proto::GroupRecord& group : map->groups()) {
       const bool is_member = std::ranges::count(group.member_ids(), environment_.node_id) > 0;
       const auto found = replicas_.find(group.group_id());
+      // The map may have suspended or resumed the group.
+      if (found != replicas_.end()) found->second->update_consensus();
       if (found == replicas_.end()) {
         if (is_member) start_empty_replica(group.group_id(), 0);
       } else if (!is_member && map->version() > found->second->get_descriptor().map_version()) {
@@ -224,8 +236,9 @@ Task<Result<proto::ImportGroupResponse>> ReplicaSet::import_records(
   QFS_CO_ASSIGN_OR_RETURN(raft::Membership membership, make_recovery_membership(group_id));
   const uint64_t last_index =
       std::max(request.last_index(), old_replica->get_consensus().get_log().get_last_index());
-  StoredReplica stored = make_stored_replica(group_id, get_next_lineage(*old_replica),
-                                             make_initial_state(membership, last_index + 1));
+  proto::RaftState state = make_initial_state(membership, last_index + 1);
+  commit_first_command(request.first_command(), state);
+  StoredReplica stored = make_stored_replica(group_id, get_next_lineage(*old_replica), state);
   stored.descriptor.set_data_id(std::exchange(current_id, 0));
   QFS_LOG_WARNING("group_id={}: replacing the state with imported records", group_id);
   const auto replica = start_new_replica(std::move(stored), raft::StartMode::kFounding);
@@ -234,7 +247,8 @@ Task<Result<proto::ImportGroupResponse>> ReplicaSet::import_records(
   co_return response;
 }
 
-Task<Result<void>> ReplicaSet::recover_group(GroupId group_id) {
+Task<Result<void>> ReplicaSet::recover_group(proto::RecoverGroupRequest request) {
+  const GroupId group_id = request.group_id();
   QFS_CO_ASSIGN_OR_RETURN(const auto old_replica, get_replica(group_id));
   auto lock = co_await storage_.lock_descriptors();
   const raft::Consensus& consensus = old_replica->get_consensus();
@@ -256,7 +270,7 @@ Task<Result<void>> ReplicaSet::recover_group(GroupId group_id) {
   raft::encode_entry({state.term(), raft::EntryKind::kMembership,
                       Buffer::copy_from(membership.SerializeAsString())},
                      *state.mutable_entries());
-  state.set_commit_index(consensus.get_log().get_last_index() + 1);
+  commit_first_command(request.first_command(), state);
   StoredReplica stored = make_stored_replica(group_id, get_next_lineage(*old_replica), state);
   stored.descriptor.set_data_id(old_descriptor.data_id());
   QFS_LOG_WARNING("group_id={}: recovering as the only voter, with last_index={}", group_id,

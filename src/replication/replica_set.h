@@ -32,7 +32,7 @@ class ReplicaSet {
   Task<Result<void>> found_group(GroupId group_id, std::vector<NodeId> voter_ids,
                                  std::string initial_command);
   Task<Result<proto::ImportGroupResponse>> import_records(proto::ImportGroupRequest request);
-  Task<Result<void>> recover_group(GroupId group_id);
+  Task<Result<void>> recover_group(proto::RecoverGroupRequest request);
 
  private:
   StoredReplica make_stored_replica(GroupId group_id, uint64_t lineage,

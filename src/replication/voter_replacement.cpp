@@ -72,7 +72,7 @@ Task<Result<proto::ReplaceVoterResponse>> replace_voter(RaftReplica& replica,
                          request.added_node_id());
   }
   // A deposed leader must not report its membership.
-  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_index(deadline));
   Runtime& runtime = environment.runtime;
   const Deadline end_time =
       runtime.get_time() + std::min(kMaxWait, (deadline - runtime.get_time()) / 2);

@@ -163,6 +163,30 @@ TEST(AvailabilityTest, ForegroundProposalOvertakesBackgroundAndQueuesAreBounded)
   for (int i = 5; i < 15; ++i) EXPECT_TRUE(is_ok(results[i]));
 }
 
+TEST(AvailabilityTest, PauseHoldsProposalsUntilItIsEndedOrExpires) {
+  ReplicatedCluster cluster;
+  const auto pause = [&](uint32_t duration_ms) {
+    proto::PauseProposalsRequest request;
+    request.set_duration_ms(duration_ms);
+    return cluster.run_on_client(
+        cluster.group_client.call(0, kPauseProposals, request, cluster.get_deadline()));
+  };
+  const NodeId leader_id = cluster.find_leader();
+  Replica& replica = *cluster.get_process(leader_id).group_host.find_replica(0);
+  std::vector<Result<std::string>> results;
+  TaskScope tasks(cluster.get_host(leader_id));
+  const uint64_t last_index = get_value(pause(500)).last_index();
+  tasks.spawn(propose(replica, "a", Priority::kForeground, cluster.get_deadline(), results));
+  cluster.simulator.run_for(100ms);
+  EXPECT_EQ(get_value(pause(0)).last_index(), last_index);
+  cluster.simulator.run_for(10ms);
+  EXPECT_TRUE(is_ok(results.at(0)));
+
+  ASSERT_TRUE(is_ok(pause(100)));
+  EXPECT_TRUE(is_ok(cluster.insert("b")));
+  EXPECT_TRUE(is_error(pause(501), ErrorCode::kInvalidArgument));
+}
+
 TEST(AvailabilityTest, MalformedRequestsAreRefused) {
   ReplicatedCluster cluster;
   EXPECT_TRUE(

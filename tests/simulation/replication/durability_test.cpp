@@ -131,7 +131,7 @@ TEST_F(DurabilityTest, VoterIsNotRemovedIfThatWouldCostTheQuorum) {
 
 TEST_F(DurabilityTest, ImportRestoresExportedSnapshot) {
   cluster_.insert_keys(1000);
-  const Records expected = read_leader_records();
+  Records expected = read_leader_records();
   std::vector<proto::ReadSnapshotResponse> pages;
   proto::ReadSnapshotRequest read_request;
   read_request.set_is_linearizable(true);
@@ -143,7 +143,13 @@ TEST_F(DurabilityTest, ImportRestoresExportedSnapshot) {
   } while (!read_request.start_key().empty());
   ASSERT_GT(pages.size(), 1);
 
+  cluster_.set_suspended(true);
+  proto::KeyValueRecord first_record;
+  first_record.set_key("first");
+  expected.insert({{"key/first", "1002"}, {"padding/1002", ""}});
+  expected.erase("padding/501");
   proto::ImportGroupRequest import_request;
+  import_request.set_first_command(first_record.SerializeAsString());
   for (const proto::ReadSnapshotResponse& page : pages) {
     *import_request.mutable_records() = page.records();
     import_request.set_is_last(page.next_key().empty());
@@ -151,9 +157,13 @@ TEST_F(DurabilityTest, ImportRestoresExportedSnapshot) {
         get_value(cluster_.call_node(4, kImportGroup, import_request)).import_id());
   }
   promote_all_members();
+  EXPECT_TRUE(is_error(cluster_.insert("a"), ErrorCode::kUnavailable));
+  EXPECT_TRUE(is_error(cluster_.look_up("k1"), ErrorCode::kUnavailable));
+  EXPECT_EQ(cluster_.get_process(4).running_leader_task_count, 0);
+  cluster_.set_suspended(false);
   restart_all_nodes();
   expect_records_on_all_members(expected);
-  EXPECT_EQ(get_value(cluster_.insert("a")), "1002");
+  EXPECT_EQ(get_value(cluster_.insert("a")), "1003");
 }
 
 TEST_F(DurabilityTest, GroupWithoutMajorityIsRecoveredFromOneReplica) {

@@ -136,6 +136,15 @@ void ReplicatedCluster::crash_node(NodeId node_id) {
 void ReplicatedCluster::set_members(GroupId group_id, const std::vector<NodeId>& member_ids) {
   cluster_map.mutable_groups(group_id)->mutable_member_ids()->Assign(member_ids.begin(),
                                                                      member_ids.end());
+  publish_map();
+}
+
+void ReplicatedCluster::set_suspended(bool is_suspended) {
+  cluster_map.set_are_partitions_suspended(is_suspended);
+  publish_map();
+}
+
+void ReplicatedCluster::publish_map() {
   cluster_map.set_version(cluster_map.version() + 1);
   client_view.update_map(cluster_map);
   for (auto& [node_id, process] : processes_) process->cluster_view.update_map(cluster_map);

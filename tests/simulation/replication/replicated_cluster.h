@@ -49,6 +49,7 @@ class ReplicatedCluster {
   // Also cuts the power.
   void crash_node(NodeId node_id);
   void set_members(GroupId group_id, const std::vector<NodeId>& member_ids);
+  void set_suspended(bool is_suspended);
   Peer get_peer(NodeId node_id) const { return *client_view.find_peer(node_id); }
 
   // Returns the running leader of the highest term, or 0.
@@ -91,6 +92,8 @@ class ReplicatedCluster {
   proto::ClusterMap cluster_map;
 
  private:
+  void publish_map();
+
   ReplicationOptions options_;
   int inserted_count_ = 0;
   std::map<NodeId, std::unique_ptr<Process>> processes_;
