@@ -87,6 +87,8 @@ struct TlsCallbacks {
       QFS_CHECK(new_context != nullptr);
       SSL_CTX_set_min_proto_version(new_context, TLS1_3_VERSION);
       SSL_CTX_set_ciphersuites(new_context, "TLS_AES_128_GCM_SHA256");
+      // The system may prefer P-384, whose handshake blocks the event loop 25 times as long.
+      SSL_CTX_set1_groups_list(new_context, "X25519");
       SSL_CTX_set_num_tickets(new_context, 0);
       SSL_CTX_set_session_cache_mode(new_context, SSL_SESS_CACHE_OFF);
       SSL_CTX_set_mode(new_context, SSL_MODE_RELEASE_BUFFERS);
