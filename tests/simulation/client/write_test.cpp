@@ -150,15 +150,26 @@ class ShortEpochTest : public ClientFixture {
     options.node.metadata.session_retention = 5s;
     return options;
   }
+
+  void pause_beyond_session_retention(const std::string& host_name) {
+    simulator.get_host(host_name).set_paused(true);
+    simulator.run_for(90s);
+    simulator.get_host(host_name).set_paused(false);
+  }
 };
 
-TEST_F(ShortEpochTest, FirstWriteAfterAPauseBeyondTheSessionRetentionSucceeds) {
+TEST_F(ShortEpochTest, FirstWriteAfterALongPauseSucceeds) {
   ASSERT_TRUE(is_ok(append_text(*first, "a")));
-  simulator.get_host("first").set_paused(true);
-  simulator.run_for(90s);
-  simulator.get_host("first").set_paused(false);
+  pause_beyond_session_retention("first");
   EXPECT_TRUE(is_ok(append_text(*first, "b")));
   EXPECT_EQ(read_text(*second), "ab");
+}
+
+// Unlike a write, a create is sent before the new cluster map arrives.
+TEST_F(ShortEpochTest, CreateWithAnExpiredEpochIsSentAgain) {
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  pause_beyond_session_retention("first");
+  EXPECT_TRUE(is_ok(run(*first, first->create_file(kRootInodeId, "new", CreateMode::kExclusive))));
 }
 
 }  // namespace
