@@ -42,3 +42,18 @@ are covered by parity, and also catch misplaced data.
 instead carries the epoch in which it was first sent. A partition opens the session implicitly if that
 epoch is not below its replicated session watermark, and only drops sessions below the watermark. A
 retry carries the same epoch, so it either finds its result or is refused; it cannot apply twice.
+
+## Measurements on virtual machines
+
+30 one-core storage machines, 9 two-core metadata machines, 4 load generators; 2,400 writes/s.
+
+- **Congestion control: no gain.** The machines default to BBR, and its pacing was suspected of
+  delaying shards. Per-socket Reno, alternated with BBR, gave a write p50 of 10.9 to 17.2 ms against 11.6
+  to 18.4 ms, and a p99 of 39 to 63 ms against 39 to 53 ms (last two pairs of runs, four generators).
+  The system's choice stays.
+- **The tunnel is the cost.** At 2,300 shards/s a storage machine was 93% busy, of which the node
+  process had 22%; the network tunnel and the virtual disk had the rest.
+- **Raft's one-way messages cause pure acknowledgements.** Each direction has its own connection, and a
+  metadata node sent 259,000 empty segments for 375,000 that it received.
+- **Key exchange.** The system's OpenSSL configuration preferred P-384 (874 operations/s against 23,344
+  for X25519), and handshakes took 63% of a 300-client generator's CPU. The group is now fixed.
