@@ -14,6 +14,7 @@ from quorumfs._native import MAX_TRANSFER_BYTES, FileStatus
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
 
+_WRITE_BLOCK_BYTES = 4 << 20
 _LINE_BLOCK_BYTES = 8 << 10
 _ITERATION_BLOCK_BYTES = 1 << 20
 
@@ -105,12 +106,14 @@ class File(io.RawIOBase):
         return self._iterate_lines(_ITERATION_BLOCK_BYTES)
 
     def write(self, data: ReadableBuffer, /) -> int:
-        """Writes all of `data`. Above MAX_TRANSFER_BYTES it takes several atomic writes."""
+        """Writes all of `data`. That is atomic up to MAX_TRANSFER_BYTES."""
         handle = self._get_writable_handle()
         with memoryview(data) as view:
             byte_count = view.nbytes
-        for start in range(0, byte_count, MAX_TRANSFER_BYTES):
-            block = memoryview(data).cast("B")[start:start + MAX_TRANSFER_BYTES]
+        # Each block has its own deadline, which a small one meets on a slow network too.
+        block_bytes = MAX_TRANSFER_BYTES if byte_count <= MAX_TRANSFER_BYTES else _WRITE_BLOCK_BYTES
+        for start in range(0, byte_count, block_bytes):
+            block = memoryview(data).cast("B")[start:start + block_bytes]
             if self._is_appending:
                 self._position = handle.append(block)
             else:

@@ -44,6 +44,7 @@ Task<Result<Report>> Benchmark::run_scenario(Scenario scenario) {
   co_await stop_load();
   if (timeline_) co_await timeline_->finish();
   co_await collect_files();
+  co_await count_client_events();
   if (result && !options_.skip_verification) co_await verify_files();
   co_await collect_measurements();
   if (!options_.keep_files && report_.verification.failure_count == 0) co_await remove_files();
@@ -188,6 +189,17 @@ Task<void> Benchmark::collect_measurements() {
     co_return;
   });
   for (const Recorder::Increment& increment : increments) increment.add_to(report_);
+}
+
+Task<void> Benchmark::count_client_events() {
+  co_await run_on_all_workers([](Worker& worker) -> Task<void> {
+    for (const auto& [key, value] : worker.loop.get_metrics().get_values()) {
+      if (value > 0 && key.substr(0, key.find('{')).ends_with("_total")) {
+        worker.recorder.add_to_counter(key, static_cast<uint64_t>(value));
+      }
+    }
+    co_return;
+  });
 }
 
 Task<void> Benchmark::collect_files() {

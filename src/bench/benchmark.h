@@ -93,6 +93,7 @@ class Benchmark {
   Task<Result<void>> create_directories();
   Task<void> open_connections();
   Task<void> collect_measurements();
+  Task<void> count_client_events();
   Task<void> verify_files();
   Task<void> remove_files();
   void print_step(std::string_view step) const;

@@ -1,9 +1,9 @@
 #include <filesystem>
 
+#include "cli/files/chunk_writer.h"
 #include "cli/files/local_file.h"
 #include "cli/files/transfer.h"
 #include "client/path_resolution.h"
-#include "client/transient_error.h"
 #include "io/concurrent_loop.h"
 
 namespace quorumfs {
@@ -11,27 +11,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kMaxWriteAttempts = 5;
-
 struct Destination {
   std::string path;
   EntryLocation entry;
 };
 
-// Writing the same bytes to the same offset again is safe, whatever the outcome of an attempt.
-Task<Result<void>> write_chunk(Client& client, FileHandle handle, uint64_t offset, Buffer data) {
-  Runtime& runtime = client.get_runtime();
-  for (int attempt = 1;; ++attempt) {
-    const Result<WriteResult> result = co_await client.write_file(handle, offset, data);
-    if (result) co_return Result<void>{};
-    if (!is_transient_error(result.error()) || attempt == kMaxWriteAttempts) {
-      co_return Failure(result.error());
-    }
-    co_await runtime.sleep_for(runtime.add_jitter(attempt * 200ms));
-  }
-}
+struct Upload : Transfer {
+  using Transfer::Transfer;
+  ChunkWriter writer{client};
+};
 
-Task<Result<void>> copy_contents(Transfer& transfer, LocalFile& source, FileHandle handle) {
+Task<Result<void>> copy_contents(Upload& upload, LocalFile& source, FileHandle handle) {
   // One byte more than a small file has, so that the first read finds its end. The size of a pipe
   // or of a file in /proc is 0 or meaningless, so chunks grow to the full size after the first.
   uint64_t chunk_bytes = std::min<uint64_t>(kTransferChunkBytes, source.get_status().st_size + 1);
@@ -46,15 +36,15 @@ Task<Result<void>> copy_contents(Transfer& transfer, LocalFile& source, FileHand
     std::optional<Semaphore::Permit> lock = co_await source_mutex.acquire();
     if (is_at_end) co_return Result<void>{};
     const uint64_t length = std::exchange(chunk_bytes, kTransferChunkBytes);
-    const auto memory = co_await transfer.memory_limit.acquire(length);
+    const auto memory = co_await upload.memory_limit.acquire(length);
     const auto read_chunk = [&] { return source.read_bytes(length); };
-    QFS_CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await transfer.pool.run_call(read_chunk));
+    QFS_CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await upload.pool.run_call(read_chunk));
     const uint64_t offset = std::exchange(next_offset, next_offset + chunk.size());
     is_at_end = chunk.size() < length;
     lock.reset();
     if (chunk.empty()) co_return Result<void>{};
-    QFS_CO_RETURN_IF_ERROR(co_await write_chunk(transfer.client, handle, offset, chunk));
-    transfer.operation.add_bytes(chunk.size());
+    QFS_CO_RETURN_IF_ERROR(co_await upload.writer.write_chunk(handle, offset, chunk));
+    upload.operation.add_bytes(chunk.size());
     co_return Result<void>{};
   };
   co_await run_concurrently(concurrency, [&](size_t) -> Task<void> {
@@ -71,8 +61,8 @@ std::string make_temporary_name(Client& client) {
 
 // An existing file is replaced by rename, so that a failure leaves it intact. A failure also
 // removes the partial copy, if the cluster allows that.
-Task<Result<void>> store_file(Transfer& transfer, LocalFile& source, const EntryLocation& entry) {
-  Client& client = transfer.client;
+Task<Result<void>> store_file(Upload& upload, LocalFile& source, const EntryLocation& entry) {
+  Client& client = upload.client;
   const mode_t source_mode = source.get_status().st_mode;
   const InodeTemplate inode = make_owned_inode(S_ISREG(source_mode) ? source_mode : 0666);
   std::string name = entry.name;
@@ -82,7 +72,7 @@ Task<Result<void>> store_file(Transfer& transfer, LocalFile& source, const Entry
     file = co_await client.create_file(entry.directory_id, name, CreateMode::kExclusive, inode);
   }
   QFS_CO_RETURN_IF_ERROR(file);
-  Result<void> result = co_await copy_contents(transfer, source, file->handle);
+  Result<void> result = co_await copy_contents(upload, source, file->handle);
   if (result && name != entry.name) {
     result = co_await client.rename_entry(entry.directory_id, name, entry.directory_id, entry.name);
   }
@@ -93,11 +83,11 @@ Task<Result<void>> store_file(Transfer& transfer, LocalFile& source, const Entry
   co_return result;
 }
 
-Task<Result<void>> put_file(Transfer& transfer, std::string source_path, Destination destination) {
+Task<Result<void>> put_file(Upload& upload, std::string source_path, Destination destination) {
   const auto open_source = [&] { return LocalFile::open_for_reading(source_path); };
-  QFS_CO_ASSIGN_OR_RETURN(const auto source, co_await transfer.pool.run_call(open_source));
+  QFS_CO_ASSIGN_OR_RETURN(const auto source, co_await upload.pool.run_call(open_source));
   co_return add_path_to_error(destination.path,
-                              co_await store_file(transfer, *source, destination.entry));
+                              co_await store_file(upload, *source, destination.entry));
 }
 
 Task<Result<void>> store_symlink(Client& client, std::string target, const EntryLocation& entry) {
@@ -113,37 +103,36 @@ Task<Result<void>> store_symlink(Client& client, std::string target, const Entry
   co_return result;
 }
 
-Task<Result<void>> put_leaf(Transfer& transfer, fs::directory_entry source,
-                            Destination destination) {
+Task<Result<void>> put_leaf(Upload& upload, fs::directory_entry source, Destination destination) {
   std::error_code error;
   if (source.is_symlink(error)) {
     const std::string target = fs::read_symlink(source, error);
     if (error) co_return make_system_error(error.value(), "readlink " + source.path().string());
     co_return add_path_to_error(destination.path,
-                                co_await store_symlink(transfer.client, target, destination.entry));
+                                co_await store_symlink(upload.client, target, destination.entry));
   }
   if (!source.is_regular_file(error)) {
     co_return make_error(ErrorCode::kNotSupported, "{} is not a file, directory or symlink",
                          source.path().string());
   }
-  co_return co_await put_file(transfer, source.path(), std::move(destination));
+  co_return co_await put_file(upload, source.path(), std::move(destination));
 }
 
-Task<Result<void>> put_directory(Transfer& transfer, fs::path source, Destination destination);
+Task<Result<void>> put_directory(Upload& upload, fs::path source, Destination destination);
 
-Task<Result<void>> put_entries(Transfer& transfer, fs::path source, std::string path,
+Task<Result<void>> put_entries(Upload& upload, fs::path source, std::string path,
                                InodeId directory_id) {
-  TaskScope scope(transfer.client.get_runtime());
+  TaskScope scope(upload.client.get_runtime());
   std::error_code error;
   for (fs::directory_iterator entry(source, error), end;
-       !error && entry != end && !transfer.operation.is_aborted(); entry.increment(error)) {
+       !error && entry != end && !upload.operation.is_aborted(); entry.increment(error)) {
     const std::string name = entry->path().filename();
     Destination child{join_path(path, name), {directory_id, name}};
     if (std::error_code ignored; !entry->is_symlink(ignored) && entry->is_directory(ignored)) {
-      co_await transfer.operation.start_directory(
-          scope, put_directory(transfer, entry->path(), std::move(child)));
+      co_await upload.operation.start_directory(
+          scope, put_directory(upload, entry->path(), std::move(child)));
     } else {
-      co_await transfer.operation.start_file(scope, put_leaf(transfer, *entry, std::move(child)));
+      co_await upload.operation.start_file(scope, put_leaf(upload, *entry, std::move(child)));
     }
   }
   co_await scope.join();
@@ -151,21 +140,21 @@ Task<Result<void>> put_entries(Transfer& transfer, fs::path source, std::string 
   co_return Result<void>{};
 }
 
-Task<Result<void>> put_directory(Transfer& transfer, fs::path source, Destination destination) {
+Task<Result<void>> put_directory(Upload& upload, fs::path source, Destination destination) {
   std::error_code error;
   const auto permissions = static_cast<uint32_t>(fs::status(source, error).permissions());
   if (error) co_return make_system_error(error.value(), "stat " + source.string());
   const auto& [parent_id, name] = destination.entry;
   Result<FileAttributes> directory =
-      co_await transfer.client.create_directory(parent_id, name, make_owned_inode(permissions));
+      co_await upload.client.create_directory(parent_id, name, make_owned_inode(permissions));
   if (has_error(directory, ErrorCode::kAlreadyExists)) {
-    directory = co_await transfer.client.look_up_entry(parent_id, name);
+    directory = co_await upload.client.look_up_entry(parent_id, name);
   }
   QFS_CO_RETURN_IF_ERROR(add_path_to_error(destination.path, directory));
   if (!directory->is_directory()) {
     co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", destination.path);
   }
-  co_return co_await put_entries(transfer, source, destination.path, directory->handle.inode_id);
+  co_return co_await put_entries(upload, source, destination.path, directory->handle.inode_id);
 }
 
 class PutCommand final : public FileCommand {
@@ -177,27 +166,27 @@ class PutCommand final : public FileCommand {
   }
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
-    Transfer transfer(loop, client, options_);
-    co_return transfer.operation.finish(co_await put_source(transfer));
+    Upload upload(loop, client, options_);
+    co_return upload.operation.finish(co_await put_source(upload));
   }
 
-  Task<Result<void>> put_source(Transfer& transfer) {
+  Task<Result<void>> put_source(Upload& upload) {
     std::error_code ignored;
     const bool is_directory = source_path_ != "-" && fs::is_directory(source_path_, ignored);
     if (is_directory && !options_.is_recursive) {
       co_return make_error(ErrorCode::kIsDirectory, "{} is a directory; use -r", source_path_);
     }
-    Client& client = transfer.client;
+    Client& client = upload.client;
     const std::string path = co_await resolve_destination(client, source_path_, path_);
     if (is_directory) {
       // This also covers the root, which has no parent.
       if (const auto existing = co_await resolve_path(client, path + "/")) {
-        co_return co_await put_entries(transfer, source_path_, path, existing->handle.inode_id);
+        co_return co_await put_entries(upload, source_path_, path, existing->handle.inode_id);
       }
     }
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
-    if (is_directory) co_return co_await put_directory(transfer, source_path_, {path, entry});
-    co_return co_await put_file(transfer, source_path_, {path, entry});
+    if (is_directory) co_return co_await put_directory(upload, source_path_, {path, entry});
+    co_return co_await put_file(upload, source_path_, {path, entry});
   }
 
   std::string source_path_;

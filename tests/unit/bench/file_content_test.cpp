@@ -57,7 +57,7 @@ TEST(DirectorySetTest, DirectoriesFollowZipfsLaw) {
     ++file_counts[path.substr(0, path.rfind('/'))];
   }
   for (int rank = 1; rank <= 4; ++rank) {
-    EXPECT_NEAR(file_counts[directories.get_paths()[rank - 1]], 12'000 / rank, 300);
+    EXPECT_NEAR(file_counts[directories.get_paths()[rank - 1]], 12'000.0 / rank, 300);
   }
 }
 

@@ -53,6 +53,7 @@ TEST(ReportTest, MergeAlignsByStartTime) {
   ASSERT_TRUE(is_ok(merged.merge(get_value(parse_report(format_report_as_json(earlier))))));
 
   std::vector<uint64_t> write_counts;
+  write_counts.reserve(merged.intervals.size());
   for (const Interval& interval : merged.intervals) {
     write_counts.push_back(interval.operations.at("write").latency.get_count());
   }
