@@ -96,8 +96,7 @@ Result<std::vector<JournalBatchHeader>> find_batch_headers(File& file,
           header.position >= header.previous_end_position &&
           header.previous_end_position >= superblock.start_position &&
           header.position - superblock.start_position < superblock.ring_bytes &&
-          header.length >= sizeof header && header.length <= superblock.ring_bytes - offset &&
-          header.first_sequence < kMaxCounter) {
+          header.length >= sizeof header && header.length <= superblock.ring_bytes - offset) {
         headers.push_back(header);
       }
     }
@@ -182,7 +181,7 @@ Result<RecoveredJournal> replay_journal_file(File& file, const JournalReplayHand
     const std::string_view batch = blocks.get_view().substr(0, header.length);
     if (compute_journal_batch_checksum(batch) != header.checksum) continue;
 
-    if (header.first_sequence <= last_sequence) {
+    if (header.first_sequence <= last_sequence || header.first_sequence >= kMaxCounter) {
       return make_error(ErrorCode::kCorruption, "journal record {} follows record {}",
                         header.first_sequence, last_sequence);
     }
