@@ -12,7 +12,7 @@ constexpr uint64_t kUsageBlockBytes = 4096;
 
 KernelRequest::Handler handle_getattr(KernelRequest& request, fuse_ino_t node_id, fuse_file_info) {
   MountContext& context = request.get_context();
-  const std::shared_ptr<Node> node = context.nodes.get_node(node_id);
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   std::optional<FileAttributes> attributes = take_recent_lookup(request, *node);
   if (!attributes) {
     co_await wait_for_buffered_writes(*node);
@@ -41,7 +41,7 @@ KernelRequest::Handler handle_setattr(KernelRequest& request, fuse_ino_t node_id
   if (fields & FUSE_SET_ATTR_MTIME_NOW) changes.mtime_ns = kCurrentTime;
 
   MountContext& context = request.get_context();
-  const std::shared_ptr<Node> node = context.nodes.get_node(node_id);
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   node->recent_lookup.reset();
   co_await wait_for_buffered_writes(*node);
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,

@@ -60,7 +60,7 @@ Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry) {
   return {};
 }
 
-Result<void> reply_with_attributes(KernelRequest& request, Node& node,
+Result<void> reply_with_attributes(KernelRequest& request, MountNode& node,
                                    const FileAttributes& attributes) {
   MountContext& context = request.get_context();
   node.mode = attributes.mode;
@@ -70,18 +70,19 @@ Result<void> reply_with_attributes(KernelRequest& request, Node& node,
   return {};
 }
 
-void remember_lookup(const KernelRequest& request, Node& node, const FileAttributes& attributes) {
+void remember_lookup(const KernelRequest& request, MountNode& node,
+                     const FileAttributes& attributes) {
   const MountContext& context = request.get_context();
   const pid_t thread_id = request.get_caller().pid;
   // A thread outside the mount's PID namespace has id 0. With a timeout, no getattr follows.
   if (thread_id == 0 || attributes.is_directory() || context.options.attribute_timeout > 0s) return;
   node.recent_lookup =
-      std::make_unique<Node::RecentLookup>(thread_id, context.get_time(), attributes);
+      std::make_unique<MountNode::RecentLookup>(thread_id, context.get_time(), attributes);
 }
 
-std::optional<FileAttributes> take_recent_lookup(const KernelRequest& request, Node& node) {
+std::optional<FileAttributes> take_recent_lookup(const KernelRequest& request, MountNode& node) {
   if (!node.recent_lookup || node.recent_lookup->thread_id != request.get_caller().pid) return {};
-  const std::unique_ptr<Node::RecentLookup> lookup = std::move(node.recent_lookup);
+  const std::unique_ptr<MountNode::RecentLookup> lookup = std::move(node.recent_lookup);
   if (request.get_context().get_time() - lookup->time > kRecentLookupLifetime) return {};
   return std::move(lookup->attributes);
 }

@@ -15,14 +15,15 @@ fuse_entry_param make_entry_parameters(MountContext& context, const FileAttribut
 Result<void> reply_with_entry(KernelRequest& request, const FileAttributes& attributes);
 // Sends `entry`, and removes its reference if the kernel does not take it.
 Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry);
-Result<void> reply_with_attributes(KernelRequest& request, Node& node,
+Result<void> reply_with_attributes(KernelRequest& request, MountNode& node,
                                    const FileAttributes& attributes);
 
 // The kernel follows a create, and nearly every lookup of a file, with a getattr in the same system
 // call. These two answer that getattr without a metadata request. Call the first before the reply,
 // and not for the lookup of an open file, whose next getattr may be that of a later fstat(2).
-void remember_lookup(const KernelRequest& request, Node& node, const FileAttributes& attributes);
-std::optional<FileAttributes> take_recent_lookup(const KernelRequest& request, Node& node);
+void remember_lookup(const KernelRequest& request, MountNode& node,
+                     const FileAttributes& attributes);
+std::optional<FileAttributes> take_recent_lookup(const KernelRequest& request, MountNode& node);
 
 InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode);
 

@@ -50,7 +50,7 @@ Task<Result<void>> load_page(Client& client, InodeId directory_id, OpenDirectory
 // Attributes of a file with buffered writes would lack those.
 bool has_usable_attributes(const MountContext& context, const DirectoryEntry& entry) {
   if (!entry.attributes) return false;
-  const std::shared_ptr<Node> node = context.nodes.find_node(entry.attributes->handle);
+  const std::shared_ptr<MountNode> node = context.nodes.find_node(entry.attributes->handle);
   return !node || node->open_count == 0;
 }
 

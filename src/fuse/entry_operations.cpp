@@ -12,7 +12,7 @@ KernelRequest::Handler handle_lookup(KernelRequest& request, fuse_ino_t parent, 
   const InodeId directory_id = context.nodes.get_inode_id(parent);
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
                           co_await context.client.look_up_entry(directory_id, name));
-  std::shared_ptr<Node> node = context.nodes.find_node(attributes.handle);
+  std::shared_ptr<MountNode> node = context.nodes.find_node(attributes.handle);
   if (node && !node->write_buffer.expired()) {
     co_await wait_for_buffered_writes(*node);
     QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.look_up_entry(directory_id, name));
@@ -30,7 +30,8 @@ void handle_forget(fuse_req_t request, fuse_ino_t node_id, uint64_t count) {
 }
 
 void handle_readlink(fuse_req_t request, fuse_ino_t node_id) {
-  const std::shared_ptr<Node> node = KernelSession::get_context(request).nodes.get_node(node_id);
+  const std::shared_ptr<MountNode> node =
+      KernelSession::get_context(request).nodes.get_node(node_id);
   fuse_reply_readlink(request, node->symlink_target.c_str());
 }
 
@@ -68,7 +69,7 @@ KernelRequest::Handler handle_symlink(KernelRequest& request, std::string target
 KernelRequest::Handler handle_link(KernelRequest& request, fuse_ino_t node_id, fuse_ino_t parent,
                                    std::string name) {
   MountContext& context = request.get_context();
-  const std::shared_ptr<Node> node = context.nodes.get_node(node_id);
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   co_await wait_for_buffered_writes(*node);
   QFS_CO_ASSIGN_OR_RETURN(
       const FileAttributes attributes,

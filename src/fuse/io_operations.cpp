@@ -12,7 +12,7 @@ constexpr size_t kMaxCopyBytes = 8 << 20;
 
 Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle, uint64_t offset,
                                     uint64_t length) {
-  const std::shared_ptr<Node> node = context.open_files.at(open_handle).node;
+  const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   co_await wait_for_buffered_writes(*node);
   co_return co_await context.client.read_file(node->handle, offset, length);
 }
@@ -99,7 +99,7 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
     co_return make_error(ErrorCode::kNotSupported, "unsupported fallocate mode {:#x}", flags);
   }
   MountContext& context = request.get_context();
-  const std::shared_ptr<Node> node = context.nodes.get_node(node_id);
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   co_await wait_for_buffered_writes(*node);
   QFS_CO_RETURN_IF_ERROR(
       co_await context.client.allocate_range(node->handle, offset, length,
@@ -110,7 +110,7 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
 
 }  // namespace
 
-Task<void> wait_for_buffered_writes(const Node& node) {
+Task<void> wait_for_buffered_writes(const MountNode& node) {
   if (const std::shared_ptr<WriteBuffer> buffer = node.write_buffer.lock()) {
     (void)co_await buffer->flush_writes();
   }

@@ -78,7 +78,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
                                   bool may_wait) {
   MountContext& context = request.get_context();
   LockManager& locks = context.client.get_lock_manager();
-  const std::shared_ptr<Node> node = context.open_files.at(open_handle).node;
+  const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   const InodeId inode_id = node->handle.inode_id;
   // The next holder must see what this one wrote.
   co_await wait_for_buffered_writes(*node);
@@ -115,7 +115,7 @@ void handle_flock(fuse_req_t request, fuse_ino_t, fuse_file_info* file, int oper
 
 }  // namespace
 
-Task<Result<void>> release_owner_locks(MountContext& context, Node& node, uint64_t owner,
+Task<Result<void>> release_owner_locks(MountContext& context, MountNode& node, uint64_t owner,
                                        bool is_flock) {
   if (node.lock_owners.erase({owner, is_flock}) == 0) co_return Result<void>{};
   co_return co_await context.client.get_lock_manager().set_lock(

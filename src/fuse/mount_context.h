@@ -12,7 +12,7 @@
 namespace quorumfs {
 
 struct OpenFile {
-  std::shared_ptr<Node> node;
+  std::shared_ptr<MountNode> node;
   // Present if this handle's writes are buffered.
   std::shared_ptr<WriteBuffer> write_buffer;
 };
@@ -53,9 +53,9 @@ void register_open_operations(fuse_lowlevel_ops& operations);
 
 // Waits for the node's buffered writes, so that the next operation follows them. Their errors are
 // reported to the handles that wrote them.
-Task<void> wait_for_buffered_writes(const Node& node);
+Task<void> wait_for_buffered_writes(const MountNode& node);
 // Releases every lock of one owner on the node, if it has any.
-Task<Result<void>> release_owner_locks(MountContext& context, Node& node, uint64_t owner,
+Task<Result<void>> release_owner_locks(MountContext& context, MountNode& node, uint64_t owner,
                                        bool is_flock);
 
 }  // namespace quorumfs

@@ -3,16 +3,16 @@
 namespace quorumfs {
 
 NodeTable::NodeTable() {
-  nodes_by_id_[FUSE_ROOT_ID] = std::make_shared<Node>(
-      Node{.node_id = FUSE_ROOT_ID, .handle = {kRootInodeId, 0}, .mode = S_IFDIR});
+  nodes_by_id_[FUSE_ROOT_ID] = std::make_shared<MountNode>(
+      MountNode{.node_id = FUSE_ROOT_ID, .handle = {kRootInodeId, 0}, .mode = S_IFDIR});
 }
 
-std::shared_ptr<Node> NodeTable::add_reference(const FileAttributes& attributes) {
-  std::shared_ptr<Node>& node = nodes_by_handle_[attributes.handle];
+std::shared_ptr<MountNode> NodeTable::add_reference(const FileAttributes& attributes) {
+  std::shared_ptr<MountNode>& node = nodes_by_handle_[attributes.handle];
   if (!node) {
-    node = std::make_shared<Node>(Node{.node_id = next_node_id_++,
-                                       .handle = attributes.handle,
-                                       .symlink_target = attributes.symlink_target});
+    node = std::make_shared<MountNode>(MountNode{.node_id = next_node_id_++,
+                                                 .handle = attributes.handle,
+                                                 .symlink_target = attributes.symlink_target});
     nodes_by_id_[node->node_id] = node;
   }
   ++node->lookup_count;
@@ -23,14 +23,14 @@ std::shared_ptr<Node> NodeTable::add_reference(const FileAttributes& attributes)
 void NodeTable::remove_references(fuse_ino_t node_id, uint64_t count) {
   const auto found = nodes_by_id_.find(node_id);
   if (node_id == FUSE_ROOT_ID || found == nodes_by_id_.end()) return;
-  Node& node = *found->second;
+  MountNode& node = *found->second;
   node.lookup_count -= std::min(count, node.lookup_count);
   if (node.lookup_count > 0) return;
   nodes_by_handle_.erase(node.handle);
   nodes_by_id_.erase(found);
 }
 
-std::shared_ptr<Node> NodeTable::find_node(FileHandle handle) const {
+std::shared_ptr<MountNode> NodeTable::find_node(FileHandle handle) const {
   const auto found = nodes_by_handle_.find(handle);
   return found == nodes_by_handle_.end() ? nullptr : found->second;
 }

@@ -13,7 +13,7 @@ namespace quorumfs {
 
 // One generation of an inode that the kernel knows. A new generation gets a new node id, because
 // the kernel would otherwise turn the old handles' errors into EIO.
-struct Node {
+struct MountNode {
   // The result of a lookup or create, kept for the getattr that follows it in the same system call.
   struct RecentLookup {
     pid_t thread_id = 0;
@@ -41,21 +41,21 @@ class NodeTable {
   NodeTable();
 
   // Counts one more reference of the kernel to the node of `attributes`.
-  std::shared_ptr<Node> add_reference(const FileAttributes& attributes);
+  std::shared_ptr<MountNode> add_reference(const FileAttributes& attributes);
   void remove_references(fuse_ino_t node_id, uint64_t count);
 
   // The kernel names only nodes that it holds references to.
-  std::shared_ptr<Node> get_node(fuse_ino_t node_id) const { return nodes_by_id_.at(node_id); }
+  std::shared_ptr<MountNode> get_node(fuse_ino_t node_id) const { return nodes_by_id_.at(node_id); }
   InodeId get_inode_id(fuse_ino_t node_id) const {
     return nodes_by_id_.at(node_id)->handle.inode_id;
   }
   // Returns null if the kernel does not know `handle`.
-  std::shared_ptr<Node> find_node(FileHandle handle) const;
+  std::shared_ptr<MountNode> find_node(FileHandle handle) const;
 
  private:
   fuse_ino_t next_node_id_ = FUSE_ROOT_ID + 1;
-  absl::flat_hash_map<fuse_ino_t, std::shared_ptr<Node>> nodes_by_id_;
-  absl::flat_hash_map<FileHandle, std::shared_ptr<Node>> nodes_by_handle_;
+  absl::flat_hash_map<fuse_ino_t, std::shared_ptr<MountNode>> nodes_by_id_;
+  absl::flat_hash_map<FileHandle, std::shared_ptr<MountNode>> nodes_by_handle_;
 };
 
 }  // namespace quorumfs

@@ -13,7 +13,8 @@ constexpr int kMaxCreateAttemptCount = 100;
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
 // Sets the fields of `file` for the reply that the caller sends next.
-void add_open_file(MountContext& context, const std::shared_ptr<Node>& node, fuse_file_info& file) {
+void add_open_file(MountContext& context, const std::shared_ptr<MountNode>& node,
+                   fuse_file_info& file) {
   OpenFile open_file{.node = node};
   if (is_writable(file.flags)) context.client.prepare_for_writes();
   if (is_writable(file.flags) && context.options.is_writeback &&
@@ -41,7 +42,7 @@ void remove_open_file(MountContext& context, uint64_t open_handle) {
 Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle handle,
                                               uint32_t mode) {
   MountContext& context = request.get_context();
-  if (const std::shared_ptr<Node> node = context.nodes.find_node(handle)) {
+  if (const std::shared_ptr<MountNode> node = context.nodes.find_node(handle)) {
     co_await wait_for_buffered_writes(*node);
   }
   AttributeChanges changes{.size = 0};
@@ -54,7 +55,7 @@ Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle
 KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
                                    fuse_file_info file) {
   MountContext& context = request.get_context();
-  const std::shared_ptr<Node> node = context.nodes.get_node(node_id);
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   if (file.flags & O_TRUNC) {
     QFS_CO_RETURN_IF_ERROR(co_await truncate_on_open(request, node->handle, node->mode));
   }
@@ -112,7 +113,7 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
                           co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
                                                        name, mode, file.flags));
   const fuse_entry_param entry = make_entry_parameters(context, attributes, context.get_time());
-  const std::shared_ptr<Node> node = context.nodes.get_node(entry.ino);
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(entry.ino);
   add_open_file(context, node, file);
   remember_lookup(request, *node, attributes);
   if (fuse_reply_create(request.get_raw_request(), &entry, &file) != 0) {
