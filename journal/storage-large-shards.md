@@ -51,7 +51,8 @@ average of 55 to 80. Cells are MB/s.
 
 Only the last row is beyond the noise: direct writes give 1.8 times the median throughput, and about 70% of
 the bare round. At 26 KB they cost more server CPU in five of six pairs of runs. The default threshold is
-64 KiB, where the first table puts the crossover; it should be measured again on an idle machine.
+64 KiB, because in the first table direct writes cost less CPU and have a lower p99 from 104 KiB on, although
+not more throughput at that size. It should be measured again on an idle machine.
 
 The target of 90% of the bare round is missed. With one client instead of four, 8 writers reached only about
 330 MB/s with either method, so one client's event loop is the first limit. In a profile of the nodes at

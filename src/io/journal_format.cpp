@@ -19,9 +19,9 @@ constexpr uint64_t kTransferBytes = 1 << 20;
 constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 
 template <typename Value>
-Value load_value(const char* bytes) {
+Value load_value(std::string_view bytes, size_t offset = 0) {
   Value value;
-  std::memcpy(&value, bytes, sizeof value);
+  QFS_CHECK(bytes.copy(reinterpret_cast<char*>(&value), sizeof value, offset) == sizeof value);
   return value;
 }
 
@@ -59,7 +59,7 @@ Result<JournalSuperblock> read_superblock(File& file) {
   QFS_ASSIGN_OR_RETURN(const Buffer blocks, read_blocks(file, 0, kJournalRingOffset));
   std::optional<uint32_t> unknown_version;
   for (uint64_t offset = 0; offset < kJournalRingOffset; offset += kJournalBlockBytes) {
-    const auto superblock = load_value<JournalSuperblock>(blocks.data() + offset);
+    const auto superblock = load_value<JournalSuperblock>(blocks.get_view(), offset);
     if (superblock.magic != kJournalMagic) continue;
     if (superblock.version != kJournalVersion) {
       unknown_version = superblock.version;
@@ -90,7 +90,7 @@ Result<std::vector<JournalBatchHeader>> find_batch_headers(File& file,
     QFS_ASSIGN_OR_RETURN(const Buffer blocks,
                          read_blocks(file, kJournalRingOffset + begin, end - begin));
     for (uint64_t offset = begin; offset < end; offset += kJournalBlockBytes) {
-      const auto header = load_value<JournalBatchHeader>(blocks.data() + (offset - begin));
+      const auto header = load_value<JournalBatchHeader>(blocks.get_view(), offset - begin);
       if (header.journal_id == superblock.journal_id &&
           header.position % superblock.ring_bytes == offset &&
           header.position >= header.previous_end_position &&
@@ -111,11 +111,10 @@ Result<uint64_t> replay_records(std::string_view records, uint64_t sequence,
                                 const JournalReplayHandler& handler) {
   for (; !records.empty(); ++sequence) {
     if (records.size() < sizeof(uint32_t) ||
-        load_value<uint32_t>(records.data()) > records.size() - sizeof(uint32_t)) {
+        load_value<uint32_t>(records) > records.size() - sizeof(uint32_t)) {
       return make_error(ErrorCode::kCorruption, "journal record {} exceeds its batch", sequence);
     }
-    const std::string_view bytes =
-        records.substr(sizeof(uint32_t), load_value<uint32_t>(records.data()));
+    const std::string_view bytes = records.substr(sizeof(uint32_t), load_value<uint32_t>(records));
     records.remove_prefix(sizeof(uint32_t) + bytes.size());
     if (sequence > released_sequence) {
       QFS_RETURN_IF_ERROR(
