@@ -96,12 +96,12 @@ void RaftReplica::handle_message(NodeId sender_id, const proto::RaftMessage& mes
 
 void RaftReplica::advance() {
   if (is_stopped()) return;
-  const uint64_t old_read_id = consensus_.get_confirmed_read().read_id;
   consensus_.set_time(runtime_.get_time());
   consensus_.advance();
   write_journal();
   send_messages();
-  if (consensus_.get_confirmed_read().read_id != old_read_id) read_progressed_.notify_all();
+  const uint64_t read_id = consensus_.get_confirmed_read().read_id;
+  if (std::exchange(announced_read_id_, read_id) != read_id) read_progressed_.notify_all();
   schedule_apply();
   discard_applied_entries();
   update_leadership();
@@ -109,9 +109,8 @@ void RaftReplica::advance() {
     is_fetching_snapshot_ = true;
     tasks_.spawn(replace_state_from_leader());
   }
-  // A timer that fires early only causes another call, so it is not moved for each heartbeat.
   const TimePoint deadline = consensus_.get_next_deadline();
-  if (!timer_.is_scheduled() || deadline < timer_.get_due_time()) {
+  if (!timer_.is_scheduled() || deadline != timer_.get_due_time()) {
     runtime_.schedule_at(timer_, deadline);
   }
 }

@@ -138,6 +138,7 @@ class RaftReplica final : public Replica {
   uint64_t leadership_term_ = 0;
   // The term, the leader and whether it is transferring, as last announced to `leader_changed_`.
   std::tuple<uint64_t, NodeId, bool> announced_leader_;
+  uint64_t announced_read_id_ = 0;
   // Ordered by position.
   IntrusiveList<PendingProposal> pending_proposals_;
   TimePoint pause_end_time_;

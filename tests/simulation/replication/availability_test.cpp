@@ -35,6 +35,17 @@ TEST(AvailabilityTest, FollowerReadSeesEveryAcknowledgedWrite) {
   }
 }
 
+TEST(AvailabilityTest, ReadBarrierInIdleGroupTakesTwoRoundTripsOnEveryReplica) {
+  ReplicatedCluster cluster;
+  cluster.simulator.run_for(1s);
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+    const auto replica = cluster.get_process(node_id).group_host.find_replica(0);
+    const Deadline deadline = cluster.simulator.get_time() + 1ms;
+    EXPECT_TRUE(is_ok(cluster.simulator.run_task(cluster.get_host(node_id),
+                                                 replica->wait_for_read_barrier(deadline))));
+  }
+}
+
 TEST(AvailabilityTest, LeaderRequestIsForwardedAndClientLearnsLeader) {
   ReplicatedCluster cluster;
   const NodeId leader_id = cluster.find_leader();
