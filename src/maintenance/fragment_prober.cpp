@@ -38,7 +38,7 @@ Task<SegmentSnapshot> FragmentProber::probe_segment(proto::SegmentLayout layout)
   }
   for (size_t i = 0; i < fragments.size(); ++i) {
     const NodeId node_id = fragments[i].location.node_id();
-    Result<RangeSet> ranges = co_await futures[i].take_answer(
+    auto ranges = co_await futures[i].take_answer(
         histories_[node_id].has_last_probe_failed ? short_deadline : kNoDeadline);
     if (ranges) fragments[i].ranges = std::move(*ranges);
     fragments[i].is_slow = is_node_slow(node_id);
@@ -56,7 +56,7 @@ bool FragmentProber::is_node_slow(NodeId node_id) const {
          rpc_client_.get_runtime().get_time() < history->second.slow_until;
 }
 
-Task<Result<std::vector<RangeSet>>> FragmentProber::fetch_ranges(
+Task<Result<FragmentProber::Answers>> FragmentProber::fetch_ranges(
     NodeId node_id, std::vector<proto::FragmentId> fragments) {
   const proto::NodeRecord* node = cluster_view_.find_node(node_id);
   if (node == nullptr || node->state() != proto::NODE_STATE_UP) {
@@ -67,15 +67,30 @@ Task<Result<std::vector<RangeSet>>> FragmentProber::fetch_ranges(
   const TimePoint start_time = rpc_client_.get_runtime().get_time();
   const auto response = co_await rpc_client_.call(
       *cluster_view_.find_peer(node_id), kGetDurableRanges, request, start_time + kProbeTimeout);
+  if (has_error(response, ErrorCode::kTooLarge)) {
+    co_return co_await fetch_ranges_in_halves(node_id, std::move(fragments));
+  }
   histories_[node_id].has_last_probe_failed = !response;
   if (!response || rpc_client_.get_runtime().get_time() > start_time + kSlowLatency) {
     report_slow_node(node_id);
   }
   if (!response) co_return Failure(response.error());
-  std::vector<RangeSet> answers;
+  Answers answers;
   for (const proto::RangeList& list : response->ranges()) {
     QFS_CO_ASSIGN_OR_RETURN(answers.emplace_back(), RangeSet::from_proto(list));
   }
+  co_return answers;
+}
+
+Task<Result<FragmentProber::Answers>> FragmentProber::fetch_ranges_in_halves(
+    NodeId node_id, std::vector<proto::FragmentId> fragments) {
+  if (fragments.size() == 1) co_return Answers(1);
+  const auto middle = fragments.begin() + static_cast<ptrdiff_t>(fragments.size() / 2);
+  QFS_CO_ASSIGN_OR_RETURN(Answers answers,
+                          co_await fetch_ranges(node_id, {fragments.begin(), middle}));
+  QFS_CO_ASSIGN_OR_RETURN(const Answers rest,
+                          co_await fetch_ranges(node_id, {middle, fragments.end()}));
+  answers.insert(answers.end(), rest.begin(), rest.end());
   co_return answers;
 }
 

@@ -33,13 +33,17 @@ class FragmentProber {
     TimePoint slow_until;
   };
 
-  Task<Result<std::vector<RangeSet>>> fetch_ranges(NodeId node_id,
-                                                   std::vector<proto::FragmentId> fragments);
+  // A fragment with too many ranges for a response has no answer.
+  using Answers = std::vector<std::optional<RangeSet>>;
+
+  Task<Result<Answers>> fetch_ranges(NodeId node_id, std::vector<proto::FragmentId> fragments);
+  Task<Result<Answers>> fetch_ranges_in_halves(NodeId node_id,
+                                               std::vector<proto::FragmentId> fragments);
 
   RpcClient& rpc_client_;
   ClusterView& cluster_view_;
   absl::flat_hash_map<NodeId, NodeHistory> histories_;
-  RequestBatcher<NodeId, proto::FragmentId, RangeSet> batcher_;
+  RequestBatcher<NodeId, proto::FragmentId, std::optional<RangeSet>> batcher_;
 };
 
 proto::FragmentId make_fragment_id(SegmentId segment_id, uint32_t shard_index);

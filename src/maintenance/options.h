@@ -18,8 +18,8 @@ struct MaintenanceOptions {
   Duration relocation_delay = 2min;
   // Off: writers are never slowed or refused.
   bool is_admission_control_enabled = true;
-  // Writers are slowed from this age of the oldest payable debt, and refused from 1.5 times it.
-  Duration admission_debt_age = 5min;
+  // Writers are slowed once debt has been payable for this long, and refused at 1.5 times it.
+  Duration admission_debt_age = 4min;
 
   // Off: only `quorumfs gc run` deletes and compacts segments.
   bool is_reclamation_enabled = true;

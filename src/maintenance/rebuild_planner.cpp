@@ -14,6 +14,11 @@ constexpr Duration kMaxRestoredAge = 1h;
 // The controller declares a node dead before this many relocation delays have passed. The factor
 // matters only for a node that the controller can reach and the leader cannot.
 constexpr int kSealedDelayFactor = 10;
+
+bool is_caused_by_load(const Error& error) {
+  return error.code == ErrorCode::kNoResponse || error.code == ErrorCode::kDeadlineExceeded ||
+         error.code == ErrorCode::kOverloaded;
+}
 }  // namespace
 
 RebuildPlanner::RebuildPlanner(const LeaderContext& context, EpochTracker& epochs,
@@ -37,6 +42,7 @@ std::vector<proto::SegmentUpdate> RebuildPlanner::plan_rebuilds(const proto::Seg
   bool has_targets = true;
   if (context_.options.is_backfill_enabled) {
     for (auto& [shard_index, fragment] : health.incomplete_fragments) {
+      if (!fragment.is_payable) fragment.payable_time = context_.runtime.get_time();
       has_targets &= plan_fragment(check, shard_index, fragment);
     }
   }
@@ -105,10 +111,8 @@ bool RebuildPlanner::plan_fragment(const Check& check, uint32_t shard_index,
   if (job != nullptr && job->target.node_id() != fragment.node_id) {
     scheduler_.cancel_job(check.segment_id, shard_index);
   }
-  fragment.is_payable =
-      fragment.has_node_answered &&
-      (!fragment.rebuild_error || fragment.rebuild_error->code == ErrorCode::kNoResponse ||
-       fragment.rebuild_error->code == ErrorCode::kOverloaded);
+  fragment.is_payable = fragment.has_node_answered &&
+                        (!fragment.rebuild_error || is_caused_by_load(*fragment.rebuild_error));
   // Chasing costs one write and a rebuild ten reads, so the client gets one check interval.
   RangeSet ranges = check.assessment.missing_ranges[shard_index];
   if (!check.is_awaited && !check.is_closed) ranges = fragment.debt.get_overdue_ranges();

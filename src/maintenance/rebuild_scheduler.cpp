@@ -93,7 +93,7 @@ Task<void> RebuildScheduler::run_worker(QueueKey queue_key) {
     }
     finish_job(*job, result);
     if (has_error(result, ErrorCode::kNotSent) || has_error(result, ErrorCode::kNoResponse) ||
-        has_error(result, ErrorCode::kNoSpace)) {
+        has_error(result, ErrorCode::kDeadlineExceeded) || has_error(result, ErrorCode::kNoSpace)) {
       // Each queued job would fail the same way; the next check may choose another target.
       prober_.report_slow_node(queue_key.first);
       for (const QueueEntry& entry : std::exchange(queue.entries, {})) {

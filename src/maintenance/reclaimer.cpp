@@ -71,11 +71,12 @@ Task<void> Reclaimer::rewrite_periodically() {
   while (true) {
     co_await context_.runtime.sleep_for(
         context_.runtime.add_jitter(context_.options.reclamation_interval));
-    if (!context_.options.is_reclamation_enabled) continue;
+    if (!context_.options.is_reclamation_enabled || !has_enough_nodes(/*may_use_reserve=*/true))
+      continue;
     const auto throttle = std::bind_front(&Reclaimer::throttle_rewrites, this);
     // Merging goes first: it also empties the segments that compaction would copy unmerged. Its
     // time is limited, so that a backlog of files does not stop the reclamation of space.
-    if (context_.options.is_compaction_enabled && has_space_for_merging()) {
+    if (context_.options.is_compaction_enabled && has_enough_nodes(/*may_use_reserve=*/false)) {
       ExtentRewriter rewriter(context_, data_path_, throttle);
       const auto result = co_await run_with_deadline(
           merge_fragmented_files(context_, rewriter, /*is_urgent=*/false),
@@ -107,10 +108,9 @@ void Reclaimer::log_failure(const char* activity, const Result<void>& result) co
                activity, format_error(result.error()));
 }
 
-// Merging frees nothing at once, so it must not use the reserve that compaction needs.
-bool Reclaimer::has_space_for_merging() const {
-  return std::ranges::count_if(context_.view.get_map()->nodes(), [](const auto& node) {
-           return is_node_writable(node);
+bool Reclaimer::has_enough_nodes(bool may_use_reserve) const {
+  return std::ranges::count_if(context_.view.get_map()->nodes(), [&](const auto& node) {
+           return is_node_writable(node, may_use_reserve);
          }) >= kShardCount;
 }
 
@@ -151,7 +151,7 @@ Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewrite
     case Request::STEP_FORWARD_HINTS:
       co_return co_await marker_.forward_hints();
     case Request::STEP_MERGE_FILES:
-      if (!has_space_for_merging()) co_return Result<void>();
+      if (!has_enough_nodes(/*may_use_reserve=*/false)) co_return Result<void>();
       co_return co_await merge_fragmented_files(context_, rewriter, /*is_urgent=*/true);
     case Request::STEP_COMPACT_SEGMENTS: {
       QFS_CO_ASSIGN_OR_RETURN(deleted_segment_count, co_await marker_.mark_segments());

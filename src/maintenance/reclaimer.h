@@ -29,7 +29,8 @@ class Reclaimer {
   Task<void> throttle_rewrites(uint64_t cost_bytes);
   void log_failure(const char* activity, const Result<void>& result) const;
 
-  bool has_space_for_merging() const;
+  // Merging frees nothing at once, so it must not use the reserve that compaction needs.
+  bool has_enough_nodes(bool may_use_reserve) const;
   bool is_space_low() const;
 
   Task<void> run_step(proto::RunReclamationRequest request,

@@ -48,14 +48,21 @@ Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_candidates(
     std::optional<proto::SegmentRecord> record = context_.table.find_segment(segment_id);
     if (!record) continue;
     const auto tracked = monitor_.get_tracked_segments().find(segment_id);
-    const bool is_unavailable = tracked != monitor_.get_tracked_segments().end() &&
-                                tracked->second.health.unavailable_bytes > 0;
+    const SegmentHealth* health =
+        tracked != monitor_.get_tracked_segments().end() ? &tracked->second.health : nullptr;
     if (!is_compaction_candidate(context_.options, *record, record->live_bytes())) {
       updates.emplace_back(make_segment_update(segment_id))
           .set_remove_candidate(record->live_bytes());
-    } else if (!is_unavailable && (scope != Scope::kRequiredOnly || record->needs_rewrite())) {
-      candidates.push_back(std::move(*record));
+      continue;
     }
+    if (health != nullptr && health->unavailable_bytes > 0) continue;
+    if (scope == Scope::kRequiredOnly && !record->needs_rewrite()) continue;
+    // A segment that lacks shards cannot be sealed, but its last check has found its size.
+    if (!record->is_sealed() && health != nullptr && health->has_been_checked) {
+      record->set_is_sealed(true);
+      *record->mutable_sealed_ranges() = RangeSet({0, health->recoverable_bytes}).to_proto();
+    }
+    candidates.push_back(std::move(*record));
   }
   (void)co_await context_.propose_updates(std::move(updates));
   co_return candidates;

@@ -19,6 +19,8 @@ struct IncompleteFragment {
   std::optional<Error> rebuild_error;
   // It has sources and a target that works, so only throughput limits its rebuild.
   bool is_payable = false;
+  // The check that found it payable. A node's outage before that is no reason to slow writers.
+  TimePoint payable_time;
 
   TimePoint get_location_start_time() const {
     return std::max(debt.get_start_time(), relocation_time);

@@ -128,8 +128,8 @@ void StatusReporter::refresh_status() {
     }
     for (const auto& [shard_index, fragment] : segment.health.incomplete_fragments) {
       if (segment.health.is_sealed || !fragment.is_payable) continue;
-      payable_debt_age_ =
-          std::max<Duration>(payable_debt_age_, now - fragment.debt.get_start_time());
+      const TimePoint start_time = std::max(fragment.debt.get_start_time(), fragment.payable_time);
+      payable_debt_age_ = std::max<Duration>(payable_debt_age_, now - start_time);
     }
   }
   *status.mutable_admission() = compute_admission(context_.options, payable_debt_age_);

@@ -1,0 +1,1 @@
+add_quorumfs_test(maintenance quorumfs_maintenance)
