@@ -29,8 +29,10 @@ TEST(AvailabilityTest, FollowerReadSeesEveryAcknowledgedWrite) {
     const std::string key = std::to_string(node_id);
     const std::string number = get_value(cluster.insert(key));
     const auto replica = cluster.get_process(node_id).group_host.find_replica(0);
-    ASSERT_TRUE(is_ok(cluster.simulator.run_task(
-        cluster.get_host(node_id), replica->wait_for_read_barrier(cluster.get_deadline()))));
+    // Shorter than lazy_follower_delay: a reader gets its entries at once.
+    const Deadline deadline = cluster.simulator.get_time() + 1ms;
+    ASSERT_TRUE(is_ok(cluster.simulator.run_task(cluster.get_host(node_id),
+                                                 replica->wait_for_read_barrier(deadline))));
     EXPECT_EQ(replica->get_store().get("key/" + key), number);
   }
 }
