@@ -3,6 +3,7 @@
 #include "cluster/map_records.h"
 #include "cluster/methods.h"
 #include "common/stripe_geometry.h"
+#include "io/run_all_to_completion.h"
 #include "replication/methods.h"
 
 namespace quorumfs {
@@ -57,9 +58,7 @@ Task<Result<void>> check_readiness(ClusterConnection& cluster,
   for (const std::string& address : addresses) {
     checks.push_back(check_node(cluster, address, map->version()));
   }
-  for (Result<void>& result : co_await run_all(std::move(checks))) {
-    QFS_CO_RETURN_IF_ERROR(std::move(result));
-  }
+  QFS_CO_RETURN_IF_ERROR(co_await run_all_to_completion(std::move(checks)));
   const auto up_count = std::ranges::count_if(map->nodes(), [](const proto::NodeRecord& node) {
     return node.has_storage_role() && node.state() == proto::NODE_STATE_UP;
   });
@@ -72,10 +71,7 @@ Task<Result<void>> check_readiness(ClusterConnection& cluster,
   for (const proto::GroupRecord& group : map->groups()) {
     group_checks.push_back(check_group(cluster, group.group_id()));
   }
-  for (Result<void>& result : co_await run_all(std::move(group_checks))) {
-    QFS_CO_RETURN_IF_ERROR(std::move(result));
-  }
-  co_return {};
+  co_return co_await run_all_to_completion(std::move(group_checks));
 }
 
 }  // namespace quorumfs

@@ -8,8 +8,6 @@
 namespace quorumfs {
 namespace {
 
-using Observations = std::map<NodeId, NodeObservation>;
-
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kHandshakeTimePerNode = 3ms;
 // A node is slow above both this latency and this multiple of the median.
@@ -40,7 +38,7 @@ Task<void> sample_node(ClusterConnection& cluster, NodeId node_id, bool probes_d
 }
 
 // Opens connections to the nodes of the view that have no observation yet.
-Task<void> contact_new_nodes(ClusterConnection& cluster, Observations& observations) {
+Task<void> contact_new_nodes(ClusterConnection& cluster, NodeObservations& observations) {
   const auto& nodes = cluster.view.get_map()->nodes();
   const Deadline deadline =
       cluster.get_deadline(kRequestTimeout + kHandshakeTimePerNode * nodes.size());
@@ -54,7 +52,7 @@ Task<void> contact_new_nodes(ClusterConnection& cluster, Observations& observati
 }
 
 // The seed that supplied the map may be cut off from the controller.
-Task<void> fetch_newest_map(ClusterConnection& cluster, const Observations& observations) {
+Task<void> fetch_newest_map(ClusterConnection& cluster, const NodeObservations& observations) {
   proto::GetClusterMapRequest request;
   request.set_known_version(cluster.view.get_map()->version());
   uint64_t newest_version = request.known_version();
@@ -70,7 +68,7 @@ Task<void> fetch_newest_map(ClusterConnection& cluster, const Observations& obse
   if (update) std::ignore = apply_map_update(cluster.view, std::move(*update));
 }
 
-Duration compute_slow_threshold(const Observations& observations,
+Duration compute_slow_threshold(const NodeObservations& observations,
                                 Duration NodeObservation::* latency) {
   std::vector<Duration> samples;
   for (const auto& [node_id, observation] : observations) {
@@ -81,7 +79,7 @@ Duration compute_slow_threshold(const Observations& observations,
   return std::max(kMinSlowLatency, kSlowFactor * samples[(samples.size() - 1) / 2]);
 }
 
-void mark_slow_nodes(Observations& observations) {
+void mark_slow_nodes(NodeObservations& observations) {
   const Duration network = compute_slow_threshold(observations, &NodeObservation::round_trip);
   const Duration disk = compute_slow_threshold(observations, &NodeObservation::disk_latency);
   for (auto& [node_id, observation] : observations) {
@@ -92,8 +90,8 @@ void mark_slow_nodes(Observations& observations) {
 
 }  // namespace
 
-Task<Observations> survey_nodes(ClusterConnection& cluster) {
-  Observations observations;
+Task<NodeObservations> survey_nodes(ClusterConnection& cluster) {
+  NodeObservations observations;
   co_await contact_new_nodes(cluster, observations);
   co_await fetch_newest_map(cluster, observations);
   co_await contact_new_nodes(cluster, observations);

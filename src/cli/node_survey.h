@@ -18,8 +18,10 @@ struct NodeObservation {
   bool is_slow = false;
 };
 
+using NodeObservations = std::map<NodeId, NodeObservation>;
+
 // Asks every node that is not dead for its status, and updates the view to the newest map that any
 // of them has. Takes a few seconds at most, whatever the nodes do.
-Task<std::map<NodeId, NodeObservation>> survey_nodes(ClusterConnection& cluster);
+Task<NodeObservations> survey_nodes(ClusterConnection& cluster);
 
 }  // namespace quorumfs

@@ -12,7 +12,6 @@
 namespace quorumfs {
 namespace {
 
-using Observations = std::map<NodeId, NodeObservation>;
 using MaintenanceStatuses = std::vector<Result<proto::MaintenanceStatus>>;
 
 constexpr Duration kPartitionTimeout = 1500ms;
@@ -60,7 +59,7 @@ Json describe_node(const proto::NodeRecord& node, const NodeObservation& observa
            std::ranges::count(status.replicas(), "leader", &proto::ReplicaStatus::role)}};
 }
 
-Json describe_nodes(const proto::ClusterMap& map, Observations& observations) {
+Json describe_nodes(const proto::ClusterMap& map, NodeObservations& observations) {
   std::vector<proto::NodeRecord> records(map.nodes().begin(), map.nodes().end());
   std::ranges::sort(records, is_name_less);
   Json nodes = Json::array();
@@ -71,7 +70,7 @@ Json describe_nodes(const proto::ClusterMap& map, Observations& observations) {
 }
 
 Json describe_group(const proto::ClusterMap& map, const proto::GroupRecord& group,
-                    Observations& observations) {
+                    NodeObservations& observations) {
   const auto get_name = [&](NodeId node_id) {
     const proto::NodeRecord* node = find_node_record(map, node_id);
     return node == nullptr ? format_id(node_id) : node->name();
@@ -200,7 +199,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster) {
   std::optional<MaintenanceStatuses> maintenance_statuses;
   TaskScope scope(cluster.loop);
   scope.spawn(detail::store_result(fetch_maintenance_statuses(cluster), maintenance_statuses));
-  Observations observations = co_await survey_nodes(cluster);
+  NodeObservations observations = co_await survey_nodes(cluster);
   const std::shared_ptr<const proto::ClusterMap> map = cluster.view.get_map();
   co_await scope.join();
 

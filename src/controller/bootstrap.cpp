@@ -4,7 +4,7 @@
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
 #include "controller/replica_placement.h"
-#include "io/task_scope.h"
+#include "io/run_all_to_completion.h"
 
 namespace quorumfs {
 namespace {
@@ -37,10 +37,7 @@ Task<Result<void>> send_bootstrap_requests(RpcClient& rpc_client, const std::vec
   for (const Peer& peer : peers) {
     calls.push_back(call_until_answered(rpc_client, peer, kBootstrapNode, request, deadline));
   }
-  for (Result<proto::Empty>& result : co_await run_all(std::move(calls))) {
-    QFS_CO_RETURN_IF_ERROR(std::move(result));
-  }
-  co_return {};
+  co_return co_await run_all_to_completion(std::move(calls));
 }
 
 // The controller is founded last. It produces version 2, which therefore proves that every

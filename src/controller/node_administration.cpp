@@ -4,14 +4,12 @@
 
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
+#include "controller/replica_placement.h"
 #include "io/task_scope.h"
 #include "metadata/segment_methods.h"
 
 namespace quorumfs {
 namespace {
-
-// Every voter that restarts needs five others before it votes.
-constexpr int kColdStartVoterCount = kVoterCount / 2 + 2;
 
 Result<void> check_replacement_exists(const proto::ClusterMap& map, const proto::NodeRecord& node,
                                       bool (proto::NodeRecord::*has_role)() const,
@@ -95,6 +93,7 @@ Result<void> plan_retention(const proto::ClusterMap& map, uint64_t duration_seco
   const Duration duration = std::chrono::seconds(duration_seconds);
   // A segment may be opened one epoch ahead, and the epoch may advance before the snapshots.
   retention.set_epoch(map.epoch() + 2);
+  retention.set_start_version(current.epoch() != 0 ? current.start_version() : map.version() + 1);
   retention.set_duration_seconds(std::max(current.duration_seconds(), duration_seconds));
   retention.set_expiry_time_ns(std::max(current.expiry_time_ns(), wall_time_ns + duration.count()));
   return {};

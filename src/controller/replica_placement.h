@@ -10,6 +10,9 @@
 
 namespace quorumfs {
 
+// Every voter that restarts needs five others before it votes.
+inline constexpr int kColdStartVoterCount = kVoterCount / 2 + 2;
+
 // Returns version 1 of a map of `nodes`. Each group has nine members, spread first over racks and
 // then evenly over the nodes that have the metadata role.
 // Errors: kInvalidArgument (too few nodes of a role, duplicate nodes, `partition_count`).

@@ -1,7 +1,7 @@
 #include "node/metadata_role.h"
 
 #include "cluster/map_records.h"
-#include "io/task_scope.h"
+#include "io/run_all_to_completion.h"
 
 namespace quorumfs {
 
@@ -32,10 +32,7 @@ Task<Result<void>> MetadataRole::found_groups(const proto::BootstrapNodeRequest&
                                       {group.member_ids().begin(), group.member_ids().end()},
                                       is_controller ? encode_initial_command(request.map()) : ""));
   }
-  for (Result<void>& result : co_await run_all(std::move(tasks))) {
-    QFS_CO_RETURN_IF_ERROR(std::move(result));
-  }
-  co_return {};
+  co_return co_await run_all_to_completion(std::move(tasks));
 }
 
 }  // namespace quorumfs

@@ -1,0 +1,28 @@
+# Getting the cluster map to 4,000 processes
+
+A map of 1,000 nodes and 256 partitions is about 100 KB (estimated from the record sizes). Sending it
+whole to 1,000 nodes and 3,000 clients is 400 MB per change, and a rolling restart makes 2,000 changes.
+
+| Option | Verdict (by reasoning; only the chosen one was built) |
+|---|---|
+| Poll every few seconds | 4,000 requests per interval for nothing, and `gc run` waits for the slowest poll |
+| Hold the heartbeat open as a long poll | Mixes liveness with waiting, so a lost leader is noticed later |
+| Nodes long-poll random nodes | They can form cycles that contain no source |
+| A log of deltas on every node | Needs history, and a fallback once it is truncated |
+| **A version in each record, and two levels of long polls** | Chosen. Any holder computes any delta. Only a removal sends everything |
+
+`MapDistributionTest`, run once with 1,000 production nodes and 3,000 subscribers in the simulation:
+a new epoch had reached every subscriber at the check 100 ms of virtual time later, and no node had
+been marked down during the start. That run took 3.2 CPU-seconds and 1.6 GB, so the committed test has
+a quarter of the size.
+
+The price of one long poll per client is that a paused node leaves its clients with an old map until
+the poll times out. Nothing depends on a fresh map for safety, and errors that suggest an old map ask
+a second node at once.
+
+## Local clusters and ports
+
+Test clusters start in parallel and restart nodes. A free port on 127.0.0.1 can be taken by another
+cluster while its node is down, and addresses cannot simply be reassigned, because the members of the
+controller need the old ones to agree on the new ones. Each cluster therefore takes a random address
+of 127.0.0.0/8 and the same ports below the ephemeral range.

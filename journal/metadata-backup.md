@@ -1,0 +1,65 @@
+# What a metadata backup must contain, and what a restore must undo
+
+The replication layer can export and import one group. Doing that for every partition looked like the
+whole job. Reading the partition's state machine showed four ways in which it gives a wrong file
+system. These were found by reasoning, before the code was written; the options were not measured.
+
+## 1. Snapshots of different partitions do not fit together
+
+A rename between partitions is a two-phase commit, and an extent refers to a segment that another
+partition owns. Snapshots that are milliseconds apart can have one half of either.
+
+| Option | Why not |
+|---|---|
+| Let `fsck` repair the difference | A half-applied rename has lost the entry; nothing says where it was |
+| Snapshot until no transaction was in flight | With thousands of spilled creates per second, that never happens |
+| Copy the segment tables later than the extents | Fixes segments only, and a later table may call a referenced segment dead |
+| **Pause proposals, snapshot, compare commit indexes** | Chosen. Costs one stall of at most 0.5 s per attempt |
+
+The comparison, not the pause, is what makes the cut consistent, so no clock is trusted: if no commit
+index has moved between a snapshot and the creation of the last one, there was an instant at which all
+partitions had exactly these states.
+
+## 2. Reclamation destroys a backup
+
+It is not only deleted files. Compaction moves live data, so within minutes a backup loses files that
+nobody touched.
+
+- "Delete nothing of epochs up to the backup" was the first idea. With daily backups the hold never
+  lapses, and old garbage stays for ever.
+- A deletion delay in the node configuration works, but it is off by default, needs a restart, and a
+  backup taken without it looks fine until it is needed.
+- Chosen: the backup itself writes a retention into the cluster map. Segments that existed at the
+  backup are deleted only after being unreferenced for that long. The night's scratch data, which is
+  created and deleted between two backups, is not held at all.
+
+## 3. Ids are issued twice
+
+A restored counter hands out inode numbers that running clients still hold, and segment ids whose
+fragments exist with other bytes. The same holds after recovering a group that lost the end of its
+log. The first command of the new state therefore moves every counter to a value derived from a fresh
+epoch. It is appended together with the import; as a separate request it would leave a window.
+
+## 4. Old and restored partitions talk to each other
+
+While some partitions are switched and others are not, a restored owner asks an old partition whether
+a segment is live, hears no, and deletes what the backup needs. An old coordinator's retry can also
+advance a restored participant past its unfinished branches. Switching all at once shrinks the window
+to milliseconds, but not if the command dies halfway. Importing an empty state first has the same
+problem with the empty partitions. So the map has a flag that suspends all partitions, and it stays
+set until the restore has been repeated successfully.
+
+The first version resumed before the other members had copied the new state, which would have
+acknowledged writes on one copy. It now resumes afterwards. `admin recover` keeps that window, because
+suspending every partition for the length of one snapshot copy seemed worse.
+
+## Not done
+
+A restored layout does not know fragments that were moved after the backup. They could be adopted
+from the nodes' fragment lists. Until then the manual says to back up again after moving data.
+
+## Found on the way
+
+The first backups of an idle cluster failed in all 8 attempts. The read barrier of a follower was
+confirmed but its waiter was not woken unless an entry arrived. Ordinary reads hid that, because they
+retry on another replica after 400 ms.

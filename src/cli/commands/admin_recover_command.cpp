@@ -1,0 +1,51 @@
+#include <absl/strings/numbers.h>
+
+#include "cli/recovery/group_recovery.h"
+#include "cluster/map_records.h"
+
+namespace quorumfs {
+namespace {
+
+class AdminRecoverCommand final : public ClusterCommand {
+  void add_command_options(CLI::App& app) override {
+    app.add_option("GROUP", group_text_, "\"controller\" or the number of a partition")->required();
+    app.add_flag("--yes", is_confirmed_, "Confirm that the missing members will never return");
+    app.add_option("--new-node", new_node_address_,
+                   "For the controller: host:port of a metadata node that has not joined yet");
+  }
+
+  Access get_required_access() const override { return Access::kNode; }
+
+  Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
+    const uint32_t partition_count = cluster.view.get_map()->partition_count();
+    GroupId group_id = kControllerGroupId;
+    if (group_text_ != "controller" &&
+        (!absl::SimpleAtoi(group_text_, &group_id) || group_id >= partition_count)) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           R"(expected "controller" or a partition below {}, actual "{}")",
+                           partition_count, group_text_);
+    }
+    if (!is_confirmed_) {
+      co_return make_error(ErrorCode::kNotPermitted,
+                           "recovery loses the changes that only the missing members have. If they "
+                           "can be started, do that instead; otherwise confirm with --yes");
+    }
+    if (group_id == kControllerGroupId) {
+      QFS_CO_RETURN_IF_ERROR(co_await recover_controller(cluster, new_node_address_));
+    } else {
+      QFS_CO_RETURN_IF_ERROR(co_await recover_partition(cluster, group_id));
+    }
+    fmt::print("Recovered {}.\n", get_group_name(group_id));
+    co_return {};
+  }
+
+  std::string group_text_;
+  std::string new_node_address_;
+  bool is_confirmed_ = false;
+};
+
+const CommandRegistration<AdminRecoverCommand> kRegistration{
+    "admin recover", "Restart a Raft group that has lost its majority for good"};
+
+}  // namespace
+}  // namespace quorumfs

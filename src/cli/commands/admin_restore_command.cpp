@@ -1,0 +1,61 @@
+#include <fmt/chrono.h>
+
+#include "cli/recovery/backup.h"
+#include "cli/recovery/backup_file.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+
+class AdminRestoreCommand final : public ClusterCommand {
+  void add_command_options(CLI::App& app) override {
+    app.add_option("FILE", path_, "A file of `admin backup`")->required();
+    app.add_flag("--yes", is_confirmed_, "Restore. Without it, the file is only verified");
+    app.add_flag("--allow-expired", allows_expired_,
+                 "Accept a backup whose file data may have been reclaimed");
+  }
+
+  Access get_required_access() const override { return Access::kNode; }
+
+  Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
+    QFS_CO_ASSIGN_OR_RETURN(const proto::BackupHeader header, verify_backup_file(path_));
+    const std::time_t creation_time = header.creation_time_ns() / kNanosecondsPerSecond;
+    const std::string time_text = fmt::format("{:%F %T} UTC", fmt::gmtime(creation_time));
+    if (!allows_expired_ && !is_data_retained(cluster, header)) {
+      co_return make_error(
+          ErrorCode::kNotPermitted,
+          "the retention of the backup of {} has ended, so files that were deleted "
+          "or compacted since may be unreadable; --allow-expired accepts that",
+          time_text);
+    }
+    if (!is_confirmed_) {
+      co_return make_error(
+          ErrorCode::kNotPermitted,
+          "{} is intact. Restoring it discards every change since {}; confirm with "
+          "--yes",
+          path_, time_text);
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await restore_backup(cluster, path_));
+    fmt::print("Restored the state of {}. Remount every client, and run `quorumfs fsck`.\n",
+               time_text);
+    co_return {};
+  }
+
+  static bool is_data_retained(ClusterConnection& cluster, const proto::BackupHeader& header) {
+    const proto::BackupRetention& retention = cluster.view.get_map()->backup_retention();
+    const int64_t age_ns = cluster.loop.get_wall_time_ns() - header.creation_time_ns();
+    return retention.epoch() != 0 && retention.start_version() <= header.map_version() &&
+           std::cmp_less(age_ns / kNanosecondsPerSecond, header.retention_seconds());
+  }
+
+  std::string path_;
+  bool is_confirmed_ = false;
+  bool allows_expired_ = false;
+};
+
+const CommandRegistration<AdminRestoreCommand> kRegistration{
+    "admin restore", "Return the whole namespace to the state of a backup"};
+
+}  // namespace
+}  // namespace quorumfs

@@ -1,0 +1,140 @@
+#include "cli/recovery/backup_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "common/checksum.h"
+#include "common/ids.h"
+#include "common/key_encoding.h"
+#include "rpc/method.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr std::string_view kMagic = "QFSB";
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kPrefixLength = 8;
+
+Result<void> sync_parent_directory(const std::string& path) {
+  const std::string directory = std::filesystem::path(path).parent_path() / ".";
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const int error = descriptor >= 0 && fsync(descriptor) == 0 ? 0 : errno;
+  close(descriptor);
+  if (error != 0) return make_system_error(error, "sync " + directory);
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BackupWriter>> BackupWriter::create(const std::string& path) {
+  if (access(path.c_str(), F_OK) == 0) {
+    return make_error(ErrorCode::kAlreadyExists, "{} exists; a backup never replaces a file", path);
+  }
+  std::string temporary_path = path + ".partial-XXXXXX";
+  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
+  if (descriptor < 0) return make_system_error(errno, "create " + path);
+  auto writer = std::make_unique<BackupWriter>();
+  writer->path_ = path;
+  writer->temporary_path_ = temporary_path;
+  writer->file_.reset(fdopen(descriptor, "w"));
+  QFS_RETURN_IF_ERROR(writer->write_bytes(encode_key(kMagic, kFormatVersion)));
+  return writer;
+}
+
+BackupWriter::~BackupWriter() { unlink(temporary_path_.c_str()); }
+
+Result<void> BackupWriter::write_bytes(std::string_view bytes) {
+  if (std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) != bytes.size()) {
+    return make_system_error(errno, "write " + path_);
+  }
+  byte_count_ += bytes.size();
+  return {};
+}
+
+Result<void> BackupWriter::write_record(const google::protobuf::MessageLite& record) {
+  const std::string bytes = record.SerializeAsString();
+  return write_bytes(encode_key(static_cast<uint32_t>(bytes.size()), compute_crc32c(bytes), bytes));
+}
+
+Result<uint64_t> BackupWriter::finish() {
+  if (std::fflush(file_.get()) != 0 || fsync(fileno(file_.get())) != 0 ||
+      std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+    return make_system_error(errno, "write " + path_);
+  }
+  QFS_RETURN_IF_ERROR(sync_parent_directory(path_));
+  return byte_count_;
+}
+
+Result<BackupReader> BackupReader::open(const std::string& path) {
+  BackupReader reader;
+  reader.path_ = path;
+  reader.file_.reset(std::fopen(path.c_str(), "re"));
+  if (!reader.file_) return make_system_error(errno, "open " + path);
+  QFS_ASSIGN_OR_RETURN(const std::string prefix, reader.read_bytes(kPrefixLength));
+  if (!prefix.starts_with(kMagic)) {
+    return make_error(ErrorCode::kCorruption, "{} is not a quorumfs backup", path);
+  }
+  if (const auto version = decode_key_integer<uint32_t>(prefix, kMagic.size());
+      version != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "{} has format version {}; this release reads version {}", path, version,
+                      kFormatVersion);
+  }
+  QFS_RETURN_IF_ERROR(reader.read_record(reader.header_));
+  const uint32_t partition_count = reader.header_.partition_count();
+  if (partition_count == 0 || partition_count > kMaxPartitionCount) {
+    return make_error(ErrorCode::kCorruption, "{} has partition_count={}", path, partition_count);
+  }
+  reader.next_page_indexes_.assign(partition_count, 0);
+  return reader;
+}
+
+Result<std::optional<proto::BackupPage>> BackupReader::read_page() {
+  if (complete_partition_count_ == next_page_indexes_.size()) return std::nullopt;
+  proto::BackupPage page;
+  QFS_RETURN_IF_ERROR(read_record(page));
+  const PartitionId id = page.partition_id();
+  if (id >= next_page_indexes_.size() || next_page_indexes_[id] != page.page_index()) {
+    return make_error(ErrorCode::kCorruption, "{} has page {} of partition {} out of order", path_,
+                      page.page_index(), id);
+  }
+  next_page_indexes_[id] = page.page_index() + 1;
+  if (page.is_last()) {
+    next_page_indexes_[id].reset();
+    ++complete_partition_count_;
+  }
+  return page;
+}
+
+Result<std::string> BackupReader::read_bytes(size_t length) {
+  std::string bytes(length, '\0');
+  if (std::fread(bytes.data(), 1, length, file_.get()) == length) return bytes;
+  if (std::ferror(file_.get()) != 0) return make_system_error(errno, "read " + path_);
+  return make_error(ErrorCode::kCorruption, "{} is truncated", path_);
+}
+
+Result<void> BackupReader::read_record(google::protobuf::MessageLite& record) {
+  const off_t offset = ftello(file_.get());
+  QFS_ASSIGN_OR_RETURN(const std::string prefix, read_bytes(kPrefixLength));
+  const auto length = decode_key_integer<uint32_t>(prefix, 0);
+  if (length <= kMaxMessageBytes) {
+    QFS_ASSIGN_OR_RETURN(const std::string bytes, read_bytes(length));
+    if (compute_crc32c(bytes) == decode_key_integer<uint32_t>(prefix, sizeof length) &&
+        record.ParseFromString(bytes)) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kCorruption, "{} fails its checksum at offset {}", path_, offset);
+}
+
+Result<proto::BackupHeader> verify_backup_file(const std::string& path) {
+  QFS_ASSIGN_OR_RETURN(BackupReader reader, BackupReader::open(path));
+  while (true) {
+    QFS_ASSIGN_OR_RETURN(const std::optional<proto::BackupPage> page, reader.read_page());
+    if (!page) return reader.get_header();
+  }
+}
+
+}  // namespace quorumfs

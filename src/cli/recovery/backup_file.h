@@ -1,0 +1,64 @@
+// A backup file: the magic "QFSB" and a format version, then a BackupHeader and the BackupPages,
+// each preceded by its length and CRC32C. The integers have four bytes and are big-endian.
+// These calls block.
+#pragma once
+
+#include <cstdio>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "proto/backup.pb.h"
+
+namespace quorumfs {
+
+using FilePointer = std::unique_ptr<FILE, decltype(&std::fclose)>;
+
+// Writes to a temporary file with mode 0600, which only finish() gives its name.
+class BackupWriter {
+ public:
+  // Errors: kAlreadyExists; system errors.
+  static Result<std::unique_ptr<BackupWriter>> create(const std::string& path);
+  ~BackupWriter();
+
+  // The header comes first.
+  Result<void> write_record(const google::protobuf::MessageLite& record);
+  // Makes the file durable, and returns its size.
+  Result<uint64_t> finish();
+
+ private:
+  Result<void> write_bytes(std::string_view bytes);
+
+  std::string path_;
+  std::string temporary_path_;
+  FilePointer file_{nullptr, std::fclose};
+  uint64_t byte_count_ = 0;
+};
+
+// Errors of both methods: kCorruption (damaged or truncated); kUnsupportedVersion; system errors.
+class BackupReader {
+ public:
+  static Result<BackupReader> open(const std::string& path);
+
+  const proto::BackupHeader& get_header() const { return header_; }
+  // Returns nullopt once every partition has had its last page.
+  Result<std::optional<proto::BackupPage>> read_page();
+
+ private:
+  Result<std::string> read_bytes(size_t length);
+  Result<void> read_record(google::protobuf::MessageLite& record);
+
+  std::string path_;
+  FilePointer file_{nullptr, std::fclose};
+  proto::BackupHeader header_;
+  // Per partition. nullopt after its last page.
+  std::vector<std::optional<uint64_t>> next_page_indexes_;
+  uint32_t complete_partition_count_ = 0;
+};
+
+// Reads the whole file, and returns its header if it is intact.
+Result<proto::BackupHeader> verify_backup_file(const std::string& path);
+
+}  // namespace quorumfs

@@ -1,0 +1,160 @@
+#include "cli/recovery/backup.h"
+#include "cli/recovery/backup_file.h"
+#include "cli/recovery/group_replicas.h"
+#include "controller/methods.h"
+#include "maintenance/partition_calls.h"
+#include "replication/methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kPauseDuration = 500ms;
+constexpr Duration kResumeTimeout = 2s;
+constexpr Duration kRetryDelay = 1s;
+constexpr int kMaxAttemptCount = 8;
+
+class BackupCreation {
+ public:
+  BackupCreation(ClusterConnection& cluster, BackupWriter& writer)
+      : cluster_(cluster), writer_(writer), snapshots_(cluster.view.get_map()->partition_count()) {}
+
+  Task<Result<void>> create_consistent_snapshots(uint64_t min_map_version) {
+    for (int attempt = 1;; ++attempt) {
+      Result<void> result = choose_sources(co_await survey_nodes(cluster_), min_map_version);
+      if (result) result = co_await attempt_snapshots();
+      if (result) co_return {};
+      if (attempt == kMaxAttemptCount) {
+        co_return make_error(result.error().code, "no consistent snapshot in {} attempts: {}",
+                             attempt, result.error().message);
+      }
+      co_await cluster_.loop.sleep_for(kRetryDelay);
+    }
+  }
+
+  // A snapshot expires when it is not read, so all are read at the same time.
+  Task<Result<void>> copy_snapshots() { return run_step(&BackupCreation::copy_snapshot); }
+
+ private:
+  struct Snapshot {
+    Peer source;
+    proto::ReadSnapshotResponse page;
+  };
+
+  Task<Result<void>> run_step(Task<Result<void>> (BackupCreation::*step)(PartitionId)) {
+    co_return co_await run_for_all_partitions(cluster_.view, std::bind_front(step, this));
+  }
+
+  // A leader with an older map would not know that it must retain data.
+  Result<void> choose_sources(const NodeObservations& observations, uint64_t min_map_version) {
+    for (PartitionId id = 0; id < snapshots_.size(); ++id) {
+      auto replicas = list_reachable_replicas(cluster_.view, id, observations);
+      const bool has_informed_leader = std::ranges::any_of(replicas, [&](const auto& replica) {
+        return replica.status.role() == "leader" &&
+               observations.at(replica.peer.node_id).status->map_version() >= min_map_version;
+      });
+      if (!has_informed_leader) {
+        return make_error(ErrorCode::kUnavailable, "partition {} has no leader with map version {}",
+                          id, min_map_version);
+      }
+      std::ranges::shuffle(replicas, cluster_.loop.get_random_engine());
+      snapshots_[id].source = std::ranges::min(replicas, {}, [&](const ReachableReplica& replica) {
+                                return std::pair(observations.at(replica.peer.node_id).is_slow,
+                                                 replica.status.role() != "follower");
+                              }).peer;
+    }
+    return {};
+  }
+
+  // If no partition has committed anything between its snapshot and the creation of the last
+  // snapshot, all had their states at that instant. The pause only makes that likely.
+  Task<Result<void>> attempt_snapshots() {
+    pause_deadline_ = cluster_.get_deadline(kPauseDuration);
+    Result<void> result = co_await run_step(&BackupCreation::pause_partition);
+    if (result) result = co_await run_step(&BackupCreation::create_snapshot);
+    const Result<void> resumed = co_await run_step(&BackupCreation::resume_partition);
+    co_return result ? resumed : result;
+  }
+
+  Task<Result<void>> pause_partition(PartitionId id) {
+    proto::PauseProposalsRequest request;
+    request.set_duration_ms(kPauseDuration / 1ms);
+    QFS_CO_RETURN_IF_ERROR(co_await cluster_.group_client.call(
+        id, kPauseProposals, request, pause_deadline_, {.is_long_running = true}));
+    co_return {};
+  }
+
+  Task<Result<void>> create_snapshot(PartitionId id) {
+    proto::ReadSnapshotRequest request;
+    request.set_group_id(id);
+    request.set_is_linearizable(true);
+    QFS_CO_ASSIGN_OR_RETURN(snapshots_[id].page, co_await cluster_.rpc_client.call(
+                                                     snapshots_[id].source, kReadSnapshot, request,
+                                                     pause_deadline_ + kResumeTimeout));
+    co_return {};
+  }
+
+  Task<Result<void>> resume_partition(PartitionId id) {
+    QFS_CO_ASSIGN_OR_RETURN(const proto::PauseProposalsResponse response,
+                            co_await cluster_.group_client.call(
+                                id, kPauseProposals, {}, cluster_.get_deadline(kResumeTimeout),
+                                {.is_long_running = true}));
+    if (response.last_index() == snapshots_[id].page.metadata().last_index()) co_return {};
+    co_return make_error(ErrorCode::kConflict, "partition {} changed during the pause", id);
+  }
+
+  Task<Result<void>> copy_snapshot(PartitionId id) {
+    auto& [source, response] = snapshots_[id];
+    for (uint64_t page_index = 0;; ++page_index) {
+      proto::BackupPage page;
+      page.set_partition_id(id);
+      page.set_page_index(page_index);
+      page.mutable_records()->Swap(response.mutable_records());
+      page.set_is_last(response.next_key().empty());
+      page.set_last_index(response.metadata().last_index());
+      QFS_CO_RETURN_IF_ERROR(writer_.write_record(page));
+      if (page.is_last()) co_return {};
+
+      proto::ReadSnapshotRequest request;
+      request.set_group_id(id);
+      request.set_snapshot_id(response.snapshot_id());
+      request.set_start_key(response.next_key());
+      QFS_CO_ASSIGN_OR_RETURN(response,
+                              co_await cluster_.rpc_client.call(
+                                  source, kReadSnapshot, request,
+                                  cluster_.get_deadline(kRecoveryRequestTimeout), Lane::kBulk));
+    }
+  }
+
+  ClusterConnection& cluster_;
+  BackupWriter& writer_;
+  std::vector<Snapshot> snapshots_;
+  Deadline pause_deadline_;
+};
+
+}  // namespace
+
+Task<Result<uint64_t>> create_backup(ClusterConnection& cluster, std::string path,
+                                     uint64_t retention_seconds) {
+  QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<BackupWriter> writer, BackupWriter::create(path));
+  proto::BackupHeader header;
+  header.set_cluster_id(cluster.view.get_map()->cluster_id());
+  header.set_partition_count(cluster.view.get_map()->partition_count());
+  header.set_creation_time_ns(cluster.loop.get_wall_time_ns());
+  header.set_retention_seconds(retention_seconds);
+
+  proto::RetainDataRequest request;
+  request.set_duration_seconds(retention_seconds);
+  QFS_CO_ASSIGN_OR_RETURN(const proto::MapVersionResponse retained,
+                          co_await change_cluster_map(cluster, kRetainData, request));
+  header.set_map_version(retained.map_version());
+  QFS_CO_RETURN_IF_ERROR(writer->write_record(header));
+
+  BackupCreation creation(cluster, *writer);
+  QFS_CO_RETURN_IF_ERROR(co_await creation.create_consistent_snapshots(retained.map_version()));
+  // New epochs may have started meanwhile, and the retention must cover their segments.
+  QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster, kRetainData, request));
+  QFS_CO_RETURN_IF_ERROR(co_await creation.copy_snapshots());
+  co_return writer->finish();
+}
+
+}  // namespace quorumfs

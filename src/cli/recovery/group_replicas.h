@@ -1,0 +1,25 @@
+// What backup, restore and recovery need to know and do about the replicas of a group.
+#pragma once
+
+#include <vector>
+
+#include "cli/node_survey.h"
+
+namespace quorumfs {
+
+inline constexpr Duration kRecoveryRequestTimeout = 30s;
+
+struct ReachableReplica {
+  Peer peer;
+  proto::ReplicaStatus status;
+};
+
+// Returns the working replicas of the group's members, the one with the newest log first.
+std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, GroupId group_id,
+                                                      const NodeObservations& observations);
+
+// Makes `replicas` voters again, after an import or a recovery has left one voter.
+Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id,
+                                    std::vector<ReachableReplica> replicas);
+
+}  // namespace quorumfs

@@ -1,0 +1,52 @@
+"""The steps of docs/deployment.md, with every machine on one loopback address."""
+
+import contextlib
+import random
+import stat
+import tomllib
+
+from administration import run_node
+from local_cluster import run_quorumfs
+
+
+def test_generated_files_start_a_cluster(tmp_path):
+    host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+    lines = [f"{host}:{21000 + 2 * i} name=store{i} rack=r{i % 7}" for i in range(14)]
+    (tmp_path / "hosts").write_text("\n".join(lines))
+    output = tmp_path / "output"
+    run_quorumfs(
+        "cluster", "init", tmp_path / "hosts", output, "--directory", "data", "--metrics",
+        "--set", "storage.journal_bytes=4194304", "--set", "replication.journal_bytes=4194304",
+    )
+    assert {stat.S_IMODE(path.stat().st_mode) for path in output.rglob("*.key")} == {0o600}
+    admin = ["--config", output / "admin.toml"]
+    client = ["--config", output / "client/client.toml"]
+    bootstrap = ["cluster", "bootstrap", "--partitions", 2]
+
+    with contextlib.ExitStack() as stack:
+        for index in range(13):
+            stack.enter_context(run_node(output / f"nodes/store{index}/node.toml"))
+        result = run_quorumfs(*bootstrap, *admin, "--timeout", 5, check=False)
+        assert result.returncode == 1 and "does not answer" in result.stderr
+        stack.enter_context(run_node(output / "nodes/store13/node.toml"))
+        assert "client key" in run_quorumfs(*bootstrap, *client, check=False).stderr
+        run_quorumfs(*bootstrap, *admin)
+        assert "already" in run_quorumfs(*bootstrap, *admin, check=False).stderr
+
+        run_quorumfs("put", tmp_path / "hosts", "/hosts", *client)
+        run_quorumfs("get", "/hosts", tmp_path / "copy", *client)
+        assert (tmp_path / "copy").read_text() == "\n".join(lines)
+
+
+def test_repeated_init_keeps_the_keys_and_adds_hosts(tmp_path):
+    hosts, output = tmp_path / "hosts", tmp_path / "output"
+    hosts.write_text("".join(f"store{index}.invalid\n" for index in range(13)))
+    result = run_quorumfs("cluster", "init", hosts, output, check=False)
+    assert "needs 14 nodes with the storage role" in result.stderr and not output.exists()
+    for index in (13, 14):
+        hosts.write_text(f"{hosts.read_text()}store{index}.invalid\n")
+        run_quorumfs("cluster", "init", hosts, output)
+    assert len({path.read_bytes() for path in output.rglob("node.key")}) == 1
+    config = tomllib.loads((output / "nodes/store14.invalid/node.toml").read_text())
+    assert config["listen_address"] == "0.0.0.0:7400"
+    assert config["advertised_address"] == "store14.invalid:7400"

@@ -1,0 +1,159 @@
+"""Backup, restore, and recovery of groups that have lost their majority."""
+
+import errno
+import itertools
+import os
+import shutil
+
+import pytest
+
+from administration import (
+    assert_files_equal, is_healthy, read_node_config, run_in_threads, run_node,
+    run_verified_writers, write_tree,
+)
+from local_cluster import wait_until
+
+
+def start_cluster_with_metadata_nodes(start_cluster):
+    """Nodes 0 to 13 only store data, and nodes 14 to 22 hold every replica."""
+    cluster = start_cluster(
+        node_count=23, mount_count=0, settings={"controller.dead_timeout_ms": 1000}
+    )
+    cluster.stop()
+    for index in range(23):
+        shutil.rmtree(cluster.directory / f"node.{index}")
+        path = cluster.directory / "config" / f"node.{index}.toml"
+        path.write_text(f"roles = ['{'storage' if index < 14 else 'metadata'}']\n{path.read_text()}")
+    cluster.start()
+    return cluster
+
+
+def erase_nodes(cluster, indexes):
+    cluster.kill_nodes(indexes)
+    for index in indexes:
+        shutil.rmtree(cluster.directory / f"node.{index}")
+
+
+def replace_dead_nodes(cluster):
+    def list_lost_ids():
+        nodes = cluster.get_report("status")["nodes"]
+        return [node["id"] for node in nodes if not node["is_responding"]]
+
+    def remove_lost_nodes():
+        for node_id in list_lost_ids():
+            cluster.run_command("admin", "remove", node_id, check=False)
+        return is_healthy(cluster)
+
+    cluster.start()
+    wait_until(remove_lost_nodes, timeout=180)
+
+
+def get_inode_ids(cluster, paths):
+    return {cluster.get_report("stat", path)["inode"] for path in paths}
+
+
+def test_restore_returns_deleted_files_after_reclamation(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14)
+    files = write_tree(cluster, "/tree")
+    with run_verified_writers(cluster.mounts[0]):
+        cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.run_command("rm", "-r", "/tree")
+    later_ids = get_inode_ids(cluster, write_tree(cluster, "/later"))
+    cluster.run_command("gc", "run")
+
+    with open(cluster.mounts[0] / "later/0/file", "ab", buffering=0) as later_file:
+        cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+        with pytest.raises(OSError) as raised:
+            later_file.write(b"x")
+        assert raised.value.errno == errno.ESTALE
+    assert cluster.run_command("stat", "/later", check=False).returncode == 1
+    new_files = write_tree(cluster, "/later")
+    assert not later_ids & get_inode_ids(cluster, new_files)
+    cluster.run_command("gc", "run")
+    assert_files_equal(cluster, files | new_files)
+    cluster.run_command("fsck")
+    wait_until(lambda: is_healthy(cluster))
+
+
+def test_backup_during_renames_across_partitions_is_consistent(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14)
+    write_tree(cluster, "/tree")
+    tree = cluster.mounts[0] / "tree"
+    for index in range(8):
+        os.rename(tree / str(index) / "file", tree / "0" / f"file.{index}")
+
+    def move_file(index, stop):
+        for step in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
+            os.rename(tree / str(step % 8) / f"file.{index}",
+                      tree / str((step + 1) % 8) / f"file.{index}")
+
+    with run_in_threads(move_file, range(8)):
+        cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+    cluster.stop()
+    cluster.start()
+    cluster.run_command("fsck")
+    assert sorted(path.name for path in tree.glob("*/*")) == [f"file.{i}" for i in range(8)]
+
+
+def test_unusable_backup_changes_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    backup = tmp_path / "backup"
+    cluster.run_command("admin", "backup", backup)
+    files = write_tree(cluster, "/tree", directory_count=1)
+    contents = backup.read_bytes()
+
+    def assert_refused(message, *arguments):
+        result = cluster.run_command("admin", *arguments, check=False)
+        assert result.returncode == 1 and message in result.stderr
+
+    assert_refused("exists", "backup", backup)
+    assert_refused("--yes", "restore", backup)
+    for message, damaged_contents in [
+        ("truncated", contents[:-1]),
+        ("checksum", contents[:-1] + bytes([contents[-1] ^ 1])),
+        ("format version 2", contents[:7] + b"\2" + contents[8:]),
+        ("not a quorumfs backup", b"some other file"),
+    ]:
+        (tmp_path / "damaged").write_bytes(damaged_contents)
+        assert_refused(message, "restore", tmp_path / "damaged", "--yes")
+    cluster.run_command("admin", "backup", "--release")
+    cluster.run_command("admin", "backup", tmp_path / "second")
+    assert_refused("--allow-expired", "restore", backup, "--yes")
+    assert_refused("needs no recovery", "recover", 0, "--yes")
+    assert_refused("needs no recovery", "recover", "controller", "--yes")
+    assert_files_equal(cluster, files)
+
+
+def test_groups_recover_from_their_surviving_replicas(start_cluster):
+    cluster = start_cluster_with_metadata_nodes(start_cluster)
+    files = write_tree(cluster, "/tree")
+    erase_nodes(cluster, range(14, 20))
+    wait_until(lambda: sum(" has no leader" in problem
+                           for problem in cluster.get_report("status")["problems"]) == 5)
+    for group in ["controller", 0, 1, 2, 3]:
+        cluster.run_command("admin", "recover", group, "--yes")
+    files |= write_tree(cluster, "/later")
+    replace_dead_nodes(cluster)
+    cluster.kill_nodes([19, 20, 21, 22])
+    assert_files_equal(cluster, files)
+
+
+def test_backup_is_restored_after_every_metadata_node_is_lost(start_cluster, tmp_path):
+    cluster = start_cluster_with_metadata_nodes(start_cluster)
+    files = write_tree(cluster, "/tree")
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    erase_nodes(cluster, range(14, 23))
+
+    with run_node(cluster.directory / "config/node.14.toml"):
+        address = read_node_config(cluster, 14)["listen_address"]
+        wait_until(lambda: cluster.run_command(
+            "admin", "recover", "controller", "--yes", "--new-node", address, check=False
+        ).returncode == 0)
+        wait_until(lambda: all(len(partition["members"]) == 10
+                               for partition in cluster.get_report("status")["partitions"]))
+        cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+        assert_files_equal(cluster, files)
+    replace_dead_nodes(cluster)
+    cluster.kill_nodes([14, 15, 16, 17])
+    assert_files_equal(cluster, files)
