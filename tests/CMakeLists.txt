@@ -3,7 +3,7 @@ include(GoogleTest)
 enable_testing()
 
 file(GLOB test_lists CONFIGURE_DEPENDS unit/*/CMakeLists.txt simulation/*/CMakeLists.txt
-     support/CMakeLists.txt fuzz/CMakeLists.txt checker/CMakeLists.txt)
+     support/CMakeLists.txt benchmarks/CMakeLists.txt fuzz/CMakeLists.txt checker/CMakeLists.txt)
 foreach(test_list ${test_lists})
   get_filename_component(test_directory ${test_list} DIRECTORY)
   add_subdirectory(${test_directory})
