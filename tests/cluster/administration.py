@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import threading
 import tomllib
@@ -79,12 +80,13 @@ def assert_files_equal(cluster, files):
 
 @contextlib.contextmanager
 def run_node(config_path):
-    """Run `quorumfs node` meanwhile. It must stop cleanly on SIGTERM."""
+    """Run `quorumfs node` meanwhile. It must stop cleanly on two signals."""
     with subprocess.Popen([BINARY, "node", "--config", config_path]) as process:
         try:
             yield process
         finally:
             process.terminate()
+            process.send_signal(signal.SIGINT)
     assert process.returncode == 0
 
 

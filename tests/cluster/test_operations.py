@@ -62,7 +62,9 @@ def test_four_more_losses_are_survived_after_lost_nodes_are_rebuilt(start_cluste
                            cluster.get_report("status")["nodes"][:4]))
     cluster.run_command("backfill", "wait", "--timeout", 240)
     for index in range(4):
-        wait_until(lambda: cluster.run_command("admin", "remove", index, check=False).returncode == 0)
+        wait_until(
+            lambda: cluster.run_command("admin", "remove", index, check=False).returncode == 0
+        )
     wait_until(lambda: is_healthy(cluster), timeout=120)
     cluster.kill_nodes(range(4, 8))
     assert_files_equal(cluster, files)

@@ -23,7 +23,8 @@ def start_cluster_with_metadata_nodes(start_cluster):
     for index in range(23):
         shutil.rmtree(cluster.directory / f"node.{index}")
         path = cluster.directory / "config" / f"node.{index}.toml"
-        path.write_text(f"roles = ['{'storage' if index < 14 else 'metadata'}']\n{path.read_text()}")
+        role = "storage" if index < 14 else "metadata"
+        path.write_text(f"roles = ['{role}']\n{path.read_text()}")
     cluster.start()
     return cluster
 

@@ -37,8 +37,9 @@ class AdminRestoreCommand final : public ClusterCommand {
           path_, time_text);
     }
     QFS_CO_RETURN_IF_ERROR(co_await restore_backup(cluster, path_));
-    fmt::print("Restored the state of {}. Remount every client, and run `quorumfs fsck`.\n",
-               time_text);
+    fmt::print(
+        "Restored the state of {}. Remount every client, then run `backfill wait` and `fsck`.\n",
+        time_text);
     co_return {};
   }
 
