@@ -100,6 +100,20 @@ bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve) {
          (may_use_reserve || !node.is_full());
 }
 
+uint64_t get_segment_byte_limit(const proto::ClusterMap& map) {
+  constexpr uint64_t kFragmentsPerNodeCapacity = 100;
+  constexpr uint64_t kMinLimit = 1 << 20;
+  uint64_t total_capacity = 0;
+  uint64_t node_count = 0;
+  for (const proto::NodeRecord& node : map.nodes()) {
+    total_capacity += node.capacity_bytes();
+    node_count += node.capacity_bytes() > 0 ? 1 : 0;
+  }
+  if (node_count == 0) return kMaxFragmentLength * kDataShardCount;
+  return std::max(kMinLimit,
+                  total_capacity / node_count / kFragmentsPerNodeCapacity * kDataShardCount);
+}
+
 Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
                                           const PlacementRequest& request) {
   std::vector<Candidate> candidates = score_storage_nodes(map, request.seed % kCopysetCount);

@@ -25,6 +25,10 @@ inline constexpr uint64_t kCopysetCount = 4096;
 // unless `may_use_reserve`, full.
 bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve = false);
 
+// Returns the most data that a segment should hold, so that the reserve of a full cluster has room
+// to compact several segments at once. It is below 1 GiB only for nodes of less than 10 GiB.
+uint64_t get_segment_byte_limit(const proto::ClusterMap& map);
+
 struct PlacementRequest {
   // Equal seeds give equal node sets, and a change of the map replaces only the affected members.
   uint64_t seed = 0;

@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kMinGarbageBytes = 16 << 10;
 constexpr uint64_t kSmallSegmentBytes = 8 << 20;
 constexpr size_t kMinSmallSegmentCount = 4;
+constexpr size_t kMaxGroupLength = 64;
+constexpr uint64_t kMaxGroupBytes = 64 << 20;
 
 constexpr uint32_t kLargeExtentBytes = 1 << 20;
 constexpr size_t kMinRunLength = 4;
@@ -23,13 +25,6 @@ constexpr uint64_t kHotMeanExtentBytes = 16 << 10;
 uint64_t get_garbage_bytes(const proto::SegmentRecord& record, uint64_t live_bytes) {
   const uint64_t stored_bytes = get_stored_bytes(record);
   return stored_bytes - std::min(stored_bytes, live_bytes);
-}
-
-bool is_sparse(const MaintenanceOptions& options, const proto::SegmentRecord& record,
-               uint64_t live_bytes) {
-  const uint64_t garbage_bytes = get_garbage_bytes(record, live_bytes);
-  return garbage_bytes >= kMinGarbageBytes &&
-         100.0 * garbage_bytes >= options.compaction_garbage_percent * (garbage_bytes + live_bytes);
 }
 
 // Returns the bytes that a rewrite copies for each byte that it frees.
@@ -61,15 +56,25 @@ uint64_t get_stored_bytes(const proto::SegmentRecord& record) {
          kDataShardCount;
 }
 
-bool is_compaction_candidate(const MaintenanceOptions& options, const proto::SegmentRecord& record,
-                             uint64_t live_bytes) {
-  return record.needs_rewrite() || !record.is_sealed() || live_bytes < kSmallSegmentBytes ||
-         is_sparse(options, record, live_bytes);
+CompactionPolicy::CompactionPolicy(const MaintenanceOptions& options, uint64_t segment_byte_limit)
+    : options_(options),
+      small_segment_bytes_(std::min(kSmallSegmentBytes, segment_byte_limit / 8)),
+      max_group_bytes_(std::min(kMaxGroupBytes, segment_byte_limit / 2)) {}
+
+bool CompactionPolicy::is_sparse(const proto::SegmentRecord& record, uint64_t live_bytes) const {
+  const uint64_t garbage_bytes = get_garbage_bytes(record, live_bytes);
+  return garbage_bytes >= kMinGarbageBytes &&
+         100.0 * garbage_bytes >=
+             options_.compaction_garbage_percent * (garbage_bytes + live_bytes);
 }
 
-std::vector<const proto::SegmentRecord*> select_segments_to_compact(
-    const MaintenanceOptions& options, std::span<const proto::SegmentRecord> candidates,
-    int64_t wall_time_ns, bool is_urgent) {
+bool CompactionPolicy::is_candidate(const proto::SegmentRecord& record, uint64_t live_bytes) const {
+  return record.needs_rewrite() || !record.is_sealed() || live_bytes < small_segment_bytes_ ||
+         is_sparse(record, live_bytes);
+}
+
+std::vector<std::vector<SegmentId>> CompactionPolicy::select_groups(
+    std::span<const proto::SegmentRecord> candidates, int64_t wall_time_ns, bool is_urgent) const {
   std::vector<const proto::SegmentRecord*> selected;
   std::vector<const proto::SegmentRecord*> small_segments;
   for (const proto::SegmentRecord& record : candidates) {
@@ -77,16 +82,15 @@ std::vector<const proto::SegmentRecord*> select_segments_to_compact(
     const Duration idle_time(std::abs(wall_time_ns - record.live_bytes_changed_ns()));
     const auto has_been_idle = [&](double delay_factor) {
       return is_urgent ||
-             to_seconds(idle_time) >= to_seconds(options.compaction_delay) * delay_factor;
+             to_seconds(idle_time) >= to_seconds(options_.compaction_delay) * delay_factor;
     };
     if (record.needs_rewrite()) {
       selected.push_back(&record);
     } else if (!record.is_sealed()) {
       continue;
-    } else if (is_sparse(options, record, record.live_bytes()) &&
-               has_been_idle(get_copy_cost(record))) {
+    } else if (is_sparse(record, record.live_bytes()) && has_been_idle(get_copy_cost(record))) {
       selected.push_back(&record);
-    } else if (record.live_bytes() < kSmallSegmentBytes && has_been_idle(1)) {
+    } else if (record.live_bytes() < small_segment_bytes_ && has_been_idle(1)) {
       small_segments.push_back(&record);
     }
   }
@@ -95,7 +99,19 @@ std::vector<const proto::SegmentRecord*> select_segments_to_compact(
   });
   keep_mergeable_segments(small_segments, is_urgent ? 2 : kMinSmallSegmentCount);
   selected.insert(selected.end(), small_segments.begin(), small_segments.end());
-  return selected;
+
+  std::vector<std::vector<SegmentId>> groups;
+  uint64_t group_bytes = 0;
+  for (const proto::SegmentRecord* record : selected) {
+    group_bytes += record->live_bytes();
+    if (groups.empty() || groups.back().size() == kMaxGroupLength ||
+        group_bytes > max_group_bytes_) {
+      groups.emplace_back();
+      group_bytes = record->live_bytes();
+    }
+    groups.back().push_back(record->layout().segment_id());
+  }
+  return groups;
 }
 
 std::vector<FileExtent> MergePlanner::add_extent(const FileExtent& extent) {

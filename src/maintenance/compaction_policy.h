@@ -1,4 +1,4 @@
-// Decides which segments and which extents are worth rewriting. Pure functions.
+// Decides which segments and which extents are worth rewriting.
 #pragma once
 
 #include <span>
@@ -13,15 +13,27 @@ namespace quorumfs {
 // Returns the data bytes that the sealed ranges of `record` have room for.
 uint64_t get_stored_bytes(const proto::SegmentRecord& record);
 
-// True if the segment, with `live_bytes`, may need compaction now or once it is sealed.
-bool is_compaction_candidate(const MaintenanceOptions& options, const proto::SegmentRecord& record,
-                             uint64_t live_bytes);
+class CompactionPolicy {
+ public:
+  // `segment_byte_limit` is get_segment_byte_limit() of the cluster.
+  CompactionPolicy(const MaintenanceOptions& options, uint64_t segment_byte_limit);
 
-// Returns the segments among the closed `candidates` to rewrite, most urgent first. With
-// `is_urgent`, segments that are still losing data are not spared.
-std::vector<const proto::SegmentRecord*> select_segments_to_compact(
-    const MaintenanceOptions& options, std::span<const proto::SegmentRecord> candidates,
-    int64_t wall_time_ns, bool is_urgent);
+  // True if the segment, with `live_bytes`, may need compaction now or once it is sealed.
+  bool is_candidate(const proto::SegmentRecord& record, uint64_t live_bytes) const;
+
+  // Returns the segments among the closed `candidates` to rewrite, most urgent first, in groups
+  // that should be deleted before the next one starts. With `is_urgent`, segments that are still
+  // losing data are not spared.
+  std::vector<std::vector<SegmentId>> select_groups(
+      std::span<const proto::SegmentRecord> candidates, int64_t wall_time_ns, bool is_urgent) const;
+
+ private:
+  bool is_sparse(const proto::SegmentRecord& record, uint64_t live_bytes) const;
+
+  const MaintenanceOptions& options_;
+  uint64_t small_segment_bytes_;
+  uint64_t max_group_bytes_;
+};
 
 // Collects a file's extents, in order, into runs that become one extent each.
 class MergePlanner {

@@ -1,5 +1,6 @@
 #include "maintenance/leader_context.h"
 
+#include "cluster/placement.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/segment_service.h"
 
@@ -13,6 +14,10 @@ bool LeaderContext::is_node_up(NodeId node_id) const {
 bool LeaderContext::is_node_leaving(NodeId node_id) const {
   const proto::NodeRecord* node = view.find_node(node_id);
   return node == nullptr || node->state() == proto::NODE_STATE_DEAD || node->is_draining();
+}
+
+CompactionPolicy LeaderContext::get_compaction_policy() const {
+  return {options, get_segment_byte_limit(*view.get_map())};
 }
 
 Task<Result<void>> LeaderContext::propose_updates(std::vector<proto::SegmentUpdate> updates) const {

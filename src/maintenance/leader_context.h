@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
-#include "maintenance/options.h"
+#include "maintenance/compaction_policy.h"
 #include "metadata/partition.h"
 #include "metadata/segment_table.h"
 #include "replication/group_client.h"
@@ -26,6 +26,8 @@ struct LeaderContext {
   bool is_node_up(NodeId node_id) const;
   // True if the node's fragments must be rebuilt elsewhere: it is dead, removed or draining.
   bool is_node_leaving(NodeId node_id) const;
+
+  CompactionPolicy get_compaction_policy() const;
 
   // Errors: those of Replica::propose(); a prefix of `updates` may have been applied.
   Task<Result<void>> propose_updates(std::vector<proto::SegmentUpdate> updates) const;

@@ -28,7 +28,7 @@ struct PartitionMaintenance {
   EpochTracker epochs{context};
   FragmentSweeper sweeper{context};
   SegmentMonitor segments{context, epochs, sweeper};
-  NodeMonitor nodes{context, segments, sweeper};
+  NodeFragmentMonitor nodes{context, segments, sweeper};
   StatusReporter reporter{context, epochs, segments, nodes};
   Reclaimer reclaimer;
 };

@@ -29,7 +29,7 @@ Reclaimer::Reclaimer(const LeaderContext& context, EpochTracker& epochs, Segment
       reporter_(reporter),
       data_path_(data_path),
       marker_(context, epochs, monitor, sweeper),
-      compactor_(context, epochs, monitor),
+      compactor_(context, epochs, monitor, marker_),
       rewrite_tasks_(context.runtime),
       tasks_(context.runtime) {
   tasks_.spawn(mark_periodically());
@@ -62,7 +62,7 @@ Task<void> Reclaimer::mark_periodically() {
     log_failure("the periodic sweep", co_await marker_.advance_sweep());
     if (!context_.options.is_reclamation_enabled) continue;
     log_failure("forwarding hints", co_await marker_.forward_hints());
-    log_failure("marking", (co_await marker_.mark_segments()).map([](uint64_t) {}));
+    log_failure("marking", co_await marker_.mark_segments());
   }
 }
 
@@ -130,17 +130,16 @@ Task<void> Reclaimer::run_step(Request request, proto::RunReclamationResponse& r
     response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
     co_return;
   });
-  uint64_t deleted_segment_count = 0;
-  Result<void> result = co_await execute_step(request, rewriter, deleted_segment_count);
+  const uint64_t earlier_deleted_count = marker_.get_deleted_count();
+  Result<void> result = co_await execute_step(request, rewriter);
   if (result) result = rewriter.get_read_result();
   if (!result) *response.mutable_error() = make_error_record(result.error());
-  response.set_deleted_segment_count(deleted_segment_count);
+  response.set_deleted_segment_count(marker_.get_deleted_count() - earlier_deleted_count);
   response.set_is_complete(true);
   rewrite_tasks_.spawn(rewrite_periodically());
 }
 
-Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewriter& rewriter,
-                                           uint64_t& deleted_segment_count) {
+Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewriter& rewriter) {
   // The table must have the mark requests of the run's earlier steps.
   QFS_CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_read_barrier(
       context_.runtime.get_time() + kPartitionCallTimeout));
@@ -154,7 +153,7 @@ Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewrite
       if (!has_enough_nodes(/*may_use_reserve=*/false)) co_return Result<void>();
       co_return co_await merge_fragmented_files(context_, rewriter, /*is_urgent=*/true);
     case Request::STEP_COMPACT_SEGMENTS: {
-      QFS_CO_ASSIGN_OR_RETURN(deleted_segment_count, co_await marker_.mark_segments());
+      QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());
       // A segment's garbage is known once it is sealed.
       const Deadline deadline = context_.runtime.get_time() + kSealTimeout;
       while (monitor_.has_segments_to_seal() && context_.runtime.get_time() < deadline) {
@@ -164,7 +163,7 @@ Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewrite
                                                      rewriter);
     }
     case Request::STEP_DELETE_SEGMENTS: {
-      QFS_CO_ASSIGN_OR_RETURN(deleted_segment_count, co_await marker_.mark_segments());
+      QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());
       co_await sweeper_.sweep_all_nodes();
       co_return Result<void>();
     }

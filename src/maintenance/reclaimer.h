@@ -36,7 +36,7 @@ class Reclaimer {
   Task<void> run_step(proto::RunReclamationRequest request,
                       proto::RunReclamationResponse& response);
   Task<Result<void>> execute_step(const proto::RunReclamationRequest& request,
-                                  ExtentRewriter& rewriter, uint64_t& deleted_segment_count);
+                                  ExtentRewriter& rewriter);
 
   const LeaderContext& context_;
   EpochTracker& epochs_;

@@ -1,15 +1,11 @@
 #include "maintenance/segment_compactor.h"
 
-#include "maintenance/compaction_policy.h"
 #include "metadata/segment_service.h"
 
 namespace quorumfs {
 
 namespace {
 constexpr size_t kCandidatePageLength = 512;
-// Segments that are rewritten together, so that their space is freed before the next ones start.
-constexpr size_t kMaxGroupLength = 64;
-constexpr uint64_t kMaxGroupBytes = 64 << 20;
 }  // namespace
 
 Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, ExtentRewriter& rewriter) {
@@ -22,19 +18,10 @@ Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, ExtentRewrite
     if (segment_ids.empty()) co_return Result<void>();
     start_id = segment_ids.back() + 1;
     const auto candidates = co_await load_candidates(std::move(segment_ids), scope);
-    const auto selected = select_segments_to_compact(context_.options, candidates,
-                                                     context_.runtime.get_wall_time_ns(),
-                                                     scope == Scope::kAllSegments);
-    std::vector<SegmentId> group;
-    uint64_t group_bytes = 0;
-    for (const proto::SegmentRecord* record : selected) {
-      group.push_back(record->layout().segment_id());
-      group_bytes += record->live_bytes();
-      if (group.size() == kMaxGroupLength || group_bytes >= kMaxGroupBytes ||
-          record == selected.back()) {
-        group_bytes = 0;
-        QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::exchange(group, {}), rewriter));
-      }
+    for (const std::vector<SegmentId>& group : context_.get_compaction_policy().select_groups(
+             candidates, context_.runtime.get_wall_time_ns(), scope == Scope::kAllSegments)) {
+      QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(group, rewriter));
+      QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());
     }
     co_await context_.runtime.yield();
   }
@@ -42,6 +29,7 @@ Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, ExtentRewrite
 
 Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_candidates(
     std::vector<SegmentId> segment_ids, Scope scope) {
+  const CompactionPolicy policy = context_.get_compaction_policy();
   std::vector<proto::SegmentRecord> candidates;
   std::vector<proto::SegmentUpdate> updates;
   for (const SegmentId segment_id : segment_ids) {
@@ -50,7 +38,7 @@ Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_candidates(
     const auto tracked = monitor_.get_tracked_segments().find(segment_id);
     const SegmentHealth* health =
         tracked != monitor_.get_tracked_segments().end() ? &tracked->second.health : nullptr;
-    if (!is_compaction_candidate(context_.options, *record, record->live_bytes())) {
+    if (!policy.is_candidate(*record, record->live_bytes())) {
       updates.emplace_back(make_segment_update(segment_id))
           .set_remove_candidate(record->live_bytes());
       continue;

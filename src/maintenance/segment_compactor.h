@@ -1,12 +1,11 @@
 #pragma once
 
 #include "maintenance/extent_rewriter.h"
-#include "maintenance/segment_monitor.h"
+#include "maintenance/segment_marker.h"
 
 namespace quorumfs {
 
-// Moves the live data out of the partition's sparse and small segments, which the next mark then
-// deletes.
+// Moves the live data out of the partition's sparse and small segments, and has them deleted.
 class SegmentCompactor {
  public:
   enum class Scope {
@@ -17,8 +16,8 @@ class SegmentCompactor {
   };
 
   SegmentCompactor(const LeaderContext& context, const EpochTracker& epochs,
-                   const SegmentMonitor& monitor)
-      : context_(context), epochs_(epochs), monitor_(monitor) {}
+                   const SegmentMonitor& monitor, SegmentMarker& marker)
+      : context_(context), epochs_(epochs), monitor_(monitor), marker_(marker) {}
 
   // Makes one pass over the candidates.
   Task<Result<void>> compact_segments(Scope scope, ExtentRewriter& rewriter);
@@ -32,6 +31,7 @@ class SegmentCompactor {
   const LeaderContext& context_;
   const EpochTracker& epochs_;
   const SegmentMonitor& monitor_;
+  SegmentMarker& marker_;
 };
 
 }  // namespace quorumfs

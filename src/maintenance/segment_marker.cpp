@@ -1,6 +1,5 @@
 #include "maintenance/segment_marker.h"
 
-#include "maintenance/compaction_policy.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/methods.h"
 #include "metadata/segment_methods.h"
@@ -54,26 +53,25 @@ Task<Result<void>> SegmentMarker::forward_hints() {
   co_return Result<void>();
 }
 
-Task<Result<uint64_t>> SegmentMarker::mark_segments() {
-  uint64_t deleted_count = 0;
+Task<Result<void>> SegmentMarker::mark_segments() {
+  const auto permit = co_await mark_mutex_.acquire();
   for (SegmentId start_id = 0;;) {
     auto requests = context_.table.list_mark_requests(start_id, kMarkBatchLength);
     std::erase_if(requests, [&](const auto& request) {
       return !epochs_.is_segment_closed(request.segment_id);
     });
-    if (requests.empty()) co_return deleted_count;
+    if (requests.empty()) co_return Result<void>();
     start_id = requests.back().segment_id + 1;
     std::erase_if(requests, [&](const auto& request) {
       const auto record = context_.table.find_segment(request.segment_id);
       return record && record->is_retained() && is_needed_by_backup(*record);
     });
     co_await context_.runtime.yield();
-    QFS_CO_ASSIGN_OR_RETURN(const uint64_t count, co_await mark_batch(std::move(requests)));
-    deleted_count += count;
+    QFS_CO_RETURN_IF_ERROR(co_await mark_batch(std::move(requests)));
   }
 }
 
-Task<Result<uint64_t>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkRequest> requests) {
+Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkRequest> requests) {
   std::vector<SegmentId> segment_ids;
   segment_ids.reserve(requests.size());
   for (const auto& request : requests) segment_ids.push_back(request.segment_id);
@@ -81,6 +79,7 @@ Task<Result<uint64_t>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkR
       const std::vector<SegmentReferences> references,
       co_await collect_references(context_.group_client, context_.view, std::move(segment_ids)));
 
+  const CompactionPolicy policy = context_.get_compaction_policy();
   std::vector<proto::SegmentUpdate> updates;
   std::vector<proto::SegmentRecord> dead_segments;
   for (size_t i = 0; i < requests.size(); ++i) {
@@ -99,16 +98,15 @@ Task<Result<uint64_t>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkR
     usage.set_live_bytes(live_bytes);
     usage.set_time_ns(context_.runtime.get_wall_time_ns());
     usage.set_mark_stamp(requests[i].stamp);
-    usage.set_is_compaction_candidate(
-        live_bytes > 0 && is_compaction_candidate(context_.options, *record, live_bytes));
+    usage.set_is_compaction_candidate(live_bytes > 0 && policy.is_candidate(*record, live_bytes));
   }
 
   const Result<void> result = co_await context_.propose_updates(std::move(updates));
-  uint64_t deleted_count = 0;
   for (const proto::SegmentRecord& record : dead_segments) {
     const SegmentId segment_id = record.layout().segment_id();
     if (!context_.table.is_reclaimed(segment_id)) continue;
-    ++deleted_count;
+    ++deleted_count_;
+    deleted_segment_counter_.Increment();
     reclaimed_bytes_counter_.Increment(static_cast<double>(get_stored_bytes(record)) /
                                        kDataShardCount * kShardCount);
     for (const auto& location : record.layout().locations()) {
@@ -116,9 +114,7 @@ Task<Result<uint64_t>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkR
     }
     monitor_.request_check(segment_id);
   }
-  deleted_segment_counter_.Increment(static_cast<double>(deleted_count));
-  QFS_CO_RETURN_IF_ERROR(result);
-  co_return deleted_count;
+  co_return result;
 }
 
 bool SegmentMarker::is_needed_by_backup(const proto::SegmentRecord& record) const {

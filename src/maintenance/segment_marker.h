@@ -13,14 +13,15 @@ class SegmentMarker {
 
   // Tells the owners of the segments that lost extents of this partition's files.
   Task<Result<void>> forward_hints();
-  // Marks the closed segments that have a mark request. Returns the number that it deleted.
-  Task<Result<uint64_t>> mark_segments();
+  // Marks the closed segments that have a mark request.
+  Task<Result<void>> mark_segments();
+  uint64_t get_deleted_count() const { return deleted_count_; }
   // Requests a mark and a check of the next segments in id order: the share of the table that
   // belongs to one reclamation interval of the sweep period.
   Task<Result<void>> advance_sweep();
 
  private:
-  Task<Result<uint64_t>> mark_batch(std::vector<SegmentTable::MarkRequest> requests);
+  Task<Result<void>> mark_batch(std::vector<SegmentTable::MarkRequest> requests);
 
   // `record` has no references.
   bool is_needed_by_backup(const proto::SegmentRecord& record) const;
@@ -31,6 +32,8 @@ class SegmentMarker {
   FragmentSweeper& sweeper_;
   prometheus::Counter& deleted_segment_counter_;
   prometheus::Counter& reclaimed_bytes_counter_;
+  Semaphore mark_mutex_{1};
+  uint64_t deleted_count_ = 0;
 };
 
 }  // namespace quorumfs

@@ -88,7 +88,7 @@ proto::WriteAdmission compute_admission(const MaintenanceOptions& options, Durat
 }
 
 StatusReporter::StatusReporter(const LeaderContext& context, const EpochTracker& epochs,
-                               const SegmentMonitor& segments, const NodeMonitor& nodes)
+                               const SegmentMonitor& segments, const NodeFragmentMonitor& nodes)
     : context_(context),
       epochs_(epochs),
       segments_(segments),

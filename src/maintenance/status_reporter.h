@@ -1,6 +1,6 @@
 #pragma once
 
-#include "maintenance/node_monitor.h"
+#include "maintenance/node_fragment_monitor.h"
 
 namespace quorumfs {
 
@@ -11,7 +11,7 @@ proto::WriteAdmission compute_admission(const MaintenanceOptions& options, Durat
 class StatusReporter {
  public:
   StatusReporter(const LeaderContext& context, const EpochTracker& epochs,
-                 const SegmentMonitor& segments, const NodeMonitor& nodes);
+                 const SegmentMonitor& segments, const NodeFragmentMonitor& nodes);
   // Sets the gauges to 0, because another node reports the partition from now on.
   ~StatusReporter();
 
@@ -28,7 +28,7 @@ class StatusReporter {
   const LeaderContext& context_;
   const EpochTracker& epochs_;
   const SegmentMonitor& segments_;
-  const NodeMonitor& nodes_;
+  const NodeFragmentMonitor& nodes_;
   proto::MaintenanceStatus status_;
   Duration payable_debt_age_{0};
   std::vector<prometheus::Gauge*> gauges_;

@@ -168,10 +168,7 @@ def test_gc_run_and_fsck_are_safe_under_load(start_cluster):
 
 
 def test_full_cluster_accepts_writes_again_after_deletes(start_cluster):
-    cluster = start_cluster(
-        node_count=14, settings={"storage.capacity_bytes": 8 * MEBIBYTE,
-                                 "storage.reserved_percent": 15},
-    )
+    cluster = start_cluster(node_count=14, settings={"storage.capacity_bytes": 16 * MEBIBYTE})
     paths = [cluster.mounts[0] / f"file{index}" for index in range(2)]
     blocks = {path: [] for path in paths}
     error_number = None

@@ -29,8 +29,6 @@ SegmentPool::SegmentPool(DataPathContext& context, NodeHealthTable& health, Layo
       layouts_(layouts),
       write_class_(write_class),
       placement_seed_(placement_seed),
-      max_fragment_length_(std::clamp<uint64_t>(context.options.segment_bytes / kDataShardCount, 1,
-                                                kMaxFragmentLength / 2)),
       opened_counter_(context.runtime.get_metrics().get_counter("client_segments_opened_total",
                                                                 "Segments that clients opened")),
       tasks_(context.runtime) {}
@@ -240,6 +238,10 @@ Task<Result<bool>> SegmentPool::maintain_slot(size_t slot_index) {
                           co_await context_.segment_directory.open_segment(
                               *nodes, min_epoch, runtime.get_time() + kOpenTimeout));
   opened_counter_.Increment();
+  const uint64_t segment_bytes = std::min(context_.options.segment_bytes,
+                                          get_segment_byte_limit(*context_.cluster_view.get_map()));
+  max_fragment_length_ =
+      std::clamp<uint64_t>(segment_bytes / kDataShardCount, 1, kMaxFragmentLength / 2);
   layouts_.insert_layout(segment->segment_id, *nodes);
   // Between a half of the maximum age and all of it, so that clients do not rotate together.
   slot = {.segment = std::move(segment),

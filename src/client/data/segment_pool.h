@@ -68,7 +68,7 @@ class SegmentPool {
   LayoutCache& layouts_;
   const WriteClass write_class_;
   const uint64_t placement_seed_;
-  const uint64_t max_fragment_length_;
+  uint64_t max_fragment_length_ = 0;
 
   std::array<Slot, 2> slots_;
   Epoch min_epoch_ = 0;

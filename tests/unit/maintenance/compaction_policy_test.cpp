@@ -25,8 +25,10 @@ proto::SegmentRecord make_record(SegmentId segment_id, uint64_t stored_bytes, ui
 std::vector<SegmentId> select_segments(const std::vector<proto::SegmentRecord>& records,
                                        Duration idle_time, bool is_urgent = false) {
   std::vector<SegmentId> segment_ids;
-  for (const auto* record : select_segments_to_compact({}, records, idle_time.count(), is_urgent)) {
-    segment_ids.push_back(record->layout().segment_id());
+  const MaintenanceOptions options;
+  for (const auto& group : CompactionPolicy(options, 1024 * kMebibyte)
+                               .select_groups(records, idle_time.count(), is_urgent)) {
+    segment_ids.insert(segment_ids.end(), group.begin(), group.end());
   }
   return segment_ids;
 }
@@ -61,6 +63,12 @@ TEST(CompactionPolicyTest, SmallSegmentsAreMergedOnlyWithOthersOfSimilarSize) {
   EXPECT_THAT(select_segments(records, 1h), IsEmpty());
   records.push_back(make_record(5, 1000, 1000));
   EXPECT_THAT(select_segments(records, 1h), ElementsAre(2, 3, 4, 5));
+}
+
+TEST(CompactionPolicyTest, FullSegmentOfAClusterOfSmallNodesIsNotSmall) {
+  const MaintenanceOptions options;
+  EXPECT_FALSE(CompactionPolicy(options, kMebibyte)
+                   .is_candidate(make_record(1, kMebibyte, kMebibyte), kMebibyte));
 }
 
 TEST(CompactionPolicyTest, PaddingOfATinySegmentCausesNoRewrite) {

@@ -8,9 +8,10 @@ namespace quorumfs {
 
 // Follows the cluster map. When a node dies, drains, is removed or restarts, it has the node's
 // segments checked, which it finds through the per-node index.
-class NodeMonitor {
+class NodeFragmentMonitor {
  public:
-  NodeMonitor(const LeaderContext& context, SegmentMonitor& segments, FragmentSweeper& sweeper);
+  NodeFragmentMonitor(const LeaderContext& context, SegmentMonitor& segments,
+                      FragmentSweeper& sweeper);
 
   // Returns the number of the partition's fragments on nodes that are not up.
   uint64_t get_unreachable_fragment_count() const { return unreachable_fragment_count_; }

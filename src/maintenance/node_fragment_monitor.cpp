@@ -1,4 +1,4 @@
-#include "maintenance/node_monitor.h"
+#include "maintenance/node_fragment_monitor.h"
 
 namespace quorumfs {
 
@@ -8,20 +8,20 @@ constexpr Duration kMinComparisonInterval = 200ms;
 constexpr int kIdleIntervalFactor = 6;
 }  // namespace
 
-NodeMonitor::NodeMonitor(const LeaderContext& context, SegmentMonitor& segments,
-                         FragmentSweeper& sweeper)
+NodeFragmentMonitor::NodeFragmentMonitor(const LeaderContext& context, SegmentMonitor& segments,
+                                         FragmentSweeper& sweeper)
     : context_(context), segments_(segments), sweeper_(sweeper), tasks_(context.runtime) {
   tasks_.spawn(watch_nodes());
 }
 
-NodeMonitor::NodeCondition NodeMonitor::get_condition(NodeId node_id) const {
+NodeFragmentMonitor::NodeCondition NodeFragmentMonitor::get_condition(NodeId node_id) const {
   const proto::NodeRecord* node = context_.view.find_node(node_id);
   return {.is_up = context_.is_node_up(node_id),
           .is_leaving = context_.is_node_leaving(node_id),
           .incarnation = node != nullptr ? node->incarnation() : 0};
 }
 
-Task<void> NodeMonitor::watch_nodes() {
+Task<void> NodeFragmentMonitor::watch_nodes() {
   while (true) {
     const uint64_t version = context_.view.get_map()->version();
     co_await compare_nodes();
@@ -35,7 +35,7 @@ Task<void> NodeMonitor::watch_nodes() {
   }
 }
 
-Task<void> NodeMonitor::compare_nodes() {
+Task<void> NodeFragmentMonitor::compare_nodes() {
   const std::map<NodeId, proto::StorageNodeRecord> nodes = context_.table.get_nodes();
   std::erase_if(conditions_, [&](const auto& entry) { return !nodes.contains(entry.first); });
   uint64_t unreachable_fragment_count = 0;
@@ -61,7 +61,7 @@ Task<void> NodeMonitor::compare_nodes() {
   unreachable_fragment_count_ = unreachable_fragment_count;
 }
 
-Task<void> NodeMonitor::record_verifications() {
+Task<void> NodeFragmentMonitor::record_verifications() {
   std::vector<proto::SegmentUpdate> updates;
   for (auto& [node_id, verification] : verifications_) {
     std::vector<SegmentId>& segment_ids = verification.unsettled_segments;
