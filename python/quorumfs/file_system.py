@@ -5,7 +5,7 @@ from __future__ import annotations
 import io
 import os
 from collections.abc import Mapping
-from typing import Literal, cast, overload, IO
+from typing import IO, Literal, cast, overload
 
 from quorumfs import _native
 from quorumfs._native import FileStatus, IfExists
@@ -15,6 +15,7 @@ Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 BinaryMode = Literal["rb", "r+b", "rb+", "wb", "w+b", "wb+", "ab", "a+b", "ab+", "xb", "x+b", "xb+"]
 TextMode = Literal["r", "rt", "r+", "w", "wt", "w+", "a", "at", "a+", "x", "xt", "x+"]
 
+_TEXT_BLOCK_BYTES = 1 << 20
 _CREATE_MODES = {"w": IfExists.TRUNCATE, "a": IfExists.OPEN, "x": IfExists.FAIL}
 
 
@@ -65,7 +66,10 @@ class FileSystem:
             file.seek(0, os.SEEK_END)
         if "b" in letters:
             return file
-        return io.TextIOWrapper(cast(IO[bytes], file), encoding, write_through=True)
+        text_file = io.TextIOWrapper(cast(IO[bytes], file), encoding, write_through=True)
+        # Each block that the wrapper reads costs a request, and its default is 8 KiB.
+        setattr(text_file, "_CHUNK_SIZE", _TEXT_BLOCK_BYTES)
+        return text_file
 
     def recreate(self, path: Path, *, permissions: int = 0o644) -> File:
         """Opens `path` as "w+b" does, and makes its other handles fail with FileGoneError."""

@@ -1,34 +1,11 @@
 #include "bench/night_workload.h"
 
-#include <array>
-
+#include "bench/night_mix.h"
 #include "bench/tracked_file.h"
 #include "bench/verifier.h"
 
 namespace quorumfs::bench {
 namespace {
-
-struct FileKind {
-  const char* extension;
-  double share_of_writes;
-  uint32_t min_record_bytes;
-  uint32_t max_record_bytes;
-  // Writes per arrival.
-  uint32_t min_write_count;
-  uint32_t max_write_count;
-
-  constexpr double get_arrivals_per_write() const {
-    return share_of_writes * 2 / (min_write_count + max_write_count);
-  }
-};
-
-constexpr FileKind kLog{"log", 0.70, 100, 1'100, 1, 1};
-constexpr FileKind kCache{"cache", 0.27, 4'000, 33'000, 4, 16};
-constexpr FileKind kFrame{"exr", 0.03, 128'000, 384'000, 2, 6};
-constexpr std::array kFileKinds{&kLog, &kCache, &kFrame};
-constexpr double kArrivalsPerWrite = kLog.get_arrivals_per_write() +
-                                     kCache.get_arrivals_per_write() +
-                                     kFrame.get_arrivals_per_write();
 
 // A job ends after about this many appends, and the next one starts a new log.
 constexpr uint32_t kMeanAppendsPerLog = 1000;
@@ -95,9 +72,6 @@ class NightWorkload {
   }
 
   Task<void> generate_arrivals() {
-    std::discrete_distribution<size_t> kind_distribution({kLog.get_arrivals_per_write(),
-                                                          kCache.get_arrivals_per_write(),
-                                                          kFrame.get_arrivals_per_write()});
     TimePoint arrival_time = loop_.get_time();
     for (uint64_t arrival_count = 1;; ++arrival_count) {
       if (arrival_count % kMaxArrivalsWithoutYield == 0) co_await loop_.yield();
@@ -111,13 +85,13 @@ class NightWorkload {
       // Shows whether the generator itself keeps up. Every latency includes it.
       worker_.recorder.record_success("start_delay", arrival_time);
       Machine& machine = *machines_[loop_.get_random_below(machines_.size())];
-      const FileKind& kind = *kFileKinds[kind_distribution(loop_.get_random_engine())];
+      const Arrival arrival = draw_arrival(loop_.get_random_engine());
       if (machine.scope.get_task_count() >= kMaxTasksPerClient) {
         worker_.recorder.record_error("write", arrival_time, "generator_queue_full");
-      } else if (&kind == &kLog) {
+      } else if (arrival.kind == &kLog) {
         machine.scope.spawn(append_to_log(machine, arrival_time));
       } else {
-        machine.scope.spawn(write_file(machine, kind, arrival_time));
+        machine.scope.spawn(write_file(machine, arrival, arrival_time));
       }
     }
   }
@@ -150,9 +124,9 @@ class NightWorkload {
     if (draw_event(1.0 / kMeanAppendsPerLog)) (void)co_await replace_log(machine, slot, log.get());
   }
 
-  Task<void> write_file(Machine& machine, const FileKind& kind, TimePoint arrival_time) {
-    const uint32_t write_count = std::uniform_int_distribution(
-        kind.min_write_count, kind.max_write_count)(loop_.get_random_engine());
+  Task<void> write_file(Machine& machine, Arrival arrival, TimePoint arrival_time) {
+    const FileKind& kind = *arrival.kind;
+    const uint32_t write_count = arrival.write_count;
     const std::shared_ptr<TrackedFile> file = make_file(kind);
     Result<void> result = co_await file->create(machine.client, arrival_time);
     if (result && &kind == &kCache && draw_event(options_.scratch_fraction)) {

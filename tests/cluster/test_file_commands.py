@@ -117,5 +117,5 @@ def test_error_names_its_cause(shared_cluster, directory, arguments, expected_er
     arguments = [argument.format(directory) for argument in arguments]
     result = shared_cluster.run_command(*arguments, input="", check=False)
     assert result.returncode == 1
-    assert result.stderr.startswith(f"quorumfs: {expected_error}: ")
+    assert result.stderr.splitlines()[-1].startswith(f"quorumfs: {expected_error}: ")
     assert shared_cluster.run_command("ls", directory).stdout == "file\n"

@@ -16,23 +16,27 @@ class ChunkWriter {
   // Writing the same bytes to the same offset again is safe, whatever the outcome of an attempt.
   Task<Result<void>> write_chunk(FileHandle handle, uint64_t offset, Buffer data) {
     Runtime& runtime = client_.get_runtime();
-    for (int attempt = 1;; ++attempt) {
+    Deadline retry_deadline = kNoDeadline;
+    while (true) {
       std::optional<Semaphore::Permit> permit = co_await window_.acquire(data.size());
       const Result<WriteResult> result = co_await client_.write_file(handle, offset, data);
       if (result) {
         if (++success_count_ % kSuccessesPerWidening == 0) widen_window();
         co_return Result<void>{};
       }
-      if (!is_transient_error(result.error()) || attempt == kMaxWriteAttempts) {
+      retry_deadline = std::min(retry_deadline, runtime.get_time() + kRetryTimeout);
+      if (!is_transient_error(result.error()) || runtime.get_time() >= retry_deadline) {
         co_return Failure(result.error());
       }
       narrow_window(*std::exchange(permit, std::nullopt), data.size());
-      co_await runtime.sleep_for(runtime.add_jitter(attempt * 200ms));
+      co_await runtime.sleep_for(runtime.add_jitter(kRetryDelay));
     }
   }
 
  private:
-  static constexpr int kMaxWriteAttempts = 5;
+  // Counted from a chunk's first failure.
+  static constexpr Duration kRetryTimeout = 10s;
+  static constexpr Duration kRetryDelay = 300ms;
   static constexpr uint64_t kSuccessesPerWidening = 8;
   static constexpr uint64_t kWindowBytes = kChunkConcurrency * kTransferChunkBytes;
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "bench/directory_set.h"
+#include "bench/night_mix.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs::bench {
@@ -59,6 +60,26 @@ TEST(DirectorySetTest, DirectoriesFollowZipfsLaw) {
   for (int rank = 1; rank <= 4; ++rank) {
     EXPECT_NEAR(file_counts[directories.get_paths()[rank - 1]], 12'000.0 / rank, 300);
   }
+}
+
+TEST(NightMixTest, MeanWriteIs13KilobytesWithOneFilePer29Writes) {
+  std::mt19937_64 random_engine(1);
+  constexpr int kArrivalCount = 500'000;
+  double write_count = 0;
+  double byte_count = 0;
+  double file_count = 0;
+  for (int i = 0; i < kArrivalCount; ++i) {
+    const auto [kind, arrival_write_count] = draw_arrival(random_engine);
+    const FileContent content{random_engine(), kind->min_record_bytes, kind->max_record_bytes};
+    for (uint32_t sequence = 0; sequence < arrival_write_count; ++sequence) {
+      byte_count += content.get_record_length(sequence);
+    }
+    write_count += arrival_write_count;
+    file_count += kind != &kLog;
+  }
+  EXPECT_NEAR(byte_count / write_count, 13'100, 400);
+  EXPECT_NEAR(write_count / file_count, 29, 1);
+  EXPECT_NEAR(kArrivalCount / write_count, kArrivalsPerWrite, 0.01);
 }
 
 TEST(ManifestTest, InvalidRecordLengthIsRefused) {

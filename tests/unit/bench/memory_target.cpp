@@ -15,8 +15,7 @@ class MemoryFile final : public TargetFile {
 
   Task<Result<void>> append(Buffer data) override {
     Runtime& runtime = Runtime::get_current();
-    const TimePoint now = runtime.get_time();
-    co_await runtime.sleep_until(now >= file_system_.stall_begin ? file_system_.stall_end : now);
+    co_await runtime.sleep_until(get_stall_end(runtime.get_time()));
     const std::lock_guard lock(file_system_.mutex);
     if (inode_->is_deleted && !file_system_.accepts_writes_after_delete) {
       co_return make_error(ErrorCode::kFileGone, "deleted");
@@ -36,6 +35,12 @@ class MemoryFile final : public TargetFile {
   uint64_t get_initial_size() const override { return initial_size_; }
 
  private:
+  TimePoint get_stall_end(TimePoint now) {
+    const std::lock_guard lock(file_system_.mutex);
+    if (!file_system_.stall_end) file_system_.stall_end = now + file_system_.stall_duration;
+    return *file_system_.stall_end;
+  }
+
   Result<void> apply_write(WriteFault fault, bool applies_unknown_write, std::string_view data) {
     std::string& bytes = inode_->bytes;
     switch (fault) {

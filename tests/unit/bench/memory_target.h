@@ -30,12 +30,12 @@ struct MemoryFileSystem {
   WriteFault write_fault = WriteFault::kNone;
   bool accepts_writes_after_delete = false;
   bool keeps_deleted_files = false;
-  // Writes that start in this period end after it.
-  TimePoint stall_begin;
-  TimePoint stall_end;
+  // No write ends until this long after the start of the first one.
+  Duration stall_duration{0};
 
   std::mutex mutex;
   std::map<std::string, std::shared_ptr<Inode>> files;
+  std::optional<TimePoint> stall_end;
   uint64_t write_count = 0;
 };
 

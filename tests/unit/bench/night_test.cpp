@@ -77,7 +77,7 @@ TEST_F(NightTest, ReappearingFileFails) {
 
 // A closed loop would record one long write per client; an open loop records every arrival.
 TEST_F(NightTest, StallDelaysEveryArrivalInIt) {
-  file_system_.stall_end = std::chrono::steady_clock::now() + 1500ms;
+  file_system_.stall_duration = 1500ms;
   const OperationStatistics writes = get_writes(run_short_night());
   EXPECT_GT(writes.latency.get_count(), 100);
   EXPECT_GT(writes.latency.get_quantile_us(0.5), 400'000);
