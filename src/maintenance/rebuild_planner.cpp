@@ -11,8 +11,7 @@ namespace {
 constexpr Duration kTimestampResolution = 15s;
 // Bounds the age that a wrong wall clock can give a debt.
 constexpr Duration kMaxRestoredAge = 1h;
-// The controller declares a node dead before this many relocation delays have passed. The factor
-// matters only for a node that the controller can reach and the leader cannot.
+// A sealed fragment on a node that is down normally moves earlier, when the node is declared dead.
 constexpr int kSealedDelayFactor = 10;
 
 bool is_caused_by_load(const Error& error) {
@@ -136,7 +135,12 @@ bool RebuildPlanner::is_relocation_due(const Check& check,
     return !check.record.is_sealed() && age >= 2 * delay;
   }
   if (check.is_awaited && age >= kAwaitedRelocationDelay) return true;
-  return age >= (check.record.is_sealed() ? kSealedDelayFactor * delay : delay);
+  if (fragment.rebuild_error && (fragment.rebuild_error->code == ErrorCode::kNoSpace ||
+                                 fragment.rebuild_error->code == ErrorCode::kIoError)) {
+    return true;
+  }
+  const bool awaits_controller = check.record.is_sealed() && !context_.is_node_up(fragment.node_id);
+  return age >= (awaits_controller ? kSealedDelayFactor * delay : delay);
 }
 
 std::optional<NodeId> RebuildPlanner::choose_target(const Check& check,

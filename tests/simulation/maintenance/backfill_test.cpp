@@ -235,6 +235,18 @@ TEST_F(BackfillTest, NodeThatReturnsWithAnEmptyDiskTakesItsFragmentsBack) {
   EXPECT_EQ(inspect("file").get_lowest_shard_count(), kShardCount);
 }
 
+TEST_F(BackfillTest, FragmentMovesAtOnceIfItsNodeHasNoSpaceForTheRebuild) {
+  start_cluster(15);
+  const std::vector<int> node = write_without_nodes("file", 1);
+  // Less is free than the headroom that the storage role leaves to the file system.
+  SimulatedDisk& disk = cluster_->get_host(node[0]).get_disk();
+  const DiskUsage usage = get_value(disk.get_usage());
+  disk.set_capacity(usage.capacity_bytes - usage.available_bytes + (128 << 10));
+  start_nodes(node);
+  EXPECT_TRUE(wait_for_full_redundancy("file", 1min));
+  EXPECT_THAT(get_shard_nodes("file"), Not(Contains(node[0])));
+}
+
 TEST_F(BackfillTest, DrainedNodeHoldsNoFragmentOfSealedOrOpenSegments) {
   options_.node.maintenance.commit_grace_period = 5s;
   start_cluster(15);

@@ -3,6 +3,7 @@
 #include "client/data/data_path.h"
 #include "client/data/remote_segment_directory.h"
 #include "controller/methods.h"
+#include "maintenance/file_extents.h"
 #include "maintenance/methods.h"
 #include "metadata/methods.h"
 #include "metadata/segment_methods.h"
@@ -255,17 +256,25 @@ TEST_F(ReclamationTest, FourLossesDirectlyAfterASwapLoseNothing) {
   };
   TaskScope scope(administrator_->get_runtime());
   scope.spawn(reclaim());
-  while (inspect("kept").extents.at(0).segment_id() == old_segment_id) {
+  // inspect() would wait for the slow disks.
+  const auto get_first_segment = [&] {
+    return get_value(run_as_administrator(
+                         read_extent_page(*group_client_, files_.at("kept").handle, {0, 1})))
+        .extents(0)
+        .segment_id();
+  };
+  while (get_first_segment() == old_segment_id) {
     ASSERT_GT(scope.get_task_count(), 0);
     simulator_.run_for(10ms);
   }
   scope.cancel_all();
-  crash_nodes(
-      {first_node, first_node + 1, first_node + 2, first_node + 3, first_node + 4, first_node + 5});
-  for (const int index : {first_node, first_node + 1}) {
-    cluster_->get_host(index).get_disk().set_injected_delay(0s);
-  }
-  start_nodes({first_node, first_node + 1});
+  // A power loss ends the delivery of late shards. Four of the fast nodes do not return.
+  std::vector<int> nodes(first_node + 6);
+  std::iota(nodes.begin(), nodes.end(), 0);
+  crash_nodes(nodes);
+  nodes.resize(first_node + 2);
+  for (const int index : nodes) cluster_->get_host(index).get_disk().set_injected_delay(0s);
+  start_nodes(nodes);
   EXPECT_TRUE(are_files_intact());
 }
 
