@@ -26,8 +26,10 @@ Task<Result<void>> CircuitBreaker::admit_write() {
   }
   if (!cause_) co_return Result<void>{};
   last_refusal_time_ = runtime_.get_time();
-  co_return make_error(ErrorCode::kUnavailable, "writes are refused until {} answers again: {}",
-                       target_name_, cause_->message);
+  const bool is_overloaded = cause_->code == ErrorCode::kOverloaded;
+  co_return make_error(is_overloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
+                       "writes are refused until {} answers again: {}", target_name_,
+                       cause_->message);
 }
 
 void CircuitBreaker::record_failure(const Error& error, TimePoint start_time, Deadline deadline) {

@@ -19,7 +19,7 @@ class CircuitBreaker {
 
   bool is_open() const { return cause_.has_value(); }
   // Requires is_open(). The first write after a quiet period waits briefly for the probe, so that
-  // it succeeds if the target has just returned. Errors: kUnavailable.
+  // it succeeds if the target has just returned. Errors: kUnavailable, kOverloaded.
   Task<Result<void>> admit_write();
 
   void record_success() { last_success_time_ = runtime_.get_time(); }

@@ -169,13 +169,14 @@ CircuitBreaker& FileWriter::get_partition_breaker(FileHandle handle) {
 template <typename T>
 void FileWriter::record_outcome(CircuitBreaker& breaker, const Result<T>& result,
                                 TimePoint start_time, Deadline deadline) {
-  if (result) {
-    breaker.record_success();
-  } else if (options_.refuse_unreachable_targets &&
-             (has_error(result, ErrorCode::kUnavailable) ||
-              has_error(result, ErrorCode::kOutcomeUnknown))) {
-    breaker.record_failure(result.error(), start_time, deadline);
+  if (result) return breaker.record_success();
+  if (!options_.refuse_unreachable_targets || !is_transient_failure(result)) return;
+  // A prompt kOverloaded delays no queued writer.
+  if (has_error(result, ErrorCode::kOverloaded) &&
+      runtime_.get_time() < start_time + (deadline - start_time) / 2) {
+    return;
   }
+  breaker.record_failure(result.error(), start_time, deadline);
 }
 
 // Stores one byte that is never committed, and that reclamation removes.

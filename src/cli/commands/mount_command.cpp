@@ -106,6 +106,7 @@ class MountCommand final : public Command {
     loop.handle_termination_signals([&mount] { mount.request_stop(); });
     QFS_RETURN_IF_ERROR(mount.start(mount_point_));
     QFS_RETURN_IF_ERROR(report_ready());
+    set_log_level(LogLevel::kInfo);
     QFS_LOG_INFO("mounted {}", mount_point_);
     loop.run_task(mount.run_until_stopped());
     QFS_LOG_INFO("unmounting {}", mount_point_);
