@@ -27,7 +27,7 @@ test-asan test-tsan: test-%: install-packages
 lint: build
 	clang-format-19 --dry-run --Werror $(CPP_FILES)
 	$(PYTHON) -m flake8
-	$(PYTHON) -m mypy --strict $$(find python tools -name '*.py' -o -name '*.pyi')
+	$(PYTHON) -m mypy --strict $$(find python tools tests/checker/history_checker -name '*.py' -o -name '*.pyi')
 	run-clang-tidy-19 -p build/release -quiet -j $(CORE_COUNT) '^$(CURDIR)/(src|python|tests)/'
 
 format:

@@ -1,0 +1,1 @@
+"""A black-box checker of docs/guarantees.md on real clusters. See docs/testing.md."""

@@ -1,0 +1,97 @@
+"""The two client programs: the workload and the audit."""
+
+import contextlib
+import functools
+import os
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NoReturn
+
+from .file_workload import audit_files, get_client_directory, run_file_thread
+from .history import HistoryWriter
+from .interfaces import FileSystem, Library, Mount
+from .path_workload import PathWorkload
+from .recorder import Recorder, start_thread
+
+# Several times the longest documented timeout of a request.
+HANG_TIMEOUT_SECONDS = 60
+MAX_THREADS_PER_FILE = 5
+
+
+@dataclass
+class ClientOptions:
+    output: Path
+    root: str
+    client: int
+    client_count: int
+    config: Path | None
+    mount: Path | None
+    mount_pid: int | None
+    clock_address: tuple[str, int] | None
+
+
+def run_workload(options: ClientOptions, interval: float) -> NoReturn:
+    """Runs until SIGTERM. Each thread waits for a mean of `interval` seconds between calls."""
+    stop_event = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
+    file_system, writer, recorder = _connect_client(options)
+    root, client = options.root, options.client
+    while not stop_event.is_set():
+        with contextlib.suppress(OSError):
+            file_system.create_directories(f"{root}/moved")
+            for owner in range(options.client_count):
+                file_system.create_directories(get_client_directory(root, owner))
+            break
+        time.sleep(0.2)
+
+    paths = PathWorkload(file_system, recorder, root, client, stop_event)
+    functions: dict[str, Callable[[], None]] = {
+        "reader": lambda: paths.run_reader(interval),
+        "publisher": lambda: paths.run_publisher(5 * interval),
+    }
+    if client == 0:
+        functions["swapper"] = paths.run_directory_swapper
+    # The threads of one client use different files, because the kernel queues writers per inode.
+    for index in range(min(MAX_THREADS_PER_FILE, options.client_count)):
+        functions[f"file{index}"] = functools.partial(
+            run_file_thread, file_system, recorder, root, (client + index) % options.client_count,
+            index == 0, interval, stop_event,
+        )
+    threads = [start_thread(name, function) for name, function in functions.items()]
+    stop_event.wait()
+    deadline = time.monotonic() + HANG_TIMEOUT_SECONDS
+    for thread in threads:
+        thread.join(max(0, deadline - time.monotonic()))
+    _exit_client(writer)
+
+
+def run_audit(options: ClientOptions, age: float) -> NoReturn:
+    file_system, writer, recorder = _connect_client(options)
+    audit_files(file_system, recorder, options.root, options.client_count, age)
+    _exit_client(writer)
+
+
+def _connect_client(options: ClientOptions) -> tuple[FileSystem, HistoryWriter, Recorder]:
+    file_system: FileSystem
+    if options.mount:
+        file_system = Mount(options.mount)
+    elif options.config:
+        file_system = Library(options.config)
+    else:
+        sys.exit("one of --mount, --config and QUORUMFS_CONFIG is required")
+    writer = HistoryWriter(options.output)
+    writer.write_record("process", client=options.client, interface=file_system.name)
+    recorder = Recorder(writer, options.clock_address)
+    start_thread("stalls", lambda: recorder.record_stalls(options.mount_pid or os.getpid()))
+    return file_system, writer, recorder
+
+
+def _exit_client(writer: HistoryWriter) -> NoReturn:
+    """Exits without waiting for threads, which may have hung."""
+    writer.write_record("exit")
+    os._exit(0)

@@ -1,0 +1,256 @@
+"""Starts and stops the processes of a run on one machine: nodes, mounts, recorders and load.
+
+Unlike `cluster up`, it gives each process its own group id and wall clock, for fault injection.
+"""
+
+import contextlib
+import itertools
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+from .network import get_client_group, get_node_group
+
+FIRST_PORT = 21000
+ROOT = "history"
+_SETTINGS = {
+    "allow_fault_injection": "true",
+    "storage.journal_bytes": 4 << 20,
+    "storage.capacity_bytes": 4 << 30,
+    "storage.checkpoint_interval_ms": 3000,
+    "replication.journal_bytes": 4 << 20,
+    "controller.epoch_interval_ms": 6000,
+    "maintenance.check_interval_ms": 1000,
+    "maintenance.commit_grace_period_ms": 1500,
+    "maintenance.reclamation_interval_ms": 1000,
+    "maintenance.compaction_delay_ms": 1000,
+    "maintenance.relocation_delay_ms": 8000,
+}
+_CRASH_MARKERS = ("invariant violated", "terminate called", "Sanitizer", "Traceback")
+
+
+class ClusterError(Exception):
+    """A process crashed, a command failed, or the cluster did not recover."""
+
+
+def find_faketime_library() -> Path | None:
+    return next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+
+
+def wait_until(predicate: Callable[[], object], description: str, timeout: float = 180) -> None:
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise ClusterError(f"timed out after {timeout} s waiting for {description}")
+        time.sleep(0.2)
+
+
+class Cluster:
+    def __init__(
+        self, build_directory: Path, directory: Path, node_count: int, interfaces: list[str],
+        has_network_namespace: bool,
+    ) -> None:
+        """`interfaces` has "library" or "mount" for each client."""
+        self.directory = directory
+        self.node_count = node_count
+        self.interfaces = interfaces
+        self.has_network_namespace = has_network_namespace
+        self.history_directory = directory / "history"
+        self._binary = build_directory / "quorumfs"
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._history_ids = itertools.count()
+        self._environment = os.environ | {
+            "QUORUMFS_CONFIG": str(directory / "site/admin.toml"),
+            "PYTHONPATH": f"{Path(__file__).parents[1]}:{build_directory / 'python'}",
+        }
+
+    def start_cluster(self, settings: list[str]) -> None:
+        for name in ("history", "log", "clock"):
+            (self.directory / name).mkdir(parents=True)
+        # The process id makes the address unique on this machine.
+        host = socket.inet_ntoa((127 << 24 | 1 << 23 | os.getpid()).to_bytes(4))
+        (self.directory / "hosts").write_text("".join(
+            f"{host}:{FIRST_PORT + node} name=node.{node} "
+            f"directories={self.get_node_directory(node)}\n" for node in range(self.node_count)
+        ))
+        settings = [f"{key}={value}" for key, value in _SETTINGS.items()] + settings
+        self.run_command(
+            "cluster", "init", self.directory / "hosts", self.directory / "site",
+            *(f"--set={setting}" for setting in settings),
+        )
+        self.start_nodes(range(self.node_count))
+        self.run_command("cluster", "bootstrap", "--partitions", 4)
+        self.wait_until_healthy()
+
+    def stop_cluster(self) -> None:
+        self._kill_processes(list(self._processes))
+        for client in range(len(self.interfaces)):
+            self._detach_mount(client)
+
+    def run_command(self, *arguments: object, check: bool = True) -> str:
+        result = subprocess.run(
+            [self._binary, *map(str, arguments)], env=self._environment, text=True,
+            capture_output=True, timeout=660,
+        )
+        if check and result.returncode != 0:
+            raise ClusterError(f"quorumfs {arguments} failed: {result.stdout}{result.stderr}")
+        return result.stdout
+
+    def get_status(self) -> Any:
+        return json.loads(self.run_command("status", "--json", check=False) or "{}")
+
+    def get_leaders(self) -> list[int]:
+        status = self.get_status()
+        names = {group["leader"] for group in [status["controller"], *status["partitions"]]}
+        return sorted(int(name.removeprefix("node.")) for name in names if name)
+
+    def wait_until_healthy(self) -> None:
+        """Waits until all nodes are up, and every group has a leader and 9 healthy voters."""
+
+        def is_healthy() -> bool:
+            self.check_processes()
+            if not (status := self.get_status()):
+                return False
+            nodes = [node for node in status["nodes"] if node["is_responding"]]
+            return sum(node["state"] == "up" for node in nodes) == self.node_count and all(
+                group["leader"] and group["healthy_voter_count"] == 9
+                for group in [status["controller"], *status["partitions"]]
+            )
+
+        wait_until(is_healthy, "all nodes and voters")
+
+    def check_processes(self) -> None:
+        for name, process in self._processes.items():
+            if name != "load" and process.poll() is not None:
+                raise ClusterError(f"{name} exited with status {process.returncode}")
+
+    def check_logs(self) -> None:
+        for path in sorted((self.directory / "log").iterdir()):
+            if any(marker in path.read_text(errors="replace") for marker in _CRASH_MARKERS):
+                raise ClusterError(f"{path} reports a crash")
+
+    def get_node_directory(self, node: int) -> Path:
+        return self.directory / f"node.{node}"
+
+    def start_nodes(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            self.get_node_directory(node).mkdir(exist_ok=True)
+            config_path = self.directory / f"site/nodes/node.{node}/node.toml"
+            command = [self._binary, "node", "--config", config_path]
+            self._start_process(f"node.{node}", command, get_node_group(node))
+
+    def kill_nodes(self, nodes: Iterable[int]) -> None:
+        self._kill_processes([f"node.{node}" for node in nodes])
+
+    def signal_nodes(self, nodes: Iterable[int], signal_number: int) -> None:
+        for node in nodes:
+            self._processes[f"node.{node}"].send_signal(signal_number)
+
+    def start_client(self, client: int) -> None:
+        arguments = ["--client", client]
+        if self.interfaces[client] == "mount":
+            mount_point = self.directory / f"mnt{client}"
+            mount_point.mkdir(exist_ok=True)
+            command = [self._binary, "mount", "--foreground", mount_point]
+            mount = self._start_process(f"mount.{client}", command, get_client_group(client))
+            wait_until(mount_point.is_mount, f"mount {client}", timeout=30)
+            command = ["--mount", mount_point, "--mount-pid", mount.pid]
+            self._start_recorder(f"recorder.{client}", "record", [*arguments, *command], None)
+        else:
+            group = get_client_group(client)
+            self._start_recorder(f"recorder.{client}", "record", arguments, group)
+
+    def kill_client(self, client: int) -> None:
+        self._kill_processes([f"mount.{client}", f"recorder.{client}"])
+        self._detach_mount(client)
+
+    def signal_client(self, client: int, signal_number: int) -> None:
+        """Signals the process that talks to the nodes. The users of a mount keep running."""
+        role = "mount" if self.interfaces[client] == "mount" else "recorder"
+        self._processes[f"{role}.{client}"].send_signal(signal_number)
+
+    def stop_recorders(self) -> None:
+        self.check_processes()
+        names = [f"recorder.{client}" for client in range(len(self.interfaces))]
+        for name in names:
+            self._processes[name].terminate()
+        for name in names:
+            self._wait_for_success(name)
+
+    def run_audit(self, age: float) -> None:
+        """Reads the files of the last `age` seconds with a new client, whose cache is empty."""
+        arguments = ["--client", len(self.interfaces), "--age", age]
+        self._start_recorder("audit", "audit", arguments, None)
+        self._wait_for_success("audit")
+
+    def ensure_load(self, writes_per_second: float) -> None:
+        """Starts `bench night` unless it is running. Its results are not part of the history."""
+        process = self._processes.get("load")
+        if writes_per_second > 0 and (process is None or process.poll() is not None):
+            self._start_process("load", [
+                self._binary, "bench", "night", "--rate", writes_per_second, "--duration", 86400,
+                "--retention", 4, "--threads", 4, "--no-metrics",
+            ], None)
+
+    def stop_load(self) -> None:
+        self._kill_processes(["load"])
+
+    def get_clock_path(self, process_name: str) -> Path:
+        """The file holds the offset of the process's wall clock, in libfaketime's format."""
+        return self.directory / "clock" / process_name
+
+    def _start_recorder(
+        self, name: str, subcommand: str, arguments: list[Any], group: int | None
+    ) -> None:
+        output_path = self.history_directory / f"{name}.{next(self._history_ids)}.jsonl"
+        self._start_process(name, [
+            sys.executable, "-m", "history_checker", subcommand, "--root", ROOT,
+            "--client-count", len(self.interfaces), "--output", output_path, *arguments,
+        ], group)
+
+    def _start_process(
+        self, name: str, command: list[Any], group: int | None
+    ) -> subprocess.Popen[bytes]:
+        environment = dict(self._environment)
+        if command[0] == self._binary and (library := find_faketime_library()):
+            if not self.get_clock_path(name).exists():
+                self.get_clock_path(name).write_text("+0")
+            environment |= {
+                "LD_PRELOAD": str(library),
+                "FAKETIME_TIMESTAMP_FILE": str(self.get_clock_path(name)),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "NO_FAKE_STAT": "1",
+            }
+        with open(self.directory / "log" / f"{name}.log", "ab") as log_file:
+            self._processes[name] = subprocess.Popen(
+                list(map(str, command)), env=environment, stdout=log_file, stderr=log_file,
+                group=group if self.has_network_namespace else None,
+            )
+        return self._processes[name]
+
+    def _wait_for_success(self, name: str) -> None:
+        exit_status = self._processes[name].wait(timeout=900)
+        del self._processes[name]
+        if exit_status != 0:
+            raise ClusterError(f"{name} exited with status {exit_status}")
+
+    def _kill_processes(self, names: list[str]) -> None:
+        processes = [self._processes.pop(name) for name in names if name in self._processes]
+        for process in processes:
+            process.send_signal(signal.SIGKILL)
+        for process in processes:
+            process.wait()
+
+    def _detach_mount(self, client: int) -> None:
+        if self.interfaces[client] == "mount":
+            with contextlib.suppress(subprocess.CalledProcessError):
+                command = ["fusermount3", "-uzq", str(self.directory / f"mnt{client}")]
+                subprocess.run(command, check=True)

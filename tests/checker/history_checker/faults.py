@@ -1,0 +1,301 @@
+"""Fault scenarios for a cluster on one machine. Each starts and ends with a healthy cluster."""
+
+import contextlib
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from .cluster import Cluster, find_faketime_library
+from .history import HistoryWriter
+from .network import Network, get_client_group, get_node_group
+from .promises import WRITE_QUORUM
+
+# Time for the clients' probes to notice a recovered cluster.
+RECOVERY_SECONDS = 1.5
+# After packets were dropped, TCP's retransmission timer adds up to the length of the fault.
+NETWORK_RECOVERY_SECONDS = 6
+AUDIT_AGE_SECONDS = 60
+
+
+class FaultInjector:
+    def __init__(
+        self, cluster: Cluster, network: Network | None, writer: HistoryWriter, seed: int
+    ) -> None:
+        self._cluster = cluster
+        self._network = network
+        self._writer = writer
+        self._random = random.Random(seed)
+        self._nodes = list(range(cluster.node_count))
+        self._clients = list(range(len(cluster.interfaces)))
+
+    def get_scenarios(self) -> dict[str, Callable[[], None]]:
+        """Returns the scenarios that this machine supports, by name."""
+        scenarios: dict[str, Callable[[], None]] = {
+            "kill_2": lambda: self._kill_nodes(2),
+            "kill_4": lambda: self._kill_nodes(4),
+            "kill_all": lambda: self._kill_nodes(len(self._nodes)),
+            "pause_2": lambda: self._pause_nodes(2),
+            "pause_4": lambda: self._pause_nodes(4),
+            "pause_half": lambda: self._pause_nodes(len(self._nodes) // 2),
+            "slow_disk": lambda: self._slow_nodes("--disk-delay-ms"),
+            "slow_network": lambda: self._slow_nodes("--network-delay-ms"),
+            "wipe_2": self._wipe_nodes_at_minimum_quorum,
+            "wipe_4": self._wipe_nodes_after_backfill,
+            "rollback": self._roll_back_disks,
+            "corrupt": self._corrupt_disks,
+            "client_pause": self._pause_clients,
+            "client_kill": self._kill_client,
+            "gc": self._run_reclamation,
+        }
+        if find_faketime_library():
+            scenarios["clock_jump"] = self._jump_clocks
+        if self._network:
+            scenarios |= {
+                "partition": lambda: self._partition_network(is_one_way=False),
+                "one_way_partition": lambda: self._partition_network(is_one_way=True),
+                "client_partition": self._partition_client,
+                "packet_loss": self._lose_packets,
+            }
+        return scenarios
+
+    def _kill_nodes(self, count: int) -> None:
+        nodes = self._choose_nodes(count)
+        with self._record_fault("kill", nodes):
+            self._cluster.kill_nodes(nodes)
+            with self._record_outage(nodes):
+                self._hold_fault()
+            self._cluster.start_nodes(nodes)
+
+    def _pause_nodes(self, count: int) -> None:
+        nodes = self._choose_nodes(count)
+        with self._record_fault("pause", nodes):
+            self._cluster.signal_nodes(nodes, signal.SIGSTOP)
+            self._hold_fault()
+            self._cluster.signal_nodes(nodes, signal.SIGCONT)
+
+    def _slow_nodes(self, option: str) -> None:
+        nodes = self._choose_nodes(self._random.choice([1, 2, 2, 4]))
+        with self._record_fault("slow", nodes):
+            with self._delay_nodes(nodes, option, self._random.choice([100, 300, 700, 2000])):
+                self._hold_fault()
+
+    def _wipe_nodes_at_minimum_quorum(self) -> None:
+        """Runs with 12 nodes and then with 11, and wipes 2 before anything can be backfilled."""
+        nodes = self._random.sample(self._nodes, len(self._nodes) - WRITE_QUORUM + 3)
+        wiped_nodes, stopped_nodes = nodes[:2], nodes[2:]
+        self._wait_for_backfill()
+        with self._record_fault("wipe", nodes):
+            self._cluster.kill_nodes(stopped_nodes[1:])
+            time.sleep(3)
+            self._cluster.kill_nodes(stopped_nodes[:1])
+            with self._record_outage(stopped_nodes):
+                time.sleep(3)
+            self._cluster.kill_nodes(wiped_nodes)
+            self._cluster.start_nodes(stopped_nodes)
+            self._cluster.run_audit(AUDIT_AGE_SECONDS)
+            self._replace_nodes(wiped_nodes)
+
+    def _wipe_nodes_after_backfill(self) -> None:
+        """Only writes before `backfill wait` must survive, so the clients are paused first."""
+        self._pause_nodes(2)
+        nodes = self._choose_nodes(4)
+        with self._record_fault("wipe", nodes):
+            self._cluster.stop_load()
+            with self._suspend_clients(self._clients):
+                self._wait_for_backfill()
+                self._cluster.kill_nodes(nodes)
+            if len(self._nodes) - len(nodes) >= WRITE_QUORUM:
+                self._hold_fault()
+            self._cluster.run_audit(AUDIT_AGE_SECONDS)
+            self._replace_nodes(nodes)
+
+    def _roll_back_disks(self) -> None:
+        nodes = self._choose_nodes(2)
+        directories = [self._cluster.get_node_directory(node) for node in nodes]
+        with self._record_fault("rollback", nodes):
+            self._cluster.kill_nodes(nodes)
+            for directory in directories:
+                shutil.copytree(directory, f"{directory}.old")
+            self._cluster.start_nodes(nodes)
+            self._cluster.wait_until_healthy()
+            self._hold_fault()
+            self._cluster.kill_nodes(nodes)
+            for directory in directories:
+                shutil.rmtree(directory)
+                shutil.move(f"{directory}.old", directory)
+            self._cluster.start_nodes(nodes)
+            self._cluster.run_audit(AUDIT_AGE_SECONDS)
+            self._wait_for_backfill()
+
+    def _corrupt_disks(self) -> None:
+        """Flips bits in fragments and storage journals, before and after a restart."""
+        nodes = self._choose_nodes(2)
+        with self._record_fault("corrupt", nodes):
+            self._flip_bits(nodes)
+            self._cluster.run_audit(AUDIT_AGE_SECONDS)
+            self._cluster.kill_nodes(nodes)
+            self._flip_bits(nodes)
+            self._cluster.start_nodes(nodes)
+            self._cluster.run_audit(AUDIT_AGE_SECONDS)
+            # Undetected damage would add to the losses of later scenarios.
+            self._cluster.kill_nodes(nodes)
+            self._replace_nodes(nodes)
+
+    def _pause_clients(self) -> None:
+        """Pauses clients in the middle of reads and commits, across an epoch and a compaction."""
+        clients = self._random.sample(self._clients[1:], min(2, len(self._clients) - 1))
+        with contextlib.ExitStack() as stack:
+            with self._delay_all_nodes():
+                stack.enter_context(self._suspend_clients(clients))
+            self._run_reclamation()
+            self._hold_fault()
+
+    def _kill_client(self) -> None:
+        client = self._random.choice(self._clients)
+        with self._record_fault("client_kill", [], [client]):
+            with self._delay_all_nodes():
+                self._cluster.kill_client(client)
+            self._cluster.start_client(client)
+
+    def _run_reclamation(self) -> None:
+        with self._record_fault("gc", [], recovery_seconds=0):
+            self._cluster.run_command("gc", "run")
+
+    def _jump_clocks(self) -> None:
+        """Moves wall clocks. Forward jumps stay below the retention of replaced files."""
+        names = [f"node.{node}" for node in self._choose_nodes(len(self._nodes) // 2)]
+        names += [f"mount.{client}" for client in self._clients]
+        with self._record_fault("clock_jump", []):
+            for name in names:
+                new_path = self._cluster.get_clock_path("new")
+                new_path.write_text(f"{self._random.choice([-900, -60, -3, 0, 3, 60, 900]):+}")
+                new_path.replace(self._cluster.get_clock_path(name))
+            self._hold_fault()
+
+    def _partition_network(self, is_one_way: bool) -> None:
+        nodes = self._choose_nodes(self._random.choice([1, 2, 4, len(self._nodes) // 2]))
+        clients = self._random.sample(self._clients, self._random.randrange(3))
+        side = [*map(get_node_group, nodes), *map(get_client_group, clients)]
+        others = [get_node_group(node) for node in self._nodes if node not in nodes]
+        # In half of the partitions, the remaining clients reach both sides.
+        if self._random.random() < 0.5:
+            others += [get_client_group(other) for other in self._clients if other not in clients]
+        directions = self._random.sample([(side, others), (others, side)], 1 if is_one_way else 2)
+        kind = "one_way_partition" if is_one_way else "partition"
+        self._drop_packets(kind, nodes, clients, directions)
+
+    def _partition_client(self) -> None:
+        client = self._random.choice(self._clients[1:])
+        side, others = [get_client_group(client)], [*map(get_node_group, self._nodes)]
+        self._drop_packets("client_partition", [], [client], [(side, others), (others, side)])
+
+    def _lose_packets(self) -> None:
+        groups = [*map(get_node_group, self._nodes), *map(get_client_group, self._clients)]
+        percent = self._random.choice([1, 5, 20])
+        self._drop_packets("packet_loss", self._nodes, self._clients, [(groups, groups)], percent)
+
+    def _drop_packets(
+        self, kind: str, nodes: list[int], clients: list[int],
+        directions: list[tuple[list[int], list[int]]], percent: int = 100,
+    ) -> None:
+        assert self._network
+        with self._record_fault(kind, nodes, clients, NETWORK_RECOVERY_SECONDS):
+            with self._network.drop_packets(directions, percent):
+                self._hold_fault()
+
+    def _choose_nodes(self, count: int) -> list[int]:
+        """Includes up to `count` leaders, and at least one."""
+        leaders = self._cluster.get_leaders()
+        self._random.shuffle(leaders)
+        leaders = leaders[:self._random.randint(1, count)]
+        others = [node for node in self._nodes if node not in leaders]
+        return leaders + self._random.sample(others, count - len(leaders))
+
+    def _hold_fault(self) -> None:
+        time.sleep(self._random.uniform(2.5, 6))
+
+    def _wait_for_backfill(self) -> None:
+        self._cluster.run_command("backfill", "wait", "--timeout", 600)
+
+    def _replace_nodes(self, stopped_nodes: list[int]) -> None:
+        for node in stopped_nodes:
+            shutil.rmtree(self._cluster.get_node_directory(node))
+        self._cluster.start_nodes(stopped_nodes)
+        self._cluster.wait_until_healthy()
+        self._wait_for_backfill()
+        for status in self._cluster.get_status()["nodes"]:
+            if status["state"] == "dead":
+                self._cluster.run_command("admin", "remove", status["id"])
+
+    def _flip_bits(self, nodes: list[int]) -> None:
+        for node in nodes:
+            directory = self._cluster.get_node_directory(node) / "storage"
+            for path in [directory / "journal", *directory.glob("fragments/*/*")]:
+                with contextlib.suppress(FileNotFoundError), open(path, "r+b", 0) as file:
+                    size = file.seek(0, 2)
+                    # The journal's first pages hold its header, without which the disk is refused.
+                    for _ in range(min(size // 4096, 30)):
+                        offset = self._random.randrange(65536 * (path.name == "journal"), size)
+                        file.seek(offset)
+                        byte = int.from_bytes(file.read(1)) ^ 1 << self._random.randrange(8)
+                        file.seek(offset)
+                        file.write(byte.to_bytes(1))
+
+    @contextlib.contextmanager
+    def _delay_nodes(self, nodes: list[int], option: str, delay_ms: int) -> Iterator[None]:
+        def run_on_nodes(*arguments: object) -> None:
+            with ThreadPoolExecutor(len(nodes)) as executor:
+                list(executor.map(
+                    lambda node: self._cluster.run_command("fault", node, *arguments), nodes
+                ))
+
+        run_on_nodes(option, delay_ms)
+        yield
+        run_on_nodes("--clear")
+
+    @contextlib.contextmanager
+    def _delay_all_nodes(self) -> Iterator[None]:
+        """Lengthens every round trip, so that most threads are between two rounds of a call."""
+        with self._record_fault("slow", self._nodes):
+            with self._delay_nodes(self._nodes, "--network-delay-ms", 60):
+                time.sleep(self._random.uniform(0.5, 1.5))
+                yield
+
+    @contextlib.contextmanager
+    def _suspend_clients(self, clients: list[int]) -> Iterator[None]:
+        start = time.monotonic()
+        for client in clients:
+            self._cluster.signal_client(client, signal.SIGSTOP)
+        yield
+        for client in clients:
+            self._cluster.signal_client(client, signal.SIGCONT)
+        self._writer.write_record(
+            "fault", kind="client_pause", start=start, end=time.monotonic(), clients=clients
+        )
+
+    @contextlib.contextmanager
+    def _record_outage(self, nodes: list[int]) -> Iterator[None]:
+        start = time.monotonic()
+        yield
+        self._writer.write_record(
+            "fault", kind="outage", start=start, end=time.monotonic(), nodes=nodes
+        )
+
+    @contextlib.contextmanager
+    def _record_fault(
+        self, kind: str, nodes: list[int], clients: list[int] | None = None,
+        recovery_seconds: float = RECOVERY_SECONDS,
+    ) -> Iterator[None]:
+        start = time.monotonic()
+        try:
+            yield
+            self._cluster.wait_until_healthy()
+            time.sleep(recovery_seconds)
+        finally:
+            self._writer.write_record(
+                "fault", kind=kind, start=start, end=time.monotonic(), nodes=nodes,
+                clients=clients or [],
+            )

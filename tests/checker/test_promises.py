@@ -1,0 +1,170 @@
+"""Each rule of the checker rejects a hand-made bad history and accepts its valid counterpart."""
+
+import math
+
+import pytest
+
+from history_checker.cells import CORRUPT_TOKEN
+from history_checker.history import Fault, History, Operation, Result, Stall
+from history_checker.promises import check_history
+
+
+def create_operation(action, start, end, result="ok", value=None, client=0, **arguments):
+    return Operation(
+        key="file", action=action, start=start, end=end, result=Result(result), value=value,
+        arguments=arguments, client=client, thread=f"thread{client}", duration=end - start,
+    )
+
+
+def create_write(start, end, tokens, result="ok", offset=0, client=0):
+    return create_operation(
+        "write", start, end, result, client=client, offset=offset, tokens=tokens
+    )
+
+
+def create_read(start, end, tokens, result="ok", client=1):
+    return create_operation("read", start, end, result, tokens, client, offset=0, count=100)
+
+
+def get_violated_rules(operations, faults=(), stalls=()):
+    if operations[0].action not in ("get", "set"):
+        operations = [create_operation("create", -2, -1), *operations]
+    operations = sorted(operations, key=lambda operation: operation.start)
+    report = check_history(History(operations, list(faults), list(stalls)))
+    return {violation.rule for violation in report.violations}
+
+
+PARTITION = Fault("partition", 0, 100, nodes=[0])
+VALID_HISTORIES = {
+    "concurrent_read_sees_old_or_new": [
+        create_write(0, 1, [1]), create_write(2, 3.9, [2]),
+        create_read(2.1, 2.2, [1]), create_read(2.3, 2.4, [2]),
+    ],
+    "order_differs_from_returns": [
+        create_write(0, 1, [1, 2]), create_write(0, 1.5, [3, 4], client=1),
+        create_read(2, 3, [1, 2]),
+    ],
+    "hole_and_truncation": [
+        create_write(0, 1, [1, 2], offset=1), create_read(2, 3, [0, 1, 2]),
+        create_operation("truncate", 4, 5, size=2), create_operation("size", 6, 7, value=2),
+    ],
+    "unknown_write_applied": [create_write(0, 1, [1], "outcome_unknown"), create_read(2, 3, [1])],
+    "unknown_write_dropped": [
+        create_write(0, 1, [1], "outcome_unknown"), create_read(2, 3, [], client=0),
+    ],
+    "interrupted_write_applies_late": [
+        create_write(0, math.inf, [1], "interrupted"), create_read(2, 3, []),
+        create_read(50, 51, [1]),
+    ],
+    "write_races_with_unlink": [
+        create_operation("unlink", 0, 2), create_write(1, 2.5, [1]),
+        create_write(3, 4, [2], "gone"), create_operation("open", 3, 4, "absent"),
+    ],
+    "replaced_file_stays_readable": [
+        create_write(0, 1, [1]), create_operation("move", 2, 3), create_operation("replace", 4, 5),
+        create_write(6, 7, [2], "gone"), create_read(8, 9, [1]),
+    ],
+    "directory_swap": [
+        create_operation("set", 0, 1, tokens=[1]), create_operation("set", 2, 3, tokens=[]),
+        create_operation("get", 3.5, 4, "absent"), create_operation("set", 4, 5, tokens=[2]),
+        create_operation("get", 6, 7, value=[2]),
+    ],
+}
+NONLINEARIZABLE_HISTORIES = {
+    "stale_read": [create_write(0, 1, [1]), create_write(2, 3, [2]), create_read(4, 5, [1])],
+    "lost_write": [create_write(0, 1, [1]), create_read(2, 3, [])],
+    "zeros_for_data": [create_write(0, 1, [1]), create_read(2, 3, [0])],
+    "read_from_the_future": [create_read(0, 1, [1]), create_write(2, 3, [1])],
+    "reads_go_backward": [
+        create_write(0, 1.9, [1]), create_read(0.1, 0.2, [1]), create_read(0.3, 0.4, []),
+    ],
+    "torn_write": [
+        create_write(0, 1, [1, 2]), create_write(0, 1, [3, 4]), create_read(2, 3, [1, 4]),
+    ],
+    "torn_unknown_write": [create_write(0, 1, [1, 2], "outcome_unknown"), create_read(2, 3, [1])],
+    "unknown_write_applies_after_next_operation": [
+        create_write(0, 1, [1], "outcome_unknown"), create_read(2, 3, [], client=0),
+        create_read(4, 5, [1]),
+    ],
+    "append_applied_twice": [
+        create_operation("append", 0, 1, tokens=[1]), create_read(2, 3, [1, 1]),
+    ],
+    "appends_share_an_offset": [
+        create_operation("append", 0, 1, value=0, tokens=[1]),
+        create_operation("append", 0, 1, value=0, tokens=[2]),
+    ],
+    "stale_size": [create_write(0, 1, [1]), create_operation("stat", 2, 3, value=0)],
+    "lost_file": [create_operation("open", 0, 1, "absent")],
+    "file_missing_from_listing": [create_operation("list", 0, 1, value=False)],
+    "file_gone_without_delete": [create_write(0, 1, [1], "gone")],
+    "read_after_unlink": [create_operation("unlink", 0, 1), create_read(2, 3, [])],
+    "old_name_after_rename": [create_operation("move", 0, 1), create_operation("open", 2, 3)],
+    "enoent_during_rename_over": [
+        create_operation("set", 0, 1, tokens=[1]), create_operation("set", 2, 4, tokens=[2]),
+        create_operation("get", 2.5, 3, "absent"),
+    ],
+    "old_directory_after_swap": [
+        create_operation("set", 0, 1, tokens=[1]), create_operation("set", 2, 3, tokens=[]),
+        create_operation("get", 4, 5, value=[1]),
+    ],
+}
+
+
+@pytest.mark.parametrize("name", VALID_HISTORIES)
+def test_valid_history_is_accepted(name):
+    assert get_violated_rules(VALID_HISTORIES[name], [PARTITION]) == set()
+
+
+@pytest.mark.parametrize("name", NONLINEARIZABLE_HISTORIES)
+def test_nonlinearizable_history_is_rejected(name):
+    assert get_violated_rules(NONLINEARIZABLE_HISTORIES[name], [PARTITION]) == {"linearizability"}
+
+
+@pytest.mark.parametrize("rule, operations", [
+    ("corrupt_bytes", [create_write(0, 1, [1]), create_read(2, 3, [CORRUPT_TOKEN])]),
+    ("refused_visible", [create_write(0, 1, [1], "refused"), create_read(2, 3, [1])]),
+    ("fencing", [create_operation("unlink", 0, 1), create_write(2, 3, [1])]),
+    ("resurrection", [create_operation("unlink", 0, 1), create_operation("open", 2, 3)]),
+    ("unreadable", [create_write(0, 1, [1]), create_read(2, 3, None, "unreadable")]),
+    ("hung", [create_write(0, math.inf, [1], "hung")]),
+    ("unexpected", [create_operation("get", 0, 1, "gone")]),
+    ("deadline", [create_write(0, 2.01, [1], "refused")]),
+])
+def test_violation_names_its_rule(rule, operations):
+    assert rule in get_violated_rules(operations, [PARTITION])
+
+
+@pytest.mark.parametrize("faults, stalls, expected_rules", [
+    ([], [Stall(0, 1, 1.6, 0.6)], set()),
+    ([], [Stall(0, 1, 1.6, 0.4)], {"deadline"}),
+    ([], [Stall(1, 1, 1.6, 0.6)], {"deadline"}),
+    ([], [Stall(0, 2.4, 9, 6.6)], {"deadline"}),
+    ([Fault("client_pause", 1, 2, clients=[0])], [], set()),
+    ([Fault("client_pause", 1, 2, clients=[1])], [], {"deadline"}),
+])
+def test_only_the_clients_own_stall_extends_the_deadline(faults, stalls, expected_rules):
+    assert get_violated_rules([create_write(0, 2.5, [1])], faults, stalls) == expected_rules
+
+
+@pytest.mark.parametrize("result, node_count, expected_rules", [
+    ("refused", 0, {"availability"}),
+    ("refused", 2, {"availability"}),
+    ("refused", 3, set()),
+    ("outcome_unknown", 4, {"definite_result"}),
+    ("outcome_unknown", 5, set()),
+])
+def test_allowed_errors_depend_on_the_failed_node_count(result, node_count, expected_rules):
+    faults = [Fault("kill", 0, 9, nodes=[node]) for node in range(node_count)]
+    assert get_violated_rules([create_write(1, 2, [1], result)], faults) == expected_rules
+
+
+@pytest.mark.parametrize("stall_seconds, expected_rules", [(0.4, {"availability"}), (0.6, set())])
+def test_failed_write_is_excused_by_a_long_host_stall(stall_seconds, expected_rules):
+    stalls = [Stall(None, 1, 2, stall_seconds)]
+    assert get_violated_rules([create_write(1, 2, [1], "refused")], [], stalls) == expected_rules
+
+
+@pytest.mark.parametrize("stopped_count, expected_rules", [(6, set()), (7, {"quorum"})])
+def test_acknowledgement_needs_12_running_nodes(stopped_count, expected_rules):
+    outage = Fault("outage", 0, 9, nodes=list(range(stopped_count)))
+    assert get_violated_rules([create_write(1, 2, [1])], [outage]) == expected_rules

@@ -1,0 +1,21 @@
+"""A short run of the checker on a real cluster."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from history_checker.network import can_create_namespace
+from local_cluster import BUILD_DIRECTORY
+
+
+def test_history_under_faults_has_no_violation(tmp_path):
+    command = [
+        sys.executable, "-m", "history_checker", "run", tmp_path / "run",
+        "--build-directory", BUILD_DIRECTORY, "--libraries", "2",
+        "--mounts", "2" if os.access("/dev/fuse", os.R_OK | os.W_OK) else "0",
+        "--scenarios", "kill_2", "client_pause", "wipe_2",
+    ]
+    if can_create_namespace():
+        command = ["unshare", "--net", *command, "one_way_partition", "--network-faults"]
+    assert subprocess.run(command, cwd=Path(__file__).parent).returncode == 0
