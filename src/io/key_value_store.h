@@ -15,6 +15,8 @@ class KeyValueReader {
  public:
   // Returns false to stop the scan. The views are valid during the call only.
   using Visitor = std::function<bool(std::string_view key, std::string_view value)>;
+  // Returns false to stop the scan. The keys below `resume_key` have been visited, and no others.
+  using GapHandler = std::function<bool(std::string_view resume_key)>;
 
   virtual ~KeyValueReader() = default;
 
@@ -22,6 +24,13 @@ class KeyValueReader {
   // Visits the keys in [begin, end) in ascending order. `visitor` must not modify the store.
   virtual Result<void> scan(std::string_view begin, std::string_view end,
                             const Visitor& visitor) const = 0;
+  // Deleted keys slow a scan down until they are compacted. This scan calls `gap_handler` whenever
+  // it has passed over about a thousand of them in a row, so that the caller can bound its time.
+  virtual Result<void> scan_interruptibly(std::string_view begin, std::string_view end,
+                                          const Visitor& visitor,
+                                          const GapHandler& gap_handler) const {
+    return scan(begin, end, visitor);
+  }
 };
 
 struct KeyValueUpdate {

@@ -13,6 +13,7 @@ namespace {
 // Shared by all stores of the process. It also holds their indexes and filters, so that memory
 // does not grow with the stored data.
 constexpr size_t kBlockCacheBytes = 256 << 20;
+constexpr uint64_t kMaxSkippedKeyCount = 1024;
 constexpr size_t kMemtableBytes = 32 << 20;
 
 Result<void> convert_status(const rocksdb::Status& status, const std::string& directory) {
@@ -109,6 +110,32 @@ class RocksDbStore final : public KeyValueStore {
   Result<void> scan(std::string_view begin, std::string_view end,
                     const Visitor& visitor) const override {
     return scan_range(*database_, nullptr, begin, end, visitor);
+  }
+
+  Result<void> scan_interruptibly(std::string_view begin, std::string_view end,
+                                  const Visitor& visitor,
+                                  const GapHandler& gap_handler) const override {
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = &upper_bound;
+    options.max_skippable_internal_keys = kMaxSkippedKeyCount;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    std::string resume_key(begin);
+    while (true) {
+      const std::string seek_key = resume_key;
+      for (iterator->Seek(seek_key); iterator->Valid(); iterator->Next()) {
+        if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) return {};
+        resume_key.assign(iterator->key().ToStringView()).push_back('\0');
+      }
+      std::string skipped_key;
+      if (!iterator->status().IsIncomplete() ||
+          !iterator->GetProperty("rocksdb.iterator.internal-key", &skipped_key).ok()) {
+        return convert_status(iterator->status(), database_->GetName());
+      }
+      resume_key = std::max(resume_key, skipped_key);
+      if (resume_key == seek_key) return scan(resume_key, end, visitor);
+      if (!gap_handler(resume_key)) return {};
+    }
   }
 
   Result<void> write(std::span<const KeyValueUpdate> updates) override {

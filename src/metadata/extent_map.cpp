@@ -2,17 +2,13 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "metadata/keys.h"
 #include "metadata/varint_codec.h"
 
 namespace quorumfs {
 namespace {
-
-// The value is the range's begin.
-auto make_garbage_key(ExtentLayer layer, uint64_t end) {
-  return keys::FixedKey(keys::kGarbageTag, layer.inode_id, layer.index, end);
-}
 
 // Returns the first region that begins after `offset`.
 auto find_next_region(const proto::InodeRecord& inode, uint64_t offset) {
@@ -31,6 +27,18 @@ void subtract_allocated_bytes(proto::InodeRecord& inode, uint64_t length) {
 }
 
 }  // namespace
+
+ExtentMap::ExtentMap(GroupStore& store, ExtentStore& extents,
+                     proto::PartitionStatistics& statistics)
+    : store_(store), extents_(extents), statistics_(statistics) {
+  store_.scan(keys::get_tag_begin(keys::kGarbageTag), keys::get_tag_end(keys::kGarbageTag),
+              [&](std::string_view key, std::string_view value) {
+                keys::KeyParser parser(key);
+                garbage_[{parser.read_integer<InodeId>(), parser.read_integer<uint32_t>(),
+                          parser.read_integer<uint64_t>()}] = VarintReader(value).read_varint();
+                return true;
+              });
+}
 
 ExtentMap::SectionList ExtentMap::list_sections(const proto::InodeRecord& inode, Range range) {
   SectionList sections;
@@ -102,11 +110,7 @@ void ExtentMap::clear_range(proto::InodeRecord& inode, Range range, size_t remov
   split_extent(sections.front(), range.begin);
   if (range.end != UINT64_MAX) split_extent(sections.back(), range.end);
   assign_layer(inode, range, choose_empty_layer(inode, sections));
-  for (const Section& section : sections) {
-    store_.put(make_garbage_key(section.layer, section.range.end),
-               encode_varints(section.range.begin));
-  }
-  statistics_.set_garbage_range_count(statistics_.garbage_range_count() + sections.size());
+  for (const Section& section : sections) store_garbage(section.layer, section.range);
 }
 
 bool ExtentMap::try_remove_extents(proto::InodeRecord& inode, const SectionList& sections,
@@ -159,51 +163,42 @@ uint32_t ExtentMap::choose_empty_layer(proto::InodeRecord& inode,
 }
 
 bool ExtentMap::has_garbage(ExtentLayer layer, Range range) const {
-  bool has_overlap = false;
-  store_.scan(make_garbage_key(layer, range.begin + 1),
-              keys::FixedKey(keys::kGarbageTag, layer.inode_id, layer.index + 1),
-              [&](std::string_view, std::string_view value) {
-                has_overlap = VarintReader(value).read_varint() < range.end;
-                return false;
-              });
-  return has_overlap;
+  const auto found = garbage_.upper_bound({layer.inode_id, layer.index, range.begin});
+  return found != garbage_.upper_bound({layer.inode_id, layer.index, UINT64_MAX}) &&
+         found->second < range.end;
+}
+
+void ExtentMap::store_garbage(ExtentLayer layer, Range range) {
+  const keys::FixedKey key(keys::kGarbageTag, layer.inode_id, layer.index, range.end);
+  if (range.get_length() == 0) {
+    store_.erase(key);
+    garbage_.erase({layer.inode_id, layer.index, range.end});
+  } else {
+    store_.put(key, encode_varints(range.begin));
+    garbage_[{layer.inode_id, layer.index, range.end}] = range.begin;
+  }
+  statistics_.set_garbage_range_count(garbage_.size());
 }
 
 void ExtentMap::collect_garbage(InodeTable& inodes, size_t removal_limit) {
-  // An empty range costs about as much as this many extents.
+  // Starting the scan of a range costs about as much as removing this many extents.
   constexpr size_t kRangeCost = 4;
-  std::vector<Section> garbage;
-  store_.scan(keys::get_tag_begin(keys::kGarbageTag), keys::get_tag_end(keys::kGarbageTag),
-              [&](std::string_view key, std::string_view value) {
-                keys::KeyParser parser(key);
-                const ExtentLayer layer{parser.read_integer<InodeId>(),
-                                        parser.read_integer<uint32_t>()};
-                const auto end = parser.read_integer<uint64_t>();
-                garbage.push_back({layer, {VarintReader(value).read_varint(), end}, end});
-                return garbage.size() * kRangeCost < removal_limit;
-              });
-
-  for (const Section& section : garbage) {
+  while (removal_limit > 0 && !garbage_.empty()) {
+    const auto [inode_id, layer_index, end] = garbage_.begin()->first;
+    const ExtentLayer layer{inode_id, layer_index};
+    const Range range{garbage_.begin()->second, end};
     std::vector<FileExtent> removals;
-    extents_.scan_extents(section.layer, section.range, section.region_end,
-                          [&](const FileExtent& extent) {
-                            removals.push_back(extent);
-                            return removals.size() < removal_limit;
-                          });
-    proto::InodeRecord* inode = inodes.find_inode_for_update(section.layer.inode_id);
+    extents_.scan_extents(layer, range, end, [&](const FileExtent& extent) {
+      removals.push_back(extent);
+      return removals.size() < removal_limit;
+    });
+    proto::InodeRecord* inode = inodes.find_inode_for_update(inode_id);
     for (const FileExtent& extent : removals) {
-      extents_.remove_extent_part(section.layer, extent, section.range);
+      extents_.remove_extent_part(layer, extent, range);
       if (inode != nullptr) subtract_allocated_bytes(*inode, extent.length);
     }
-    const auto key = make_garbage_key(section.layer, section.range.end);
-    if (removals.size() == removal_limit && removals.back().get_end() < section.range.end) {
-      store_.put(key, encode_varints(removals.back().get_end()));
-      return;
-    }
-    store_.erase(key);
-    statistics_.set_garbage_range_count(statistics_.garbage_range_count() - 1);
-    removal_limit -= removals.size();
-    if (removal_limit == 0) return;
+    store_garbage(layer, {removals.size() == removal_limit ? removals.back().get_end() : end, end});
+    removal_limit -= std::min(removal_limit, removals.size() + kRangeCost);
   }
 }
 

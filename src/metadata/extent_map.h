@@ -2,7 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <vector>
+#include <map>
+#include <tuple>
 
 #include "metadata/extent_store.h"
 #include "metadata/inode_table.h"
@@ -22,10 +23,8 @@ class ExtentMap {
  public:
   // The most extents that a change removes at once. Part of the replicated logic.
   static constexpr size_t kRemovalLimit = 256;
-  static constexpr size_t kNoRemovalLimit = SIZE_MAX;
 
-  ExtentMap(GroupStore& store, ExtentStore& extents, proto::PartitionStatistics& statistics)
-      : store_(store), extents_(extents), statistics_(statistics) {}
+  ExtentMap(GroupStore& store, ExtentStore& extents, proto::PartitionStatistics& statistics);
 
   // Visits the extents in `range`, in order and trimmed to it, until `visitor` returns false.
   void scan_range(const proto::InodeRecord& inode, Range range,
@@ -47,6 +46,8 @@ class ExtentMap {
     uint64_t region_end = 0;
   };
   using SectionList = absl::InlinedVector<Section, 2>;
+  // The inode, layer index and end of a garbage range.
+  using GarbageKey = std::tuple<InodeId, uint32_t, uint64_t>;
 
   static SectionList list_sections(const proto::InodeRecord& inode, Range range);
   static void assign_layer(proto::InodeRecord& inode, Range range, uint32_t layer_index);
@@ -57,10 +58,14 @@ class ExtentMap {
   void split_extent(const Section& section, uint64_t offset);
   uint32_t choose_empty_layer(proto::InodeRecord& inode, const SectionList& sections) const;
   bool has_garbage(ExtentLayer layer, Range range) const;
+  // Sets the begin of the garbage range that ends at `range.end`. An empty range removes it.
+  void store_garbage(ExtentLayer layer, Range range);
 
   GroupStore& store_;
   ExtentStore& extents_;
   proto::PartitionStatistics& statistics_;
+  // The begin of every garbage range. A scan of the store would pass over all finished ranges.
+  std::map<GarbageKey, uint64_t> garbage_;
 };
 
 }  // namespace quorumfs

@@ -87,22 +87,26 @@ void ExtentStore::scan_extents(ExtentLayer layer, Range range, uint64_t end_limi
               });
 }
 
-void ExtentStore::scan_references(
-    SegmentId segment_id, uint32_t start_fragment_offset,
-    absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor) const {
-  store_.scan(keys::FixedKey(keys::kReferenceTag, segment_id, start_fragment_offset),
-              keys::FixedKey(keys::kReferenceTag, segment_id, UINT32_MAX),
-              [&](std::string_view key, std::string_view value) {
-                keys::KeyParser parser(key);
-                FileExtent extent;
-                extent.segment_id = parser.read_integer<SegmentId>();
-                extent.fragment_offset = parser.read_integer<uint32_t>();
-                const auto inode_id = parser.read_integer<InodeId>();
-                parser.read_integer<uint32_t>();
-                VarintReader reader(value);
-                read_lengths(reader, parser.read_integer<uint64_t>(), extent);
-                return visitor(inode_id, extent);
-              });
+void ExtentStore::scan_references(SegmentId segment_id, uint32_t start_fragment_offset,
+                                  absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor,
+                                  absl::FunctionRef<bool(uint32_t)> gap_handler) const {
+  store_.scan_interruptibly(
+      keys::FixedKey(keys::kReferenceTag, segment_id, start_fragment_offset),
+      keys::FixedKey(keys::kReferenceTag, segment_id, UINT32_MAX),
+      [&](std::string_view key, std::string_view value) {
+        keys::KeyParser parser(key);
+        FileExtent extent;
+        extent.segment_id = parser.read_integer<SegmentId>();
+        extent.fragment_offset = parser.read_integer<uint32_t>();
+        const auto inode_id = parser.read_integer<InodeId>();
+        parser.read_integer<uint32_t>();
+        VarintReader reader(value);
+        read_lengths(reader, parser.read_integer<uint64_t>(), extent);
+        return visitor(inode_id, extent);
+      },
+      [&](std::string_view resume_key) {
+        return gap_handler(decode_key_integer<uint32_t>(resume_key, 1 + sizeof(SegmentId)));
+      });
 }
 
 void ExtentStore::list_segment_hints(Epoch epoch_limit, uint32_t limit,

@@ -33,9 +33,12 @@ class ExtentStore {
   // None of them may end after `end_limit`; a tight limit avoids a scan over deleted keys.
   void scan_extents(ExtentLayer layer, Range range, uint64_t end_limit,
                     absl::FunctionRef<bool(const FileExtent&)> visitor) const;
-  // Visits the extents that refer to the segment, in the order of their fragment offsets.
+  // Visits the extents that refer to the segment, in the order of their fragment offsets. Within a
+  // long run of deleted ones it calls `gap_handler` with the offset that it has reached, and stops
+  // if that returns false.
   void scan_references(SegmentId segment_id, uint32_t start_fragment_offset,
-                       absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor) const;
+                       absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor,
+                       absl::FunctionRef<bool(uint32_t)> gap_handler) const;
 
   void list_segment_hints(Epoch epoch_limit, uint32_t limit, proto::HintList& hints) const;
   // Does nothing if the hint has been renewed.

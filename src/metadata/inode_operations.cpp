@@ -147,9 +147,10 @@ void delete_inode(PartitionTables& tables, proto::InodeRecord& inode) {
 }
 
 void retain_file(PartitionTables& tables, const proto::InodeRecord& inode, int64_t time_ns) {
-  tables.store.put(keys::FixedKey(keys::kRetainedFileTag, get_retention_order(time_ns),
-                                  inode.attributes().inode_id()),
-                   {});
+  const std::string key = encode_key(keys::kRetainedFileTag, get_retention_order(time_ns),
+                                     inode.attributes().inode_id());
+  tables.store.put(key, {});
+  tables.retained_files_begin = std::min(tables.retained_files_begin, key);
   proto::PartitionStatistics& statistics = tables.get_statistics();
   statistics.set_retained_file_count(statistics.retained_file_count() + 1);
 }
@@ -158,7 +159,7 @@ std::vector<std::string> list_retained_files(const PartitionTables& tables, int6
                                              size_t limit) {
   std::vector<std::string> retained_keys;
   if (tables.header.statistics().retained_file_count() == 0) return retained_keys;
-  tables.store.scan(keys::get_tag_begin(keys::kRetainedFileTag),
+  tables.store.scan(tables.retained_files_begin,
                     keys::FixedKey(keys::kRetainedFileTag, get_retention_order(before_ns)),
                     [&](std::string_view key, std::string_view) {
                       retained_keys.emplace_back(key);
@@ -175,6 +176,7 @@ void delete_retained_files(PartitionTables& tables, int64_t before_ns) {
       delete_inode(tables, *inode);
     }
     tables.store.erase(key);
+    tables.retained_files_begin = key;
     statistics.set_retained_file_count(statistics.retained_file_count() - 1);
   }
 }

@@ -107,14 +107,15 @@ bool InodeTable::is_known_gone(FileHandle handle) const {
          inode->attributes().link_count() == 0;
 }
 
-void InodeTable::scan_inodes(InodeId start_id,
+void InodeTable::scan_inodes(InodeId start_id, TimeSlice& time_slice,
                              const std::function<bool(const proto::InodeRecord&)>& visitor) const {
   if (start_id <= kRootInodeId && is_local_root(kRootInodeId)) {
     proto::InodeRecord buffer;
     if (!visitor(*find_inode(kRootInodeId, buffer))) return;
     start_id = kRootInodeId + 1;
   }
-  inodes_.scan(start_id, [&](InodeId, const proto::InodeRecord& inode) { return visitor(inode); });
+  inodes_.scan(start_id, time_slice,
+               [&](InodeId, const proto::InodeRecord& inode) { return visitor(inode); });
 }
 
 proto::InodeRecord& InodeTable::create_inode(const proto::InodeAttributes& attributes) {

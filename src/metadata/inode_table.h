@@ -38,7 +38,7 @@ class InodeTable {
   // True if the generation has ended. Even a lagging replica is right when it answers true (M6).
   bool is_known_gone(FileHandle handle) const;
   // Visits the inodes in id order from `start_id` on, until `visitor` returns false.
-  void scan_inodes(InodeId start_id,
+  void scan_inodes(InodeId start_id, TimeSlice& time_slice,
                    const std::function<bool(const proto::InodeRecord&)>& visitor) const;
 
   // Allocates an id, which replaces that of `attributes`.

@@ -10,6 +10,9 @@
 namespace quorumfs {
 namespace {
 
+// A page of extents may end with the time slice only once it is this long.
+constexpr int kMinExtentPageLength = 256;
+
 int get_page_length(uint32_t requested_length, uint32_t limit) {
   return requested_length == 0 ? limit : std::min(requested_length, limit);
 }
@@ -31,7 +34,8 @@ void add_local_attributes(const PartitionTables& tables, proto::DirectoryEntry& 
 }
 
 Result<void> read_extent_page(const PartitionTables& tables, const proto::ExtentQuery& query,
-                              int extent_limit, proto::ExtentPage& page) {
+                              int extent_limit, const TimeSlice& time_slice,
+                              proto::ExtentPage& page) {
   QFS_RETURN_IF_ERROR(validate_partition(query.inode_id(), tables.partition_id));
   proto::InodeRecord buffer;
   const proto::InodeRecord* inode = tables.inodes.find_inode(query.inode_id(), buffer);
@@ -41,15 +45,16 @@ Result<void> read_extent_page(const PartitionTables& tables, const proto::Extent
   page.set_end_offset(query.offset() + std::min(query.length(), UINT64_MAX - query.offset()));
   page.set_is_unchanged(query.known_version() == inode->attributes().version());
   if (page.is_unchanged()) return {};
-  tables.extent_map.scan_range(*inode, {query.offset(), page.end_offset()},
-                               [&](const FileExtent& extent) {
-                                 if (page.extents_size() == extent_limit) {
-                                   page.set_end_offset(extent.file_offset);
-                                   return false;
-                                 }
-                                 extent.copy_to_proto(*page.add_extents());
-                                 return true;
-                               });
+  tables.extent_map.scan_range(
+      *inode, {query.offset(), page.end_offset()}, [&](const FileExtent& extent) {
+        if (page.extents_size() == extent_limit ||
+            (page.extents_size() >= kMinExtentPageLength && time_slice.has_ended())) {
+          page.set_end_offset(extent.file_offset);
+          return false;
+        }
+        extent.copy_to_proto(*page.add_extents());
+        return true;
+      });
   return {};
 }
 
@@ -86,27 +91,31 @@ Result<proto::GetAttributesResponse> get_attributes(const PartitionTables& table
 }
 
 Result<proto::ReadDirectoryResponse> read_directory(const PartitionTables& tables,
-                                                    const proto::ReadDirectoryRequest& request) {
+                                                    const proto::ReadDirectoryRequest& request,
+                                                    TimeSlice& time_slice) {
   proto::ReadDirectoryResponse response;
   QFS_ASSIGN_OR_RETURN(const InodeId parent_id, find_parent_id(tables, request.directory_id()));
   response.set_parent_id(parent_id);
   const int page_length = get_page_length(request.limit(), kMaxPageLength);
-  tables.store.scan(keys::make_entry_key(request.directory_id(), request.start_after_name()) + '\0',
-                    get_prefix_end(keys::make_entry_key(request.directory_id())),
-                    [&](std::string_view key, std::string_view value) {
-                      response.set_has_more(response.entries_size() == page_length);
-                      if (response.has_more()) return false;
-                      proto::DirectoryEntry& entry = *response.add_entries();
-                      QFS_CHECK(entry.ParseFromArray(value.data(), value.size()));
-                      entry.set_name(std::string(keys::get_key_name(key)));
-                      if (request.includes_attributes()) add_local_attributes(tables, entry);
-                      return true;
-                    });
+  time_slice.scan(tables.store,
+                  keys::make_entry_key(request.directory_id(), request.start_after_name()) + '\0',
+                  get_prefix_end(keys::make_entry_key(request.directory_id())),
+                  [&](std::string_view key, std::string_view value) {
+                    response.set_has_more(response.entries_size() == page_length);
+                    if (response.has_more()) return false;
+                    proto::DirectoryEntry& entry = *response.add_entries();
+                    QFS_CHECK(entry.ParseFromArray(value.data(), value.size()));
+                    entry.set_name(std::string(keys::get_key_name(key)));
+                    if (request.includes_attributes()) add_local_attributes(tables, entry);
+                    return true;
+                  });
+  if (time_slice.was_interrupted()) response.set_has_more(true);
   return response;
 }
 
 Result<proto::ReadExtentsResponse> read_extents(const PartitionTables& tables,
-                                                const proto::ReadExtentsRequest& request) {
+                                                const proto::ReadExtentsRequest& request,
+                                                const TimeSlice& time_slice) {
   QFS_RETURN_IF_ERROR(validate_list_length("queries", request.queries_size(), kMaxPageLength));
   proto::ReadExtentsResponse response;
   int remaining_extent_count = 2 * kMaxExtentPageLength;
@@ -114,7 +123,8 @@ Result<proto::ReadExtentsResponse> read_extents(const PartitionTables& tables,
     const int extent_limit =
         std::clamp(remaining_extent_count, 1, get_page_length(query.limit(), kMaxExtentPageLength));
     proto::ExtentPage& page = *response.add_pages();
-    if (const Result<void> read = read_extent_page(tables, query, extent_limit, page); !read) {
+    if (const Result<void> read = read_extent_page(tables, query, extent_limit, time_slice, page);
+        !read) {
       *page.mutable_error() = make_error_record(read.error());
     }
     remaining_extent_count -= page.extents_size();
@@ -123,14 +133,18 @@ Result<proto::ReadExtentsResponse> read_extents(const PartitionTables& tables,
 }
 
 Result<proto::ScanInodesResponse> scan_inodes(const PartitionTables& tables,
-                                              const proto::ScanInodesRequest& request) {
+                                              const proto::ScanInodesRequest& request,
+                                              TimeSlice& time_slice) {
   proto::ScanInodesResponse response;
   const int page_length = get_page_length(request.limit(), kMaxPageLength);
-  tables.inodes.scan_inodes(request.start_inode_id(), [&](const proto::InodeRecord& inode) {
-    response.set_has_more(response.inodes_size() == page_length);
-    if (!response.has_more()) *response.add_inodes() = export_attributes(inode);
-    return !response.has_more();
-  });
+  tables.inodes.scan_inodes(request.start_inode_id(), time_slice,
+                            [&](const proto::InodeRecord& inode) {
+                              response.set_has_more(response.inodes_size() == page_length);
+                              if (!response.has_more())
+                                *response.add_inodes() = export_attributes(inode);
+                              return !response.has_more();
+                            });
+  if (time_slice.was_interrupted()) response.set_has_more(true);
   return response;
 }
 

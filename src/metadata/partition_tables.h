@@ -29,6 +29,8 @@ struct PartitionTables {
   ExtentMap extent_map;
   FileLockTable file_locks;
   KeyLockTable key_locks;
+  // No retained file has a lower key. Scans start here, to skip the keys of deleted ones.
+  std::string retained_files_begin = keys::get_tag_begin(keys::kRetainedFileTag);
 };
 
 // A replica that cannot interpret its store or log would diverge, so the process must stop.

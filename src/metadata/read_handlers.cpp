@@ -36,6 +36,22 @@ Task<Result<void>> wait_for_locked_keys(Runtime& runtime, Partition& partition, 
   co_return {};
 }
 
+bool is_empty(const proto::ReadDirectoryResponse& page) { return page.entries().empty(); }
+bool is_empty(const proto::ScanInodesResponse& page) { return page.inodes().empty(); }
+
+// Runs `query` for one time slice after another, until its page has an element or is the last.
+template <typename Request, typename Response>
+Task<Result<Response>> read_page(Runtime& runtime, const Partition& partition,
+                                 const Request& request,
+                                 Result<Response> query(const PartitionTables&, const Request&,
+                                                        TimeSlice&)) {
+  for (TimeSlice time_slice(runtime);; time_slice.renew()) {
+    Result<Response> page = query(partition.get_tables(), request, time_slice);
+    if (!page || !page->has_more() || !is_empty(*page)) co_return page;
+    co_await runtime.yield();
+  }
+}
+
 // Returns the duration of the lease in milliseconds, or 0.
 uint32_t try_grant_lease(ServiceContext& context, const PartitionTables& tables,
                          InodeId directory_id, uint64_t client_id) {
@@ -90,7 +106,15 @@ Task<Result<proto::ReadDirectoryResponse>> handle_read_directory(
       context.runtime, partition,
       keys::make_entry_key(request.directory_id(), request.start_after_name()),
       get_prefix_end(keys::make_entry_key(request.directory_id())), deadline));
-  co_return read_directory(partition.get_tables(), request);
+  co_return co_await read_page(context.runtime, partition, request, &read_directory);
+}
+
+Task<Result<proto::ScanInodesResponse>> handle_scan_inodes(ServiceContext& context,
+                                                           Replica& replica, Partition& partition,
+                                                           proto::ScanInodesRequest request,
+                                                           Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  co_return co_await read_page(context.runtime, partition, request, &scan_inodes);
 }
 
 Task<Result<proto::TestFileLockResponse>> handle_test_file_lock(ServiceContext& context,
@@ -142,7 +166,7 @@ void register_handler(GroupHost& group_host, ServiceContext& context,
       });
 }
 
-// Answers with query(tables, request) after a read barrier, on any replica.
+// Answers with query(tables, request[, time_slice]) after a read barrier, on any replica.
 template <typename Request, typename Response, typename Query>
 void register_query(GroupHost& group_host, Method<Request, Response> method, Query query) {
   group_host.register_handler<Partition>(
@@ -150,7 +174,11 @@ void register_query(GroupHost& group_host, Method<Request, Response> method, Que
       [query](Replica& replica, Partition& partition, Request request,
               RequestContext request_context) -> Task<Result<Response>> {
         QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(request_context.deadline));
-        co_return query(partition.get_tables(), request);
+        if constexpr (std::is_invocable_v<Query, const PartitionTables&, Request, TimeSlice>) {
+          co_return query(partition.get_tables(), request, TimeSlice(replica.get_runtime()));
+        } else {
+          co_return query(partition.get_tables(), request);
+        }
       });
 }
 
@@ -161,12 +189,12 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
   register_handler(group_host, context, kLookup, kAnyReplica, &handle_lookup);
   register_handler(group_host, context, kGetAttributes, kAnyReplica, &handle_get_attributes);
   register_handler(group_host, context, kReadDirectory, kAnyReplica, &handle_read_directory);
+  register_handler(group_host, context, kScanInodes, kAnyReplica, &handle_scan_inodes);
   register_handler(group_host, context, kTestFileLock, kAnyReplica, &handle_test_file_lock);
   register_handler(group_host, context, kRenewLocks, Routing::kLeader, &handle_renew_locks);
   register_query(group_host, kReadExtents, &read_extents);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);
-  register_query(group_host, kScanInodes, &scan_inodes);
   register_query(group_host, kListHints, &list_hints);
   register_query(group_host, kGetPartitionStatistics,
                  [&context](const PartitionTables& tables, const proto::Empty&) {

@@ -8,25 +8,27 @@
 namespace quorumfs {
 namespace {
 
-// Bounds the time for which one request blocks the event loop.
 constexpr int64_t kMaxScannedReferenceCount = 8192;
-// Starting the scan of a segment costs about as much as visiting this many references.
-constexpr int64_t kSegmentScanCost = 16;
 constexpr int kMaxComparedExtentCount = 2 * kMaxSwapExtentCount;
 
-// Returns where to resume if `budget` ran out. The extents of one stripe are never divided.
+// Returns where to resume if `budget` or the time ran out. A stripe's extents are never divided.
 std::optional<uint32_t> collect_usage(const PartitionTables& tables, uint32_t start_offset,
-                                      bool includes_extents, int64_t& budget,
-                                      proto::SegmentUsage& usage) {
+                                      bool includes_extents, const TimeSlice& time_slice,
+                                      int64_t& budget, proto::SegmentUsage& usage) {
   RangeSet ranges;
-  std::optional<uint32_t> previous_offset;
+  uint32_t previous_offset = start_offset;
   std::optional<uint32_t> next_offset;
+  const auto should_continue = [&](uint32_t fragment_offset) {
+    if (fragment_offset > previous_offset && (budget <= 0 || time_slice.has_ended())) {
+      next_offset = fragment_offset;
+    }
+    return !next_offset;
+  };
   tables.extents.scan_references(
-      usage.segment_id(), start_offset, [&](InodeId inode_id, const FileExtent& extent) {
-        if (--budget < 0 && previous_offset && extent.fragment_offset != previous_offset) {
-          next_offset = extent.fragment_offset;
-          return false;
-        }
+      usage.segment_id(), start_offset,
+      [&](InodeId inode_id, const FileExtent& extent) {
+        if (!should_continue(extent.fragment_offset)) return false;
+        --budget;
         previous_offset = extent.fragment_offset;
         ranges.add({extent.fragment_offset,
                     extent.fragment_offset + get_shard_length(extent.stripe_length)});
@@ -38,7 +40,8 @@ std::optional<uint32_t> collect_usage(const PartitionTables& tables, uint32_t st
           extent.copy_to_proto(*file_extent.mutable_extent());
         }
         return true;
-      });
+      },
+      should_continue);
   *usage.mutable_ranges() = ranges.to_proto();
   return next_offset;
 }
@@ -88,7 +91,8 @@ Result<void> check_segments_open(const PartitionTables& tables,
 }
 
 proto::GetLiveRangesResponse get_live_ranges(const PartitionTables& tables,
-                                             const proto::GetLiveRangesRequest& request) {
+                                             const proto::GetLiveRangesRequest& request,
+                                             const TimeSlice& time_slice) {
   proto::GetLiveRangesResponse response;
   response.set_commit_watermark(tables.header.statistics().commit_watermark());
   int64_t budget = request.includes_extents() ? kMaxExtentPageLength : kMaxScannedReferenceCount;
@@ -96,11 +100,13 @@ proto::GetLiveRangesResponse get_live_ranges(const PartitionTables& tables,
   for (const SegmentId segment_id : request.segment_ids()) {
     proto::SegmentUsage& usage = *response.add_segments();
     usage.set_segment_id(segment_id);
-    const std::optional<uint32_t> next_offset = collect_usage(
-        tables, std::exchange(start_offset, 0), request.includes_extents(), budget, usage);
+    const std::optional<uint32_t> next_offset =
+        collect_usage(tables, std::exchange(start_offset, 0), request.includes_extents(),
+                      time_slice, budget, usage);
     if (next_offset) response.set_next_fragment_offset(*next_offset);
-    budget -= kSegmentScanCost;
-    if (budget <= 0) break;
+    if (next_offset || budget <= 0 || time_slice.has_ended() ||
+        response.segments_size() == kMaxPageLength)
+      break;
   }
   return response;
 }
@@ -116,8 +122,7 @@ Result<proto::SwapExtentsResponse> swap_extents(PartitionTables& tables,
   for (const proto::Extent& replacement_extent : request.replacement_extents()) {
     const FileExtent replacement = FileExtent::from_proto(replacement_extent);
     for (const Range range : unchanged_ranges.get_intersection(replacement.get_range())) {
-      // kMaxComparedExtentCount bounds the removals.
-      tables.extent_map.clear_range(*inode, range, ExtentMap::kNoRemovalLimit);
+      tables.extent_map.clear_range(*inode, range);
       tables.extent_map.add_extent(*inode, replacement.get_slice(range));
       response.set_swapped_bytes(response.swapped_bytes() + range.get_length());
     }

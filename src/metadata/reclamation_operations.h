@@ -14,7 +14,8 @@ Result<void> check_segments_open(const PartitionTables& tables,
                                  const google::protobuf::RepeatedPtrField<proto::Extent>& extents);
 
 proto::GetLiveRangesResponse get_live_ranges(const PartitionTables& tables,
-                                             const proto::GetLiveRangesRequest& request);
+                                             const proto::GetLiveRangesRequest& request,
+                                             const TimeSlice& time_slice = {});
 Result<proto::SwapExtentsResponse> swap_extents(PartitionTables& tables,
                                                 const proto::SwapExtentsRequest& request);
 

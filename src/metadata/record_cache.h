@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "metadata/keys.h"
+#include "metadata/time_slice.h"
 #include "replication/group_store.h"
 
 namespace quorumfs {
@@ -48,17 +49,17 @@ class RecordCache {
 
   // Calls `visitor(id, record)` in id order from `start_id` on, until it returns false.
   template <typename Visitor>
-  void scan(uint64_t start_id, Visitor visitor) const {
-    store_.scan(keys::FixedKey(tag_, start_id), keys::get_tag_end(tag_),
-                [&](std::string_view key, std::string_view value) {
-                  const auto id = keys::KeyParser(key).read_integer<uint64_t>();
-                  if (const auto found = slots_.find(id); found != slots_.end()) {
-                    return visitor(id, found->second.record);
-                  }
-                  Record record;
-                  Codec::decode(value, record);
-                  return visitor(id, record);
-                });
+  void scan(uint64_t start_id, TimeSlice& time_slice, Visitor visitor) const {
+    time_slice.scan(store_, keys::FixedKey(tag_, start_id), keys::get_tag_end(tag_),
+                    [&](std::string_view key, std::string_view value) {
+                      const auto id = keys::KeyParser(key).read_integer<uint64_t>();
+                      if (const auto found = slots_.find(id); found != slots_.end()) {
+                        return visitor(id, found->second.record);
+                      }
+                      Record record;
+                      Codec::decode(value, record);
+                      return visitor(id, record);
+                    });
   }
 
   // Evicts the records that were loaded first, down to the capacity.

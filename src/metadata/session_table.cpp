@@ -119,15 +119,17 @@ proto::ExpireSessions SessionTable::expire_sessions(const proto::ExpireSessions&
   proto::ExpireSessions next_command;
   std::vector<uint64_t> expired_ids;
   int visited_count = 0;
-  sessions_.scan(command.start_client_id(), [&](uint64_t client_id, const Session& session) {
-    if (++visited_count > kExpiryBatchLength) {
-      next_command.set_watermark(watermark);
-      next_command.set_start_client_id(client_id);
-      return false;
-    }
-    if (session.epoch < watermark) expired_ids.push_back(client_id);
-    return true;
-  });
+  TimeSlice unlimited;
+  sessions_.scan(command.start_client_id(), unlimited,
+                 [&](uint64_t client_id, const Session& session) {
+                   if (++visited_count > kExpiryBatchLength) {
+                     next_command.set_watermark(watermark);
+                     next_command.set_start_client_id(client_id);
+                     return false;
+                   }
+                   if (session.epoch < watermark) expired_ids.push_back(client_id);
+                   return true;
+                 });
   for (const uint64_t client_id : expired_ids) sessions_.erase(client_id);
   proto::PartitionStatistics& statistics = *partition_header_.mutable_statistics();
   statistics.set_session_count(statistics.session_count() - expired_ids.size());

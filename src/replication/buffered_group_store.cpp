@@ -59,6 +59,12 @@ std::optional<std::string_view> BufferedGroupStore::get_view(std::string_view ke
 
 void BufferedGroupStore::scan(std::string_view begin, std::string_view end,
                               const Visitor& visitor) const {
+  scan_interruptibly(begin, end, visitor, [](std::string_view) { return true; });
+}
+
+void BufferedGroupStore::scan_interruptibly(std::string_view begin, std::string_view end,
+                                            const Visitor& visitor,
+                                            const GapHandler& gap_handler) const {
   const std::string stored_begin = encode_key(prefix_, begin);
   const std::string stored_end = end.empty() ? get_prefix_end(prefix_) : encode_key(prefix_, end);
   if (stored_begin >= stored_end) return;
@@ -80,8 +86,12 @@ void BufferedGroupStore::scan(std::string_view begin, std::string_view end,
     }
     return is_running;
   };
-  std::ignore = storage_.check_result(
-      storage_.get_store().scan(stored_begin, stored_end, std::cref(visit_stored_record)));
+  const auto handle_gap = [&](std::string_view resume_key) {
+    visit_changes_before(resume_key);
+    return is_running = is_running && gap_handler(resume_key.substr(prefix_.size()));
+  };
+  std::ignore = storage_.check_result(storage_.get_store().scan_interruptibly(
+      stored_begin, stored_end, std::cref(visit_stored_record), std::cref(handle_gap)));
   visit_changes_before(stored_end);
 }
 

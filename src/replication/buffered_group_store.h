@@ -16,6 +16,8 @@ class BufferedGroupStore final : public GroupStore {
 
   std::optional<std::string_view> get_view(std::string_view key) const override;
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
+  void scan_interruptibly(std::string_view begin, std::string_view end, const Visitor& visitor,
+                          const GapHandler& gap_handler) const override;
   void put(std::string_view key, std::string value) override;
   void erase(std::string_view key) override;
 

@@ -20,6 +20,7 @@ namespace quorumfs {
 class GroupStore {
  public:
   using Visitor = KeyValueReader::Visitor;
+  using GapHandler = KeyValueReader::GapHandler;
 
   virtual ~GroupStore() = default;
 
@@ -28,6 +29,12 @@ class GroupStore {
   // Visits the keys in [begin, end) in ascending order. An empty `end` is unbounded. `visitor` may
   // read the store but must not modify it.
   virtual void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const = 0;
+  // See KeyValueReader::scan_interruptibly(). Gaps differ between replicas, so a command must not
+  // use it.
+  virtual void scan_interruptibly(std::string_view begin, std::string_view end,
+                                  const Visitor& visitor, const GapHandler& gap_handler) const {
+    scan(begin, end, visitor);
+  }
 
   virtual void put(std::string_view key, std::string value) = 0;
   // Does nothing if `key` is absent.

@@ -135,7 +135,8 @@ class PartitionBenchmark {
         request.add_segment_ids(kTestSegmentId + i);
       }
       proto::GetLiveRangesResponse response;
-      measure([&] { response = get_live_ranges(partition_->get_tables(), request); });
+      measure(
+          [&] { response = get_live_ranges(partition_->get_tables(), request, TimeSlice(loop_)); });
       next_index += response.segments_size() - (response.has_next_fragment_offset() ? 1 : 0);
       next_offset = response.next_fragment_offset();
     }

@@ -196,12 +196,13 @@ void MetadataCluster::expect_equal_replicas(PartitionId partition_id) {
 
 void MetadataCluster::expect_consistent_state() {
   simulator.run_for(15s);
+  TimeSlice unlimited;
   std::map<InodeId, proto::InodeAttributes> inodes;
   for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
     expect_equal_replicas(partition_id);
     const PartitionTables& tables = get_tables(partition_id);
     const size_t previous_count = inodes.size();
-    tables.inodes.scan_inodes(0, [&](const proto::InodeRecord& inode) {
+    tables.inodes.scan_inodes(0, unlimited, [&](const proto::InodeRecord& inode) {
       inodes[inode.attributes().inode_id()] = inode.attributes();
       return true;
     });
@@ -216,8 +217,8 @@ void MetadataCluster::expect_consistent_state() {
     directory_ids.pop_back();
     proto::ReadDirectoryRequest request;
     request.set_directory_id(directory_id);
-    const auto listing =
-        get_value(read_directory(get_tables(get_inode_partition(directory_id)), request));
+    const auto listing = get_value(
+        read_directory(get_tables(get_inode_partition(directory_id)), request, unlimited));
     ASSERT_EQ(inodes[directory_id].size(), listing.entries_size());
     for (const proto::DirectoryEntry& entry : listing.entries()) {
       ASSERT_TRUE(inodes.contains(entry.inode_id())) << entry.DebugString();

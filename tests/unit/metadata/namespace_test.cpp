@@ -107,12 +107,13 @@ TEST_F(NamespaceTest, DirectoryAndInodePagesListEverythingOnce) {
     expected_names.insert(name);
     get_value(mutate(make_append(mutate_inode(make_create(child_id, name)), make_extent(5))));
   }
+  TimeSlice unlimited;
   proto::ReadDirectoryRequest request;
   request.set_directory_id(child_id);
   request.set_includes_attributes(true);
   std::vector<std::string> names;
   for (bool has_more = true; has_more; request.set_start_after_name(names.back())) {
-    const auto response = get_value(read_directory(get_tables(), request));
+    const auto response = get_value(read_directory(get_tables(), request, unlimited));
     for (const proto::DirectoryEntry& entry : response.entries()) {
       names.push_back(entry.name());
       EXPECT_EQ(entry.attributes().size(), 5);
@@ -124,7 +125,7 @@ TEST_F(NamespaceTest, DirectoryAndInodePagesListEverythingOnce) {
   proto::ScanInodesRequest scan;
   uint64_t total_size = 0;
   for (bool has_more = true; has_more;) {
-    const auto response = get_value(scan_inodes(get_tables(), scan));
+    const auto response = get_value(scan_inodes(get_tables(), scan, unlimited));
     for (const auto& inode : response.inodes()) total_size += inode.size();
     scan.set_start_inode_id(response.inodes().rbegin()->inode_id() + 1);
     has_more = response.has_more();
