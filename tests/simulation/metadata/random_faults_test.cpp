@@ -103,10 +103,11 @@ class RandomFaultsTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
-  // Replaces a file in partition 2 with ever newer inodes of partition 1.
+  // Renames ever newer inodes of partition 0 from partition 1 over an entry in partition 2.
   Task<void> publish_files(MetadataClient& client) {
     while (is_running) {
-      co_await client.mutate(make_create(directory_ids[1], "draft"));
+      co_await client.mutate(make_create(directory_ids[0], "new"));
+      co_await client.mutate(make_rename(directory_ids[0], "new", directory_ids[1], "draft", true));
       co_await mutate(client,
                       make_rename(directory_ids[1], "draft", directory_ids[2], "published"));
     }
@@ -119,6 +120,9 @@ class RandomFaultsTest : public testing::TestWithParam<uint64_t> {
       const InodeId draft_id = co_await client.look_up(directory_ids[1], "draft");
       const bool was_draft_moved = co_await client.look_up(directory_ids[1], "draft") != draft_id;
       const InodeId previous_id = published_id;
+      if (was_draft_moved && previous_id != 0 && draft_id != 0) {
+        EXPECT_EQ((co_await client.get_inode(previous_id)).link_count(), 0);
+      }
       published_id = co_await client.look_up(directory_ids[2], "published");
       EXPECT_GE(published_id, was_draft_moved ? std::max(draft_id, previous_id) : previous_id);
       if (published_id == previous_id) continue;

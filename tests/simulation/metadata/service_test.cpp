@@ -1,5 +1,7 @@
+#include <array>
 #include <numeric>
 
+#include "metadata/partition_queries.h"
 #include "metadata_cluster.h"
 
 namespace quorumfs {
@@ -69,6 +71,30 @@ TEST_F(ServiceTest, OpposingDirectoryMovesCannotBothSucceed) {
   EXPECT_NE(first_result.has_value(), second_result->has_value());
   EXPECT_TRUE(is_error(first_result ? *second_result : first_result, ErrorCode::kInvalidArgument));
   expect_consistent_state();
+}
+
+TEST_F(ServiceTest, RenameOverThreePartitionsChangesNoEntryBeforeTheReplacedFileIsDead) {
+  const InodeId source_id = create_directory(kRootInodeId, "source", 1);
+  const InodeId target_id = create_directory(kRootInodeId, "target", 2);
+  const std::array tables{&get_tables(0), &get_tables(1), &get_tables(2)};
+  for (int i = 0; i < 20; ++i) {
+    const InodeId replaced_id = mutate_inode(make_create(kRootInodeId, "a")).inode_id();
+    get_value(mutate(make_rename(kRootInodeId, "a", target_id, "a")));
+    const InodeId moved_id = mutate_inode(make_create(source_id, "a")).inode_id();
+    std::optional<Result<proto::MutationResponse>> result;
+    TaskScope scope(get_client().host);
+    scope.spawn(detail::store_result(
+        get_client().mutate(make_rename(source_id, "a", target_id, "a")), result));
+    const auto has_changed_entry = [&] {
+      return !look_up_entry(*tables[1], make_lookup(source_id, "a")) ||
+             get_value(look_up_entry(*tables[2], make_lookup(target_id, "a"))).entry().inode_id() ==
+                 moved_id;
+    };
+    ASSERT_TRUE(simulator.run_until(has_changed_entry, 1s));
+    EXPECT_TRUE(tables[0]->inodes.is_known_gone({replaced_id, 1}));
+    ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 1s));
+    EXPECT_TRUE(is_ok(*result));
+  }
 }
 
 TEST_F(ServiceTest, DirectoryChangesWaitForTheLeasesOfOtherClientsOnly) {
