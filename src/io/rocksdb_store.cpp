@@ -5,6 +5,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
 
 namespace quorumfs {
@@ -15,6 +16,10 @@ namespace {
 constexpr size_t kBlockCacheBytes = 256 << 20;
 constexpr uint64_t kMaxSkippedKeyCount = 1024;
 constexpr size_t kMemtableBytes = 32 << 20;
+// A scan skips deleted keys one by one, on the event loop, so a file with a long run of them is
+// compacted at once. Merging or deleting a file of many extents leaves such runs.
+constexpr size_t kDeletionWindowLength = 16384;
+constexpr size_t kDeletionTriggerCount = 15000;
 
 Result<void> convert_status(const rocksdb::Status& status, const std::string& directory) {
   if (status.ok()) return {};
@@ -41,6 +46,8 @@ rocksdb::Options create_options() {
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.memtable_whole_key_filtering = true;
   options.level_compaction_dynamic_level_bytes = true;
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(kDeletionWindowLength, kDeletionTriggerCount));
   options.max_open_files = 2000;
   options.max_file_opening_threads = 1;
   options.allow_fallocate = false;

@@ -11,8 +11,9 @@ namespace quorumfs {
 
 namespace {
 
-// A batch becomes one stripe.
-constexpr uint64_t kMaxBatchBytes = kMaxStripeLength;
+// A batch becomes one stripe. Coding it blocks the event loop of a partition's leader, so it is
+// smaller than kMaxStripeLength unless it is a single extent.
+constexpr uint64_t kMaxBatchBytes = 1 << 20;
 constexpr size_t kMaxBatchExtentCount = 16384;
 // Applying a swap blocks the partition's commits, so it stays well below kMaxSwapExtentCount.
 constexpr size_t kMaxExtentsPerSwap = 256;
