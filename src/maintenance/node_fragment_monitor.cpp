@@ -48,10 +48,11 @@ Task<void> NodeFragmentMonitor::compare_nodes() {
     const NodeCondition previous = std::exchange(known_condition, condition);
     if (previous == condition) continue;
 
+    if (condition.is_up && !previous.is_up) segments_.check_incomplete_segments(node_id);
     const bool has_restarted = condition.incarnation != previous.incarnation;
     // An old disk can hold fragments that were deleted since.
     if (has_restarted && previous.incarnation != 0) sweeper_.request_sweep(node_id);
-    // A short outage loses nothing, so it costs no checks.
+    // A short outage loses nothing, so complete segments need no check.
     if (!has_restarted && !condition.is_leaving && !previous.is_leaving) continue;
     std::vector<SegmentId> segment_ids = co_await context_.list_all_segments(
         std::bind_front(&SegmentTable::list_node_segments, &context_.table, node_id));

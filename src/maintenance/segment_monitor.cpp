@@ -73,6 +73,15 @@ Task<void> SegmentMonitor::request_checks(const std::vector<SegmentId>& segment_
   }
 }
 
+void SegmentMonitor::check_incomplete_segments(NodeId node_id) {
+  for (auto& [segment_id, segment] : segments_) {
+    for (const auto& [shard_index, fragment] : segment.health.incomplete_fragments) {
+      if (fragment.node_id == node_id)
+        schedule_check(segment_id, segment, context_.runtime.get_time());
+    }
+  }
+}
+
 bool SegmentMonitor::is_check_settled(SegmentId segment_id) const {
   const auto entry = segments_.find(segment_id);
   if (entry == segments_.end()) return true;

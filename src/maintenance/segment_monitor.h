@@ -29,6 +29,8 @@ class SegmentMonitor {
   void request_check(SegmentId segment_id);
   // Like request_check(), without blocking the event loop.
   Task<void> request_checks(const std::vector<SegmentId>& segment_ids);
+  // Checks the segments that are known to lack shards on `node_id`, which is up again.
+  void check_incomplete_segments(NodeId node_id);
   // True if the segment was checked after the last request, and any leader knows what it lacks.
   bool is_check_settled(SegmentId segment_id) const;
   // True while a closed segment is neither sealed nor known to lack shards.

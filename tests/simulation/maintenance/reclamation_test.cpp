@@ -357,17 +357,6 @@ TEST_F(ReclamationTest, ReportedChecksumMismatchMovesTheData) {
   EXPECT_TRUE(are_files_intact());
 }
 
-TEST_F(ReclamationTest, CheckFindsAnExtentWithoutASegment) {
-  start_cluster(14);
-  const FileHandle handle = create_file("file");
-  proto::Extent extent = write_uncommitted_data(5000).at(0);
-  extent.set_segment_id(extent.segment_id() + 1000);
-  ASSERT_TRUE(is_ok(commit_extent(handle, extent)));
-  const ConsistencyReport report = check_consistency();
-  ASSERT_EQ(report.problems.size(), 2);
-  EXPECT_EQ(report.problems.begin()->second.kind, "missing_segment");
-}
-
 // Overwrites race with merging and compaction, while leaders and storage nodes crash at random
 // points of them.
 class ReclamationCrashTest : public ReclamationTest, public testing::WithParamInterface<uint64_t> {

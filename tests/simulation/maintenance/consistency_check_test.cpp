@@ -1,0 +1,73 @@
+#include <gmock/gmock.h>
+
+#include "common/key_encoding.h"
+#include "metadata/keys.h"
+#include "simulation/maintenance/maintenance_fixture.h"
+
+namespace quorumfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ConsistencyCheckTest : public MaintenanceFixture {
+ protected:
+  void SetUp() override {
+    start_cluster(14);
+    append_to_file("file", 5000);
+    ASSERT_THAT(find_problem_kinds(), IsEmpty());
+    // Followers apply commands lazily.
+    simulator_.run_for(2s);
+  }
+
+  // Damages the partition in the same way on every replica.
+  void erase_records(PartitionId partition_id, const std::string& prefix) {
+    for (int i = 0; i < kMetadataNodeCount; ++i) {
+      const auto replica = cluster_->find_node(i)->find_group_host()->find_replica(partition_id);
+      replica->get_state_machine().flush_to_store();
+      std::vector<std::string> keys;
+      replica->get_store().scan(prefix, get_prefix_end(prefix),
+                                [&](std::string_view key, std::string_view) {
+                                  keys.emplace_back(key);
+                                  return true;
+                                });
+      ASSERT_FALSE(keys.empty());
+      for (const std::string& key : keys) replica->get_store().erase(key);
+      replica->get_state_machine().handle_snapshot_installed();
+    }
+  }
+
+  std::vector<std::string> find_problem_kinds() {
+    std::vector<std::string> kinds;
+    for (const auto& [identity, problem] : check_consistency().problems)
+      kinds.push_back(problem.kind);
+    return kinds;
+  }
+
+  InodeId get_inode_id() { return files_.at("file").handle.inode_id; }
+  PartitionId get_partition_id() { return get_inode_partition(get_inode_id()); }
+};
+
+TEST_F(ConsistencyCheckTest, InodeWithoutAnEntryIsFound) {
+  erase_records(get_partition_id(), encode_key(keys::kEntryTag, files_.at("file").directory_id));
+  EXPECT_THAT(find_problem_kinds(), ElementsAre("orphan_inode"));
+}
+
+TEST_F(ConsistencyCheckTest, EntryWithoutAnInodeAndItsLeakedExtentAreFound) {
+  erase_records(get_partition_id(), encode_key(keys::kInodeTag, get_inode_id()));
+  EXPECT_THAT(find_problem_kinds(), ElementsAre("dangling_entry", "leaked_reference"));
+}
+
+TEST_F(ConsistencyCheckTest, ExtentWithoutAReverseIndexEntryIsFound) {
+  erase_records(get_partition_id(), encode_key(keys::kReferenceTag));
+  EXPECT_THAT(find_problem_kinds(), ElementsAre("missing_reference"));
+}
+
+TEST_F(ConsistencyCheckTest, ExtentWithoutASegmentIsFound) {
+  const SegmentId segment_id = inspect("file").extents.at(0).segment_id();
+  erase_records(get_segment_owner(segment_id), encode_key('s', segment_id));
+  EXPECT_THAT(find_problem_kinds(), ElementsAre("missing_segment", "unreadable_file"));
+}
+
+}  // namespace
+}  // namespace quorumfs
