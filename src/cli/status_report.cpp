@@ -186,6 +186,7 @@ Task<MaintenanceStatuses> fetch_maintenance_statuses(ClusterConnection& cluster)
   const uint32_t partition_count = cluster.view.get_map()->partition_count();
   const Deadline deadline = cluster.get_deadline(kPartitionTimeout + 5ms * partition_count);
   std::vector<Task<Result<proto::MaintenanceStatus>>> calls;
+  calls.reserve(partition_count);
   for (PartitionId partition = 0; partition < partition_count; ++partition) {
     calls.push_back(cluster.group_client.call(partition, kGetMaintenanceStatus, {}, deadline,
                                               {.is_read_only = true}));

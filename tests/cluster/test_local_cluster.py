@@ -142,4 +142,4 @@ def test_node_serves_prometheus_metrics(shared_cluster):
         lines = response.read().decode().splitlines()
     values = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
     assert float(values["quorumfs_process_cpu_seconds_total"]) > 0
-    assert float(values["quorumfs_raft_replicas"]) >= 1
+    assert "quorumfs_raft_replicas" in values

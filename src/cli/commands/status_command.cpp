@@ -11,8 +11,9 @@ constexpr size_t kMaxFullTableLength = 40;
 constexpr size_t kMaxProblemCount = 20;
 
 std::string format_cell(const Json& value) {
-  if (value.is_null() || value == "") return "-";
-  return value.is_string() ? value.get<std::string>() : value.dump();
+  if (value.is_null()) return "-";
+  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+  return text.empty() ? "-" : text;
 }
 
 std::string format_bytes(const Json& value) {
