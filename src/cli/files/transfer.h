@@ -19,7 +19,7 @@ struct Transfer {
         operation(loop, options.file_concurrency, !options.is_quiet),
         pool(loop, kMaxLocalThreadCount) {}
 
-  static constexpr size_t kMaxLocalThreadCount = 16;
+  static constexpr size_t kMaxLocalThreadCount = 4;
 
   Client& client;
   TreeOperation operation;

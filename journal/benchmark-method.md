@@ -1,0 +1,42 @@
+# How the benchmarks generate and verify load
+
+## Problem
+
+The headline figure is a tail latency, and every answer must be verified. The generator has to be
+cheap, must not hide its own delays, and its results from many machines must merge.
+
+## Decisions
+
+- **No stored copy and no checksum list.** Bytes are a function of (file seed, sequence number), and a
+  record starts with its encoded sequence. The expected state of a file is a write count plus the
+  writes that were not acknowledged. One parser verifies logs, whose appends land in any order, and
+  sequential files. It is also what makes a later read-back on another machine possible.
+- **One histogram per second and operation.** Phases are ranges of seconds, computed afterwards, so
+  `bench merge` can cut a run at the times when faults were injected from outside. Debian 12 packages
+  HdrHistogram only for Go and Java; the sparse log-linear histogram here is 60 lines.
+- **Healthy and slow phases alternate** within one run, because the speed of a shared machine drifts
+  more than the 25% that is to be measured.
+- The verifier is tested against an in-memory target with eight planted faults: a lost, duplicated,
+  corrupted or torn write, a visible refused write, a false `file_gone`, a write after a delete, and a
+  file that reappears.
+
+## What went wrong
+
+**The first generator was not open loop when it was busy.** It slept before every arrival, also
+one that was already due, so it started one arrival per iteration of the event loop. With 300 clients
+on one thread at 2,000 writes/s it fell more than 5 s behind, stopped at the end of the phase, and
+reported no writes, no errors and exit status 0. Now due arrivals start without a suspension, all
+that were due before the stop are issued, and a run in which every write fails exits with status 1.
+
+**That thread was busy with TLS handshakes**, not with the generator: 63% of its samples were in
+libcrypto, with big-number routines on top. The machine's OpenSSL configuration listed P-384 first
+(`openssl speed`: 874 operations/s, against 23,344 for X25519). The transport now selects X25519.
+Clients also connect, eight at a time per thread, before the clock starts. The 300 clients took 233 MB.
+
+**A statistical test of the mix failed under load.** It measured a short, unseeded run. The model is
+now sampled from a fixed seed in a unit test.
+
+## Known bias
+
+In `bench cleanup` the 2,000 scratch writers add 1,000 writes/s to the baseline and disappear during
+the cleanup. That flatters the latency ratio unless `--rate` is much higher than that.
