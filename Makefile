@@ -5,7 +5,7 @@ CORE_COUNT := $(shell nproc)
 CLUSTER_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 CPP_FILES = $(shell find src include python tests -name '*.cpp' -o -name '*.h')
 
-.PHONY: build run test test-asan test-tsan lint format package install-packages clean
+.PHONY: build run test test-asan test-tsan lint format package install-packages install-test-packages clean
 
 build: install-packages
 	cmake --preset release --log-level=WARNING
@@ -14,7 +14,7 @@ build: install-packages
 run: build
 	tools/run_demo.sh build/release/quorumfs
 
-test: build
+test: build install-test-packages
 	cmake --build build/release
 	ctest --test-dir build/release/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
 	$(PYTHON) -m pytest tests --numprocesses $(CLUSTER_TEST_JOBS)
@@ -24,7 +24,7 @@ test-asan test-tsan: test-%: install-packages
 	cmake --build build/$*
 	ctest --test-dir build/$*/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
 
-lint: build
+lint: build install-test-packages
 	clang-format-19 --dry-run --Werror $(CPP_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --strict $$(find python tools tests/checker/history_checker -name '*.py' -o -name '*.pyi')
@@ -37,7 +37,10 @@ package: build
 	cmake --build build/release --target package
 
 install-packages:
-	@tools/install_packages.sh
+	@tools/install_packages.sh tools/packages.txt
+
+install-test-packages:
+	@tools/install_packages.sh tools/test_packages.txt
 
 clean:
 	rm -rf build

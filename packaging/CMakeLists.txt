@@ -8,6 +8,7 @@ set(python_directory lib/python3/dist-packages/quorumfs)
 install(TARGETS quorumfs RUNTIME DESTINATION bin)
 install(PROGRAMS mount.quorumfs DESTINATION sbin)
 install(FILES quorumfs-node.service quorumfs-mount@.service DESTINATION /lib/systemd/system)
+install(FILES alerts.yml DESTINATION share/quorumfs)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/quorumfs)
 
 install(TARGETS quorumfs_shared EXPORT quorumfs LIBRARY DESTINATION ${library_directory})

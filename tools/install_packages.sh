@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the Debian packages in packages.txt that are missing.
+# Installs the Debian packages that the file $1 lists and that are missing.
 set -euo pipefail
 
 missing_packages=()
@@ -7,7 +7,7 @@ while read -r package; do
   if [ "$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null)" != installed ]; then
     missing_packages+=("$package")
   fi
-done < "$(dirname "$0")/packages.txt"
+done < "$1"
 [ ${#missing_packages[@]} -gt 0 ] || exit 0
 
 echo "Installing ${missing_packages[*]}"

@@ -24,6 +24,7 @@ Client::Components::Components(Runtime& runtime, Network& network,
       session(runtime, group_client, cluster_view),
       directory_cache(runtime),
       lock_manager(runtime, session, options),
+      activity_reporter(rpc_client, cluster_view, session.get_client_id(), options.name),
       writer(runtime, session, data_path, lock_manager, options),
       reader(runtime, session, data_path, options) {}
 
@@ -40,11 +41,23 @@ Task<Result<void>> Client::connect(Deadline deadline) {
 
 Task<Result<WriteResult>> Client::write_file(FileHandle handle, uint64_t offset, Buffer data,
                                              SetIdBits set_id_bits) {
-  return components_->writer.write_file(handle, offset, std::move(data), set_id_bits);
+  Components& client = *components_;
+  const TimePoint start_time = client.runtime.get_time();
+  const size_t byte_count = data.size();
+  Result<WriteResult> result =
+      co_await client.writer.write_file(handle, offset, std::move(data), set_id_bits);
+  if (result) {
+    client.activity_reporter.record_write(byte_count, client.runtime.get_time() - start_time);
+  } else {
+    client.activity_reporter.record_failed_write();
+  }
+  co_return result;
 }
 
 Task<Result<Buffer>> Client::read_file(FileHandle handle, uint64_t offset, uint64_t length) {
-  return components_->reader.read_file(handle, offset, length);
+  Result<Buffer> data = co_await components_->reader.read_file(handle, offset, length);
+  if (data) components_->activity_reporter.record_read(data->size());
+  co_return data;
 }
 
 void Client::prepare_for_writes() { components_->data_path.prepare_for_writes(); }

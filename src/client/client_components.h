@@ -1,6 +1,7 @@
 // Private to the implementation of Client.
 #pragma once
 
+#include "client/activity_reporter.h"
 #include "client/client.h"
 #include "client/data/remote_segment_directory.h"
 #include "client/directory_cache.h"
@@ -40,6 +41,7 @@ struct Client::Components {
   MetadataSession session;
   DirectoryCache directory_cache;
   LockManager lock_manager;
+  ActivityReporter activity_reporter;
   FileWriter writer;
   FileReader reader;
   std::optional<FileSystemUsage> usage;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "client/data/data_path_options.h"
 #include "common/time.h"
@@ -10,6 +11,8 @@ namespace quorumfs {
 
 // The [client] section of the configuration.
 struct ClientOptions {
+  // Shown on the dashboard. A configuration file defaults to <host name>:<process id>.
+  std::string name;
   // Covers queueing, placement, shards, commit and retries of one write.
   Duration write_timeout = 2s;
   // A commit is sent only while this much of `write_timeout` is left, to survive a failover.
@@ -34,6 +37,7 @@ struct ClientOptions {
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
+    visit("name", name);
     visit("write_timeout_ms", write_timeout);
     visit("commit_reserve_ms", commit_reserve);
     visit("operation_timeout_ms", operation_timeout);

@@ -1,5 +1,8 @@
 #include "config/client_config.h"
 
+#include <sys/utsname.h>
+#include <unistd.h>
+
 #include "config/config_reader.h"
 
 namespace quorumfs {
@@ -14,6 +17,9 @@ Result<ClientConfig> read_client_config(ConfigReader& reader) {
   read_connection_config(reader, config);
   config.admin_key_file = config.key_file;
   reader.read_path("admin_key_file", config.admin_key_file);
+  utsname system{};
+  ::uname(&system);
+  config.options.name = fmt::format("{}:{}", system.nodename, ::getpid());
   reader.read_section("client", config.options);
   QFS_RETURN_IF_ERROR(reader.finish());
   return config;

@@ -84,6 +84,7 @@ Task<void> Node::prepare_stop(Deadline deadline) {
 }
 
 void Node::register_handlers() {
+  activity_table_.register_with(rpc_server_);
   rpc_server_.register_handler(
       kGetClusterMap,
       [this](proto::GetClusterMapRequest request,

@@ -8,6 +8,7 @@
 #include "cluster/methods.h"
 #include "config/node_config.h"
 #include "metadata/segment_damage_reporter.h"
+#include "node/activity_table.h"
 #include "node/disk_prober.h"
 #include "node/heartbeat_sender.h"
 #include "node/map_cache.h"
@@ -73,6 +74,7 @@ class Node {
   RpcServer rpc_server_;
   GroupClient group_client_;
   MapCache map_cache_;
+  ActivityTable activity_table_{environment_.runtime};
   DiskProber disk_prober_;
   SegmentDamageReporter damage_reporter_;
   std::unique_ptr<StorageService> storage_;

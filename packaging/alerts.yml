@@ -1,0 +1,51 @@
+# Prometheus rules for nodes and mounts. docs/monitoring.md has a runbook for each alert.
+groups:
+  - name: quorumfs
+    rules:
+      - alert: QuorumfsBackfillLate
+        expr: max(quorumfs_backfill_oldest_age_seconds) > 300
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A write has lacked shards for {{ $value | humanizeDuration }}; the limit is 10 minutes
+      - alert: QuorumfsRedundancyLow
+        expr: max(quorumfs_most_missing_shards) >= 3
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Some data lacks {{ $value }} of 14 shards
+      - alert: QuorumfsDataUnavailable
+        expr: sum(quorumfs_unavailable_segments) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} segments have data on fewer than 10 reachable nodes'
+      - alert: QuorumfsGroupLeaderless
+        expr: sum(quorumfs_raft_leaders) < max(quorumfs_controller_partitions) + 1 or absent(quorumfs_raft_leaders > 0) or min_over_time(quorumfs_raft_leaderless_replicas[1m]) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A metadata partition or the controller has no leader
+      - alert: QuorumfsNodeDown
+        expr: max(quorumfs_controller_nodes{state!="up"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes are down or dead
+      - alert: QuorumfsNodeSlow
+        expr: sum(increase(quorumfs_client_slow_nodes_total[5m])) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Mounts keep finding storage nodes that are slower than their peers
+      - alert: QuorumfsDiskFailed
+        expr: quorumfs_storage_failed_disks > 0 or quorumfs_raft_disk_failed > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has stopped using a disk'
+      - alert: QuorumfsCapacityLow
+        expr: sum(quorumfs_storage_available_bytes) / sum(quorumfs_storage_capacity_bytes) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value | humanizePercentage }} of the raw capacity is left for writes'

@@ -1,0 +1,146 @@
+// Renders /state.json. Names from the cluster reach the page only as text nodes and attributes.
+'use strict';
+
+const REFRESH_INTERVAL_MS = 2000;
+const MAX_LABELLED_NODE_COUNT = 100;
+const MAX_PROBLEM_COUNT = 50;
+const NODE_STYLES = {
+  up: {symbol: '', label: 'up'},
+  slow: {symbol: '~', label: 'slow'},
+  down: {symbol: '!', label: 'down or silent'},
+  dead: {symbol: '\u00d7', label: 'dead'},
+  other: {symbol: 'i', label: 'full, draining or with a failed disk'},
+};
+
+function formatNumber(value) {
+  return value.toLocaleString('en', value < 100 ? {maximumSignificantDigits: 3} : {maximumFractionDigits: 0});
+}
+
+function formatBytes(value) {
+  const exponent = Math.max(0, Math.min(5, Math.floor(Math.log2(value || 1) / 10)));
+  return `${formatNumber(value / 1024 ** exponent)} ${['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'][exponent]}`;
+}
+
+const formatMilliseconds = (value) => value === null ? '\u2013' : `${formatNumber(value)} ms`;
+const formatSeconds = (value) => `${formatNumber(value)} s`;
+const getElement = (id) => document.getElementById(id);
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+const createElement = (tag, attributes, ...children) =>
+    fillElement(document.createElement(tag), attributes, children);
+const createShape = (tag, attributes, ...children) =>
+    fillElement(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
+
+function renderFigure(id, figure, detail) {
+  getElement(id).textContent = figure;
+  getElement(`${id}-detail`).textContent = detail;
+}
+
+function renderHealth(text, isWarning) {
+  getElement('health').textContent = text;
+  getElement('health').className = isWarning ? 'warning' : 'detail';
+}
+
+function classifyNode(node) {
+  if (node.state === 'dead') return 'dead';
+  if (node.state === 'down' || !node.is_responding) return 'down';
+  if (node.is_slow) return 'slow';
+  return node.is_full || node.is_draining || node.failed_disk_count > 0 ? 'other' : 'up';
+}
+
+function renderNodes(nodes) {
+  const isLabelled = nodes.length <= MAX_LABELLED_NODE_COUNT;
+  getElement('nodes').style.setProperty('--cell-width', isLabelled ? '96px' : '20px');
+  getElement('nodes').replaceChildren(...nodes.map((node) => {
+    const style = classifyNode(node);
+    const title = [
+      `${node.name} (${node.address}): ${NODE_STYLES[style].label}`,
+      `round trip ${formatMilliseconds(node.round_trip_ms)}, disk ${formatMilliseconds(node.disk_latency_ms)}`,
+      `${formatBytes(node.used_bytes ?? 0)} of ${formatBytes(node.capacity_bytes)}`,
+    ].join('\n');
+    return createElement('div', {class: `node ${style}`, title},
+        `${NODE_STYLES[style].symbol} ${isLabelled ? node.name : ''}`);
+  }));
+  getElement('legend').replaceChildren(...Object.entries(NODE_STYLES).map(([style, {symbol, label}]) => {
+    const count = nodes.filter((node) => classifyNode(node) === style).length;
+    return createElement('span', {}, createElement('span', {class: `node ${style}`}, symbol), `${count} ${label}`);
+  }));
+}
+
+// `series` is a list of [key in a sample, color, label]. A null value leaves a gap.
+function renderChart(id, history, series, formatValue) {
+  const {width, height} = getElement(id).getBoundingClientRect();
+  const [left, top, bottom] = [62, 18, height - 18];
+  const [startTime, endTime] = [history[0].time_ms, history.at(-1).time_ms];
+  const maximum = Math.max(...history.flatMap((sample) => series.map(([key]) => sample[key]))) || 1;
+  const getX = (time) => left + (width - left - 2) * (time - startTime) / (endTime - startTime || 1);
+  const getY = (value) => bottom - (bottom - top) * value / maximum;
+  const shapes = [0, maximum / 2, maximum].flatMap((value) => [
+    createShape('path', {d: `M${left} ${getY(value)}H${width}`, stroke: 'var(--line)'}),
+    createShape('text', {x: left - 6, y: getY(value) + 4, 'text-anchor': 'end'}, formatValue(value)),
+  ]);
+  for (const [time, anchor] of [[startTime, 'start'], [endTime, 'end']]) {
+    shapes.push(createShape('text', {x: getX(time), y: height - 2, 'text-anchor': anchor},
+        new Date(time).toLocaleTimeString('en-GB')));
+  }
+  series.forEach(([key, color, label], seriesIndex) => {
+    const steps = history.map((sample, index) => sample[key] === null ? '' :
+        `${index > 0 && history[index - 1][key] !== null ? 'L' : 'M'}${getX(sample.time_ms)} ${getY(sample[key])}`);
+    shapes.push(createShape('path', {d: steps.join(''), stroke: color, fill: 'none', 'stroke-width': 2}),
+        createShape('text', {x: left + 48 * seriesIndex, y: 10, fill: color}, label));
+  });
+  getElement(id).replaceChildren(...shapes);
+}
+
+function renderClients(clients) {
+  getElement('clients').replaceChildren(...clients.map((client) => createElement('tr', {}, ...[
+    client.name,
+    formatNumber(client.writes_per_second),
+    formatBytes(client.written_bytes_per_second),
+    formatBytes(client.read_bytes_per_second),
+    formatMilliseconds(client.p99_ms),
+    formatNumber(client.failed_writes_per_second),
+  ].map((text) => createElement('td', {}, text)))));
+}
+
+function renderState({status, activity, history}) {
+  const {backfill, capacity, problems} = status;
+  const sampleTime = new Date(history.at(-1).time_ms).toLocaleTimeString('en-GB');
+  renderHealth(`${status.is_healthy ? 'Healthy' : 'Degraded'} at ${sampleTime}`, !status.is_healthy);
+  renderFigure('writes', `${formatNumber(activity.writes_per_second)}/s`,
+      `${formatBytes(activity.written_bytes_per_second)}/s from ${activity.active_client_count} clients`);
+  renderFigure('latency', formatMilliseconds(activity.p99_ms),
+      `p50 ${formatMilliseconds(activity.p50_ms)}, p99.9 ${formatMilliseconds(activity.p999_ms)}`);
+  const isLowerBound = backfill.unknown_partition_count > 0 || backfill.unchecked_segment_count > 0;
+  renderFigure('debt', `${isLowerBound ? '\u2265 ' : ''}${formatBytes(backfill.debt_bytes)}`,
+      `oldest ${formatSeconds(backfill.oldest_debt_age_seconds)}, lowest redundancy ${backfill.lowest_shard_count} of 14`);
+  renderFigure('capacity', `${formatNumber(100 * capacity.used_bytes / (capacity.capacity_bytes || 1))}% used`,
+      `${formatBytes(capacity.used_bytes)} of ${formatBytes(capacity.capacity_bytes)}`);
+  renderNodes(status.nodes);
+  renderChart('latency-chart', history,
+      [['p50_ms', '#2a9d5c', 'p50'], ['p99_ms', '#2f76d2', 'p99'], ['p999_ms', '#b455c9', 'p99.9']],
+      formatMilliseconds);
+  renderChart('debt-chart', history, [['debt_bytes', '#d9822b', '']], formatBytes);
+  renderChart('age-chart', history, [['debt_age_seconds', '#d9822b', '']], formatSeconds);
+  renderClients(activity.busiest_clients);
+  const lines = problems.length === 0 ? ['None'] : problems.slice(0, MAX_PROBLEM_COUNT);
+  if (problems.length > MAX_PROBLEM_COUNT) lines.push(`and ${problems.length - MAX_PROBLEM_COUNT} more`);
+  getElement('problems').replaceChildren(...lines.map((line) => createElement('li', {}, line)));
+}
+
+async function refreshPage() {
+  try {
+    const state = await (await fetch('state.json')).json();
+    if (state !== null) renderState(state);
+  } catch (error) {
+    renderHealth(`Out of date: ${error.message}`, true);
+  }
+  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+}
+
+refreshPage();

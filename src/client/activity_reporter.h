@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+
+#include "cluster/client_activity.h"
+#include "cluster/cluster_view.h"
+#include "rpc/rpc_client.h"
+
+namespace quorumfs {
+
+// Sums a client's operations and reports them to a node. An idle client sends nothing.
+class ActivityReporter {
+ public:
+  ActivityReporter(RpcClient& rpc_client, ClusterView& cluster_view, uint64_t client_id,
+                   std::string name);
+
+  void record_write(uint64_t byte_count, Duration latency);
+  void record_failed_write();
+  void record_read(uint64_t byte_count);
+
+ private:
+  proto::ClientActivity& get_open_interval();
+  void send_report();
+
+  RpcClient& rpc_client_;
+  ClusterView& cluster_view_;
+  uint64_t client_id_;
+  std::string name_;
+  TimePoint interval_start_time_;
+  proto::ClientActivity activity_;
+  Callback timer_{[this] { send_report(); }};
+};
+
+}  // namespace quorumfs
