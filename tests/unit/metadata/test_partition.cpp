@@ -84,7 +84,7 @@ proto::InodeAttributes TestPartition::get_inode(InodeId inode_id) const {
 }
 
 Result<proto::ExtentPage> TestPartition::read_page(const proto::ReadExtentsRequest& request) const {
-  const proto::ExtentPage page = get_value(read_extents(get_tables(), request)).pages(0);
+  proto::ExtentPage page = get_value(read_extents(get_tables(), request)).pages(0);
   if (page.has_error()) return Failure(parse_error_record(page.error()));
   return page;
 }
