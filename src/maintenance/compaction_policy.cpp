@@ -85,11 +85,9 @@ std::vector<std::vector<SegmentId>> CompactionPolicy::select_groups(
       return is_urgent ||
              to_seconds(idle_time) >= to_seconds(options_.compaction_delay) * delay_factor;
     };
-    if (record.needs_rewrite()) {
-      selected.push_back(&record);
-    } else if (!record.is_sealed()) {
-      continue;
-    } else if (is_sparse(record, record.live_bytes()) && has_been_idle(get_copy_cost(record))) {
+    if (!record.needs_rewrite() && !record.is_sealed()) continue;
+    if (record.needs_rewrite() ||
+        (is_sparse(record, record.live_bytes()) && has_been_idle(get_copy_cost(record)))) {
       selected.push_back(&record);
     } else if (record.live_bytes() < small_segment_bytes_ && has_been_idle(1)) {
       small_segments.push_back(&record);
