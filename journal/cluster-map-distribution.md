@@ -26,3 +26,10 @@ Test clusters start in parallel and restart nodes. A free port on 127.0.0.1 can 
 cluster while its node is down, and addresses cannot simply be reassigned, because the members of the
 controller need the old ones to agree on the new ones. Each cluster therefore takes a random address
 of 127.0.0.0/8 and the same ports below the ephemeral range.
+
+## A metrics server that delayed every stop
+
+Stopping a node took 1.5 to 2.1 s even with the second signal that skips the hand-over. The first
+metrics endpoint was prometheus-cpp's `Exposer`, whose destructor waits for its server thread's poll to
+time out. It ran on the event loop while the node's sockets were still open, so a graceful stop looked
+like a pause to the clients. The endpoint is now Boost.Beast on a thread that stops at once.

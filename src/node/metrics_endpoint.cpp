@@ -1,7 +1,7 @@
 #include "node/metrics_endpoint.h"
 
-#include <prometheus/exposer.h>
 #include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -9,45 +9,18 @@
 #include <fstream>
 #include <mutex>
 
+#include "node/http_server.h"
+
 namespace quorumfs {
-namespace {
-
-class SamplingCollectable final : public prometheus::Collectable {
- public:
-  explicit SamplingCollectable(Metrics& metrics) : metrics_(metrics) {}
-
-  std::vector<prometheus::MetricFamily> Collect() const override {
-    update_process_metrics(metrics_);
-    return metrics_.get_registry()->Collect();
-  }
-
- private:
-  Metrics& metrics_;
-};
-
-struct MetricsEndpoint {
-  MetricsEndpoint(Metrics& metrics, const std::string& address)
-      : collectable(std::make_shared<SamplingCollectable>(metrics)),
-        exposer({"listening_ports", address, "num_threads", "1", "request_timeout_ms", "2000"}) {
-    exposer.RegisterCollectable(collectable);
-  }
-
-  std::shared_ptr<prometheus::Collectable> collectable;
-  prometheus::Exposer exposer;
-};
-
-}  // namespace
 
 Result<std::shared_ptr<void>> start_metrics_endpoint(Metrics& metrics, const std::string& address) {
   if (address.empty()) return nullptr;
-  try {
-    return std::make_shared<MetricsEndpoint>(metrics, address);
-  } catch (const std::exception&) {
-    return make_error(ErrorCode::kUnavailable,
-                      "cannot listen on metrics_address {}: the port is in use, or the address is "
-                      "not one of this machine",
-                      address);
-  }
+  return start_http_server(address, [&](std::string_view path) -> std::optional<HttpResponse> {
+    if (path != "/metrics") return std::nullopt;
+    update_process_metrics(metrics);
+    return HttpResponse{"text/plain; version=0.0.4; charset=utf-8",
+                        prometheus::TextSerializer().Serialize(metrics.get_registry()->Collect())};
+  });
 }
 
 void update_process_metrics(Metrics& metrics) {
