@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <filesystem>
+#include <list>
 
 #include "common/log.h"
 #include "io/event_loop.h"
@@ -14,12 +15,23 @@ namespace {
 constexpr uint64_t kFragmentLength = 600'000;
 constexpr size_t kFragmentCount = 4;
 
+enum class Corruption {
+  kNone,
+  // Each flipped bit may cost one block.
+  kFragments,
+  // A flipped bit may also cost a journal batch, with any number of shards and drop records.
+  kFragmentsAndJournal,
+};
+
 struct FragmentModel {
   FragmentKey key;
   // Acknowledged or reported as durable, with no deletion in progress or started since.
   RangeSet durable_ranges;
   // May be present.
   RangeSet sent_ranges;
+  // Writes that were in progress at or after the start of the last deletion.
+  RangeSet ranges_since_deletion;
+  std::list<Range> writes_in_progress;
   // Odd from the start of a deletion until one is acknowledged.
   uint64_t deletion_phase = 0;
   uint64_t append_offset = 0;
@@ -27,11 +39,12 @@ struct FragmentModel {
 
 class Workload {
  public:
-  // With `is_corruption_injected`, bytes may be missing but never wrong.
-  Workload(StorageClient& client, bool is_corruption_injected)
+  // With `corruption`, bytes may be missing but never wrong.
+  Workload(StorageClient& client, Corruption corruption)
       : client_(client),
         runtime_(client.client.get_runtime()),
-        is_corruption_injected_(is_corruption_injected) {
+        is_corruption_injected_(corruption != Corruption::kNone),
+        is_journal_intact_(corruption != Corruption::kFragmentsAndJournal) {
     for (uint32_t i = 0; i < kFragmentCount; ++i) {
       fragments_.push_back({{make_segment_id(i % 2, 1, i), static_cast<uint8_t>(i)}});
     }
@@ -56,17 +69,23 @@ class Workload {
       if (!is_corruption_injected_) {
         EXPECT_EQ(fragment.durable_ranges.get_difference(ranges), RangeSet());
         EXPECT_TRUE(is_ok(co_await client_.read_and_verify(fragment.key, ranges)));
-        // With corruption, a crash can undo the drop of a damaged block.
-        fragment.sent_ranges = ranges;
       }
+      lost_block_count_ += get_overlapping_blocks(fragment.durable_ranges.get_difference(ranges))
+                               .get_total_length() /
+                           kBlockLength;
+      if (is_journal_intact_) fragment.sent_ranges = ranges;
+      fragment.writes_in_progress.clear();
       fragment.durable_ranges = ranges;
       fragment.deletion_phase = 0;
       total_length += ranges.get_total_length();
     }
+    // The empty write waits for a group commit, so that no crash can undo the drops seen above.
+    if (is_corruption_injected_) EXPECT_TRUE(is_ok(co_await client_.write({}, {})));
     co_return total_length;
   }
 
   uint64_t get_acknowledged_count() const { return acknowledged_count_; }
+  uint64_t get_lost_block_count() const { return lost_block_count_; }
 
  private:
   FragmentModel& choose_fragment() { return fragments_[runtime_.get_random_below(kFragmentCount)]; }
@@ -102,7 +121,11 @@ class Workload {
       if (choice < 6) {
         const Range range = choose_range(fragment);
         fragment.sent_ranges.add(range);
+        fragment.ranges_since_deletion.add(range);
+        const auto write =
+            fragment.writes_in_progress.insert(fragment.writes_in_progress.end(), range);
         const Result<proto::Empty> result = co_await client_.write(fragment.key, range);
+        if (result) fragment.writes_in_progress.erase(write);
         EXPECT_FALSE(has_error(result, ErrorCode::kConflict));
         if (result && is_undisturbed()) fragment.durable_ranges.add(range);
         acknowledged_count_ += result.has_value();
@@ -124,18 +147,25 @@ class Workload {
       FragmentModel& fragment = choose_fragment();
       fragment.deletion_phase |= 1;
       fragment.durable_ranges = {};
-      if (co_await client_.delete_fragment(fragment.key)) ++fragment.deletion_phase;
+      fragment.ranges_since_deletion = {};
+      for (const Range& range : fragment.writes_in_progress)
+        fragment.ranges_since_deletion.add(range);
+      if (!co_await client_.delete_fragment(fragment.key)) continue;
+      ++fragment.deletion_phase;
+      if (is_journal_intact_) fragment.sent_ranges = fragment.ranges_since_deletion;
     }
   }
 
   StorageClient& client_;
   Runtime& runtime_;
   bool is_corruption_injected_;
+  bool is_journal_intact_;
   std::vector<FragmentModel> fragments_;
   uint64_t acknowledged_count_ = 0;
+  uint64_t lost_block_count_ = 0;
 };
 
-void run_seed(uint64_t seed, bool is_corruption_injected) {
+void run_seed(uint64_t seed, Corruption corruption) {
   if (testing::Test::HasFailure()) return;
   SCOPED_TRACE(testing::Message() << "seed " << seed);
   StorageCluster cluster(seed);
@@ -150,7 +180,9 @@ void run_seed(uint64_t seed, bool is_corruption_injected) {
   if (has_several_disks) cluster.disk_indexes = {0, 1};
   get_value(cluster.start_node());
 
-  Workload workload(cluster.get_client(), is_corruption_injected);
+  Workload workload(cluster.get_client(), corruption);
+  const bool is_journal_corrupted = corruption == Corruption::kFragmentsAndJournal;
+  uint64_t flipped_bit_count = 0;
   for (int crash = 0; crash < 12; ++crash) {
     // A failure stops the disk in the middle of a worker's function, where no crash is simulated.
     const bool is_failure_injected = !has_several_disks && host.get_random_below(2) == 0;
@@ -161,13 +193,15 @@ void run_seed(uint64_t seed, bool is_corruption_injected) {
       for (uint64_t step = host.get_random_below(16); step > 0; --step) {
         // A change of the delay reorders disk operations.
         cluster.get_disk().set_injected_delay(host.get_random_below(3) == 0 ? 2ms : 0ms);
-        if (is_corruption_injected) cluster.get_disk().flip_random_bit("storage/fragments");
+        if (corruption != Corruption::kNone) {
+          flipped_bit_count += cluster.get_disk().flip_random_bit("storage/fragments");
+        }
         cluster.simulator.run_for(1us * host.get_random_below(3000));
       }
     }
     cluster.stop_node();
     cluster.get_disk().fail_after(UINT64_MAX);
-    if (is_corruption_injected) cluster.get_disk().flip_random_bit("storage/journal");
+    if (is_journal_corrupted) cluster.get_disk().flip_random_bit("storage/journal");
     // Each start follows a process kill or a power loss, and may crash during recovery.
     for (uint64_t start = host.get_random_below(3); start-- > 0;) {
       if (host.get_random_below(2) == 0) cluster.get_disk().lose_power();
@@ -183,7 +217,10 @@ void run_seed(uint64_t seed, bool is_corruption_injected) {
       cluster.restart_after_power_loss();
     }
     const uint64_t total_length = cluster.run(workload.verify_after_restart());
-    if (!is_corruption_injected) EXPECT_EQ(cluster.get_status().used_bytes, total_length);
+    if (!is_journal_corrupted) {
+      EXPECT_EQ(cluster.get_status().used_bytes, total_length);
+      EXPECT_LE(workload.get_lost_block_count(), flipped_bit_count);
+    }
   }
   EXPECT_GT(workload.get_acknowledged_count(), 0);
 }
@@ -194,11 +231,15 @@ class RandomFaultsTest : public testing::Test {
 };
 
 TEST_F(RandomFaultsTest, DurableRangesSurviveCrashesAndPowerLoss) {
-  for (const uint64_t seed : get_test_seeds(40)) run_seed(seed, false);
+  for (const uint64_t seed : get_test_seeds(40)) run_seed(seed, Corruption::kNone);
 }
 
 TEST_F(RandomFaultsTest, FlippedBitsNeverCauseWrongBytes) {
-  for (const uint64_t seed : get_test_seeds(20)) run_seed(seed, true);
+  for (const uint64_t seed : get_test_seeds(20)) run_seed(seed, Corruption::kFragmentsAndJournal);
+}
+
+TEST_F(RandomFaultsTest, FlippedBitInFragmentCostsAtMostOneBlock) {
+  for (const uint64_t seed : get_test_seeds(20)) run_seed(seed, Corruption::kFragments);
 }
 
 TEST_F(RandomFaultsTest, DurableRangesSurviveRestartsOnRealDisk) {
@@ -210,7 +251,7 @@ TEST_F(RandomFaultsTest, DurableRangesSurviveRestartsOnRealDisk) {
   ClusterView view;
   RpcClient rpc_client(loop, loop.get_network());
   StorageClient client{rpc_client};
-  Workload workload(client, false);
+  Workload workload(client, Corruption::kNone);
   const StorageOptions options{.journal_bytes = 1 << 20,
                                .min_direct_write_bytes = 8000,
                                .scrub_bytes_per_second = 100'000'000,
