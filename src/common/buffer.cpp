@@ -5,7 +5,9 @@
 
 namespace quorumfs {
 
-Buffer Buffer::allocate(size_t size) { return {std::shared_ptr<char[]>(new char[size]), size}; }
+Buffer Buffer::allocate(size_t size) {
+  return {std::make_shared_for_overwrite<char[]>(size), size};
+}
 
 Buffer Buffer::allocate_aligned(size_t size) {
   constexpr std::align_val_t kAlignment{kDirectIoAlignment};

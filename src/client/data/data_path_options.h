@@ -19,6 +19,8 @@ struct DataPathOptions {
   // Delays or refuses writes when the backfill of this client's missed shards falls behind.
   bool use_write_admission = true;
 
+  // Stripes of one iteration of the event loop share one request per node, up to this size.
+  uint64_t max_coalesced_shard_bytes = 128 << 10;
   // A segment is replaced once it holds this much data or has this age.
   uint64_t segment_bytes = uint64_t{1} << 30;
   Duration segment_age = 5min;
@@ -34,6 +36,7 @@ struct DataPathOptions {
     visit("use_hedged_writes", use_hedged_writes);
     visit("use_hedged_reads", use_hedged_reads);
     visit("use_write_admission", use_write_admission);
+    visit("max_coalesced_shard_bytes", max_coalesced_shard_bytes);
     visit("segment_bytes", segment_bytes);
     visit("segment_age_ms", segment_age);
     visit("write_buffer_bytes", write_buffer_bytes);

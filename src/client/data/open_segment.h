@@ -2,10 +2,13 @@
 
 #include <array>
 #include <bitset>
+#include <memory>
 
 #include "client/data/node_health.h"
 
 namespace quorumfs {
+
+struct StripeTransfer;
 
 using ShardSet = std::bitset<kShardCount>;
 
@@ -33,6 +36,8 @@ struct OpenSegment {
   std::array<NodeHealth*, kShardCount> members{};
   // Only grows, so no offset is written twice, not even after a failed write (D1).
   uint64_t next_fragment_offset = 0;
+  // The transfer that ends at `next_fragment_offset`.
+  std::weak_ptr<StripeTransfer> last_transfer;
   // Set once nothing more may be appended.
   bool is_retired = false;
 

@@ -20,6 +20,16 @@ uint64_t get_late_shard_cost(const StripeTransfer& transfer) {
   return transfer.shard_length + kRequestOverheadBytes;
 }
 
+Buffer concatenate_shards(const StripeTransfer& transfer, int shard_index) {
+  if (transfer.unsent_stripes.size() == 1) return transfer.unsent_stripes.front()[shard_index];
+  Buffer bytes = Buffer::allocate(transfer.shard_length);
+  char* output = bytes.get_mutable_data();
+  for (const auto& shards : transfer.unsent_stripes) {
+    output = std::ranges::copy(shards[shard_index].get_view(), output).out;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 ShardSender::ShardSender(DataPathContext& context, NodeHealthTable& health,
@@ -31,25 +41,39 @@ ShardSender::ShardSender(DataPathContext& context, NodeHealthTable& health,
           "client_missed_shards_total", "Shards that a client did not deliver")),
       tasks_(context.runtime) {}
 
+StripeCopy ShardSender::send_stripe(std::shared_ptr<OpenSegment> segment,
+                                    const WriteClass& write_class, std::string_view data,
+                                    WaitQueue& writer_queue) {
+  const uint32_t shard_length = get_shard_length(data.size());
+  const uint64_t fragment_offset = segment->next_fragment_offset;
+  std::shared_ptr<StripeTransfer> transfer = segment->last_transfer.lock();
+  if (!transfer || transfer->unsent_stripes.empty() || transfer->writer_queues.empty() ||
+      transfer->shard_length + shard_length >
+          std::min<uint64_t>(context_.options.max_coalesced_shard_bytes, kMaxPayloadBytes)) {
+    transfer = start_transfer(segment, write_class);
+  }
+  segment->next_fragment_offset += shard_length;
+  transfer->shard_length += shard_length;
+  transfer->unsent_stripes.push_back(encode_stripe(data, segment->segment_id, fragment_offset));
+  transfer->writer_queues.push_back(&writer_queue);
+  transfer->start_time = context_.runtime.get_time();
+  return {std::move(transfer), fragment_offset};
+}
+
 std::shared_ptr<StripeTransfer> ShardSender::start_transfer(std::shared_ptr<OpenSegment> segment,
-                                                            const WriteClass& write_class,
-                                                            std::string_view data,
-                                                            WaitQueue& writer_queue) {
+                                                            const WriteClass& write_class) {
   auto transfer = std::make_shared<StripeTransfer>();
   transfer->write_class = write_class;
   transfer->fragment_offset = segment->next_fragment_offset;
-  transfer->shard_length = get_shard_length(data.size());
-  transfer->writer_queue = &writer_queue;
-  segment->next_fragment_offset += transfer->shard_length;
-  tasks_.spawn(
-      run_transfer(transfer, encode_stripe(data, segment->segment_id, transfer->fragment_offset)));
+  segment->last_transfer = transfer;
   transfer->segment = std::move(segment);
-  transfer->start_time = context_.runtime.get_time();
+  tasks_.spawn(run_transfer(transfer));
   return transfer;
 }
 
-void ShardSender::release_transfer(StripeTransfer& transfer) {
-  transfer.writer_queue = nullptr;
+void ShardSender::release_transfer(StripeTransfer& transfer, WaitQueue& writer_queue) {
+  transfer.writer_queues.erase(std::ranges::find(transfer.writer_queues, &writer_queue));
+  if (!transfer.writer_queues.empty()) return;
   const ShardSet pending_shards = transfer.get_pending_shards();
   for (int i = 0; i < kShardCount; ++i) {
     if (!pending_shards[i]) continue;
@@ -58,10 +82,14 @@ void ShardSender::release_transfer(StripeTransfer& transfer) {
   }
 }
 
-Task<void> ShardSender::run_transfer(std::shared_ptr<StripeTransfer> transfer,
-                                     std::array<Buffer, kShardCount> shards) {
+Task<void> ShardSender::run_transfer(std::shared_ptr<StripeTransfer> transfer) {
+  context_.runtime.schedule_when_idle(notify_loop_idle_);
+  co_await loop_idle_.wait();
   TaskScope sends(context_.runtime);
-  for (int i = 0; i < kShardCount; ++i) sends.spawn(send_shard(*transfer, i, std::move(shards[i])));
+  for (int i = 0; i < kShardCount; ++i) {
+    sends.spawn(send_shard(*transfer, i, concatenate_shards(*transfer, i)));
+  }
+  transfer->unsent_stripes.clear();
   if (context_.options.use_avoidance) co_await detect_slow_nodes(*transfer);
   if (sends.get_task_count() > 0) co_await sends.join();
 }
@@ -147,7 +175,7 @@ Result<void> ShardSender::check_destination(const NodeHealth& node,
 
 void ShardSender::finish_shard(StripeTransfer& transfer, int shard_index, Result<void> result) {
   NodeHealth& node = *transfer.segment->members[shard_index];
-  if (transfer.writer_queue == nullptr) {
+  if (transfer.writer_queues.empty()) {
     node.late_bytes -= get_late_shard_cost(transfer);
     late_bytes_ -= get_late_shard_cost(transfer);
   }
@@ -168,9 +196,8 @@ void ShardSender::finish_shard(StripeTransfer& transfer, int shard_index, Result
     }
   }
   if (has_new_median || transfer.get_pending_shards().none()) transfer.sender_queue.notify_all();
-  if (transfer.writer_queue != nullptr &&
-      (has_new_median || transfer.has_succeeded() || transfer.has_failed())) {
-    transfer.writer_queue->notify_all();
+  if (has_new_median || transfer.has_succeeded() || transfer.has_failed()) {
+    for (WaitQueue* writer_queue : transfer.writer_queues) writer_queue->notify_all();
   }
 }
 

@@ -1,20 +1,26 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "client/data/open_segment.h"
 #include "client/data/write_admission.h"
 
 namespace quorumfs {
 
-// The delivery of one stripe's shards to one segment.
+// The delivery of consecutive stripes to one segment, with one request per node.
 struct StripeTransfer {
   std::shared_ptr<OpenSegment> segment;
   WriteClass write_class;
   uint64_t fragment_offset = 0;
+  // The sum over the stripes.
   uint32_t shard_length = 0;
+  // The shards of each stripe, until they are sent.
+  std::vector<std::array<Buffer, kShardCount>> unsent_stripes;
   TimePoint start_time;
   // The members are distinct nodes, and each answers for its own shard index only (D2).
   ShardSet durable_shards;
@@ -23,8 +29,8 @@ struct StripeTransfer {
   std::optional<Duration> median_latency;
   std::optional<Error> last_error;
 
-  // Notified when the median latency or the outcome becomes known. Null after release_transfer().
-  WaitQueue* writer_queue = nullptr;
+  // Notified when the median latency or the outcome becomes known. One per unreleased stripe.
+  absl::InlinedVector<WaitQueue*, 1> writer_queues;
   // Notified when the median latency becomes known and when no shard is pending.
   WaitQueue sender_queue;
 
@@ -37,6 +43,15 @@ struct StripeTransfer {
   ShardSet get_pending_shards() const { return ~(durable_shards | failed_shards); }
 };
 
+// One stripe of a transfer.
+struct StripeCopy {
+  std::shared_ptr<StripeTransfer> transfer;
+  uint64_t fragment_offset = 0;
+
+  bool has_succeeded() const { return transfer->has_succeeded(); }
+  bool has_failed() const { return transfer->has_failed(); }
+};
+
 // Sends shards, keeps delivering those that are late (chasing), and compares each node's latency
 // with that of its peers. A node whose late shards fill its share of the chase buffer gets no more
 // until it catches up; backfill rebuilds what it missed.
@@ -44,19 +59,20 @@ class ShardSender {
  public:
   ShardSender(DataPathContext& context, NodeHealthTable& health, WriteAdmission& admission);
 
-  // Appends `data` to `segment` as one stripe, and sends all 14 shards at once. The caller must
-  // call release_transfer() before it destroys `writer_queue`.
-  std::shared_ptr<StripeTransfer> start_transfer(std::shared_ptr<OpenSegment> segment,
-                                                 const WriteClass& write_class,
-                                                 std::string_view data, WaitQueue& writer_queue);
-  // Ends the writer's interest. The pending shards become late shards.
-  void release_transfer(StripeTransfer& transfer);
+  // Appends `data` to `segment` as one stripe, and sends all 14 shards at once. Small stripes of
+  // one iteration of the event loop share a transfer. The caller must call release_transfer()
+  // before it destroys `writer_queue`.
+  StripeCopy send_stripe(std::shared_ptr<OpenSegment> segment, const WriteClass& write_class,
+                         std::string_view data, WaitQueue& writer_queue);
+  // Ends a writer's interest. After the last writer, the pending shards become late shards.
+  void release_transfer(StripeTransfer& transfer, WaitQueue& writer_queue);
 
   Task<bool> wait_for_transfers(Deadline deadline) { return tasks_.join(deadline); }
 
  private:
-  Task<void> run_transfer(std::shared_ptr<StripeTransfer> transfer,
-                          std::array<Buffer, kShardCount> shards);
+  std::shared_ptr<StripeTransfer> start_transfer(std::shared_ptr<OpenSegment> segment,
+                                                 const WriteClass& write_class);
+  Task<void> run_transfer(std::shared_ptr<StripeTransfer> transfer);
   Task<void> detect_slow_nodes(StripeTransfer& transfer);
   Task<void> send_shard(StripeTransfer& transfer, int shard_index, Buffer shard);
   // Returns an error if nothing should be sent to `node` now.
@@ -68,6 +84,8 @@ class ShardSender {
   WriteAdmission& admission_;
   uint64_t late_bytes_ = 0;
   prometheus::Counter& missed_shard_counter_;
+  WaitQueue loop_idle_;
+  Callback notify_loop_idle_{[this] { loop_idle_.notify_all(); }};
   TaskScope tasks_;
 };
 

@@ -16,11 +16,11 @@ constexpr Duration kHedgeRecheckInterval = 5ms;
 // A deadline that passes sooner than this after a send says nothing about the nodes.
 constexpr Duration kMinUnreachableTimeout = 500ms;
 
-proto::Extent make_extent(const StripeTransfer& transfer, uint32_t stripe_length) {
+proto::Extent make_extent(const StripeCopy& copy, uint32_t stripe_length) {
   proto::Extent extent;
   extent.set_length(stripe_length);
-  extent.set_segment_id(transfer.segment->segment_id);
-  extent.set_fragment_offset(transfer.fragment_offset);
+  extent.set_segment_id(copy.transfer->segment->segment_id);
+  extent.set_fragment_offset(copy.fragment_offset);
   extent.set_stripe_length(stripe_length);
   return extent;
 }
@@ -56,54 +56,54 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, De
   Runtime& runtime = context_.runtime;
   const WriteClass& write_class = pool_.get_write_class();
   WaitQueue progress;
-  absl::InlinedVector<std::shared_ptr<StripeTransfer>, 2> transfers;
+  absl::InlinedVector<StripeCopy, 2> copies;
   const absl::Cleanup release_transfers = [&] {
-    for (const auto& transfer : transfers) sender_.release_transfer(*transfer);
+    for (const StripeCopy& copy : copies) sender_.release_transfer(*copy.transfer, progress);
   };
   bool is_hedged = false;
 
   while (true) {
-    const auto winner = std::ranges::find_if(transfers, &StripeTransfer::has_succeeded);
-    if (winner != transfers.end()) {
+    const auto winner = std::ranges::find_if(copies, &StripeCopy::has_succeeded);
+    if (winner != copies.end()) {
       stripe_counter_.Increment();
       if (!is_hedged) {
         hedge_policy_.record_unhedged_request();
-      } else if (winner == transfers.begin()) {
+      } else if (winner == copies.begin()) {
         hedge_policy_.record_useless_hedge();
       } else {
         winning_hedge_counter_.Increment();
       }
-      co_return make_extent(**winner, data.size());
+      co_return make_extent(*winner, data.size());
     }
 
     const TimePoint now = runtime.get_time();
-    const bool has_pending_transfer = !std::ranges::all_of(transfers, &StripeTransfer::has_failed);
-    const bool may_start_transfer = transfers.size() < kMaxTransferCount;
-    if (!transfers.empty() && (now >= deadline || (!has_pending_transfer && !may_start_transfer))) {
-      for (const auto& transfer : transfers) record_timeout(*transfer);
-      co_return describe_failure(*transfers.back());
+    const bool has_pending_transfer = !std::ranges::all_of(copies, &StripeCopy::has_failed);
+    const bool may_start_transfer = copies.size() < kMaxTransferCount;
+    if (!copies.empty() && (now >= deadline || (!has_pending_transfer && !may_start_transfer))) {
+      for (const StripeCopy& copy : copies) record_timeout(*copy.transfer);
+      co_return describe_failure(*copies.back().transfer);
     }
 
     std::shared_ptr<OpenSegment> segment;
     Deadline wait_deadline = deadline;
     if (!has_pending_transfer) {
-      if (!transfers.empty() && transfers.back()->last_error->code == ErrorCode::kOverloaded) {
+      if (!copies.empty() && copies.back().transfer->last_error->code == ErrorCode::kOverloaded) {
         // The shards were retried already; more copies would only add load.
-        co_return describe_failure(*transfers.back());
+        co_return describe_failure(*copies.back().transfer);
       }
       segment = pool_.find_segment();
       if (segment == nullptr) {
         QFS_CO_ASSIGN_OR_RETURN(segment, co_await pool_.wait_for_segment(deadline));
       }
     } else if (context_.options.use_hedged_writes && may_start_transfer) {
-      const TimePoint hedge_time = get_hedge_time(*transfers.back());
-      if (now >= hedge_time) segment = choose_hedge_segment(*transfers.back());
+      const TimePoint hedge_time = get_hedge_time(*copies.back().transfer);
+      if (now >= hedge_time) segment = choose_hedge_segment(*copies.back().transfer);
       is_hedged |= segment != nullptr;
       wait_deadline =
           std::min(deadline, now < hedge_time ? hedge_time : now + kHedgeRecheckInterval);
     }
     if (segment != nullptr) {
-      transfers.push_back(sender_.start_transfer(std::move(segment), write_class, data, progress));
+      copies.push_back(sender_.send_stripe(std::move(segment), write_class, data, progress));
     } else {
       co_await progress.wait(wait_deadline);
     }

@@ -24,7 +24,7 @@ void FakeStorageNode::start() {
 
 Task<Result<proto::Empty>> FakeStorageNode::handle_write(proto::WriteShardRequest request,
                                                          Buffer payload) {
-  probe_count += payload.empty() ? 1 : 0;
+  ++(payload.empty() ? probe_count : write_request_count);
   if (write_error && !(write_error == ErrorCode::kNoSpace && request.may_use_reserve())) {
     co_return make_error(*write_error, "injected");
   }

@@ -34,6 +34,7 @@ class FakeStorageNode {
   std::optional<ErrorCode> write_error;
   std::map<std::pair<SegmentId, int>, Fragment> fragments;
   uint64_t probe_count = 0;
+  uint64_t write_request_count = 0;
   uint64_t read_request_count = 0;
   uint64_t read_bytes = 0;
 

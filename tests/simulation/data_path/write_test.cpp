@@ -33,6 +33,29 @@ TEST(WriteTest, SmallLargeAndCompactedStripesHaveSeparateSegments) {
             3);
 }
 
+TEST(WriteTest, ConcurrentStripesShareRequestsUpToTheLimit) {
+  constexpr int kWriteCount = 20;
+  constexpr size_t kLength = 13'000;
+  for (const auto [stripes_per_request, expected_request_count] : {std::pair{0, 20}, {8, 3}}) {
+    FakeCluster cluster(
+        14, {.max_coalesced_shard_bytes = get_shard_length(kLength) * stripes_per_request});
+    cluster.warm_up();
+    const uint64_t old_request_count = cluster.nodes[0]->write_request_count;
+    std::array<std::string, kWriteCount> contents;
+    std::vector<Task<Result<Extents>>> writes;
+    for (std::string& data : contents) {
+      data = cluster.generate_data(kLength);
+      writes.push_back(cluster.data_path->write_data(data, cluster.simulator.get_time() + 1s));
+    }
+    const auto results =
+        cluster.simulator.run_task(cluster.client_host, run_all(std::move(writes)));
+    for (int i = 0; i < kWriteCount; ++i) {
+      EXPECT_TRUE(get_value(cluster.read_data(get_value(results[i]))) == contents[i]) << "i=" << i;
+    }
+    EXPECT_EQ(cluster.nodes[0]->write_request_count - old_request_count, expected_request_count);
+  }
+}
+
 TEST(WriteTest, TwoPausedNodesDelayNothingAndReceiveTheirShardsLater) {
   FakeCluster cluster(14);
   cluster.warm_up();
