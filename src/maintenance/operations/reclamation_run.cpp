@@ -95,14 +95,18 @@ class ReclamationRun {
     request.set_run_id(runtime_.get_random());
     request.set_epoch(summary_.epoch);
     request.set_step(definition.step);
+    uint64_t counted_bytes = 0;
     for (Duration interval = kFirstPollInterval;;
          interval = std::min(2 * interval, kMaxPollInterval)) {
       QFS_CO_ASSIGN_OR_RETURN(
           const proto::RunReclamationResponse response,
           co_await call_partition(group_client_, partition_id, kRunReclamation, request));
+      // A new leader counts from 0 again.
+      if (response.rewritten_bytes() < counted_bytes) counted_bytes = 0;
+      summary_.rewritten_bytes +=
+          response.rewritten_bytes() - std::exchange(counted_bytes, response.rewritten_bytes());
       if (response.is_complete()) {
         summary_.deleted_segment_count += response.deleted_segment_count();
-        summary_.rewritten_bytes += response.rewritten_bytes();
         if (response.has_error()) co_return Failure(parse_error_record(response.error()));
         co_return Result<void>();
       }
