@@ -7,6 +7,7 @@
 
 #include "io/task_scope.h"
 #include "replication/routing_header.h"
+#include "rpc/hedge_policy.h"
 
 namespace quorumfs {
 namespace {
@@ -75,6 +76,9 @@ struct GroupClient::State {
   absl::flat_hash_map<NodeId, TimePoint> suspicion_end_times;
   double token_count = kMaxTokenCount;
   TimePoint refill_time;
+  // A read on a follower has no failover that bounds its delay, so its first hedge comes earlier.
+  HedgePolicy follower_read_policy;
+  Duration mean_follower_read_latency = kMinHedgeDelay / kHedgeLatencyFactor;
 
   bool take_token() {
     const TimePoint now = runtime.get_time();
@@ -166,7 +170,10 @@ class GroupClient::Call {
     const GroupClientOptions& options = client_.options;
     // Without a token, one attempt per half `attempt_timeout` still finds a new leader in time.
     const TimePoint free_attempt_time = last_attempt_time_ + options.attempt_timeout / 2;
-    if (attempt_count_ > 0 && now < free_attempt_time && !client_.take_token()) {
+    if (attempt_count_ == 1 && outstanding_count_ == 1 && now < regular_hedge_time_) {
+      next_attempt_time_ = regular_hedge_time_;
+      if (!client_.follower_read_policy.try_acquire_token()) return;
+    } else if (attempt_count_ > 0 && now < free_attempt_time && !client_.take_token()) {
       next_attempt_time_ = free_attempt_time;
       return;
     }
@@ -189,6 +196,12 @@ class GroupClient::Call {
     const bool is_hedged = options.is_hedging_enabled && !options_.is_long_running;
     next_attempt_time_ =
         now + (is_hedged ? std::min(hedge_delay, kMaxHedgeDelay) : options.attempt_timeout);
+    if (is_hedged && attempt_count_ == 0 && options_.prefers_any_replica) {
+      regular_hedge_time_ = next_attempt_time_;
+      next_attempt_time_ = std::min(
+          next_attempt_time_,
+          now + client_.follower_read_policy.get_delay(client_.mean_follower_read_latency));
+    }
     last_attempt_time_ = now;
     ++attempt_count_;
     ++outstanding_count_;
@@ -207,9 +220,19 @@ class GroupClient::Call {
     if (!options_.is_long_running) {
       const Duration latency = std::min(runtime_.get_time() - start_time, kMaxHedgeDelay);
       group_.mean_latency += (latency - group_.mean_latency) / 16;
+      if (options_.prefers_any_replica) record_follower_read(node_id, latency);
     }
     if (attempt_count_ > 1) update_suspicions(node_id);
     result_.emplace();
+  }
+
+  void record_follower_read(NodeId responder_id, Duration latency) {
+    if (attempt_count_ == 1) {
+      client_.follower_read_policy.record_unhedged_request();
+      client_.mean_follower_read_latency += (latency - client_.mean_follower_read_latency) / 16;
+    } else if (responder_id == targets_.front().node_id) {
+      client_.follower_read_policy.record_useless_hedge();
+    }
   }
 
   // Suspects the nodes that were asked before `responder_id` and have not answered.
@@ -273,6 +296,7 @@ class GroupClient::Call {
   bool has_unknown_attempt_ = false;
   TimePoint last_attempt_time_;
   TimePoint next_attempt_time_;
+  TimePoint regular_hedge_time_;
   Duration retry_delay_{0};
   std::optional<Error> last_error_;
   std::optional<Result<void>> result_;

@@ -234,6 +234,10 @@ Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& co
                   encode_routing_header({header.group_id, true})};
 }
 
+Task<void> GroupHost::run_until_leader_changes(Replica& replica, Task<void> call) {
+  return static_cast<RaftReplica&>(replica).run_until_leader_changes(std::move(call));
+}
+
 Result<Buffer> GroupHost::finish_request(Replica& replica) {
   if (static_cast<RaftReplica&>(replica).is_stopped()) {
     return make_error(ErrorCode::kOutcomeUnknown, "the replica of group_id={} has stopped",

@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_view.h"
 #include "io/disk.h"
+#include "io/task_scope.h"
 #include "replication/options.h"
 #include "replication/replica.h"
 #include "replication/routing_header.h"
@@ -49,10 +50,18 @@ class GroupHost {
             Request request, RequestContext context) -> Task<Result<Envelope<Response>>> {
           QFS_CO_ASSIGN_OR_RETURN(const Route route, co_await route_request(context, routing));
           if (route.leader) {
-            auto forwarded = co_await rpc_client_.call_with_payload(
-                *route.leader, method, request, route.forwarded_header, context.deadline);
-            if (forwarded) forwarded->payload = encode_leader_hint(route.leader->node_id);
-            co_return forwarded;
+            std::optional<Result<Envelope<Response>>> forwarded;
+            co_await run_until_leader_changes(
+                *route.replica, detail::store_result(rpc_client_.call_with_payload(
+                                                         *route.leader, method, request,
+                                                         route.forwarded_header, context.deadline),
+                                                     forwarded));
+            if (!forwarded) {
+              co_return make_error(ErrorCode::kOutcomeUnknown, "the leader of group_id={} changed",
+                                   route.replica->get_group_id());
+            }
+            if (*forwarded) (*forwarded)->payload = encode_leader_hint(route.leader->node_id);
+            co_return std::move(*forwarded);
           }
           auto* machine = dynamic_cast<Machine*>(&route.replica->get_state_machine());
           if (machine == nullptr) {
@@ -98,6 +107,7 @@ class GroupHost {
   };
 
   Task<Result<Route>> route_request(const RequestContext& context, Routing routing);
+  static Task<void> run_until_leader_changes(Replica& replica, Task<void> call);
   // Returns the leader hint, or kOutcomeUnknown if `replica` stopped while the handler ran.
   Result<Buffer> finish_request(Replica& replica);
 

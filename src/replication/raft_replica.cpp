@@ -45,6 +45,8 @@ RaftReplica::RaftReplica(ReplicaEnvironment& environment, StoredReplica stored,
       background_slots_(environment.options.max_background_proposals),
       proposal_counter_(runtime_.get_metrics().get_counter(
           "raft_proposals_total", "Commands that this node appended as a leader")),
+      leadership_counter_(runtime_.get_metrics().get_counter(
+          "raft_leaderships_total", "Terms in which a replica of this node became leader")),
       leader_tasks_(runtime_),
       tasks_(runtime_) {
   // Replayed journal records are not in the stored descriptor yet.
@@ -212,10 +214,7 @@ void RaftReplica::update_leadership() {
     QFS_LOG_INFO("group_id={}: the leader of term={}", get_group_id(), get_term());
     leadership_term_ = get_term();
     environment_.batcher.adjust_leader_count(1);
-    runtime_.get_metrics()
-        .get_counter("raft_leaderships_total",
-                     "Terms in which a replica of this node became leader")
-        .Increment();
+    leadership_counter_.Increment();
     state_machine_->handle_leadership_gained();
     for (const auto& task : environment_.leader_tasks) leader_tasks_.spawn(task(*this));
     leader_changed_.notify_all();

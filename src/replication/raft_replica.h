@@ -57,6 +57,8 @@ class RaftReplica final : public Replica {
   // Waits a short time for one.
   // Errors: kUnavailable.
   Task<Result<NodeId>> wait_for_leader(Deadline deadline);
+  // Runs `call`, a request to the current leader. Cancels it soon after another has taken over.
+  Task<void> run_until_leader_changes(Task<void> call);
   // Like wait_for_read_barrier(), but also in a suspended group.
   Task<Result<void>> wait_for_read_index(Deadline deadline);
   // See kPauseProposals.
@@ -100,7 +102,6 @@ class RaftReplica final : public Replica {
   Failure make_unavailable_error() const;
   Deadline get_leader_wait_deadline(Deadline deadline) const;
   Task<Result<std::string>> forward_proposal(Buffer command, Deadline deadline, Priority priority);
-  Task<void> wait_for_leader_change(uint64_t term);
   Task<Result<void>> wait_until_applied(uint64_t index, Deadline deadline);
   bool is_suspended() const;
   bool is_overloaded() const;
@@ -145,6 +146,7 @@ class RaftReplica final : public Replica {
   Semaphore background_slots_;
   uint32_t background_proposal_count_ = 0;
   prometheus::Counter& proposal_counter_;
+  prometheus::Counter& leadership_counter_;
 
   WaitQueue leader_changed_;
   WaitQueue read_progressed_;

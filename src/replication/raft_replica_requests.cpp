@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kMaxLeaderWait = 500ms;
 constexpr Duration kMaxReadWait = 2s;
 constexpr Duration kMaxPause = 500ms;
-// How long a forwarded proposal still waits for a leader that has been replaced.
+// How long a forwarded request still waits for a leader that has been replaced.
 constexpr Duration kForwardingGracePeriod = 10ms;
 constexpr uint64_t kMaxPendingProposalBytes = 4 * kMaxCommandBytes;
 constexpr uint32_t kMaxWaitingBackgroundProposals = 256;
@@ -146,12 +146,24 @@ void RaftReplica::abandon_proposals(std::string_view reason) {
   }
 }
 
-// Returns once a later term has a leader, so that a retry can succeed.
-Task<void> RaftReplica::wait_for_leader_change(uint64_t term) {
-  while (!is_stopped() && (get_term() == term || get_leader_id() == 0)) {
-    co_await leader_changed_.wait();
-  }
-  co_await runtime_.sleep_for(kForwardingGracePeriod);
+Task<void> RaftReplica::run_until_leader_changes(Task<void> call) {
+  Event has_ended;
+  const auto run_call = [&]() -> Task<void> {
+    co_await call;
+    has_ended.set();
+  };
+  // Ends once a later term has a leader, so that a retry can succeed.
+  const auto watch_leader = [&, term = get_term()]() -> Task<void> {
+    while (!is_stopped() && (get_term() == term || get_leader_id() == 0)) {
+      co_await leader_changed_.wait();
+    }
+    co_await runtime_.sleep_for(kForwardingGracePeriod);
+    has_ended.set();
+  };
+  TaskScope scope(runtime_);
+  scope.spawn(run_call());
+  scope.spawn(watch_leader());
+  co_await has_ended.wait();
 }
 
 Task<Result<std::string>> RaftReplica::forward_proposal(Buffer command, Deadline deadline,
@@ -163,20 +175,10 @@ Task<Result<std::string>> RaftReplica::forward_proposal(Buffer command, Deadline
   request.set_is_background(priority == Priority::kBackground);
 
   std::optional<Result<Envelope<proto::Empty>>> response;
-  Event has_ended;
-  const auto call_leader = [&]() -> Task<void> {
-    response = co_await environment_.rpc_client.call_with_payload(*leader, kForwardProposal,
-                                                                  request, command, deadline);
-    has_ended.set();
-  };
-  const auto watch_leader = [&, term = get_term()]() -> Task<void> {
-    co_await wait_for_leader_change(term);
-    has_ended.set();
-  };
-  TaskScope scope(runtime_);
-  scope.spawn(call_leader());
-  scope.spawn(watch_leader());
-  co_await has_ended.wait();
+  co_await run_until_leader_changes(
+      detail::store_result(environment_.rpc_client.call_with_payload(*leader, kForwardProposal,
+                                                                     request, command, deadline),
+                           response));
 
   if (response && *response) co_return std::string((*response)->payload.get_view());
   Error error = response ? response->error() : Error{ErrorCode::kNoResponse, "leader changed"};

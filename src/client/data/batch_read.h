@@ -3,9 +3,9 @@
 #include <optional>
 
 #include "client/data/batch_decoder.h"
-#include "client/data/hedge_policy.h"
 #include "client/data/layout_cache.h"
 #include "client/data/node_health.h"
+#include "rpc/hedge_policy.h"
 
 namespace quorumfs {
 

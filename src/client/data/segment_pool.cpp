@@ -86,14 +86,13 @@ Task<Result<std::shared_ptr<OpenSegment>>> SegmentPool::wait_for_segment(Deadlin
   }
 }
 
-std::shared_ptr<OpenSegment> SegmentPool::find_alternative(const OpenSegment& original,
-                                                           ShardSet late_shards) {
+std::shared_ptr<OpenSegment> SegmentPool::find_alternative(
+    std::span<const NodeHealth* const> late_nodes) {
   const auto is_late_or_impaired = [&](const NodeHealth& node) {
-    const size_t index = std::ranges::find(original.members, &node) - original.members.begin();
-    return write_class_.is_node_impaired(node) || (index < kShardCount && late_shards[index]);
+    return write_class_.is_node_impaired(node) || std::ranges::count(late_nodes, &node) > 0;
   };
   for (const Slot& slot : slots_) {
-    if (slot.segment.get() != &original && can_append(slot) &&
+    if (can_append(slot) &&
         std::cmp_less_equal(slot.segment->select_members(is_late_or_impaired).count(),
                             write_class_.get_tolerated_loss_count())) {
       return slot.segment;

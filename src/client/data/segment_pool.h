@@ -28,9 +28,9 @@ class SegmentPool {
   // Like find_segment(), but waits while a segment is being opened. Fails within 50 ms if too few
   // nodes are reachable. Errors: kUnavailable, kOverloaded, kNoSpace.
   Task<Result<std::shared_ptr<OpenSegment>>> wait_for_segment(Deadline deadline);
-  // Returns a segment other than `original` that needs neither the nodes of `late_shards` nor
-  // impaired nodes for the required shard count, or null.
-  std::shared_ptr<OpenSegment> find_alternative(const OpenSegment& original, ShardSet late_shards);
+  // Returns a segment that needs neither `late_nodes` nor impaired nodes for the required shard
+  // count, or null.
+  std::shared_ptr<OpenSegment> find_alternative(std::span<const NodeHealth* const> late_nodes);
 
   // Retires all segments of `epoch` and earlier.
   void abandon_epoch(Epoch epoch);

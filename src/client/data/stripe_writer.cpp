@@ -97,7 +97,7 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, De
       }
     } else if (context_.options.use_hedged_writes && may_start_transfer) {
       const TimePoint hedge_time = get_hedge_time(*copies.back().transfer);
-      if (now >= hedge_time) segment = choose_hedge_segment(*copies.back().transfer);
+      if (now >= hedge_time) segment = choose_hedge_segment(copies);
       is_hedged |= segment != nullptr;
       wait_deadline =
           std::min(deadline, now < hedge_time ? hedge_time : now + kHedgeRecheckInterval);
@@ -116,10 +116,19 @@ TimePoint StripeWriter::get_hedge_time(const StripeTransfer& transfer) const {
                                     : kHedgeDelayWithoutPeers);
 }
 
-std::shared_ptr<OpenSegment> StripeWriter::choose_hedge_segment(const StripeTransfer& transfer) {
-  const ShardSet late_shards = ~transfer.durable_shards;
-  std::shared_ptr<OpenSegment> segment = pool_.find_alternative(*transfer.segment, late_shards);
+std::shared_ptr<OpenSegment> StripeWriter::choose_hedge_segment(
+    std::span<const StripeCopy> copies) {
+  absl::InlinedVector<const NodeHealth*, kShardCount> late_nodes;
+  for (const StripeCopy& copy : copies) {
+    for (int i = 0; i < kShardCount; ++i) {
+      if (!copy.transfer->durable_shards[i])
+        late_nodes.push_back(copy.transfer->segment->members[i]);
+    }
+  }
+  std::shared_ptr<OpenSegment> segment = pool_.find_alternative(late_nodes);
   if (segment == nullptr) return nullptr;
+  const StripeTransfer& transfer = *copies.back().transfer;
+  const ShardSet late_shards = ~transfer.durable_shards;
   // A quorum that depends on nodes known to be impaired is no matter of chance, and costs no token.
   const ShardSet impaired_shards = transfer.segment->select_members(
       [&](const NodeHealth& node) { return transfer.write_class.is_node_impaired(node); });

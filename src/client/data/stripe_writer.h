@@ -2,9 +2,9 @@
 
 #include <string_view>
 
-#include "client/data/hedge_policy.h"
 #include "client/data/segment_pool.h"
 #include "client/data/shard_sender.h"
+#include "rpc/hedge_policy.h"
 
 namespace quorumfs {
 
@@ -23,8 +23,8 @@ class StripeWriter {
 
  private:
   TimePoint get_hedge_time(const StripeTransfer& transfer) const;
-  // Returns the segment for a hedge of `transfer`, or null if none is better or affordable.
-  std::shared_ptr<OpenSegment> choose_hedge_segment(const StripeTransfer& transfer);
+  // Returns the segment for a further copy, or null if none is better or affordable.
+  std::shared_ptr<OpenSegment> choose_hedge_segment(std::span<const StripeCopy> copies);
   // Makes later writes avoid the nodes that did not answer, or fail at once without them.
   void record_timeout(const StripeTransfer& transfer);
 

@@ -50,6 +50,16 @@ TEST(StragglerTest, HedgingAloneHelpsUntilItsTokensRunOut) {
   EXPECT_EQ(cluster.get_metric("client_hedged_write_wins_total"), 32);
 }
 
+TEST(StragglerTest, WriteWithBothSegmentsSlowWaitsOnlyForNewSegment) {
+  FakeCluster cluster(40);
+  cluster.warm_up();
+  for (const auto& [segment_id, layout] : cluster.directory.layouts) {
+    for (int i = 0; i < 3; ++i) cluster.get_holder(segment_id, i).disk_delay = kSlowDelay;
+  }
+  EXPECT_LT(measure_write(cluster), 60ms);
+  EXPECT_EQ(cluster.get_metric("client_hedged_writes_total"), 2);
+}
+
 TEST(StragglerTest, OneSlowMemberIsReplacedLateAndTwoAreAvoidedAtOnce) {
   FakeCluster cluster(40);
   const SegmentId segment_id = slow_down_members(cluster, 1);

@@ -121,6 +121,44 @@ TEST(AvailabilityTest, WriteToLeaderWithSlowNetworkIsNotDelayedForLong) {
   }
 }
 
+TEST(AvailabilityTest, ForwardedRequestEndsSoonAfterTheLeaderChanges) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    ReplicatedCluster cluster(seed);
+    cluster.insert_keys(1);
+    cluster.simulator.run_for(1s);
+    const NodeId old_leader_id = cluster.find_leader();
+    const NodeId follower_id = cluster.get_followers().front();
+    cluster.get_host(old_leader_id).set_paused(true);
+    const TimePoint start_time = cluster.simulator.get_time();
+    EXPECT_TRUE(is_error(cluster.run_on_client(cluster.rpc_client.call_with_payload(
+                             cluster.get_peer(follower_id), kGetLeader, proto::KeyValueRecord(),
+                             encode_routing_header({0}), cluster.get_deadline())),
+                         ErrorCode::kOutcomeUnknown));
+    EXPECT_LT(cluster.simulator.get_time() - start_time, 600ms);
+  }
+}
+
+TEST(AvailabilityTest, ReadOnPausedFollowerIsHedgedEarly) {
+  ReplicatedCluster cluster;
+  proto::KeyValueRecord request;
+  request.set_key("key");
+  ASSERT_TRUE(is_ok(cluster.insert(request.key())));
+  const auto measure_read = [&] {
+    const TimePoint start_time = cluster.simulator.get_time();
+    EXPECT_TRUE(is_ok(cluster.run_on_client(
+        cluster.group_client.call(0, kLookUp, request, cluster.get_deadline(),
+                                  {.is_read_only = true, .prefers_any_replica = true}))));
+    return cluster.simulator.get_time() - start_time;
+  };
+  for (int i = 0; i < 100; ++i) measure_read();
+  for (const NodeId follower_id : cluster.get_followers()) {
+    cluster.get_host(follower_id).set_paused(true);
+    EXPECT_LT(measure_read(), 10ms);
+    cluster.get_host(follower_id).set_paused(false);
+    cluster.simulator.run_for(3s);
+  }
+}
+
 TEST(AvailabilityTest, LeadersSpreadOverNodesAndStayAfterwards) {
   ReplicatedCluster cluster(1, 18);
   cluster.simulator.run_for(15s);
