@@ -13,6 +13,8 @@ constexpr Duration kHandshakeTimePerNode = 3ms;
 // A node is slow above both this latency and this multiple of the median.
 constexpr Duration kMinSlowLatency = 15ms;
 constexpr int kSlowFactor = 5;
+// Slow whatever the median. It is below the time for which a node waits for its disk probe.
+constexpr Duration kAlwaysSlowLatency = 200ms;
 constexpr int kMaxSampleCount = 3;
 
 Task<void> sample_node(ClusterConnection& cluster, NodeId node_id, bool probes_disks,
@@ -76,7 +78,8 @@ Duration compute_slow_threshold(const NodeObservations& observations,
   }
   if (samples.empty()) return kMinSlowLatency;
   std::ranges::sort(samples);
-  return std::max(kMinSlowLatency, kSlowFactor * samples[(samples.size() - 1) / 2]);
+  return std::clamp(kSlowFactor * samples[(samples.size() - 1) / 2], kMinSlowLatency,
+                    kAlwaysSlowLatency);
 }
 
 void mark_slow_nodes(NodeObservations& observations) {
