@@ -193,8 +193,8 @@ Task<Result<void>> propose_segment_updates(Replica& replica,
     while (update != updates.end() && command.updates().size() < int{kMaxUpdatesPerCommand}) {
       *command.add_updates() = std::move(*update++);
     }
-    QFS_CO_RETURN_IF_ERROR(co_await replica.propose(
-        encode_segment_command(command.SerializeAsString()), deadline, Priority::kBackground));
+    QFS_CO_RETURN_IF_ERROR(
+        co_await replica.propose(encode_segment_command(command.SerializeAsString()), deadline));
   }
   co_return Result<void>();
 }

@@ -12,7 +12,8 @@ namespace quorumfs {
 // `cluster_view` must outlive the host.
 void register_segment_handlers(GroupHost& group_host, ClusterView& cluster_view);
 
-// Replicates `updates` to the segment table of `replica`, in batches and at background priority.
+// Replicates `updates` to the segment table of `replica`, in batches. They are few and cheap,
+// and have foreground priority, because relocation and deletion must go on at peak load.
 // Errors: those of Replica::propose(); a prefix of `updates` may have been applied.
 Task<Result<void>> propose_segment_updates(Replica& replica,
                                            std::vector<proto::SegmentUpdate> updates,
