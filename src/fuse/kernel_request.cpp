@@ -1,5 +1,7 @@
 #include "fuse/kernel_request.h"
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 
@@ -11,6 +13,10 @@ namespace {
 
 // The kernel reports only the first signal, so a later fatal one has to be polled for.
 constexpr Duration kSignalPollInterval = 50ms;
+// A failure after this long is a timeout. Writes fail sooner, and have their own circuit breakers.
+constexpr Duration kMinTimeoutDuration = 3s;
+// The requests that were queued behind one that timed out arrive within this period.
+constexpr Duration kQueueDrainPeriod = 100ms;
 
 // The kernel marks each thread of a process that a signal terminates with a pending SIGKILL.
 bool has_fatal_signal(pid_t thread_id) {
@@ -23,14 +29,11 @@ bool has_fatal_signal(pid_t thread_id) {
   return false;
 }
 
-// An errno cannot carry the cause of these errors, so the log does, at a limited rate.
-void log_failure(MountContext& context, const Error& error) {
-  const int errno_value = get_errno(error.code);
-  if (errno_value != EIO && errno_value != ETIMEDOUT && errno_value != EPROTO) return;
-  const TimePoint now = context.get_time();
-  if (now < context.next_error_log_time) return;
-  context.next_error_log_time = now + 1s;
-  QFS_LOG_WARNING("a request failed with {}", format_error(error));
+// Returns whether the kernel may hold an inode's lock during the request.
+bool may_hold_inode_lock(uint32_t opcode) {
+  return !std::ranges::count(std::array{FUSE_READ, FUSE_FLUSH, FUSE_RELEASE, FUSE_FSYNC, FUSE_GETLK,
+                                        FUSE_SETLK, FUSE_SETLKW, FUSE_STATFS},
+                             static_cast<fuse_opcode>(opcode));
 }
 
 }  // namespace
@@ -39,6 +42,8 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
     : context_(KernelSession::get_context(raw_request)),
       runtime_(context_.client.get_runtime()),
       raw_request_(raw_request),
+      opcode_(context_.session.get_request_header().opcode),
+      node_id_(context_.session.get_request_header().nodeid),
       scope_(runtime_) {
   link_.request = this;
   context_.pending_requests.push_back(link_);
@@ -50,6 +55,7 @@ KernelRequest& KernelRequest::create(fuse_req_t raw_request) {
 }
 
 void KernelRequest::start_handler(Handler handler) {
+  if (follows_timeout()) return abort_handler(EIO);
   scope_.spawn(run_handler(std::move(handler)));
   fuse_req_interrupt_func(raw_request_, handle_interrupt, this);
 }
@@ -72,10 +78,34 @@ void KernelRequest::handle_interrupt(fuse_req_t, void* request) {
   self.runtime_.schedule_at(self, self.runtime_.get_time() + kSignalPollInterval);
 }
 
+bool KernelRequest::follows_timeout() const {
+  const auto found = context_.recent_timeouts.find(node_id_);
+  return found != context_.recent_timeouts.end() && may_hold_inode_lock(opcode_) &&
+         found->second.thread_id != get_caller().pid &&
+         runtime_.get_time() - found->second.time < kQueueDrainPeriod;
+}
+
+void KernelRequest::record_failure(const Error& error, TimePoint start_time) {
+  const int errno_value = get_errno(error.code);
+  if (errno_value != EIO && errno_value != ETIMEDOUT && errno_value != EPROTO) return;
+  const TimePoint now = runtime_.get_time();
+  if (now - start_time >= kMinTimeoutDuration && may_hold_inode_lock(opcode_)) {
+    absl::erase_if(context_.recent_timeouts, [now](const auto& entry) {
+      return now - entry.second.time >= kQueueDrainPeriod;
+    });
+    context_.recent_timeouts[node_id_] = {get_caller().pid, now};
+  }
+  // An errno cannot carry the cause, so the log does, at a limited rate.
+  if (now < context_.next_error_log_time) return;
+  context_.next_error_log_time = now + 1s;
+  QFS_LOG_WARNING("a request failed with {}", format_error(error));
+}
+
 Task<void> KernelRequest::run_handler(Handler handler) {
+  const TimePoint start_time = runtime_.get_time();
   const Result<void> result = co_await handler;
   if (!result) {
-    log_failure(context_, result.error());
+    record_failure(result.error(), start_time);
     fuse_reply_err(raw_request_, get_errno(result.error().code));
   }
   raw_request_ = nullptr;

@@ -14,6 +14,9 @@ namespace quorumfs {
 //
 // A signal does not interrupt a request, as on a local file system. A fatal one does: the kernel
 // makes a dying process wait for the reply, so the handler is cancelled and the reply is EINTR.
+// A process that waits in the kernel for an inode's lock cannot be killed either. So after a
+// request on an inode has timed out, those that were queued behind it fail at once instead of one
+// by one.
 class KernelRequest final : private WorkItem {
  public:
   // An element of MountContext::pending_requests.
@@ -41,12 +44,16 @@ class KernelRequest final : private WorkItem {
   explicit KernelRequest(fuse_req_t raw_request);
 
   static void handle_interrupt(fuse_req_t raw_request, void* request);
+  bool follows_timeout() const;
+  void record_failure(const Error& error, TimePoint start_time);
   Task<void> run_handler(Handler handler);
   void run() override;
 
   MountContext& context_;
   Runtime& runtime_;
   fuse_req_t raw_request_;
+  const uint32_t opcode_;
+  const fuse_ino_t node_id_;
   Link link_;
   Event interrupted_;
   TaskScope scope_;

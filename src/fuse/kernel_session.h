@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fuse_lowlevel.h>
+#include <linux/fuse.h>
 
 #include <functional>
 #include <memory>
@@ -29,6 +30,10 @@ class KernelSession {
   // Leaves further requests in the kernel's queue.
   void stop_receiving() { watch_.reset(); }
 
+  // The header of the request whose callback is running.
+  const fuse_in_header& get_request_header() const {
+    return *reinterpret_cast<const fuse_in_header*>(receive_buffer_.data());
+  }
   // These two are for the callback of a write request, whose data is at `data`.
   // Returns the data as a buffer that outlives the callback.
   Buffer take_write_data(const char* data, size_t size);

@@ -9,6 +9,7 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kConflictWaitDuration = 300ms;
+constexpr Duration kReleaseTimeout = 1s;
 
 FileLock to_file_lock(const struct flock& lock, uint64_t owner) {
   LockType type = LockType::kUnlocked;
@@ -89,9 +90,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
     if (result) break;
     if (!may_wait || result.error().code != ErrorCode::kWouldBlock) co_return result;
     // As in Linux, a waiting flock conversion drops the old lock, so that two cannot deadlock.
-    if (lock.is_flock) {
-      QFS_CO_RETURN_IF_ERROR(co_await release_owner_locks(context, *node, lock.owner, true));
-    }
+    if (lock.is_flock) co_await release_owner_locks(context, *node, lock.owner, true);
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_lock(request, inode_id, lock));
   }
   // A close by another thread may have removed the record while the request was in progress.
@@ -115,11 +114,12 @@ void handle_flock(fuse_req_t request, fuse_ino_t, fuse_file_info* file, int oper
 
 }  // namespace
 
-Task<Result<void>> release_owner_locks(MountContext& context, MountNode& node, uint64_t owner,
-                                       bool is_flock) {
-  if (node.lock_owners.erase({owner, is_flock}) == 0) co_return Result<void>{};
-  co_return co_await context.client.get_lock_manager().set_lock(
-      node.handle.inode_id, {.owner = owner, .is_flock = is_flock});
+Task<void> release_owner_locks(MountContext& context, MountNode& node, uint64_t owner,
+                               bool is_flock) {
+  if (node.lock_owners.erase({owner, is_flock}) == 0) co_return;
+  co_await run_with_deadline(context.client.get_lock_manager().set_lock(
+                                 node.handle.inode_id, {.owner = owner, .is_flock = is_flock}),
+                             context.get_time() + kReleaseTimeout);
 }
 
 void register_lock_operations(fuse_lowlevel_ops& operations) {

@@ -40,6 +40,12 @@ struct MountContext {
   absl::flat_hash_map<uint64_t, OpenFile> open_files;
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenDirectory>> open_directories;
   IntrusiveList<KernelRequest::Link> pending_requests;
+  // Per node, the latest request that timed out.
+  struct Timeout {
+    pid_t thread_id = 0;
+    TimePoint time;
+  };
+  absl::flat_hash_map<fuse_ino_t, Timeout> recent_timeouts;
   TimePoint next_error_log_time;
   KernelSession session;
 };
@@ -54,8 +60,9 @@ void register_open_operations(fuse_lowlevel_ops& operations);
 // Waits for the node's buffered writes, so that the next operation follows them. Their errors are
 // reported to the handles that wrote them.
 Task<void> wait_for_buffered_writes(const MountNode& node);
-// Releases every lock of one owner on the node, if it has any.
-Task<Result<void>> release_owner_locks(MountContext& context, MountNode& node, uint64_t owner,
-                                       bool is_flock);
+// Releases every lock of one owner on the node. An exiting process cannot interrupt this, so during
+// an outage it returns after a second, and the release is completed in the background.
+Task<void> release_owner_locks(MountContext& context, MountNode& node, uint64_t owner,
+                               bool is_flock);
 
 }  // namespace quorumfs

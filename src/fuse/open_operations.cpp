@@ -129,8 +129,7 @@ KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_fil
   const OpenFile open_file = context.open_files.at(file.fh);
   Result<void> result;
   if (open_file.write_buffer) result = co_await open_file.write_buffer->flush_writes();
-  // A release that fails is completed in the background.
-  (void)co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
+  co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
   QFS_CO_RETURN_IF_ERROR(std::move(result));
   co_return request.reply_success();
 }
@@ -144,7 +143,7 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   const auto lock_owners = open_file.node->lock_owners;
   for (const auto& [key, open_handle] : lock_owners) {
     if (open_handle != file.fh) continue;
-    (void)co_await release_owner_locks(context, *open_file.node, key.first, key.second);
+    co_await release_owner_locks(context, *open_file.node, key.first, key.second);
   }
   co_return request.reply_success();
 }

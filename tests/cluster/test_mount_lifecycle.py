@@ -121,3 +121,21 @@ def test_queued_writers_fail_in_time_and_readers_are_killable_during_an_outage(s
         cluster.resume_nodes(range(14))
         wait_until(lambda: try_write(descriptor, b" after"))
         assert os.pread(descriptor, 100, 0) == b"before after"
+
+
+def test_callers_queued_on_a_directory_do_not_time_out_one_by_one(start_cluster):
+    timeout_ms = 3500
+    cluster = start_cluster(node_count=14, settings={"client.operation_timeout_ms": timeout_ms})
+    # The directory's permissions stay cached, so that the callers get as far as its lock.
+    with add_mount(cluster, "-o", "attribute_timeout_ms=600000") as (mount_point, _):
+        mount_point.stat()
+        cluster.pause_nodes(range(14))
+
+        def create_and_expect_failure(index):
+            with expect_errno(errno.EIO):
+                (mount_point / str(index)).mkdir()
+
+        start_time = time.monotonic()
+        join_processes(*[start_process(create_and_expect_failure, index) for index in range(8)])
+        assert time.monotonic() - start_time < 4 * timeout_ms / 1000
+        cluster.resume_nodes(range(14))
