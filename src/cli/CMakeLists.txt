@@ -1,11 +1,10 @@
 # Commands register themselves from static initializers, which a static library would drop.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
-find_library(civetweb_library civetweb REQUIRED)
 add_executable(quorumfs ${sources})
 target_compile_options(quorumfs PRIVATE ${quorumfs_warnings})
 target_compile_definitions(quorumfs PRIVATE QUORUMFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(quorumfs PRIVATE quorumfs_bench quorumfs_fuse quorumfs_node CLI11::CLI11
-                      nlohmann_json::nlohmann_json ${civetweb_library})
+                      nlohmann_json::nlohmann_json)
 
 file(READ dashboard/index.html page)
 file(READ dashboard/dashboard.js script)

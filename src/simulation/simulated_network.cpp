@@ -39,6 +39,7 @@ class SimulatedStream final : public Stream {
   }
 
   void send(std::span<const Buffer> buffers) override {
+    host_.count_send();
     if (peer_ == nullptr) return;
     const TimePoint arrival_time = host_.get_time() + draw_latency(host_);
     for (const Buffer& buffer : buffers) peer_->add_input({arrival_time, buffer});

@@ -37,6 +37,10 @@ class SimulatedHost final : public Runtime {
   void set_network_delay(Duration delay) { network_delay_ = delay; }
   Duration get_network_delay() const { return network_delay_; }
 
+  // Counts the calls of Stream::send(), each of which would be a system call.
+  void count_send() { ++send_count_; }
+  uint64_t get_send_count() const { return send_count_; }
+
   TimePoint get_time() const override;
   int64_t get_wall_time_ns() const override;
 
@@ -47,6 +51,7 @@ class SimulatedHost final : public Runtime {
   Simulator& simulator_;
   std::string name_;
   bool is_paused_ = false;
+  uint64_t send_count_ = 0;
   TimePoint next_wakeup_time_ = kNoDeadline;
   Duration wall_clock_offset_{0};
   Duration network_delay_{0};

@@ -81,9 +81,11 @@ def test_cleanup_floods_metadata_only_with_the_defence_off(start_cluster):
         report = cluster.get_report(
             "bench", "cleanup", "--files", 100, "--writers", 10, "--writer-clients", 2,
             "--rate", 50, "--duration", 2, "--write-interval", 0.5, "--retry-interval", 0.01,
-            *SHORT_RUN, *arguments)
+            "--set", "client.metadata_hedging=false", *SHORT_RUN, *arguments)
         assert report["counters"]["dead_handles"] == 10
-        return report["cluster_samples"][-1]["values"]["metadata_file_gone_total"]
+        # A late answer makes the client send a copy of the write that is in flight.
+        copy_count = report["counters"].get("group_call_retries_total", 0)
+        return report["cluster_samples"][-1]["values"]["metadata_file_gone_total"] - copy_count
 
     assert count_refused_requests() <= 10
     assert count_refused_requests("--set", "client.remember_file_gone=false") > 30

@@ -89,7 +89,7 @@ def test_dashboard_shows_faults_latency_and_clients(start_cluster, tmp_path):
         with pytest.raises(urllib.error.HTTPError, match="405"):
             fetch_text(url + "state.json", method="DELETE")
         second = cluster.run_command("dashboard", "--listen", address, check=False)
-        assert "the port is in use" in second.stderr
+        assert "Address already in use" in second.stderr
 
     styles = list_node_styles(document)
     assert (len(styles), styles[4]) == (18, "down")

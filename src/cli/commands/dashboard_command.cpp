@@ -1,9 +1,10 @@
+#include <atomic>
 #include <deque>
 
 #include "cli/dashboard/activity_summary.h"
-#include "cli/dashboard/dashboard_server.h"
 #include "cli/status_report.h"
-#include "cluster/address.h"
+#include "dashboard_files.h"
+#include "node/http_server.h"
 
 namespace quorumfs {
 namespace {
@@ -11,7 +12,17 @@ namespace {
 constexpr Duration kSampleInterval = 2s;
 constexpr size_t kMaxSampleCount = 30min / kSampleInterval;
 
-Task<void> publish_samples(ClusterConnection& cluster, DashboardServer& server) {
+// The body of /state.json, which the server's thread reads.
+using PublishedState = std::atomic<std::shared_ptr<const std::string>>;
+
+std::optional<HttpResponse> find_resource(std::string_view path, const PublishedState& state) {
+  if (path == "/") return HttpResponse{"text/html; charset=utf-8", kDashboardPage};
+  if (path == "/dashboard.js") return HttpResponse{"text/javascript", kDashboardScript};
+  if (path == "/state.json") return HttpResponse{"application/json", *state.load()};
+  return std::nullopt;
+}
+
+Task<void> publish_samples(ClusterConnection& cluster, PublishedState& published_state) {
   std::deque<Json> history;
   while (true) {
     const TimePoint next_sample_time = cluster.get_deadline(kSampleInterval);
@@ -26,7 +37,8 @@ Task<void> publish_samples(ClusterConnection& cluster, DashboardServer& server) 
                        {"debt_age_seconds", status["backfill"]["oldest_debt_age_seconds"]}});
     if (history.size() > kMaxSampleCount) history.pop_front();
     const Json state = {{"status", status}, {"activity", activity}, {"history", history}};
-    server.publish_state(state.dump(-1, ' ', false, Json::error_handler_t::replace));
+    published_state = std::make_shared<const std::string>(
+        state.dump(-1, ' ', false, Json::error_handler_t::replace));
     co_await cluster.loop.sleep_until(next_sample_time);
   }
 }
@@ -38,15 +50,17 @@ class DashboardCommand final : public ClusterCommand {
   }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
-    QFS_CO_RETURN_IF_ERROR(parse_address(address_));
-    DashboardServer server;
-    QFS_CO_RETURN_IF_ERROR(server.listen(address_));
+    PublishedState state{std::make_shared<const std::string>("null")};
+    QFS_CO_ASSIGN_OR_RETURN(const auto server,
+                            start_http_server(address_, [&](std::string_view path) {
+                              return find_resource(path, state);
+                            }));
     fmt::print("Serving http://{}/\n", address_);
     std::fflush(stdout);
     const auto stopped = std::make_shared<Event>();
     cluster.loop.handle_termination_signals([stopped] { stopped->set(); });
     TaskScope scope(cluster.loop);
-    scope.spawn(publish_samples(cluster, server));
+    scope.spawn(publish_samples(cluster, state));
     co_await stopped->wait();
     co_return {};
   }
