@@ -16,7 +16,6 @@ constexpr size_t kMaxGroupLength = 64;
 constexpr uint64_t kMaxGroupBytes = 64 << 20;
 
 constexpr uint32_t kLargeExtentBytes = 512 << 10;
-constexpr uint64_t kMaxRunBytes = 1 << 20;
 constexpr size_t kMinRunLength = 4;
 constexpr size_t kMaxRunLength = 16384;
 // A run is merged if its mean extent is at most this long.
@@ -117,7 +116,7 @@ std::vector<FileExtent> MergePlanner::add_extent(const FileExtent& extent) {
   const bool is_large = extent.length >= kLargeExtentBytes;
   const bool continues_run = !run_.empty() && !is_large && run_.size() < kMaxRunLength &&
                              run_.back().get_end() == extent.file_offset &&
-                             extent.get_end() - run_.front().file_offset <= kMaxRunBytes;
+                             extent.get_end() - run_.front().file_offset <= kMaxStripeLength;
   std::vector<FileExtent> finished_run;
   if (!continues_run) finished_run = finish_run();
   if (!is_large) run_.push_back(extent);

@@ -11,9 +11,9 @@ namespace quorumfs {
 
 namespace {
 
-// A batch becomes one stripe. Coding it blocks the event loop of a partition's leader, so it is
-// smaller than kMaxStripeLength unless it is a single extent.
-constexpr uint64_t kMaxBatchBytes = 1 << 20;
+// A batch becomes one stripe. Coding it blocks the event loop of a partition's leader, so it grows
+// beyond this only with consecutive bytes of one file, which read faster from a larger stripe.
+constexpr uint64_t kMixedBatchBytes = 1 << 20;
 constexpr size_t kMaxBatchExtentCount = 16384;
 // Applying a swap blocks the partition's commits, so it stays well below kMaxSwapExtentCount.
 constexpr size_t kMaxExtentsPerSwap = 256;
@@ -58,7 +58,10 @@ ExtentRewriter::ExtentRewriter(const LeaderContext& context, DataPath& data_path
           "compaction_written_bytes_total", "File bytes that compaction and merging rewrote")) {}
 
 Task<Result<void>> ExtentRewriter::add_extent(InodeId inode_id, FileExtent extent) {
-  if (batch_bytes_ + extent.length > kMaxBatchBytes || batch_.size() == kMaxBatchExtentCount) {
+  const bool is_consecutive = !batch_.empty() && batch_.back().inode_id == inode_id &&
+                              batch_.back().extent.get_end() == extent.file_offset;
+  if (batch_bytes_ + extent.length > (is_consecutive ? kMaxStripeLength : kMixedBatchBytes) ||
+      batch_.size() == kMaxBatchExtentCount) {
     QFS_CO_RETURN_IF_ERROR(co_await flush_batch());
   }
   if (!unreadable_segments_.contains(extent.segment_id)) {
