@@ -12,7 +12,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
-from .file_workload import audit_files, get_client_directory, run_file_thread
+from .file_workload import (
+    audit_files, get_client_directory, run_file_thread, run_private_log_thread,
+)
 from .history import HistoryWriter
 from .interfaces import FileSystem, Library, Mount
 from .path_workload import PathWorkload
@@ -53,6 +55,9 @@ def run_workload(options: ClientOptions, interval: float) -> NoReturn:
     functions: dict[str, Callable[[], None]] = {
         "reader": lambda: paths.run_reader(interval),
         "publisher": lambda: paths.run_publisher(5 * interval),
+        "private_log": lambda: run_private_log_thread(
+            file_system, recorder, root, client, interval, stop_event
+        ),
     }
     if client == 0:
         functions["swapper"] = paths.run_directory_swapper

@@ -2,7 +2,8 @@
 
 Reference time is divided into rounds. In each round every client creates one file, whose path is
 never used again, and one thread of each of several clients works on it. Clients therefore need no
-channel other than the file system.
+channel other than the file system. Each client also appends to a private log without ever reading,
+so that it attempts writes while the other threads are blocked in calls with longer timeouts.
 """
 
 import contextlib
@@ -25,6 +26,8 @@ ROUND_SECONDS = 2
 MAX_ATOMIC_BYTES = 1_044_480
 MAX_WRITE_CELLS = 7
 AUDIT_TIMEOUT_SECONDS = 40
+_PRIVATE_SUFFIX = ".private"
+_PRIVATE_LOG_WRITE_COUNT = 200
 # Seven of the largest cells give shards that bypass the storage journal.
 _CELL_BYTES = {100: 4, 1301: 8, 4096: 3, 13_000: 4, 100_003: 1}
 _LOG_ACTIONS: dict[str, float] = {"append": 10, "read": 7, "size": 1, "stat": 1, "list": 0.3}
@@ -37,21 +40,25 @@ def get_client_directory(root: str, client: int) -> str:
     return f"{root}/client{client}"
 
 
-class SharedFile:
-    """One thread's recorded access to the file of `owner` in one round."""
+def get_file_path(root: str, owner: int, round_index: int, suffix: str = "") -> str:
+    return f"{get_client_directory(root, owner)}/{round_index}{suffix}"
 
-    def __init__(
-        self, file_system: FileSystem, recorder: Recorder, root: str, owner: int, round_index: int
-    ) -> None:
+
+class RecordedFile:
+    """One thread's recorded access to one file."""
+
+    def __init__(self, file_system: FileSystem, recorder: Recorder, root: str, path: str) -> None:
         self._file_system = file_system
         self._recorder = recorder
         self._root = root
-        self._path = f"{get_client_directory(root, owner)}/{round_index}"
+        self._path = path
         self._file: File | None = None
         self._last_cell_count = 0
         # Every client derives the same parameters from the path.
         generator = random.Random(self._path)
         self._cell_bytes = generator.choices([*_CELL_BYTES], [*_CELL_BYTES.values()])[0]
+        if path.endswith(_PRIVATE_SUFFIX):
+            self._cell_bytes = min(self._cell_bytes, 4096)
         is_log = self._cell_bytes < 10_000 and generator.random() < 0.6
         self._actions = _LOG_ACTIONS if is_log else _MIXED_ACTIONS
 
@@ -82,8 +89,7 @@ class SharedFile:
                 offset=offset, tokens=tokens,
             )
         elif action == "append":
-            data = encode_cells(self._path, tokens[:2], self._cell_bytes)
-            self._record(action, lambda: self._count_cells(file.append(data)), tokens=tokens[:2])
+            self.append_cells(tokens[:2])
         elif action == "truncate":
             self._record(action, lambda: file.truncate(offset * self._cell_bytes), size=offset)
         elif action == "read":
@@ -96,6 +102,13 @@ class SharedFile:
         else:
             directory, name = os.path.split(self._path)
             self._record(action, lambda: name in self._file_system.list_directory(directory))
+
+    def append_cells(self, tokens: list[int]) -> Result:
+        file, data = self._get_file(), encode_cells(self._path, tokens, self._cell_bytes)
+        result, _ = self._record(
+            "append", lambda: self._count_cells(file.append(data)), tokens=tokens
+        )
+        return result
 
     def end_generation(self) -> None:
         """Unlinks, replaces or recreates the file. The last two happen under another path."""
@@ -174,7 +187,7 @@ def run_file_thread(
             continue
         round_index = int(now / ROUND_SECONDS)
         round_end = (round_index + 1) * ROUND_SECONDS
-        file = SharedFile(file_system, recorder, root, owner, round_index)
+        file = RecordedFile(file_system, recorder, root, get_file_path(root, owner, round_index))
         is_deletion_pending = is_owner and random.random() < 0.4
         deletion_time = round_end - random.uniform(0.1, 1)
         if is_owner:
@@ -194,6 +207,26 @@ def run_file_thread(
         file.close_file()
 
 
+def run_private_log_thread(
+    file_system: FileSystem, recorder: Recorder, root: str, client: int, interval: float,
+    stop_event: threading.Event,
+) -> None:
+    # The wait makes each path new, also after a restart of this client.
+    stop_event.wait(ROUND_SECONDS)
+    while not stop_event.is_set():
+        round_index = int(recorder.get_reference_time() / ROUND_SECONDS)
+        path = get_file_path(root, client, round_index, _PRIVATE_SUFFIX)
+        file = RecordedFile(file_system, recorder, root, path)
+        file.open_file("x+b")
+        acknowledged_count = 0
+        while not stop_event.wait(random.uniform(0, 2 * interval)):
+            if file.is_open() and acknowledged_count < _PRIVATE_LOG_WRITE_COUNT:
+                acknowledged_count += file.append_cells(create_tokens(1)) == Result.OK
+            elif recorder.get_reference_time() > (round_index + 1) * ROUND_SECONDS:
+                break
+        file.close_file()
+
+
 def audit_files(
     file_system: FileSystem, recorder: Recorder, root: str, client_count: int, age: float
 ) -> None:
@@ -201,9 +234,10 @@ def audit_files(
     now = recorder.get_reference_time()
     deadline = time.monotonic() + AUDIT_TIMEOUT_SECONDS
     files = [
-        SharedFile(file_system, recorder, root, owner, round_index)
+        RecordedFile(file_system, recorder, root, get_file_path(root, owner, round_index, suffix))
         for round_index in range(int((now - age) / ROUND_SECONDS), int(now / ROUND_SECONDS) + 1)
         for owner in range(client_count)
+        for suffix in ("", _PRIVATE_SUFFIX)
     ]
     with ThreadPoolExecutor(16) as executor:
-        list(executor.map(SharedFile.audit_contents, reversed(files), itertools.repeat(deadline)))
+        list(executor.map(RecordedFile.audit_contents, files[::-1], itertools.repeat(deadline)))

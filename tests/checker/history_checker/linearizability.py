@@ -61,7 +61,7 @@ def find_order_violation(steps: list[Step[State]], initial_state: State) -> str 
         if position > last_position:
             last_position, last_state = position, state
         if len(visited) > MAX_VISITED_COUNT + 20 * len(steps):
-            return f"undecided after {len(visited)} configurations"
+            return f"the search is undecided at {steps[returns[last_position][0]].operation}"
         returning, others = returns[position]
         applied = applied.union(
             index for index in (*others, returning)

@@ -12,6 +12,8 @@ from .linearizability import Step, find_order_violation
 WRITE_ACTIONS = ("write", "append")
 CONTENT_ACTIONS = (*WRITE_ACTIONS, "truncate")
 READ_ACTIONS = ("read", "get")
+# Replaces every token that no read returned, so that the search does not distinguish their orders.
+_UNREAD_TOKEN = -2
 
 
 class Phase(enum.Enum):
@@ -40,12 +42,25 @@ _TRANSITIONS = {
 
 def find_model_violation(operations: list[Operation]) -> str | None:
     """`operations` have one key and are sorted by start."""
+    read_offsets = {
+        token: operation.arguments.get("offset", 0) + index for operation in operations
+        if operation.action in READ_ACTIONS and operation.result == Result.OK
+        for index, token in enumerate(operation.value)
+    }
     if operations[0].action in ("get", "set"):
-        return find_order_violation(list(_create_path_steps(operations)), ())
-    return find_order_violation(list(_create_file_steps(operations)), FileState(Phase.NOT_CREATED))
+        return find_order_violation(list(_create_path_steps(operations, read_offsets)), ())
+    steps = list(_create_file_steps(operations, read_offsets))
+    return find_order_violation(steps, FileState(Phase.NOT_CREATED))
 
 
-def _create_path_steps(operations: list[Operation]) -> Iterator[Step[tuple[int, ...]]]:
+def _get_tokens(operation: Operation, read_offsets: dict[int, int]) -> tuple[int, ...]:
+    tokens = operation.arguments.get("tokens", ())
+    return tuple(token if token in read_offsets else _UNREAD_TOKEN for token in tokens)
+
+
+def _create_path_steps(
+    operations: list[Operation], read_offsets: dict[int, int]
+) -> Iterator[Step[tuple[int, ...]]]:
     """The state is the file's tokens, or () if the path is absent."""
     read_ends: dict[tuple[int, ...], float] = {}
     for operation in operations:
@@ -53,19 +68,19 @@ def _create_path_steps(operations: list[Operation]) -> Iterator[Step[tuple[int, 
             value = tuple(operation.value or ())
             read_ends[value] = min(operation.end, read_ends.get(value, math.inf))
             yield Step(operation, operation.end, _expect_path(value), is_read_only=True)
-    for operation in operations:
-        if operation.action != "set":
-            continue
-        value = tuple(operation.arguments["tokens"])
+    renames = [operation for operation in operations if operation.action == "set"]
+    is_ever_removed = any(not operation.arguments["tokens"] for operation in renames)
+    for operation in renames:
+        value = _get_tokens(operation, read_offsets)
         if operation.result == Result.OK:
             yield Step(operation, operation.end, _set_path(value))
         elif operation.result == Result.ABSENT and not value:
             yield Step(operation, operation.end, _expect_path(()), is_read_only=True)
-        elif operation.result in INDETERMINATE_RESULTS and not value:
+        elif operation.result in INDETERMINATE_RESULTS and value and value in read_ends:
+            yield Step(operation, max(operation.start, read_ends[value]), _set_path(value))
+        elif operation.result in INDETERMINATE_RESULTS and is_ever_removed:
+            # Without removals, a value that was never read explains no result.
             yield Step(operation, math.inf, _set_path(value), is_optional=True)
-        elif operation.result in INDETERMINATE_RESULTS:
-            end = max(operation.start, read_ends.get(value, math.inf))
-            yield Step(operation, end, _set_path(value), is_optional=True)
 
 
 def _expect_path(value: tuple[int, ...]) -> Callable[[tuple[int, ...]], tuple[int, ...] | None]:
@@ -76,17 +91,18 @@ def _set_path(value: tuple[int, ...]) -> Callable[[tuple[int, ...]], tuple[int, 
     return lambda state: value if value or state else None
 
 
-def _create_file_steps(operations: list[Operation]) -> Iterator[Step[FileState]]:
+def _create_file_steps(
+    operations: list[Operation], read_offsets: dict[int, int]
+) -> Iterator[Step[FileState]]:
     for index, operation in enumerate(operations):
         is_mutation = operation.action in CONTENT_ACTIONS or operation.action in _TRANSITIONS
         if is_mutation and operation.result == Result.OK:
-            yield Step(operation, operation.end, _create_mutation(operation))
+            yield Step(operation, operation.end, _create_mutation(operation, read_offsets))
         elif is_mutation and operation.result in INDETERMINATE_RESULTS:
             later = _find_settling_operation(operation, operations[index + 1:])
-            yield Step(
-                operation, later.end if later else math.inf, _create_mutation(operation),
-                is_optional=True, settled_by=later,
-            )
+            end = later.end if later else math.inf
+            mutation = _create_mutation(operation, read_offsets)
+            yield Step(operation, end, mutation, is_optional=True, settled_by=later)
         elif operation.result in (Result.OK, Result.ABSENT, Result.GONE):
             for predicate in _get_observations(operation):
                 yield Step(operation, operation.end, _expect_file(predicate), is_read_only=True)
@@ -133,8 +149,11 @@ def _get_observations(operation: Operation) -> list[Callable[[FileState], bool]]
     return [lambda state: state.phase in _READABLE_PHASES and state.cells[begin:end] == cells]
 
 
-def _create_mutation(operation: Operation) -> Callable[[FileState], FileState | None]:
+def _create_mutation(
+    operation: Operation, read_offsets: dict[int, int]
+) -> Callable[[FileState], FileState | None]:
     action, arguments = operation.action, operation.arguments
+    tokens = _get_tokens(operation, read_offsets)
 
     def change_phase(state: FileState) -> FileState | None:
         old_phase, new_phase = _TRANSITIONS[action]
@@ -150,7 +169,9 @@ def _create_mutation(operation: Operation) -> Callable[[FileState], FileState | 
         offset = arguments.get("offset", len(state.cells))
         if action == "append" and operation.value not in (None, offset):
             return None
-        tokens = tuple(arguments["tokens"])
+        # Cells never move, so any read that returned the first token fixes the offset.
+        if read_offsets.get(tokens[0], offset) != offset:
+            return None
         cells = _resize_cells(state.cells, offset) + tokens + state.cells[offset + len(tokens):]
         return FileState(state.phase, cells)
 

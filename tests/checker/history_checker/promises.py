@@ -73,10 +73,10 @@ def check_history(history: History) -> Report:
 
 def _check_result(operation: Operation, report: Report) -> None:
     if operation.result in (Result.HUNG, Result.UNREADABLE, Result.UNEXPECTED):
-        report.add_violation(operation.result, operation)
+        report.add_violation(operation.result.value, operation)
     elif operation.action in ("get", "set") and operation.result == Result.GONE:
         # A replaced file stays readable, and the sources of the renames are never deleted.
-        report.add_violation(Result.UNEXPECTED, operation)
+        report.add_violation("unexpected", operation)
 
 
 def _check_tokens(operations: list[Operation], report: Report) -> None:
