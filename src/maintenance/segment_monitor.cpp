@@ -253,9 +253,14 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   health.has_been_checked = true;
   (void)co_await context_.propose_updates(std::move(updates));
 
+  // Only a backup can refer to such data. A seal would end its repair, and retire its locations.
+  const bool may_have_unreachable_data =
+      assessment.recoverable_ranges.empty() && !assessment.undecided_ranges.empty() &&
+      std::ranges::any_of(assessment.snapshot->get_fragments(),
+                          [](const FragmentState& fragment) { return !fragment.ranges; });
   co_await resolve_undecided_ranges(*record, is_closed || is_awaited, assessment, health);
   waits_.record_check(segment_id, wait_generation, assessment);
-  if (is_closed && is_complete(assessment)) {
+  if (is_closed && is_complete(assessment) && !may_have_unreachable_data) {
     co_await seal_segment(*record, assessment.recoverable_ranges);
     current = context_.table.find_segment(segment_id);
     health.is_sealed = current && current->is_sealed();

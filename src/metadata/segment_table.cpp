@@ -62,7 +62,7 @@ bool SegmentTable::is_reclaimed(SegmentId segment_id) const {
   const proto::SegmentTableHeader header = get_header();
   return get_segment_owner(segment_id) == partition_id_ &&
          segment_id < make_segment_id(partition_id_, header.epoch(), header.next_counter()) &&
-         !store_.get_view(encode_key(kSegmentTag, segment_id));
+         !store_.get_view(encode_key(kSegmentTag, segment_id)) && !store_.has_failed();
 }
 
 proto::StorageNodeRecord SegmentTable::get_node(NodeId node_id) const {

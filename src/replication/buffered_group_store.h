@@ -18,6 +18,7 @@ class BufferedGroupStore final : public GroupStore {
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
   void scan_interruptibly(std::string_view begin, std::string_view end, const Visitor& visitor,
                           const GapHandler& gap_handler) const override;
+  bool has_failed() const override { return storage_.get_failure().has_value(); }
   void put(std::string_view key, std::string value) override;
   void erase(std::string_view key) override;
 

@@ -15,8 +15,8 @@ namespace quorumfs {
 // key that is overwritten often reaches the disk rarely. A scan costs several times as much as a
 // get.
 //
-// Methods do not fail. After a disk error a read finds nothing, and the node discards every result
-// that is computed from then on.
+// Methods do not fail. After a disk error a read finds nothing, and the node discards every
+// response and proposal from then on. Any other action on an absent key must check has_failed().
 class GroupStore {
  public:
   using Visitor = KeyValueReader::Visitor;
@@ -35,6 +35,9 @@ class GroupStore {
                                   const Visitor& visitor, const GapHandler& gap_handler) const {
     scan(begin, end, visitor);
   }
+
+  // True after a disk error: a key that a read did not find may exist.
+  virtual bool has_failed() const { return false; }
 
   virtual void put(std::string_view key, std::string value) = 0;
   // Does nothing if `key` is absent.

@@ -123,7 +123,13 @@ void SimulatedDisk::lose_power() {
   for (const auto& [path, store] : contents_.stores) {
     store->persist_batches(runtime_.get_random_below(store->unflushed_batches.size() + 1));
     store->current = store->durable;
+    store->is_key_unreadable = nullptr;
   }
+}
+
+void SimulatedDisk::fail_store_reads(const std::string& path,
+                                     std::function<bool(std::string_view key)> predicate) {
+  contents_.stores.at(path)->is_key_unreadable = std::move(predicate);
 }
 
 void SimulatedDisk::erase_contents() { restore_contents({}); }

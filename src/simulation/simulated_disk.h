@@ -36,6 +36,9 @@ class SimulatedDisk final : public Disk {
   bool flip_random_bit(const std::string& path_prefix);
   // Lets `operation_count` more modifications or syncs succeed; later ones fail with kIoError.
   void fail_after(uint64_t operation_count) { remaining_operations_ = operation_count; }
+  // Until lose_power(), reads of the keys that `predicate` selects fail in the store at `path`.
+  void fail_store_reads(const std::string& path,
+                        std::function<bool(std::string_view key)> predicate);
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
 
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) override;

@@ -24,6 +24,7 @@ class SimulatedStore final : public KeyValueStore {
       : data_(std::move(data)), count_operation_(std::move(count_operation)) {}
 
   Result<std::optional<std::string>> get(std::string_view key) const override {
+    QFS_RETURN_IF_ERROR(check_readable(key));
     const auto found = data_->current.find(key);
     if (found == data_->current.end()) return std::nullopt;
     return found->second;
@@ -33,6 +34,7 @@ class SimulatedStore final : public KeyValueStore {
                     const Visitor& visitor) const override {
     for (auto entry = data_->current.lower_bound(begin);
          entry != data_->current.end() && entry->first < end; ++entry) {
+      QFS_RETURN_IF_ERROR(check_readable(entry->first));
       if (!visitor(entry->first, entry->second)) break;
     }
     return {};
@@ -61,6 +63,11 @@ class SimulatedStore final : public KeyValueStore {
   }
 
  private:
+  Result<void> check_readable(std::string_view key) const {
+    if (!data_->is_key_unreadable || !data_->is_key_unreadable(key)) return {};
+    return make_error(ErrorCode::kCorruption, "injected read failure");
+  }
+
   std::shared_ptr<SimulatedStoreData> data_;
   std::function<Result<void>()> count_operation_;
 };

@@ -25,6 +25,8 @@ struct SimulatedStoreData {
   Entries current;
   Entries durable;
   std::vector<std::vector<Update>> unflushed_batches;
+  // If set, a get or scan that reaches a key for which it returns true fails with kCorruption.
+  std::function<bool(std::string_view key)> is_key_unreadable;
 };
 
 // `count_operation` decides whether a write or flush succeeds.
