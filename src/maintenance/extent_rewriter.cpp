@@ -98,7 +98,6 @@ Task<Result<void>> ExtentRewriter::flush_batch() {
                                      WriteMode::kCompaction));
   QFS_CHECK(stripes.size() == 1);
   written_bytes_counter_.Increment(static_cast<double>(data.size()));
-  rewritten_bytes_ += data.size();
 
   const auto files = split_into_groups(kept_items, [](const Item& item) { return item.inode_id; });
   std::vector<FileExtent> replacements;
@@ -118,6 +117,7 @@ Task<Result<void>> ExtentRewriter::flush_batch() {
     // The unswapped extents stay where they are, and a later pass finds them again.
     data_path_.abandon_segments(next_replacement.segment_id);
   }
+  if (result) rewritten_bytes_ += data.size();
   co_await throttle_(cost_bytes);
   co_return result;
 }

@@ -25,6 +25,7 @@ class ExtentRewriter {
   Task<Result<void>> add_extent(InodeId inode_id, FileExtent extent);
   Task<Result<void>> flush_batch();
 
+  // Of the batches whose swaps all succeeded.
   uint64_t get_rewritten_bytes() const { return rewritten_bytes_; }
   // A segment that cannot be read is skipped from then on, and its first error is kept here.
   const Result<void>& get_read_result() const { return read_result_; }

@@ -98,6 +98,9 @@ StatusReporter::StatusReporter(const LeaderContext& context, const EpochTracker&
     gauges_.push_back(&context.runtime.get_metrics().get_gauge(
         gauge.name, gauge.help, {{"partition", std::to_string(context.get_partition_id())}}));
   }
+  // A request can arrive before the first refresh.
+  refresh_status();
+  status_.set_unchecked_segment_count(status_.segment_count());
   tasks_.spawn(refresh_periodically());
 }
 

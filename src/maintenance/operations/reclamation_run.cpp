@@ -18,7 +18,15 @@ constexpr Duration kFirstPollInterval = 5ms;
 constexpr Duration kMaxPollInterval = 250ms;
 // Under load there may always be dead extents that await removal.
 constexpr Duration kExtentRemovalTimeout = 2min;
-constexpr int kMaxStepAttemptCount = 3;
+// A step is repeated after transient errors until it has made no progress for this long.
+constexpr Duration kStepRetryTimeout = 30s;
+constexpr Duration kStepRetryDelay = 500ms;
+
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kUnavailable ||
+         error.code == ErrorCode::kOutcomeUnknown || error.code == ErrorCode::kSegmentClosed ||
+         error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kBusy;
+}
 
 struct StepDefinition {
   Request::Step step;
@@ -82,12 +90,20 @@ class ReclamationRun {
   }
 
   Task<Result<void>> run_step(StepDefinition definition, PartitionId partition_id) {
-    Result<void> result;
-    for (int attempt = 0; attempt < kMaxStepAttemptCount; ++attempt) {
-      result = co_await attempt_step(definition, partition_id);
-      if (result) break;
+    Deadline deadline = kNoDeadline;
+    while (true) {
+      const uint64_t earlier_deleted_count = summary_.deleted_segment_count;
+      const uint64_t earlier_rewritten_bytes = summary_.rewritten_bytes;
+      const Result<void> result = co_await attempt_step(definition, partition_id);
+      const bool has_progressed = summary_.deleted_segment_count > earlier_deleted_count ||
+                                  summary_.rewritten_bytes > earlier_rewritten_bytes;
+      if (has_progressed || deadline == kNoDeadline)
+        deadline = runtime_.get_time() + kStepRetryTimeout;
+      if (result || !is_transient(result.error()) || runtime_.get_time() >= deadline)
+        co_return result;
+      report_progress_(definition.activity);
+      co_await runtime_.sleep_for(runtime_.add_jitter(kStepRetryDelay));
     }
-    co_return result;
   }
 
   Task<Result<void>> attempt_step(StepDefinition definition, PartitionId partition_id) {

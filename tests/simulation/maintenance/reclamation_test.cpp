@@ -294,6 +294,24 @@ TEST_F(ReclamationTest, CompactionFailsAndDeletionWorksWithThirteenNodes) {
   EXPECT_TRUE(are_files_intact());
 }
 
+TEST_F(ReclamationTest, RunOutlastsAShortOutageOfAStorageNode) {
+  start_cluster(14);
+  write_sparse_segment();
+  ASSERT_TRUE(is_ok(wait_for_backfill(10s)));
+  crash_nodes({kMetadataNodeCount});
+  std::optional<Result<ReclamationSummary>> result;
+  const auto reclaim = [&]() -> Task<void> {
+    result = co_await quorumfs::run_reclamation(*group_client_, get_view());
+  };
+  TaskScope scope(administrator_->get_runtime());
+  scope.spawn(reclaim());
+  simulator_.run_for(20s);
+  start_nodes({kMetadataNodeCount});
+  ASSERT_TRUE(simulator_.run_until([&] { return result.has_value(); }, 1min));
+  EXPECT_TRUE(is_ok(*result));
+  EXPECT_TRUE(is_usage_near_live_bytes());
+}
+
 TEST_F(ReclamationTest, NodeThatReturnsAfterTheDeletionLosesItsFragments) {
   shorten_reclamation_delays();
   start_cluster(15);
