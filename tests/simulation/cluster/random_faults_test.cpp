@@ -2,6 +2,7 @@
 // QUORUMFS_SEED_COUNT select the seeds, and SPDLOG_LEVEL=info shows what happens.
 #include <gmock/gmock.h>
 
+#include "common/stripe_geometry.h"
 #include "maintenance/operations/backfill_wait.h"
 #include "simulation/cluster/fault_injector.h"
 #include "simulation/cluster/workload.h"
@@ -111,6 +112,21 @@ TEST_P(ClusterSimulationTest, TwoDamagedDisksLoseNoAcknowledgedWrite) {
   scenario.run_transient_faults(1);
   // A wiped node's replicas are replaced, and scrub finds the flipped bits.
   scenario.simulator.run_for(30s);
+  scenario.verify_after_four_losses();
+}
+
+TEST_P(ClusterSimulationTest, ElevenRunningNodesAcknowledgeNoWrite) {
+  scenario.simulator.run_for(2s);
+  const std::vector<int> indexes =
+      scenario.faults.draw_nodes(scenario.cluster.get_node_count() - kWriteQuorum + 1);
+  // The clients first move to segments on the last twelve nodes.
+  for (size_t i = 1; i < indexes.size(); ++i) scenario.cluster.crash_node(indexes[i]);
+  scenario.simulator.run_for(6s);
+  scenario.cluster.crash_node(indexes[0]);
+  const TimePoint crash_time = scenario.simulator.get_time();
+  scenario.simulator.run_for(4s);
+  EXPECT_LE(scenario.workload.get_statistics().last_acknowledged_start_time, crash_time);
+  scenario.faults.heal_cluster();
   scenario.verify_after_four_losses();
 }
 

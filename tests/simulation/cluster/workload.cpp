@@ -140,6 +140,10 @@ Task<void> Workload::write_file(ClientProcess& process, File& file) {
   file.model.finish_write(write_id, start, result);
 
   statistics_.acknowledged_write_count += result.has_value();
+  if (result) {
+    statistics_.last_acknowledged_start_time =
+        std::max(statistics_.last_acknowledged_start_time, start_time);
+  }
   if (!result && result.error().code != ErrorCode::kFileGone) {
     ++statistics_.write_error_counts[std::string(get_error_name(result.error().code))];
     QFS_LOG_INFO("write {} failed: {}", write_id, format_error(result.error()));
@@ -160,8 +164,18 @@ Task<Result<void>> Workload::read_file(Client& client, File& file) {
 
 Task<void> Workload::delete_file(Client& client, File& file) {
   file.model.begin_delete();
-  const Result<void> result = co_await client.remove_file(file.directory_id, file.model.get_name());
-  EXPECT_FALSE(has_error(result, ErrorCode::kNotFound)) << file.model.get_name() << " was lost";
+  const std::string& name = file.model.get_name();
+  // A recreation keeps the inode, so only the generation number fences the old handle.
+  file.is_recreated = client.get_runtime().get_random_below(2) == 0;
+  Result<void> result;
+  if (file.is_recreated) {
+    const auto created =
+        co_await client.create_file(file.directory_id, name, CreateMode::kRecreate);
+    result = created.map([](const FileAttributes&) {});
+  } else {
+    result = co_await client.remove_file(file.directory_id, name);
+  }
+  EXPECT_FALSE(has_error(result, ErrorCode::kNotFound)) << name << " was lost";
   if (result) file.model.finish_delete();
 }
 
@@ -192,7 +206,7 @@ Task<void> Workload::verify_with_client(Client& client) {
     EXPECT_TRUE(result || has_error(result, ErrorCode::kFileGone))
         << file.model.get_name() << ": " << format_error(result.error());
     const auto entry = co_await client.look_up_entry(file.directory_id, file.model.get_name());
-    EXPECT_TRUE(result ? is_ok(entry) : is_error(entry, ErrorCode::kNotFound))
+    EXPECT_TRUE(result || file.is_recreated ? is_ok(entry) : is_error(entry, ErrorCode::kNotFound))
         << file.model.get_name();
   }
   for (int i = 0; i < kClientCount; ++i) {

@@ -17,6 +17,8 @@ class Workload {
 
   struct Statistics {
     uint64_t acknowledged_write_count = 0;
+    // The latest start among the acknowledged writes.
+    TimePoint last_acknowledged_start_time{};
     uint64_t successful_read_count = 0;
     // Without file_gone.
     std::map<std::string, uint64_t> write_error_counts;
@@ -44,6 +46,7 @@ class Workload {
     InodeId directory_id = 0;
     FileHandle handle;
     size_t register_length = 0;
+    bool is_recreated = false;
   };
   // A file that one client moves between directories.
   struct Token {
