@@ -8,21 +8,32 @@
 
 #include <array>
 #include <cstring>
+#include <fstream>
 
 #include "common/log.h"
+#include "common/stripe_geometry.h"
 
 namespace quorumfs {
 namespace {
 
-constexpr size_t kMaxWriteBytes = 1 << 20;
-constexpr size_t kReceiveBufferBytes = kMaxWriteBytes + 4096;
-// Smaller writes are copied, so that they do not hold on to a whole receive buffer.
-constexpr size_t kMinSharedWriteBytes = kMaxWriteBytes / 4;
+constexpr size_t kRequestHeaderBytes = 4096;
+// Writes below this fraction of a receive buffer are copied, so that they do not retain all of it.
+constexpr size_t kSharedWriteDivisor = 4;
 // Network input gets its turn after this many requests.
 constexpr int kMaxRequestsPerWakeup = 64;
 constexpr unsigned kMaxBackgroundRequestCount = 256;
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. Linux 6.6 added it; older kernels ignore it.
 constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
+// The limit of kernels before 6.13, and the default of later ones.
+constexpr size_t kDefaultMaxPageCount = 256;
+
+// Returns the largest length of a write request: one stripe, unless the kernel's limit is lower.
+size_t get_max_write_bytes() {
+  size_t page_count = 0;
+  std::ifstream("/proc/sys/fs/fuse/max_pages_limit") >> page_count;
+  return std::min<size_t>(std::max(page_count, kDefaultMaxPageCount) * getpagesize(),
+                          kMaxStripeLength);
+}
 
 }  // namespace
 
@@ -60,21 +71,19 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   }
 
   const int descriptor = fuse_session_fd(session_);
-  const fuse_custom_io custom_io{.writev = write_reply,
-                                 .read = [](int source, void* bytes, size_t size, void*) {
-                                   return read(source, bytes, size);
-                                 }};
+  const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
   QFS_CHECK(fuse_session_custom_io(session_, &custom_io, descriptor) == 0);
   QFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   uses_readdirplus_ = options.attribute_timeout > 0s;
   unmount_handler_ = std::move(unmount_handler);
-  receive_buffer_ = Buffer::allocate(kReceiveBufferBytes);
+  max_write_bytes_ = get_max_write_bytes();
+  receive_buffer_ = Buffer::allocate(max_write_bytes_ + kRequestHeaderBytes);
   watch_ = loop_.watch_descriptor(descriptor, [this] { receive_requests(); });
   return {};
 }
 
 Buffer KernelSession::take_write_data(const char* data, size_t size) {
-  if (size < kMinSharedWriteBytes) return Buffer::copy_from({data, size});
+  if (size < max_write_bytes_ / kSharedWriteDivisor) return Buffer::copy_from({data, size});
   is_receive_buffer_shared_ = true;
   return receive_buffer_.get_slice(data - receive_buffer_.data(), size);
 }
@@ -87,7 +96,6 @@ uint32_t KernelSession::get_write_flags(const char* data) {
 
 void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connection) {
   auto& self = *static_cast<KernelSession*>(session);
-  connection->max_write = kMaxWriteBytes;
   connection->max_background = kMaxBackgroundRequestCount;
   connection->want |= connection->capable & FUSE_CAP_CACHE_SYMLINKS;
   // The kernel then clears the setuid and setgid bits on chown and truncate.
@@ -98,14 +106,22 @@ void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connec
   self.next_reply_kind_ = ReplyKind::kInit;
 }
 
+// libfuse 3.14 passes a size of at most 256 pages, whatever the size of the receive buffer.
+ssize_t KernelSession::read_request(int descriptor, void* bytes, size_t, void* session) {
+  return read(descriptor, bytes, static_cast<KernelSession*>(session)->receive_buffer_.size());
+}
+
 ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count, void* session) {
-  const ReplyKind kind =
-      std::exchange(static_cast<KernelSession*>(session)->next_reply_kind_, ReplyKind::kOther);
+  auto& self = *static_cast<KernelSession*>(session);
+  const ReplyKind kind = std::exchange(self.next_reply_kind_, ReplyKind::kOther);
   const iovec& body = parts[part_count - 1];
   if (kind == ReplyKind::kInit && body.iov_len == sizeof(fuse_init_out)) {
     auto& reply = *static_cast<fuse_init_out*>(body.iov_base);
     reply.flags |= FUSE_INIT_EXT;
     reply.flags2 |= kDirectIoAllowMmapFlag;
+    reply.max_write = self.max_write_bytes_;
+    // An unaligned buffer spans one more page. The kernel lowers this to its limit.
+    reply.max_pages = self.max_write_bytes_ / getpagesize() + 1;
   } else if (kind == ReplyKind::kOpen) {
     char* end = static_cast<char*>(body.iov_base) + body.iov_len;
     reinterpret_cast<fuse_open_out*>(end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
@@ -125,7 +141,7 @@ void KernelSession::receive_requests() {
     }
     fuse_session_process_buf(session_, &request);
     if (std::exchange(is_receive_buffer_shared_, false)) {
-      receive_buffer_ = Buffer::allocate(kReceiveBufferBytes);
+      receive_buffer_ = Buffer::allocate(receive_buffer_.size());
     }
   }
 }

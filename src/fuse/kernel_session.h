@@ -48,10 +48,11 @@ class KernelSession {
   }
 
  private:
-  // Replies that carry flags which libfuse 3.14 cannot set.
+  // Replies that carry values which libfuse 3.14 cannot set.
   enum class ReplyKind { kOther, kInit, kOpen };
 
   static void negotiate_capabilities(void* session, fuse_conn_info* connection);
+  static ssize_t read_request(int descriptor, void* bytes, size_t size, void* session);
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* session);
   void receive_requests();
 
@@ -59,6 +60,7 @@ class KernelSession {
   MountContext& context_;
   fuse_session* session_ = nullptr;
   bool uses_readdirplus_ = false;
+  size_t max_write_bytes_ = 0;
   Buffer receive_buffer_;
   bool is_receive_buffer_shared_ = false;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;
