@@ -52,7 +52,8 @@ struct DataPath::Components {
       placement_seed};
 
   SegmentReader reader{context, health, layouts};
-  ReadCache cache{context, reader};
+  ReadCoalescer coalescer{context, reader};
+  ReadCache cache{context, coalescer};
 };
 
 Task<Result<proto::Extent>> DataPath::Components::write_stripe(std::string_view data,

@@ -21,6 +21,8 @@ struct DataPathOptions {
 
   // Stripes of one iteration of the event loop share one request per node, up to this size.
   uint64_t max_coalesced_shard_bytes = 128 << 10;
+  // Small reads of one segment in one iteration of the event loop share one request per node.
+  bool use_coalesced_reads = true;
   // A segment is replaced once it holds this much data or has this age.
   uint64_t segment_bytes = uint64_t{1} << 30;
   Duration segment_age = 5min;
@@ -37,6 +39,7 @@ struct DataPathOptions {
     visit("use_hedged_reads", use_hedged_reads);
     visit("use_write_admission", use_write_admission);
     visit("max_coalesced_shard_bytes", max_coalesced_shard_bytes);
+    visit("use_coalesced_reads", use_coalesced_reads);
     visit("segment_bytes", segment_bytes);
     visit("segment_age_ms", segment_age);
     visit("write_buffer_bytes", write_buffer_bytes);

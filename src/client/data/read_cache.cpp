@@ -20,7 +20,7 @@ StripeSlice split_prefix(StripeSlice& slice, uint64_t length) {
 
 }  // namespace
 
-ReadCache::ReadCache(DataPathContext& context, SegmentReader& reader)
+ReadCache::ReadCache(DataPathContext& context, ReadCoalescer& reader)
     : reader_(reader),
       capacity_bytes_(context.options.read_cache_bytes),
       hit_bytes_counter_(context.runtime.get_metrics().get_counter(

@@ -6,7 +6,7 @@
 #include <tuple>
 #include <vector>
 
-#include "client/data/segment_reader.h"
+#include "client/data/read_coalescer.h"
 
 namespace quorumfs {
 
@@ -15,10 +15,10 @@ namespace quorumfs {
 // read waits for bytes that another is fetching, so it gains from an unfinished read-ahead.
 class ReadCache {
  public:
-  ReadCache(DataPathContext& context, SegmentReader& reader);
+  ReadCache(DataPathContext& context, ReadCoalescer& reader);
 
   // Returns `length` bytes: `slices`, which are in output order, and zeros between them. With
-  // `may_insert` false, fetched bytes are not kept. Errors: those of SegmentReader.
+  // `may_insert` false, fetched bytes are not kept. Errors: those of ReadCoalescer.
   Task<Result<Buffer>> read_slices(std::vector<StripeSlice> slices, uint64_t length,
                                    bool may_insert, Deadline deadline);
 
@@ -52,7 +52,7 @@ class ReadCache {
   void remove_entries(Block& block);
   static uint64_t get_block_cost(const Block& block);
 
-  SegmentReader& reader_;
+  ReadCoalescer& reader_;
   const uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
   // Least recently used first.

@@ -32,6 +32,17 @@ class ReadTest : public testing::Test {
     return get_value(cluster.read_data(extents, mode)) == contents;
   }
 
+  // Starts one read of each extent in the same iteration of the event loop.
+  std::vector<Result<Buffer>> read_extents_concurrently() {
+    std::vector<Task<Result<Buffer>>> reads;
+    for (const proto::Extent& extent : extents) {
+      reads.push_back(cluster.data_path->read_data(
+          {extent}, extent.file_offset(), extent.length(),
+          cluster.simulator.get_time() + FakeCluster::kReadTimeout, ReadMode::kUncached));
+    }
+    return cluster.simulator.run_task(cluster.client_host, run_all(std::move(reads)));
+  }
+
   FakeCluster cluster{20, {.use_hedged_reads = false, .read_cache_bytes = 4 << 20}};
   Extents extents;
   std::string contents;
@@ -51,6 +62,30 @@ TEST_F(ReadTest, ManySmallExtentsShareRequests) {
   EXPECT_TRUE(has_expected_contents());
   EXPECT_EQ(get_request_count(), kDataShardCount);
   EXPECT_EQ(cluster.directory.fetch_count, 1);
+}
+
+TEST_F(ReadTest, ConcurrentSmallReadsShareRequests) {
+  for (int i = 0; i < 30; ++i) append_data(13'000 + i);
+  std::string actual_contents;
+  for (const Result<Buffer>& data : read_extents_concurrently()) {
+    actual_contents += get_value(data).get_view();
+  }
+  EXPECT_EQ(actual_contents, contents);
+  // The reads exceed the size limit of one merged read.
+  EXPECT_EQ(get_request_count(), 2 * kDataShardCount);
+}
+
+TEST_F(ReadTest, UnreadableStripeFailsOnlyItsOwnPartOfAMergedRead) {
+  for (int i = 0; i < 3; ++i) append_data(5000);
+  const uint64_t offset = extents[1].fragment_offset();
+  for (int i = 0; i < kParityShardCount; ++i) {
+    get_fragment(i).durable_ranges.remove(Range{offset, offset + 1});
+  }
+  get_holder(kShardCount - 1).host.set_paused(true);
+  const std::vector<Result<Buffer>> results = read_extents_concurrently();
+  EXPECT_EQ(get_value(results[0]).get_view(), contents.substr(0, 5000));
+  EXPECT_TRUE(is_error(results[1], ErrorCode::kUnavailable));
+  EXPECT_EQ(get_value(results[2]).get_view(), contents.substr(10'000));
 }
 
 TEST_F(ReadTest, HolesAreZerosAndPartialExtentsAreClipped) {
