@@ -98,6 +98,20 @@ def measure_bare_round(binary: Path, workload: Workload) -> Metrics:
 
 
 @contextlib.contextmanager
+def start_cluster(system: str, peers_directory: Path, directory: Path,
+                  *extra_up_arguments: str) -> Iterator[str]:
+    """Yields the path of the quorumfs binary, or "" for a peer, which ignores the arguments."""
+    binary, *up_arguments = system.partition("=")[2].split(",")
+    control_command = [binary, "cluster"] if binary else [f"{peers_directory}/{system}.sh"]
+    try:
+        run_command(*control_command, "up", directory, *up_arguments,
+                    *(extra_up_arguments if binary else ()))
+        yield binary
+    finally:
+        run_command(*control_command, "down", directory)
+
+
+@contextlib.contextmanager
 def start_system(system: str, peers_directory: Path,
                  seconds: int) -> Iterator[Callable[[Workload], Metrics]]:
     """Yields a function that measures a workload. It returns {} if the system cannot run it."""
@@ -109,19 +123,14 @@ def start_system(system: str, peers_directory: Path,
                         peers_directory / "shard_roofline.cpp", "-lisal")
             yield lambda workload: measure_bare_round(bare_binary, workload)
             return
-        binary, *up_arguments = system.partition("=")[2].split(",")
-        control_command = [binary, "cluster"] if binary else [f"{peers_directory}/{system}.sh"]
 
         def measure_workload(workload: Workload) -> Metrics:
             if binary and workload.library_arguments:
                 return measure_library(binary, directory, seconds, workload)
             return measure_mount(peers_directory, directory, seconds, workload)
 
-        try:
-            run_command(*control_command, "up", directory, *up_arguments)
+        with start_cluster(system, peers_directory, directory) as binary:
             yield measure_workload
-        finally:
-            run_command(*control_command, "down", directory)
 
 
 def format_cell(values: list[float]) -> str:
