@@ -113,8 +113,7 @@ class ClientTargetFactory final : public TargetFactory {
 
 Result<std::unique_ptr<TargetFactory>> create_client_target_factory(EventLoop& loop,
                                                                     const ClientConfig& config) {
-  QFS_ASSIGN_OR_RETURN(std::unique_ptr<Network> network,
-                       create_configured_network(loop, loop.get_network(), config));
+  QFS_ASSIGN_OR_RETURN(std::unique_ptr<Network> network, create_configured_network(loop, config));
   return std::make_unique<ClientTargetFactory>(loop, std::move(network), config);
 }
 

@@ -32,7 +32,7 @@ Result<void> connect_and_run(const std::string& config_path, Access access, bool
   }
   EventLoop loop;
   QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
-                       create_configured_network(loop, loop.get_network(), config));
+                       create_configured_network(loop, config));
   RpcClient rpc_client(loop, *network);
   ClusterView view;
   MapSubscriber subscriber(rpc_client, view, config.seeds);

@@ -6,8 +6,7 @@
 
 #include "client/client_options.h"
 #include "common/result.h"
-#include "io/network.h"
-#include "io/runtime.h"
+#include "io/event_loop.h"
 
 namespace quorumfs {
 
@@ -28,6 +27,8 @@ struct ConnectionConfig {
 struct ClientConfig : ConnectionConfig {
   // The node key, for administrative commands. Equals `key_file` unless it is configured.
   std::string admin_key_file;
+  // Threads that encrypt, send and receive large transfers. 0 leaves that to the event loop.
+  uint32_t network_thread_count = 4;
   ClientOptions options;
 };
 
@@ -36,8 +37,8 @@ Result<ClientConfig> load_client_config(const std::string& path);
 Result<ClientConfig> read_client_config(ConfigReader& reader);
 void read_connection_config(ConfigReader& reader, ConnectionConfig& config);
 
-// Reads the key file and returns an authenticating network over `transport`.
-Result<std::unique_ptr<Network>> create_configured_network(Runtime& runtime, Network& transport,
-                                                           const ConnectionConfig& config);
+// Reads the key file and returns an authenticating network over TCP.
+Result<std::unique_ptr<Network>> create_configured_network(EventLoop& loop,
+                                                           const ClientConfig& config);
 
 }  // namespace quorumfs

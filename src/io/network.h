@@ -56,6 +56,10 @@ class Network {
 
   // May take arbitrarily long; the caller cancels it at its deadline.
   virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address) = 0;
+  // For large transfers, whose stream may trade some latency for throughput.
+  virtual Task<Result<std::unique_ptr<Stream>>> connect_for_bulk(std::string address) {
+    return connect(std::move(address));
+  }
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                                    AcceptHandler handler) = 0;
 };

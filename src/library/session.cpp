@@ -50,7 +50,7 @@ std::shared_ptr<Session> Session::connect(const ClientConfig& config) {
 
 Session::Session(const ClientConfig& config)
     : process_id_(getpid()),
-      network_(get_value_or_throw(create_configured_network(loop_, loop_.get_network(), config))),
+      network_(get_value_or_throw(create_configured_network(loop_, config))),
       client_(std::make_unique<Client>(loop_, *network_, config.seeds, config.options)) {
   // The thread inherits the mask, which leaves signals to the application's threads.
   sigset_t all_signals;

@@ -27,8 +27,12 @@ struct PendingCall {
 // The connection to one address on one lane, and the calls that wait for it.
 class RpcClient::Channel {
  public:
-  Channel(Runtime& runtime, Network& network, std::string address)
-      : runtime_(runtime), network_(network), address_(std::move(address)), scope_(runtime) {}
+  Channel(Runtime& runtime, Network& network, std::string address, Lane lane)
+      : runtime_(runtime),
+        network_(network),
+        address_(std::move(address)),
+        lane_(lane),
+        scope_(runtime) {}
 
   Task<Result<Envelope<Buffer>>> exchange(OutgoingRequest& request) {
     const uint64_t request_id = ++last_request_id_;
@@ -90,8 +94,9 @@ class RpcClient::Channel {
   }
 
   Task<void> connect() {
-    auto stream = co_await run_with_deadline(network_.connect(address_),
-                                             runtime_.get_time() + kConnectTimeout);
+    auto stream = co_await run_with_deadline(
+        lane_ == Lane::kBulk ? network_.connect_for_bulk(address_) : network_.connect(address_),
+        runtime_.get_time() + kConnectTimeout);
     if (stream && *stream) co_return connection_->attach_stream(std::move(**stream));
     connection_->close(stream ? stream->error() : Error{ErrorCode::kNotSent, "connect timed out"});
   }
@@ -126,6 +131,7 @@ class RpcClient::Channel {
   Runtime& runtime_;
   Network& network_;
   std::string address_;
+  Lane lane_;
   std::unique_ptr<FrameConnection> connection_;
   Callback discard_connection_{[this] { connection_.reset(); }};
   absl::btree_map<uint64_t, PendingCall*> pending_calls_;
@@ -168,7 +174,7 @@ RpcClient::OutgoingRequest RpcClient::prepare_request(const Peer& peer, uint16_t
                                                       Buffer payload, Deadline deadline,
                                                       Lane lane) {
   std::shared_ptr<Channel>& channel = state_->channels[static_cast<int>(lane)][peer.address];
-  if (!channel) channel = std::make_shared<Channel>(runtime_, state_->network, peer.address);
+  if (!channel) channel = std::make_shared<Channel>(runtime_, state_->network, peer.address, lane);
   return {channel,
           peer.node_id,
           method_id,

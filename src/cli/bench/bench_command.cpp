@@ -118,7 +118,7 @@ Result<void> BenchCommand::run_with_config() {
   if (injects_faults()) config.key_file = config.admin_key_file;
   EventLoop loop;
   QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
-                       create_configured_network(loop, loop.get_network(), config));
+                       create_configured_network(loop, config));
   RpcClient rpc_client(loop, *network);
   ClusterView view;
   MapSubscriber subscriber(rpc_client, view, config.seeds);

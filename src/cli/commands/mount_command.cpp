@@ -91,7 +91,7 @@ class MountCommand final : public Command {
     retain_freed_buffers();
     EventLoop loop;
     QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
-                         create_configured_network(loop, loop.get_network(), config));
+                         create_configured_network(loop, config));
     QFS_ASSIGN_OR_RETURN(const std::shared_ptr<void> metrics_endpoint,
                          start_metrics_endpoint(loop.get_metrics(),
                                                 metrics_address_.value_or(config.metrics_address)));

@@ -29,7 +29,7 @@ Result<void> FileCommand::run() {
   QFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path_));
   EventLoop loop;
   QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
-                       create_configured_network(loop, loop.get_network(), config));
+                       create_configured_network(loop, config));
   Client client(loop, *network, config.seeds, config.options);
   return loop.run_task(connect_and_run(loop, client));
 }

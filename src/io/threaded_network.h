@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+
+#include "io/event_loop.h"
+
+namespace quorumfs {
+
+// Returns a network that runs on the given loop.
+using NetworkFactory = std::function<std::unique_ptr<Network>(EventLoop&)>;
+
+// Returns a network of `loop` that spreads the streams of connect_for_bulk() over `thread_count`
+// worker threads, each with its own loop and network, so that the encryption and system calls of
+// large transfers run in parallel. A thread starts with its first stream. All other streams stay on
+// `loop`, as do all streams if `thread_count` is 0. The result must outlive its streams.
+// See journal/large-transfers.md.
+std::unique_ptr<Network> create_threaded_network(EventLoop& loop, size_t thread_count,
+                                                 NetworkFactory create_network);
+
+}  // namespace quorumfs

@@ -1,0 +1,125 @@
+#include "io/threaded_network.h"
+
+#include "support/result_assertions.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kTimeout = 20s;
+
+// Collects the input of a stream.
+struct Endpoint final : Stream::Receiver {
+  explicit Endpoint(std::unique_ptr<Stream> new_stream) : stream(std::move(new_stream)) {}
+
+  void handle_bytes(std::string_view bytes) override { input += bytes; }
+  void handle_close(const Error&) override { is_closed = true; }
+  void send_text(std::string_view text) const { stream->send(std::array{Buffer::copy_from(text)}); }
+
+  std::string input;
+  bool is_closed = false;
+  std::unique_ptr<Stream> stream;
+};
+
+// Forwards to the TCP network of a loop.
+struct PlainNetwork final : Network {
+  explicit PlainNetwork(EventLoop& loop) : transport(loop.get_network()) {}
+
+  Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
+    return transport.connect(std::move(address));
+  }
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           AcceptHandler handler) override {
+    return transport.listen(address, std::move(handler));
+  }
+
+  Network& transport;
+};
+
+class ThreadedNetworkTest : public testing::Test {
+ protected:
+  Task<bool> poll_condition(std::function<bool()> condition) {
+    const Deadline deadline = loop.get_time() + kTimeout;
+    while (!condition() && loop.get_time() < deadline) co_await loop.sleep_for(1ms);
+    co_return condition();
+  }
+
+  bool wait_until(std::function<bool()> condition) {
+    return loop.run_task(poll_condition(std::move(condition)));
+  }
+
+  void connect_client() {
+    server.reset();
+    client.emplace(get_value(loop.run_task(network->connect_for_bulk(listener->get_address()))));
+    client->stream->start_receiving(*client);
+    ASSERT_TRUE(wait_until([&] { return server.has_value(); }));
+  }
+
+  std::string generate_text(size_t length) {
+    std::string text(length, 0);
+    for (char& byte : text) byte = static_cast<char>(loop.get_random());
+    return text;
+  }
+
+  EventLoop loop;
+  int network_count = 0;
+  std::unique_ptr<Network> network =
+      create_threaded_network(loop, 2, [this](EventLoop& network_loop) {
+        ++network_count;
+        return std::make_unique<PlainNetwork>(network_loop);
+      });
+  std::optional<Endpoint> client;
+  std::optional<Endpoint> server;
+  std::unique_ptr<Listener> listener =
+      get_value(network->listen("127.0.0.1:0", [this](std::unique_ptr<Stream> stream) {
+        server.emplace(std::move(stream));
+      }));
+};
+
+TEST_F(ThreadedNetworkTest, ThreadsStartOnDemandUpToTheLimit) {
+  EXPECT_EQ(network_count, 1);
+  for (int i = 0; i < 4; ++i) connect_client();
+  EXPECT_EQ(network_count, 3);
+}
+
+TEST_F(ThreadedNetworkTest, InputArrivesInOrderBeforeTheClose) {
+  connect_client();
+  const std::string text = generate_text(3'000'000);
+  server->send_text(text);
+  ASSERT_TRUE(wait_until([&] { return server->stream->get_queued_bytes() == 0; }));
+  server.reset();
+  ASSERT_TRUE(wait_until([&] { return client->is_closed; }));
+  EXPECT_TRUE(client->input == text);
+}
+
+TEST_F(ThreadedNetworkTest, QueuedBytesFallToZeroOnceThePeerReads) {
+  connect_client();
+  const std::string text = generate_text(1'000'000);
+  std::string expected_input;
+  for (int i = 0; i < 40; ++i) {
+    client->send_text(text);
+    expected_input += text;
+  }
+  loop.run_task(
+      poll_condition([&, end = loop.get_time() + 50ms] { return loop.get_time() > end; }));
+  EXPECT_GT(client->stream->get_queued_bytes(), 0);
+  server->stream->start_receiving(*server);
+  ASSERT_TRUE(wait_until([&] { return server->input.size() == expected_input.size(); }));
+  EXPECT_TRUE(server->input == expected_input);
+  EXPECT_TRUE(wait_until([&] { return client->stream->get_queued_bytes() == 0; }));
+}
+
+TEST_F(ThreadedNetworkTest, DestroyingAStreamWithUndeliveredInputClosesIt) {
+  connect_client();
+  server->stream->start_receiving(*server);
+  server->send_text(generate_text(1'000'000));
+  client.reset();
+  EXPECT_TRUE(wait_until([&] { return server->is_closed; }));
+}
+
+TEST_F(ThreadedNetworkTest, ConnectErrorReachesTheCaller) {
+  EXPECT_TRUE(
+      is_error(loop.run_task(network->connect_for_bulk("no port")), ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace quorumfs
