@@ -72,13 +72,13 @@ def run_workload(options: ClientOptions, interval: float) -> NoReturn:
     deadline = time.monotonic() + HANG_TIMEOUT_SECONDS
     for thread in threads:
         thread.join(max(0, deadline - time.monotonic()))
-    _exit_client(writer)
+    _exit_client(writer, 0)
 
 
 def run_audit(options: ClientOptions, age: float) -> NoReturn:
     file_system, writer, recorder = _connect_client(options)
-    audit_files(file_system, recorder, options.root, options.client_count, age)
-    _exit_client(writer)
+    is_readable = audit_files(file_system, recorder, options.root, options.client_count, age)
+    _exit_client(writer, 0 if is_readable else 1)
 
 
 def _connect_client(options: ClientOptions) -> tuple[FileSystem, HistoryWriter, Recorder]:
@@ -96,7 +96,7 @@ def _connect_client(options: ClientOptions) -> tuple[FileSystem, HistoryWriter, 
     return file_system, writer, recorder
 
 
-def _exit_client(writer: HistoryWriter) -> NoReturn:
+def _exit_client(writer: HistoryWriter, exit_status: int) -> NoReturn:
     """Exits without waiting for threads, which may have hung."""
     writer.write_record("exit")
-    os._exit(0)
+    os._exit(exit_status)

@@ -3,7 +3,6 @@
 Unlike `cluster up`, it gives each process its own group id and wall clock, for fault injection.
 """
 
-import contextlib
 import itertools
 import json
 import os
@@ -154,18 +153,15 @@ class Cluster:
             self._processes[f"node.{node}"].send_signal(signal_number)
 
     def start_client(self, client: int) -> None:
-        arguments = ["--client", client]
+        arguments: list[Any] = ["--client", client]
         if self.interfaces[client] == "mount":
             mount_point = self.directory / f"mnt{client}"
             mount_point.mkdir(exist_ok=True)
             command = [self._binary, "mount", "--foreground", mount_point]
             mount = self._start_process(f"mount.{client}", command, get_client_group(client))
             wait_until(mount_point.is_mount, f"mount {client}", timeout=30)
-            command = ["--mount", mount_point, "--mount-pid", mount.pid]
-            self._start_recorder(f"recorder.{client}", "record", [*arguments, *command], None)
-        else:
-            group = get_client_group(client)
-            self._start_recorder(f"recorder.{client}", "record", arguments, group)
+            arguments += ["--mount", mount_point, "--mount-pid", mount.pid]
+        self._start_recorder(f"recorder.{client}", "record", arguments, get_client_group(client))
 
     def kill_client(self, client: int) -> None:
         self._kill_processes([f"mount.{client}", f"recorder.{client}"])
@@ -251,6 +247,5 @@ class Cluster:
 
     def _detach_mount(self, client: int) -> None:
         if self.interfaces[client] == "mount":
-            with contextlib.suppress(subprocess.CalledProcessError):
-                command = ["fusermount3", "-uzq", str(self.directory / f"mnt{client}")]
-                subprocess.run(command, check=True)
+            # It fails harmlessly if the mount never started.
+            subprocess.run(["fusermount3", "-uzq", self.directory / f"mnt{client}"])

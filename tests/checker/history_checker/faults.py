@@ -1,6 +1,7 @@
 """Fault scenarios for a cluster on one machine. Each starts and ends with a healthy cluster."""
 
 import contextlib
+import os
 import random
 import shutil
 import signal
@@ -18,6 +19,7 @@ RECOVERY_SECONDS = 1.5
 # After packets were dropped, TCP's retransmission timer adds up to the length of the fault.
 NETWORK_RECOVERY_SECONDS = 6
 AUDIT_AGE_SECONDS = 60
+MAX_FLIPPED_BITS_PER_FILE = 30
 
 
 class FaultInjector:
@@ -235,10 +237,9 @@ class FaultInjector:
             directory = self._cluster.get_node_directory(node) / "storage"
             for path in [directory / "journal", *directory.glob("fragments/*/*")]:
                 with contextlib.suppress(FileNotFoundError), open(path, "r+b", 0) as file:
-                    size = file.seek(0, 2)
-                    # The journal's first pages hold its header, without which the disk is refused.
-                    for _ in range(min(size // 4096, 30)):
-                        offset = self._random.randrange(65536 * (path.name == "journal"), size)
+                    size = file.seek(0, os.SEEK_END)
+                    for _ in range(min(size // 4096, MAX_FLIPPED_BITS_PER_FILE)):
+                        offset = self._random.randrange(size)
                         file.seek(offset)
                         byte = int.from_bytes(file.read(1)) ^ 1 << self._random.randrange(8)
                         file.seek(offset)

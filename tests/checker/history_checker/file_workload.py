@@ -129,7 +129,7 @@ class RecordedFile:
         else:
             self._record("remove", lambda: file_system.unlink_file(new_path))
 
-    def audit_contents(self, deadline: float) -> None:
+    def audit_contents(self, deadline: float) -> Result:
         """Reads the whole file. A failure after the monotonic time `deadline` is UNREADABLE."""
         offset = 0
         while True:
@@ -146,6 +146,7 @@ class RecordedFile:
             elif result != Result.OK:
                 break
         self.close_file()
+        return result
 
     def _get_file(self) -> File:
         assert self._file, f"{self._path} is not open"
@@ -229,8 +230,8 @@ def run_private_log_thread(
 
 def audit_files(
     file_system: FileSystem, recorder: Recorder, root: str, client_count: int, age: float
-) -> None:
-    """Reads every file of the last `age` seconds, and looks up those that were deleted."""
+) -> bool:
+    """Reads every file of the last `age` seconds. Returns false if one is unreadable."""
     now = recorder.get_reference_time()
     deadline = time.monotonic() + AUDIT_TIMEOUT_SECONDS
     files = [
@@ -240,4 +241,5 @@ def audit_files(
         for suffix in ("", _PRIVATE_SUFFIX)
     ]
     with ThreadPoolExecutor(16) as executor:
-        list(executor.map(RecordedFile.audit_contents, files[::-1], itertools.repeat(deadline)))
+        results = executor.map(RecordedFile.audit_contents, files[::-1], itertools.repeat(deadline))
+        return Result.UNREADABLE not in list(results)

@@ -1,0 +1,86 @@
+# The history checker
+
+## Problem
+
+The simulation runs the production protocol code, but on a simulated disk and network, without the
+kernel's caches, and its model reads version numbers from the system under test. The promises also need
+a check from outside: real processes, only the public interfaces, and a model written from the
+documentation. The checker's author (a model, like the other authors) wrote it before reading the
+implementation, which was opened later to plant the bugs.
+
+## Decisions
+
+**One search, small objects.** Each rule could have had a checker of its own (monotonic reads, append
+prefixes, torn cells). A general linearizability search over a sequential file model covers all of them,
+and also their combinations with truncation, rename and delete. It is exponential in the concurrency, so
+the workload keeps objects small: a file is used for 2 s by 5 threads, and its path is never reused.
+Clients derive the paths from the reference time and need no coordinator. Direct rules remain only where
+they give a clearer message (`fencing`, `refused_visible`). A unit test compares the search with all
+permutations on 400 random histories.
+
+**Clocks.** A fixed bound on wall clock error would be tens of milliseconds, which hides most stale
+reads, and would break when a test steps the clock. Each recorder instead samples one reference
+monotonic clock 5 times a second, and each call is widened by the tightest nearby samples plus 0.1% of
+drift. An uncertain order is never a violation.
+
+**Stalls.** The development machine had load averages of 100 to 200 on 32 cores, and `status` measured
+round trips of 0.5 s on loopback. There "2 failed nodes" is not true, since every node is slow. The
+recorders log their own stalls, and failed writes beside 0.5 s of them are reported as excused: 9 and 36
+in the first two long runs. The evidence for the availability rules therefore comes from the separate
+machines, where none was excused.
+
+**Partitions on one machine.** All processes share one loopback address, so nftables cannot tell them
+apart by address. Each process gets its own group id, and connection tracking marks a connection with the
+group id of its opener. This gives one-way rules between any two processes.
+
+## What went wrong
+
+- The first model bounded an unknown write by the *end* of the client's next call. A hand-made history
+  showed that this allows the write to apply just after that call has read. The search now has an explicit
+  order constraint.
+- The search gave up after a million configurations on a valid history from the overloaded machine.
+  Three reductions were added together, so their separate gains are unknown: a read that returned a cell
+  fixes the offset of its append, cells that nobody read are all equal, and unknown renames that nobody
+  read are dropped. The whole history then took 1.8 s. Giving up counts as a violation.
+- **The first version missed the acknowledgement at 11.** No write fell inside the 3 s with 11 nodes.
+  Every thread mixed reads and writes, and a read blocks for 10 s when the cluster is down. The first run
+  on separate machines had the same weakness: 23 writes without a quorum, and 81 refusals in all. With an
+  append-only thread per client, the second run had 3,421 and 9,400, and the planted bug gave 805
+  `quorum` violations and 10 unreadable files on one machine.
+
+## Planted bugs
+
+| Bug | Checker | Simulation before, of 20 seeds | After |
+|---|---|---|---|
+| `required_shard_count` 11 | 4 `quorum` and 5 `unreadable` on separate machines | 0 | 15 |
+| Storage journal written through the page cache, no sync | 21 `unreadable` after one power loss on all nodes | 12 | not repeated |
+| No generation comparison | 4 `fencing`, 4 `linearizability` | 0 | 20 |
+| Extent queries without a read barrier | 20 `linearizability` | 20 | not repeated |
+
+The simulation missed two. It never asserted a refusal below the quorum, and it ended generations only
+by unlink, which removes the inode, so the generation number was never what fenced a writer. It now
+has a scenario with 11 nodes, and half of its deletes are recreations.
+
+## Findings in the system
+
+No run found a lost write, a wrong answer or a missed deadline. On the overloaded machine:
+
+- `gc run` failed twice with `overloaded` and no failed node, because it gave up after three attempts of a
+  background proposal. It now repeats a step until 30 s pass without progress.
+- `status` reported a lowest redundancy of 0 with no unavailable data, while leaders changed.
+- One `backfill wait` after two nodes were replaced took about 3 minutes for 48 MiB. The groups were
+  changing leaders every one or two seconds (terms above 140 after 5 minutes), and each new leader starts
+  its checks again.
+
+## The storage model test
+
+Its runs with injected corruption had been relaxed to accept any range that was ever sent, because a
+crash can undo the drop of a damaged block. That keeps the promises: a range has one value for ever, every
+read is compared, and a corrupt disk counts as a lost node. But it was weaker than necessary. A node that
+discarded everything after one flipped bit passed, and no mode checked that a deletion lasts.
+
+A drop can be undone only if it is not durable yet, or if its journal record is itself corrupt. The test
+now waits for a group commit after verifying, and has a mode that corrupts fragments only. That mode has
+the strict upper bound and the usage total, and may lose one block per flipped bit. With an intact journal,
+an acknowledged deletion must survive a crash. The relaxed bound remains for journal corruption. 600 seeds
+of each mode pass.
