@@ -1,75 +1,180 @@
 #include "io/event_loop.h"
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/signal_set.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <csignal>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <span>
+#include <system_error>
+
+#include "io/descriptor.h"
 #include "io/local_disk.h"
 #include "io/tcp_network.h"
 
 namespace quorumfs {
 namespace {
 
-namespace asio = boost::asio;
+constexpr int kMaxEventsPerIteration = 256;
+constexpr std::array kTerminationSignals{SIGINT, SIGTERM};
 
 uint64_t generate_seed() {
   std::random_device device;
   return uint64_t{device()} << 32 | device();
 }
 
-class DescriptorWatch : public std::enable_shared_from_this<DescriptorWatch> {
- public:
-  DescriptorWatch(asio::io_context& context, int descriptor, std::function<void()> handler)
-      : descriptor_(context, descriptor), handler_(std::move(handler)) {}
-  ~DescriptorWatch() { descriptor_.release(); }
+// These calls fail only if the process has run out of descriptors or kernel memory.
+int check_system_call(int return_value, const char* name) {
+  if (return_value < 0) throw std::system_error(errno, std::system_category(), name);
+  return return_value;
+}
 
-  void wait_for_input() {
-    descriptor_.async_wait(asio::posix::stream_descriptor::wait_read,
-                           [weak_self = weak_from_this()](boost::system::error_code error) {
-                             const auto self = weak_self.lock();
-                             if (!self || error) return;
-                             self->handler_();
-                             self->wait_for_input();
-                           });
-  }
+int create_event_descriptor() {
+  return check_system_call(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
+}
 
- private:
-  asio::posix::stream_descriptor descriptor_;
-  std::function<void()> handler_;
-};
+// Never closed, because a signal handler may run at any time.
+int get_signal_descriptor() {
+  static const int descriptor = create_event_descriptor();
+  return descriptor;
+}
+
+void record_signal(int) {
+  const int saved_errno = errno;
+  ::eventfd_write(get_signal_descriptor(), 1);
+  errno = saved_errno;
+}
 
 }  // namespace
 
 struct EventLoop::State {
-  asio::io_context context{1};
-  asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
-  asio::steady_timer timer{context};
+  Descriptor poller{check_system_call(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
+  std::array<epoll_event, kMaxEventsPerIteration> event_buffer;
+  std::span<epoll_event> undispatched_events;
+
+  // When run_due_work() has to run next, and when `timer` expires.
+  TimePoint wakeup_time = kNoDeadline;
   TimePoint timer_due_time = kNoDeadline;
-  bool is_wakeup_posted = false;
-  std::optional<asio::signal_set> signals;
+  Descriptor timer{
+      check_system_call(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")};
+  std::optional<DescriptorWatch> timer_watch;
+
+  std::atomic<bool> is_stop_requested = false;
+  std::mutex posted_functions_mutex;
+  std::vector<std::function<void()>> posted_functions;
+  Descriptor interrupter{create_event_descriptor()};
+  std::optional<DescriptorWatch> interrupter_watch;
+
+  std::optional<DescriptorWatch> signal_watch;
   std::unique_ptr<Network> network;
 };
 
+DescriptorWatch::DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler)
+    : loop_(loop), descriptor_(descriptor), handler_(std::move(handler)) {
+  update_registration(EPOLL_CTL_ADD, events);
+}
+
+DescriptorWatch::~DescriptorWatch() {
+  ::epoll_ctl(loop_.state_->poller.get_number(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  for (epoll_event& event : loop_.state_->undispatched_events) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
+}
+
+void DescriptorWatch::set_events(uint32_t events) { update_registration(EPOLL_CTL_MOD, events); }
+
+void DescriptorWatch::update_registration(int operation, uint32_t events) {
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  check_system_call(::epoll_ctl(loop_.state_->poller.get_number(), operation, descriptor_, &event),
+                    "epoll_ctl");
+}
+
 EventLoop::EventLoop() : Runtime(generate_seed()), state_(std::make_unique<State>()) {
+  // Edge-triggered, so that these descriptors need not be read.
+  state_->timer_watch.emplace(*this, state_->timer.get_number(), EPOLLIN | EPOLLET,
+                              [this](uint32_t) { state_->timer_due_time = kNoDeadline; });
+  state_->interrupter_watch.emplace(*this, state_->interrupter.get_number(), EPOLLIN | EPOLLET,
+                                    [this](uint32_t) { run_posted_functions(); });
   state_->network = create_tcp_network(*this);
 }
 
-EventLoop::~EventLoop() = default;
-
-void EventLoop::run() {
-  const CurrentGuard guard(*this);
-  state_->context.run();
-  state_->context.restart();
+EventLoop::~EventLoop() {
+  if (state_->signal_watch) {
+    for (const int signal_number : kTerminationSignals) std::signal(signal_number, SIG_DFL);
+  }
+  // These use `state_` while they are destroyed.
+  state_->network.reset();
+  state_->posted_functions.clear();
+  state_->signal_watch.reset();
+  state_->interrupter_watch.reset();
+  state_->timer_watch.reset();
 }
 
-void EventLoop::stop() { state_->context.stop(); }
+// Input is read before expired deadlines run, which matters after a pause.
+void EventLoop::run() {
+  const CurrentGuard guard(*this);
+  while (!state_->is_stop_requested.exchange(false)) {
+    const bool may_block = state_->wakeup_time > get_time();
+    if (may_block) arm_timer();
+    dispatch_events(may_block);
+    state_->wakeup_time = kNoDeadline;
+    run_due_work();
+  }
+}
+
+void EventLoop::dispatch_events(bool may_block) {
+  int event_count = -1;
+  // A wait is interrupted when the process continues after SIGSTOP.
+  for (int timeout_ms = may_block ? -1 : 0; event_count < 0; timeout_ms = 0) {
+    event_count = ::epoll_wait(state_->poller.get_number(), state_->event_buffer.data(),
+                               kMaxEventsPerIteration, timeout_ms);
+    QFS_CHECK(event_count >= 0 || errno == EINTR);
+  }
+  std::span<epoll_event>& events = state_->undispatched_events;
+  events = std::span(state_->event_buffer).first(event_count);
+  while (!events.empty()) {
+    const epoll_event event = events.front();
+    events = events.subspan(1);
+    if (auto* watch = static_cast<DescriptorWatch*>(event.data.ptr)) watch->handler_(event.events);
+  }
+}
+
+// The timer only ever moves earlier: most deadlines are cancelled, and rearming is a system call.
+void EventLoop::arm_timer() {
+  if (state_->wakeup_time >= state_->timer_due_time) return;
+  state_->timer_due_time = state_->wakeup_time;
+  const Duration due_time = state_->wakeup_time.time_since_epoch();
+  const itimerspec setting{.it_value = {due_time / 1s, (due_time % 1s).count()}};
+  QFS_CHECK(::timerfd_settime(state_->timer.get_number(), TFD_TIMER_ABSTIME, &setting, nullptr) ==
+            0);
+}
+
+void EventLoop::request_wakeup(TimePoint due_time) {
+  state_->wakeup_time = std::min(state_->wakeup_time, due_time);
+}
+
+void EventLoop::stop() {
+  state_->is_stop_requested = true;
+  ::eventfd_write(state_->interrupter.get_number(), 1);
+}
 
 void EventLoop::post(std::function<void()> function) {
-  asio::post(state_->context, std::move(function));
+  std::unique_lock lock(state_->posted_functions_mutex);
+  state_->posted_functions.push_back(std::move(function));
+  const bool is_first = state_->posted_functions.size() == 1;
+  const int interrupter = state_->interrupter.get_number();
+  lock.unlock();
+  if (is_first) ::eventfd_write(interrupter, 1);
+}
+
+void EventLoop::run_posted_functions() {
+  std::unique_lock lock(state_->posted_functions_mutex);
+  const auto functions = std::exchange(state_->posted_functions, {});
+  lock.unlock();
+  for (const auto& function : functions) function();
 }
 
 Task<void> EventLoop::stop_after(Task<void> task) {
@@ -84,48 +189,24 @@ Result<std::unique_ptr<Disk>> EventLoop::open_disk(const std::string& directory)
 }
 
 std::shared_ptr<void> EventLoop::watch_descriptor(int descriptor, std::function<void()> handler) {
-  auto watch = std::make_shared<DescriptorWatch>(state_->context, descriptor, std::move(handler));
-  watch->wait_for_input();
-  return watch;
+  return std::make_shared<DescriptorWatch>(*this, descriptor, EPOLLIN,
+                                           [handler = std::move(handler)](uint32_t) { handler(); });
 }
 
 void EventLoop::handle_termination_signals(std::function<void()> handler) {
-  if (!state_->signals) state_->signals.emplace(state_->context, SIGINT, SIGTERM);
-  state_->signals->async_wait(
-      [this, handler = std::move(handler)](boost::system::error_code error, int) {
-        if (error) return;
-        handle_termination_signals(handler);
-        handler();
-      });
+  state_->signal_watch.emplace(*this, get_signal_descriptor(), EPOLLIN,
+                               [handler = std::move(handler)](uint32_t) {
+                                 eventfd_t signal_count = 0;
+                                 ::eventfd_read(get_signal_descriptor(), &signal_count);
+                                 handler();
+                               });
+  for (const int signal_number : kTerminationSignals) std::signal(signal_number, record_signal);
 }
 
 TimePoint EventLoop::get_time() const { return std::chrono::steady_clock::now(); }
 
 int64_t EventLoop::get_wall_time_ns() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
-asio::io_context& EventLoop::get_io_context() { return state_->context; }
-
-void EventLoop::request_wakeup(TimePoint due_time) {
-  if (state_->is_wakeup_posted) return;
-  if (due_time == TimePoint::min() || due_time <= get_time()) {
-    state_->is_wakeup_posted = true;
-    asio::post(state_->context, [this] {
-      state_->is_wakeup_posted = false;
-      run_due_work();
-    });
-  } else if (due_time < state_->timer_due_time) {
-    // The timer only ever moves earlier: most deadlines are cancelled, and rearming is a system
-    // call. Input is read before expired deadlines run, which matters after a pause.
-    state_->timer_due_time = due_time;
-    state_->timer.expires_at(due_time);
-    state_->timer.async_wait([this](boost::system::error_code error) {
-      if (error) return;
-      state_->timer_due_time = kNoDeadline;
-      request_wakeup(TimePoint::min());
-    });
-  }
 }
 
 }  // namespace quorumfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -10,13 +11,34 @@
 #include "io/runtime.h"
 #include "io/task_scope.h"
 
-namespace boost::asio {
-class io_context;
-}
-
 namespace quorumfs {
 
-// The real Runtime. It must outlive everything that uses it. Only post() and stop() are
+class EventLoop;
+
+// Calls a handler in each iteration of the loop in which a descriptor has one of the requested
+// epoll events. Destroy it before the descriptor is closed.
+class DescriptorWatch {
+ public:
+  // Receives the events that occurred.
+  using Handler = std::function<void(uint32_t)>;
+
+  DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler);
+  DescriptorWatch(const DescriptorWatch&) = delete;
+  ~DescriptorWatch();
+
+  void set_events(uint32_t events);
+
+ private:
+  friend class EventLoop;
+
+  void update_registration(int operation, uint32_t events);
+
+  EventLoop& loop_;
+  int descriptor_;
+  Handler handler_;
+};
+
+// The real Runtime, on epoll. It must outlive everything that uses it. Only post() and stop() are
 // thread-safe.
 class EventLoop final : public Runtime {
  public:
@@ -52,17 +74,20 @@ class EventLoop final : public Runtime {
   // Calls `handler` whenever `descriptor` is readable, until the result is destroyed.
   [[nodiscard]] std::shared_ptr<void> watch_descriptor(int descriptor,
                                                        std::function<void()> handler);
-  // Calls `handler` on SIGINT or SIGTERM.
+  // Calls `handler` on SIGINT or SIGTERM. At most one loop of a process may do so at a time.
   void handle_termination_signals(std::function<void()> handler);
 
   TimePoint get_time() const override;
   int64_t get_wall_time_ns() const override;
-  boost::asio::io_context& get_io_context();
 
  private:
+  friend class DescriptorWatch;
   struct State;
 
   void request_wakeup(TimePoint due_time) override;
+  void dispatch_events(bool may_block);
+  void arm_timer();
+  void run_posted_functions();
   Task<void> stop_after(Task<void> task);
 
   std::unique_ptr<State> state_;
