@@ -1,0 +1,64 @@
+# Compaction: when to rewrite, and in what units
+
+Figures are from 18 local nodes on a shared 32-core machine with a load average of 40 to 360.
+
+## When
+
+Raw usage must settle within 1.5 times the live bytes, and coding alone takes 1.4. That leaves 7% for
+garbage. A fixed threshold of 5% copies 19 bytes per byte freed, often just before the rest of the
+segment is deleted anyway. A threshold of 50% settles at up to 2.8 times. So a segment waits in proportion
+to what its rewrite costs: 30 s times live bytes per garbage byte, since it last lost data. Neither fixed
+threshold was measured; the arithmetic ruled them out.
+
+| Run | Rewritten per byte written |
+|---|---|
+| `bench soak --rate 300`, 30 min, default settings; files expire after 30 s | 0.002 |
+| `bench night --rate 1000 --retention 25`, 40 s, with 10 s epochs and a 3 s delay, three runs | 0.29, 0.42, 0.37 |
+
+In the soak, with 173 client crashes, the largest raw usage per 3 minutes stayed between 1.6 and 2.4 GB from
+the second period on, while clients wrote 6.8 GB. Metadata stayed at 390 to 404 MB (mostly journals), and open
+files at 1,200 to 1,500. The nodes' memory had not levelled off: 1,085 MB in total after 3 minutes, 1,508
+after 18 and 1,627 after 30. Memtables and caches that are still filling would explain it; I did not confirm that.
+
+Write p99 with and without reclamation, alternately: 22, 42 and 82 ms against 13, 127 and 77 ms. The machine's
+load moved between 37 and 138 meanwhile, so this shows nothing and needs a quiet machine.
+
+## A full cluster
+
+The first version failed its own test. With 8 MiB nodes, one segment held everything, half of it was
+deleted, and its live half did not fit in the reserve. Freed segments were also deleted only after the whole
+pass. Punching holes would avoid the copy, but needs live ranges on the nodes and frees nothing in a stripe
+that is partly live. Instead a fragment is limited to 1% of a node's capacity, which changes nothing from
+10 GiB up, and each group is deleted before the next is copied. The limit for "small" segments had to
+follow, or every full segment of a tiny cluster would be merged for ever.
+
+## Tombstones
+
+A log of 1,191,636 appends of 100 bytes merged into 73 extents in 62 s, yet `inspect` took 0.33 to 0.38 s
+against 0.10 to 0.17 s for a file written in large blocks. I attributed this to the scan over the deleted
+extent keys, which runs on the event loop. With RocksDB's compaction on long runs of deletions, a log of 827,160
+appends gave 0.48, 0.21 and 0.19 s in succession, against 0.11 to 0.12 s. The rest is probably in the memtable.
+
+Merging costs the leader about 15 us of CPU per extent (perf, 108,000 extents). A swap is limited to 256
+extents so that it blocks commits only briefly. That would leave one extent per swap, so a last swap of the new
+mapping with itself joins them.
+
+## Stripe size
+
+Coding a batch blocks the leader's event loop, which favours small batches. Seconds for `get` of a 256 MiB file
+after 16,000 random overwrites of 8 KiB and `gc run`, against a fresh copy; medians of 7 alternating reads:
+
+| Batch | Merged | Fresh copy |
+|---|---|---|
+| 1 MiB | 0.91 | 0.61 |
+| 4 MiB | 0.87 | 0.91 |
+| 1 MiB, or 4 MiB for consecutive bytes of one file (chosen) | 0.88 | 0.88 |
+
+Reads of either file took about 0.6 or about 0.9 s at random, so the first row may be noise. The third
+option is safe under both readings.
+
+## Planted bugs
+
+Each of these made a simulation test fail: swapping at 12 shards, ignoring a partition that does not
+answer, and trusting the owner's watermark alone. The test for four losses after a swap missed the first at
+first, because the compactor's client delivered the late shards; it now cuts that node's power too.
