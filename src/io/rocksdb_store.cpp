@@ -35,6 +35,10 @@ rocksdb::Options create_options() {
   table.block_cache = block_cache;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
+  // A cache shard holds 4 MiB. The whole filter of a file with small keys is larger, so that every
+  // get would read it from the file again.
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
   table.pin_l0_filter_and_index_blocks_in_cache = true;
 
   rocksdb::Options options;
