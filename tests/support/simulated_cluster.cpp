@@ -75,6 +75,12 @@ std::vector<int> SimulatedCluster::get_leader_indexes() {
   return indexes;
 }
 
+double SimulatedCluster::sum_metric(const std::string& name) {
+  double total = 0;
+  for (int i = 0; i < get_node_count(); ++i) total += get_host(i).get_metrics().get_values()[name];
+  return total;
+}
+
 std::unique_ptr<Client> SimulatedCluster::create_client(const std::string& host_name,
                                                         ClientOptions options) {
   SimulatedHost& host = simulator_.get_host(host_name);

@@ -39,6 +39,9 @@ class SimulatedCluster {
   // Returns the nodes that believe that they lead a group.
   std::vector<int> get_leader_indexes();
 
+  // Includes the nodes that are stopped.
+  double sum_metric(const std::string& name);
+
   // Returns a client on the host `host_name`, not connected yet.
   std::unique_ptr<Client> create_client(const std::string& host_name, ClientOptions options = {});
   // Runs the simulation until the client has connected.

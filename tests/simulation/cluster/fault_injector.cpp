@@ -4,7 +4,9 @@
 
 #include <numeric>
 
+#include "common/checksum.h"
 #include "common/log.h"
+#include "replication/replica_storage.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -18,6 +20,7 @@ enum class TransientFault {
   kSlowNodes,
   kPacketLoss,
   kDiskErrors,
+  kStoreReadErrors,
   kClockJump,
   kClientCrash,
   kClientPause,
@@ -84,6 +87,9 @@ void FaultInjector::inject_transient_fault() {
         failed_disk_indexes_.push_back(index);
       }
       return;
+    case TransientFault::kStoreReadErrors:
+      for (const int index : draw_nodes(1 + draw_below(3))) fail_store_reads(index);
+      return;
     case TransientFault::kClockJump:
       for (SimulatedHost* host :
            {&cluster_.get_host(draw_nodes(1)[0]), &workload_.get_client_host(client_index)}) {
@@ -96,6 +102,16 @@ void FaultInjector::inject_transient_fault() {
       workload_.set_client_paused(client_index, true);
       paused_client_indexes_.push_back(client_index);
   }
+}
+
+// Like damaged blocks, the errors affect ranges of keys: a replica's records with the same tag.
+void FaultInjector::fail_store_reads(int index) {
+  const size_t prefix_length = get_data_prefix(0).size() + 1;
+  cluster_.get_host(index).get_disk().fail_store_reads(
+      "replication/store", [prefix_length, salt = draw_below(UINT32_MAX)](std::string_view key) {
+        return (compute_crc32c(key.substr(0, prefix_length)) + salt) % 5 == 0;
+      });
+  failed_disk_indexes_.push_back(index);
 }
 
 void FaultInjector::partition_network(bool is_one_way) {

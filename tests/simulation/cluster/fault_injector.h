@@ -27,6 +27,7 @@ class FaultInjector {
   uint64_t draw_below(uint64_t bound) { return simulator_.get_random_engine()() % bound; }
 
  private:
+  void fail_store_reads(int index);
   void partition_network(bool is_one_way);
 
   Simulator& simulator_;

@@ -3,78 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "common/stripe_geometry.h"
-#include "maintenance/operations/backfill_wait.h"
-#include "simulation/cluster/fault_injector.h"
-#include "simulation/cluster/workload.h"
-#include "support/result_assertions.h"
+#include "simulation/cluster/scenario.h"
 #include "support/seeds.h"
 
 namespace quorumfs {
 namespace {
-
-constexpr Duration kBackfillDeadline = 10min;
-
-// Epochs, reclamation and relocation run every few seconds, so that they overlap the faults.
-SimulatedCluster::Options get_cluster_options(uint64_t seed) {
-  SimulatedCluster::Options options;
-  options.node.controller.epoch_interval = 4s;
-  options.node.controller.dead_timeout = 8s;
-  options.node.maintenance.check_interval = 1s;
-  options.node.maintenance.relocation_delay = 5s;
-  options.node.maintenance.commit_grace_period = 2s;
-  options.node.maintenance.reclamation_interval = 1s;
-  options.node.maintenance.compaction_delay = 1s;
-  options.node.maintenance.sweep_period = 15s;
-  options.node.storage.checkpoint_interval = 2s;
-  options.node.storage.scrub_interval = 10s;
-  // Spills the inodes of most new files to other partitions.
-  if (seed % 2 == 0) options.node.metadata.spill_commit_rate = 1;
-  return options;
-}
-
-struct Scenario {
-  explicit Scenario(uint64_t seed)
-      : simulator(seed), cluster(simulator, get_cluster_options(seed)) {
-    simulator.get_network_options().latency = seed % 3 == 0 ? 700us : 100us;
-  }
-
-  void wait_until_backfilled() {
-    const std::unique_ptr<Client> client = cluster.connect_client("administrator");
-    GroupClient group_client(client->get_rpc_client(), client->get_cluster_view());
-    EXPECT_TRUE(
-        is_ok(simulator.run_task(simulator.get_host("administrator"),
-                                 wait_for_backfill(group_client, client->get_cluster_view(),
-                                                   simulator.get_time() + kBackfillDeadline))));
-  }
-
-  void run_transient_faults(int round_count) {
-    for (int round = 0; round < round_count; ++round) {
-      for (uint64_t count = 1 + faults.draw_below(3); count > 0; --count) {
-        faults.inject_transient_fault();
-        faults.run_for_random_time(4s);
-      }
-      faults.heal_cluster();
-      faults.run_for_random_time(3s);
-    }
-  }
-
-  // Without the writers, backfill must make every acknowledged write survive any four losses.
-  void verify_after_four_losses() {
-    workload.stop_clients();
-    wait_until_backfilled();
-    workload.verify_files();
-    // Restarted voters need a moment to count again.
-    simulator.run_for(5s);
-    for (const int index : faults.draw_nodes(4)) cluster.crash_node(index);
-    workload.verify_files();
-    EXPECT_GT(workload.get_statistics().acknowledged_write_count, 0);
-  }
-
-  Simulator simulator;
-  SimulatedCluster cluster;
-  Workload workload{simulator, cluster, {}};
-  FaultInjector faults{simulator, cluster, workload};
-};
 
 class ClusterSimulationTest : public testing::TestWithParam<uint64_t> {
  protected:
@@ -87,7 +20,7 @@ class ClusterSimulationTest : public testing::TestWithParam<uint64_t> {
       scenario.simulator.run_for(3s);
       scenario.faults.heal_cluster();
     }
-    scenario.verify_after_four_losses();
+    scenario.verify_final_state();
     return scenario.workload.get_statistics().write_error_counts;
   }
 
@@ -100,7 +33,7 @@ INSTANTIATE_TEST_SUITE_P(Seed, ClusterSimulationTest, testing::ValuesIn(get_test
 TEST_P(ClusterSimulationTest, TransientFaultsBreakNoPromise) {
   scenario.simulator.run_for(1s);
   scenario.run_transient_faults(4);
-  scenario.verify_after_four_losses();
+  scenario.verify_final_state();
 }
 
 TEST_P(ClusterSimulationTest, TwoDamagedDisksLoseNoAcknowledgedWrite) {
@@ -112,7 +45,7 @@ TEST_P(ClusterSimulationTest, TwoDamagedDisksLoseNoAcknowledgedWrite) {
   scenario.run_transient_faults(1);
   // A wiped node's replicas are replaced, and scrub finds the flipped bits.
   scenario.simulator.run_for(30s);
-  scenario.verify_after_four_losses();
+  scenario.verify_final_state();
 }
 
 TEST_P(ClusterSimulationTest, ElevenRunningNodesAcknowledgeNoWrite) {
@@ -127,7 +60,7 @@ TEST_P(ClusterSimulationTest, ElevenRunningNodesAcknowledgeNoWrite) {
   scenario.simulator.run_for(4s);
   EXPECT_LE(scenario.workload.get_statistics().last_acknowledged_start_time, crash_time);
   scenario.faults.heal_cluster();
-  scenario.verify_after_four_losses();
+  scenario.verify_final_state();
 }
 
 TEST_P(ClusterSimulationTest, TwoStoppedNodesFailNoWrite) {

@@ -60,6 +60,23 @@ void Workload::verify_files() {
   simulator_.run_task(simulator_.get_host("verifier"), verify_with_client(*client));
 }
 
+void Workload::write_files() {
+  ClientProcess process{.client = cluster_.connect_client("verifier")};
+  for (File& file : files_) {
+    simulator_.run_task(simulator_.get_host("verifier"), write_file(process, file));
+  }
+}
+
+void Workload::delete_files() {
+  const std::unique_ptr<Client> client = cluster_.connect_client("verifier");
+  for (File& file : files_) {
+    const Result<void> result =
+        simulator_.run_task(simulator_.get_host("verifier"),
+                            client->remove_file(file.directory_id, file.model.get_name()));
+    EXPECT_TRUE(result || has_error(result, ErrorCode::kNotFound)) << format_error(result.error());
+  }
+}
+
 Task<void> Workload::create_files(Client& client) {
   for (int i = 0; i < kDirectoryCount; ++i) {
     const auto directory = co_await client.create_directory(kRootInodeId, std::to_string(i));

@@ -136,11 +136,7 @@ proto::MaintenanceStatus MaintenanceFixture::get_status() {
 }
 
 double MaintenanceFixture::get_metric(const std::string& name) {
-  double total = 0;
-  for (int i = 0; i < cluster_->get_node_count(); ++i) {
-    total += cluster_->get_host(i).get_metrics().get_values()[name];
-  }
-  return total;
+  return cluster_->sum_metric(name);
 }
 
 uint64_t MaintenanceFixture::get_stored_bytes() {

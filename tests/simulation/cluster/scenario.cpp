@@ -1,0 +1,107 @@
+#include "simulation/cluster/scenario.h"
+
+#include "maintenance/operations/backfill_wait.h"
+#include "maintenance/operations/consistency_check.h"
+#include "maintenance/operations/reclamation_run.h"
+#include "support/result_assertions.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kBackfillTimeout = 10min;
+constexpr Duration kReclamationTimeout = 2min;
+
+}  // namespace
+
+SimulatedCluster::Options Scenario::get_cluster_options(uint64_t seed) {
+  SimulatedCluster::Options options;
+  options.node.controller.epoch_interval = 4s;
+  options.node.controller.dead_timeout = 8s;
+  options.node.maintenance.check_interval = 1s;
+  options.node.maintenance.relocation_delay = 5s;
+  options.node.maintenance.commit_grace_period = 2s;
+  options.node.maintenance.reclamation_interval = 1s;
+  options.node.maintenance.compaction_delay = 1s;
+  options.node.maintenance.sweep_period = 15s;
+  options.node.storage.checkpoint_interval = 2s;
+  options.node.storage.scrub_interval = 10s;
+  // Spills the inodes of most new files to other partitions.
+  if (seed % 2 == 0) options.node.metadata.spill_commit_rate = 1;
+  // Compaction gives old data 14 new shards, which would hide errors of backfill and repair.
+  options.node.maintenance.is_compaction_enabled = seed % 3 != 1;
+  return options;
+}
+
+Scenario::Scenario(uint64_t seed, SimulatedCluster::Options options)
+    : simulator(seed), cluster(simulator, std::move(options)) {
+  simulator.get_network_options().latency = seed % 3 == 0 ? 700us : 100us;
+}
+
+template <typename Operation>
+auto Scenario::run_operation(Operation operation) {
+  const std::unique_ptr<Client> client = cluster.connect_client("administrator");
+  GroupClient group_client(client->get_rpc_client(), client->get_cluster_view());
+  return simulator.run_task(
+      simulator.get_host("administrator"),
+      operation(client->get_rpc_client(), group_client, client->get_cluster_view()));
+}
+
+void Scenario::run_transient_faults(int round_count) {
+  for (int round = 0; round < round_count; ++round) {
+    for (uint64_t count = 1 + faults.draw_below(3); count > 0; --count) {
+      faults.inject_transient_fault();
+      faults.run_for_random_time(4s);
+    }
+    faults.heal_cluster();
+    faults.run_for_random_time(3s);
+  }
+}
+
+void Scenario::wait_until_backfilled() {
+  EXPECT_TRUE(is_ok(run_operation([&](RpcClient&, GroupClient& group_client, ClusterView& view) {
+    return wait_for_backfill(group_client, view, simulator.get_time() + kBackfillTimeout);
+  })));
+}
+
+void Scenario::verify_final_state() {
+  workload.stop_clients();
+  EXPECT_GT(workload.get_statistics().acknowledged_write_count, 0);
+  verify_after_four_losses();
+  verify_after_reclamation();
+  verify_that_no_fragment_leaks();
+}
+
+// Without the writers, backfill must make every acknowledged write survive any four losses.
+void Scenario::verify_after_four_losses() {
+  wait_until_backfilled();
+  workload.verify_files();
+  // Restarted voters need a moment to count again.
+  simulator.run_for(5s);
+  for (const int index : faults.draw_nodes(4)) cluster.crash_node(index);
+  workload.verify_files();
+  faults.heal_cluster();
+}
+
+void Scenario::verify_after_reclamation() {
+  EXPECT_TRUE(is_ok(run_operation([](RpcClient&, GroupClient& group_client, ClusterView& view) {
+    return run_reclamation(group_client, view);
+  })));
+  const ConsistencyReport report = get_value(
+      run_operation([](RpcClient& rpc_client, GroupClient& group_client, ClusterView& view) {
+        return check_consistency(rpc_client, group_client, view);
+      }));
+  for (const auto& [identity, problem] : report.problems) {
+    ADD_FAILURE() << problem.kind << ": " << problem.description;
+  }
+  workload.verify_files();
+}
+
+void Scenario::verify_that_no_fragment_leaks() {
+  workload.delete_files();
+  const auto count_fragments = [&] { return cluster.sum_metric("storage_fragments"); };
+  const Deadline deadline = simulator.get_time() + kReclamationTimeout;
+  while (count_fragments() > 0 && simulator.get_time() < deadline) simulator.run_for(1s);
+  EXPECT_EQ(count_fragments(), 0);
+}
+
+}  // namespace quorumfs
