@@ -16,7 +16,6 @@ RemoteSegmentDirectory::RemoteSegmentDirectory(Runtime& runtime, GroupClient& gr
     : runtime_(runtime),
       group_client_(group_client),
       cluster_view_(cluster_view),
-      owner_offset_(runtime.get_random_below(kMaxPartitionCount)),
       damage_reporter_(runtime, group_client) {}
 
 Task<Result<SegmentId>> RemoteSegmentDirectory::open_segment(SegmentNodes nodes, Epoch min_epoch,
@@ -37,8 +36,7 @@ Task<Result<SegmentId>> RemoteSegmentDirectory::open_segment(SegmentNodes nodes,
     attempt_finished.notify_all();
   };
   TaskScope attempts(runtime_);
-  // The segments of one client and epoch share an owner, so fewer leaders check each storage node.
-  const uint64_t first_partition = owner_offset_ + min_epoch;
+  const uint64_t first_partition = runtime_.get_random_below(partition_count);
   for (uint32_t i = 0; i < std::min(partition_count, kMaxOpenAttemptCount) && !result; ++i) {
     attempts.spawn(call_partition((first_partition + i) % partition_count));
     co_await attempt_finished.wait(

@@ -27,7 +27,6 @@ class RemoteSegmentDirectory final : public SegmentDirectory {
   Runtime& runtime_;
   GroupClient& group_client_;
   ClusterView& cluster_view_;
-  uint64_t owner_offset_;
   SegmentDamageReporter damage_reporter_;
 };
 

@@ -153,8 +153,8 @@ TEST(ScaleSimulationTest, LoadPerNodeStaysFlatAndColdStartRecovers) {
             1.5 * small.idle.storage.mean_sends_per_second);
   EXPECT_LT(large.busy.storage.mean_sends_per_second,
             1.5 * small.busy.storage.mean_sends_per_second);
-  EXPECT_LT(large.busy.storage.mean_connection_count,
-            1.5 * small.busy.storage.mean_connection_count);
+  // Each open segment costs a connection from its client and at most one from its owner.
+  EXPECT_LT(large.busy.storage.mean_connection_count, 2 * small.busy.storage.mean_connection_count);
   // A node's groups share messages only where they share peers, which all do in the small cluster.
   EXPECT_LT(large.busy.metadata.max_sends_per_second, 4 * small.busy.metadata.max_sends_per_second);
 }

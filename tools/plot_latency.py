@@ -1,0 +1,69 @@
+#!/usr/bin/env python3
+"""Plot the write latency and rate of a `quorumfs bench` JSON report, second by second, as SVG."""
+
+import argparse
+import json
+import math
+from html import escape
+from pathlib import Path
+
+WIDTH, LEFT, RIGHT = 960, 70, 945
+LATENCY_TOP, LATENCY_BOTTOM, RATE_TOP, RATE_BOTTOM = 45, 285, 315, 395
+MAX_LATENCY_MS = 2500
+SERIES = [("p50_us", "p50", "#2a9d5c"), ("p99_us", "p99", "#2f76d2"),
+          ("p999_us", "p99.9", "#b455c9"), ("max_us", "max", "#999999")]
+
+
+def draw_text(x: float, y: float, text: str, anchor: str = "end", color: str = "#333") -> str:
+    return (f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{color}">'
+            f"{escape(text)}</text>")
+
+
+def draw_line(points: list[tuple[float, float]], color: str) -> str:
+    coordinates = " ".join(f"{x:.1f},{y:.1f}" for x, y in points)
+    return f'<polyline points="{coordinates}" fill="none" stroke="{color}"/>'
+
+
+def get_latency_y(milliseconds: float) -> float:
+    fraction = math.log(max(milliseconds, 1)) / math.log(MAX_LATENCY_MS)
+    return LATENCY_BOTTOM - (LATENCY_BOTTOM - LATENCY_TOP) * min(fraction, 1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("report", type=Path, help="from bench --report or bench merge --json")
+    report = json.loads(parser.parse_args().report.read_text())
+    latencies = {second: interval["operations"]["write"]["latency"]
+                 for second, interval in enumerate(report["intervals"])
+                 if "write" in interval["operations"]}
+    last_second = max(latencies)
+    max_rate = max(latency["count"] for latency in latencies.values())
+
+    def get_x(second: float) -> float:
+        return LEFT + (RIGHT - LEFT) * second / last_second
+
+    def get_rate_y(rate: float) -> float:
+        return RATE_BOTTOM - (RATE_BOTTOM - RATE_TOP) * rate / int(max_rate)
+
+    ticks = [(get_latency_y(value), f"{value} ms") for value in (1, 10, 100, 1000, 2000)]
+    ticks += [(get_rate_y(rate), f"{rate:,}/s") for rate in (0, max_rate // 2, max_rate)]
+    shapes = [draw_line([(LEFT, y), (RIGHT, y)], "#ddd") + draw_text(LEFT - 4, y + 4, label)
+              for y, label in ticks]
+    for phase in report["phases"]:
+        x = get_x(phase["begin_second"])
+        shapes.append(draw_line([(x, 24), (x, RATE_BOTTOM)], "#bbb"))
+        shapes.append(draw_text(x + 3, 36, phase["name"], "start"))
+        shapes.append(draw_text(x, RATE_BOTTOM + 16, f"{phase['begin_second']} s", "middle"))
+    for index, (key, label, color) in enumerate(SERIES):
+        shapes.append(draw_line([(get_x(second), get_latency_y(latency[key] / 1000))
+                                 for second, latency in latencies.items()], color))
+        shapes.append(draw_text(LEFT + 50 * index, 14, label, "start", color))
+    shapes.append(draw_line([(get_x(second), get_rate_y(latency["count"]))
+                             for second, latency in latencies.items()], "#333"))
+    print(f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} 420" font-size="12" '
+          'font-family="sans-serif"><rect width="100%" height="100%" fill="#fff"/>',
+          *shapes, "</svg>", sep="\n")
+
+
+if __name__ == "__main__":
+    main()
