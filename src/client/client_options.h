@@ -23,6 +23,8 @@ struct ClientOptions {
   uint32_t max_pending_write_count = 16384;
   // Per sequentially read file. 0 disables read-ahead.
   uint64_t max_read_ahead_bytes = uint64_t{32} << 20;
+  // Threads that encrypt, send and receive large transfers. 0 leaves that to the event loop.
+  uint32_t network_thread_count = 4;
   // Defence: writes to a generation that is known to have ended fail without a request.
   bool remember_file_gone = true;
   // Defence: after a write missed its deadline, writes to the same target are refused at once
@@ -43,6 +45,7 @@ struct ClientOptions {
     visit("operation_timeout_ms", operation_timeout);
     visit("max_pending_write_count", max_pending_write_count);
     visit("max_read_ahead_bytes", max_read_ahead_bytes);
+    visit("network_thread_count", network_thread_count);
     visit("remember_file_gone", remember_file_gone);
     visit("refuse_unreachable_targets", refuse_unreachable_targets);
     visit("use_directory_leases", use_directory_leases);

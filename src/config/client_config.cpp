@@ -6,11 +6,6 @@
 #include "config/config_reader.h"
 
 namespace quorumfs {
-namespace {
-
-constexpr uint32_t kMaxNetworkThreadCount = 64;
-
-}  // namespace
 
 Result<ClientConfig> load_client_config(const std::string& path) {
   QFS_ASSIGN_OR_RETURN(ConfigReader reader, ConfigReader::open_file(path));
@@ -22,9 +17,6 @@ Result<ClientConfig> read_client_config(ConfigReader& reader) {
   read_connection_config(reader, config);
   config.admin_key_file = config.key_file;
   reader.read_path("admin_key_file", config.admin_key_file);
-  reader("network_thread_count", config.network_thread_count);
-  reader.require(config.network_thread_count <= kMaxNetworkThreadCount, "network_thread_count",
-                 fmt::format("expected at most {}", kMaxNetworkThreadCount));
   utsname system{};
   ::uname(&system);
   config.options.name = fmt::format("{}:{}", system.nodename, ::getpid());

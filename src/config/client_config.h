@@ -27,8 +27,6 @@ struct ConnectionConfig {
 struct ClientConfig : ConnectionConfig {
   // The node key, for administrative commands. Equals `key_file` unless it is configured.
   std::string admin_key_file;
-  // Threads that encrypt, send and receive large transfers. 0 leaves that to the event loop.
-  uint32_t network_thread_count = 4;
   ClientOptions options;
 };
 

@@ -3,12 +3,23 @@
 #include "rpc/secure_network.h"
 
 namespace quorumfs {
+namespace {
+
+constexpr uint32_t kMaxNetworkThreadCount = 64;
+
+}  // namespace
 
 Result<std::unique_ptr<Network>> create_configured_network(EventLoop& loop,
                                                            const ClientConfig& config) {
+  const uint32_t thread_count = config.options.network_thread_count;
+  if (thread_count > kMaxNetworkThreadCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "client.network_thread_count is {}, expected at most {}", thread_count,
+                      kMaxNetworkThreadCount);
+  }
   QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
   return create_threaded_network(
-      loop, config.network_thread_count, [key, encrypt = config.encrypt](EventLoop& network_loop) {
+      loop, thread_count, [key, encrypt = config.encrypt](EventLoop& network_loop) {
         return create_secure_network(network_loop, network_loop.get_network(), key, encrypt);
       });
 }
