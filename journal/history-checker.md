@@ -27,7 +27,8 @@ drift. An uncertain order is never a violation.
 round trips of 0.5 s on loopback. There "2 failed nodes" is not true, since every node is slow. The
 recorders log their own stalls, and failed writes beside 0.5 s of them are reported as excused: 9 and 36
 in the first two long runs. The evidence for the availability rules therefore comes from the separate
-machines, where none was excused.
+machines, where none was excused. A later run on one machine
+excused 315, all in one period of 30 s, when the host stalled for about half of the time.
 
 **Partitions on one machine.** All processes share one loopback address, so nftables cannot tell them
 apart by address. Each process gets its own group id, and connection tracking marks a connection with the
@@ -67,10 +68,13 @@ No run found a lost write, a wrong answer or a missed deadline. On the overloade
 
 - `gc run` failed twice with `overloaded` and no failed node, because it gave up after three attempts of a
   background proposal. It now repeats a step until 30 s pass without progress.
+- With that change, `gc run` did not end under load; it was stopped after 5 minutes. A compaction step that
+  failed at a watermark had made progress, and its repetition included the segments of the epochs that had
+  closed meanwhile. The step is now limited to the run's own epoch. The merge step has no such limit.
 - `status` reported a lowest redundancy of 0 with no unavailable data, while leaders changed.
 - One `backfill wait` after two nodes were replaced took about 3 minutes for 48 MiB. The groups were
-  changing leaders every one or two seconds (terms above 140 after 5 minutes), and each new leader starts
-  its checks again.
+  changing leaders every one or two seconds (terms above 140 after 5 minutes). That is the likely
+  cause, but it was not confirmed. The wait was never as slow on the separate machines.
 
 ## The storage model test
 

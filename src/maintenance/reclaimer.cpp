@@ -87,7 +87,8 @@ Task<void> Reclaimer::rewrite_periodically() {
     Scope scope = is_space_low() ? Scope::kAllSegments : Scope::kIdleSegments;
     if (!context_.options.is_compaction_enabled) scope = Scope::kRequiredOnly;
     ExtentRewriter rewriter(context_, data_path_, throttle);
-    log_failure("compaction", co_await compactor_.compact_segments(scope, rewriter));
+    log_failure("compaction",
+                co_await compactor_.compact_segments(scope, epochs_.get_closed_epoch(), rewriter));
     log_failure("a read for compaction", rewriter.get_read_result());
   }
 }
@@ -159,8 +160,9 @@ Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewrite
       while (monitor_.has_segments_to_seal() && context_.runtime.get_time() < deadline) {
         co_await context_.runtime.sleep_for(kPollInterval);
       }
+      // With the current epoch, a step that is repeated under load would never run out of segments.
       co_return co_await compactor_.compact_segments(SegmentCompactor::Scope::kAllSegments,
-                                                     rewriter);
+                                                     request.epoch(), rewriter);
     }
     case Request::STEP_DELETE_SEGMENTS: {
       QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());

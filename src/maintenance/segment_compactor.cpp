@@ -8,10 +8,11 @@ namespace {
 constexpr size_t kCandidatePageLength = 512;
 }  // namespace
 
-Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, ExtentRewriter& rewriter) {
+Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epoch,
+                                                      ExtentRewriter& rewriter) {
   // Compaction creates segments, which must not prolong the pass.
-  const SegmentId end_id =
-      make_segment_id(context_.get_partition_id(), epochs_.get_closed_epoch(), 0);
+  const SegmentId end_id = make_segment_id(context_.get_partition_id(),
+                                           std::min(end_epoch, epochs_.get_closed_epoch()), 0);
   for (SegmentId start_id = 0;;) {
     auto segment_ids = context_.table.list_compaction_candidates(start_id, kCandidatePageLength);
     std::erase_if(segment_ids, [&](SegmentId segment_id) { return segment_id >= end_id; });

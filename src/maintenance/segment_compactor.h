@@ -19,8 +19,8 @@ class SegmentCompactor {
                    const SegmentMonitor& monitor, SegmentMarker& marker)
       : context_(context), epochs_(epochs), monitor_(monitor), marker_(marker) {}
 
-  // Makes one pass over the candidates.
-  Task<Result<void>> compact_segments(Scope scope, ExtentRewriter& rewriter);
+  // Makes one pass over the candidates that are closed and were opened before `end_epoch`.
+  Task<Result<void>> compact_segments(Scope scope, Epoch end_epoch, ExtentRewriter& rewriter);
 
  private:
   // Also removes the segments that turned out not to be candidates from the index.

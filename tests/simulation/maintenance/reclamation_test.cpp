@@ -312,6 +312,39 @@ TEST_F(ReclamationTest, RunOutlastsAShortOutageOfAStorageNode) {
   EXPECT_TRUE(is_usage_near_live_bytes());
 }
 
+TEST_F(ReclamationTest, RepeatedCompactionStepIgnoresSegmentsOfLaterEpochs) {
+  shorten_reclamation_delays();
+  options_.node.maintenance.is_reclamation_enabled = false;
+  start_cluster(14);
+  const Epoch run_epoch = get_value(run_reclamation()).epoch;
+  write_sparse_segment();
+  const Epoch later_epoch = call_group(kControllerGroupId, kRaiseEpoch).epoch();
+  simulator_.run_for(15s);
+
+  const auto compact_segments = [&](Epoch epoch) {
+    proto::RunReclamationRequest request;
+    request.set_run_id(epoch + 1000);
+    request.set_epoch(epoch);
+    request.set_step(proto::RunReclamationRequest::STEP_COMPACT_SEGMENTS);
+    uint64_t rewritten_bytes = 0;
+    for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
+      proto::RunReclamationResponse response;
+      EXPECT_TRUE(wait_until(
+          [&] {
+            response = call_group(partition_id, kRunReclamation, request);
+            return response.is_complete();
+          },
+          60s));
+      EXPECT_FALSE(response.has_error());
+      rewritten_bytes += response.rewritten_bytes();
+    }
+    return rewritten_bytes;
+  };
+  EXPECT_EQ(compact_segments(run_epoch), 0);
+  EXPECT_GT(compact_segments(later_epoch), 0);
+  EXPECT_TRUE(are_files_intact());
+}
+
 TEST_F(ReclamationTest, NodeThatReturnsAfterTheDeletionLosesItsFragments) {
   shorten_reclamation_delays();
   start_cluster(15);
