@@ -13,10 +13,11 @@ constexpr Duration kHandOverPollInterval = 5ms;
 
 class GroupHost::State {
  public:
-  State(Runtime& runtime, Disk& disk, RpcClient& rpc_client, ClusterView& cluster_view,
-        NodeId node_id, ReplicationOptions options, StateMachineFactory state_machine_factory)
+  State(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcServer& rpc_server,
+        ClusterView& cluster_view, NodeId node_id, ReplicationOptions options,
+        StateMachineFactory state_machine_factory)
       : storage(runtime, disk, [this] { environment.runtime.schedule(stop_callback); }),
-        batcher(rpc_client, cluster_view, node_id),
+        batcher(rpc_client, rpc_server, cluster_view, node_id),
         environment{runtime, rpc_client, cluster_view, storage,
                     batcher, node_id,    options,      std::move(state_machine_factory)},
         replicas(environment),
@@ -37,7 +38,7 @@ class GroupHost::State {
   TaskScope tasks;
 
  private:
-  Task<Result<proto::Empty>> deliver_batch(proto::RaftBatch batch);
+  void deliver_batch(const proto::RaftBatch& batch);
   Task<Result<Envelope<proto::Empty>>> propose_forwarded_command(
       proto::ForwardProposalRequest request, RequestContext context);
   void balance_leaders();
@@ -45,12 +46,19 @@ class GroupHost::State {
 
   // The number of groups that each peer leads, as it last reported.
   absl::flat_hash_map<NodeId, uint32_t> leader_counts_;
+  std::shared_ptr<void> batch_subscription_;
 };
 
 void GroupHost::State::register_handlers(RpcServer& rpc_server) {
-  rpc_server.register_handler(kDeliverRaftBatch, [this](proto::RaftBatch batch, RequestContext) {
-    return deliver_batch(std::move(batch));
-  });
+  rpc_server.register_handler(
+      kDeliverRaftBatch,
+      [this](proto::RaftBatch batch, RequestContext context) -> Task<Result<proto::Empty>> {
+        batcher.record_inbound_connection(batch.sender_id(), context.connection_id);
+        deliver_batch(batch);
+        co_return proto::Empty();
+      });
+  batch_subscription_ = environment.rpc_client.subscribe_to_notifications(
+      kDeliverRaftBatch, [this](const proto::RaftBatch& batch) { deliver_batch(batch); });
   rpc_server.register_handler(kForwardProposal, [this](auto request, RequestContext context) {
     return propose_forwarded_command(std::move(request), std::move(context));
   });
@@ -77,14 +85,13 @@ void GroupHost::State::register_handlers(RpcServer& rpc_server) {
                               });
 }
 
-Task<Result<proto::Empty>> GroupHost::State::deliver_batch(proto::RaftBatch batch) {
+void GroupHost::State::deliver_batch(const proto::RaftBatch& batch) {
   if (environment.cluster_view.find_node(batch.sender_id()) != nullptr) {
     leader_counts_[batch.sender_id()] = batch.leader_count();
   }
   for (const proto::RaftMessage& message : batch.messages()) {
     replicas.deliver_message(batch.sender_id(), message);
   }
-  co_return proto::Empty();
 }
 
 Task<Result<Envelope<proto::Empty>>> GroupHost::State::propose_forwarded_command(
@@ -158,8 +165,8 @@ GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcSer
                      StateMachineFactory state_machine_factory)
     : rpc_client_(rpc_client),
       rpc_server_(rpc_server),
-      state_(std::make_unique<State>(runtime, disk, rpc_client, cluster_view, node_id, options,
-                                     std::move(state_machine_factory))) {
+      state_(std::make_unique<State>(runtime, disk, rpc_client, rpc_server, cluster_view, node_id,
+                                     options, std::move(state_machine_factory))) {
   state_->register_handlers(rpc_server);
   register_handler<StateMachine>(
       kReplaceVoter, Routing::kLeaderEvenIfSuspended,

@@ -8,8 +8,10 @@ namespace {
 constexpr size_t kMaxBatchEntryBytes = 1 << 20;
 }  // namespace
 
-MessageBatcher::MessageBatcher(RpcClient& rpc_client, ClusterView& cluster_view, NodeId node_id)
+MessageBatcher::MessageBatcher(RpcClient& rpc_client, RpcServer& rpc_server,
+                               ClusterView& cluster_view, NodeId node_id)
     : rpc_client_(rpc_client),
+      rpc_server_(rpc_server),
       cluster_view_(cluster_view),
       node_id_(node_id),
       batch_counter_(rpc_client.get_runtime().get_metrics().get_counter(
@@ -26,13 +28,24 @@ void MessageBatcher::send_message(NodeId destination, proto::RaftMessage message
   rpc_client_.get_runtime().schedule_when_idle(send_callback_);
 }
 
+void MessageBatcher::record_inbound_connection(NodeId sender_id, uint64_t connection_id) {
+  if (sender_id >= node_id_ || cluster_view_.find_node(sender_id) == nullptr) return;
+  uint64_t& newest_id = inbound_connection_ids_[sender_id];
+  newest_id = std::max(newest_id, connection_id);
+}
+
 void MessageBatcher::send_batch(NodeId destination, PendingBatch& pending) {
   const std::optional<Peer> peer = cluster_view_.find_peer(destination);
   if (!peer) return cluster_view_.request_refresh();
   pending.batch.set_sender_id(node_id_);
   pending.batch.set_leader_count(leader_count_);
-  rpc_client_.send(*peer, kDeliverRaftBatch, pending.batch);
   batch_counter_.Increment();
+  if (const auto inbound = inbound_connection_ids_.find(destination);
+      inbound != inbound_connection_ids_.end()) {
+    if (rpc_server_.send_notification(inbound->second, kDeliverRaftBatch, pending.batch)) return;
+    inbound_connection_ids_.erase(inbound);
+  }
+  rpc_client_.send(*peer, kDeliverRaftBatch, pending.batch);
 }
 
 void MessageBatcher::send_batches() {

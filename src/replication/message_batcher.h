@@ -1,20 +1,28 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "cluster/cluster_view.h"
 #include "proto/raft.pb.h"
 #include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
 
 namespace quorumfs {
 
 // Sends the Raft messages of all of a node's groups, with one request per destination and
 // iteration of the event loop. Messages for unreachable or unknown nodes are dropped.
+//
+// Two nodes use the connection that the one with the lower id opened, while it exists. TCP's
+// acknowledgements then travel with the replies, which halves the packets.
 class MessageBatcher {
  public:
-  MessageBatcher(RpcClient& rpc_client, ClusterView& cluster_view, NodeId node_id);
+  MessageBatcher(RpcClient& rpc_client, RpcServer& rpc_server, ClusterView& cluster_view,
+                 NodeId node_id);
 
   void send_message(NodeId destination, proto::RaftMessage message);
+  // Reports that a batch of `sender_id` arrived on an accepted connection.
+  void record_inbound_connection(NodeId sender_id, uint64_t connection_id);
 
   // The number of groups that this node leads. Every batch reports it.
   uint32_t get_leader_count() const { return leader_count_; }
@@ -30,10 +38,12 @@ class MessageBatcher {
   void send_batches();
 
   RpcClient& rpc_client_;
+  RpcServer& rpc_server_;
   ClusterView& cluster_view_;
   const NodeId node_id_;
   uint32_t leader_count_ = 0;
   absl::btree_map<NodeId, PendingBatch> pending_batches_;
+  absl::flat_hash_map<NodeId, uint64_t> inbound_connection_ids_;
   prometheus::Counter& batch_counter_;
   Callback send_callback_{[this] { send_batches(); }};
 };

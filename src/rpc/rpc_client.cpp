@@ -27,9 +27,11 @@ struct PendingCall {
 // The connection to one address on one lane, and the calls that wait for it.
 class RpcClient::Channel {
  public:
-  Channel(Runtime& runtime, Network& network, std::string address, Lane lane)
+  Channel(Runtime& runtime, Network& network, const NotificationHandlers& notification_handlers,
+          std::string address, Lane lane)
       : runtime_(runtime),
         network_(network),
+        notification_handlers_(notification_handlers),
         address_(std::move(address)),
         lane_(lane),
         scope_(runtime) {}
@@ -101,7 +103,14 @@ class RpcClient::Channel {
     connection_->close(stream ? stream->error() : Error{ErrorCode::kNotSent, "connect timed out"});
   }
 
+  void handle_notification(const Frame& frame) {
+    const auto found = notification_handlers_.find(frame.header.method_id);
+    if (found == notification_handlers_.end()) return;
+    if (const auto handler = found->second.lock()) (*handler)(frame.message);
+  }
+
   void handle_frame(Frame frame) {
+    if (frame.header.kind == FrameKind::kOneWayRequest) return handle_notification(frame);
     const auto found = pending_calls_.find(frame.header.request_id);
     if (found == pending_calls_.end()) return;
     PendingCall& call = *found->second;
@@ -130,6 +139,7 @@ class RpcClient::Channel {
 
   Runtime& runtime_;
   Network& network_;
+  const NotificationHandlers& notification_handlers_;
   std::string address_;
   Lane lane_;
   std::unique_ptr<FrameConnection> connection_;
@@ -157,6 +167,7 @@ struct RpcClient::State {
 
   Runtime& runtime;
   Network& network;
+  NotificationHandlers notification_handlers;
   // Indexed by Lane.
   std::array<absl::btree_map<std::string, std::shared_ptr<Channel>>, 2> channels;
   Callback idle_timer{[this] { close_idle_channels(); }};
@@ -174,7 +185,9 @@ RpcClient::OutgoingRequest RpcClient::prepare_request(const Peer& peer, uint16_t
                                                       Buffer payload, Deadline deadline,
                                                       Lane lane) {
   std::shared_ptr<Channel>& channel = state_->channels[static_cast<int>(lane)][peer.address];
-  if (!channel) channel = std::make_shared<Channel>(runtime_, state_->network, peer.address, lane);
+  if (!channel)
+    channel = std::make_shared<Channel>(runtime_, state_->network, state_->notification_handlers,
+                                        peer.address, lane);
   return {channel,
           peer.node_id,
           method_id,
@@ -184,6 +197,13 @@ RpcClient::OutgoingRequest RpcClient::prepare_request(const Peer& peer, uint16_t
 
 Task<Result<Envelope<Buffer>>> RpcClient::exchange(OutgoingRequest request) {
   co_return co_await request.channel->exchange(request);
+}
+
+std::shared_ptr<void> RpcClient::add_notification_handler(uint16_t method_id,
+                                                          NotificationHandler handler) {
+  auto subscription = std::make_shared<NotificationHandler>(std::move(handler));
+  state_->notification_handlers[method_id] = subscription;
+  return subscription;
 }
 
 bool RpcClient::send_one_way(OutgoingRequest request) {

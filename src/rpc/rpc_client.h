@@ -2,6 +2,8 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <functional>
+#include <map>
 #include <memory>
 
 #include "common/result.h"
@@ -54,11 +56,25 @@ class RpcClient {
         prepare_request(peer, method.id, request, std::move(payload), kNoDeadline, lane));
   }
 
+  // Calls handler(Request) for each RpcServer::send_notification() of `method` that arrives, until
+  // the result is destroyed. Malformed notifications and those without a handler are dropped.
+  template <typename Request, typename Response, typename Handler>
+  [[nodiscard]] std::shared_ptr<void> subscribe_to_notifications(Method<Request, Response> method,
+                                                                 Handler handler) {
+    return add_notification_handler(method.id, [handler](const Buffer& message) {
+      Request request;
+      if (request.ParseFromArray(message.data(), static_cast<int>(message.size())))
+        handler(request);
+    });
+  }
+
   Runtime& get_runtime() { return runtime_; }
 
  private:
   class Channel;
   struct State;
+  using NotificationHandler = std::function<void(const Buffer&)>;
+  using NotificationHandlers = std::map<uint16_t, std::weak_ptr<NotificationHandler>>;
   struct OutgoingRequest {
     std::shared_ptr<Channel> channel;
     NodeId node_id;
@@ -72,6 +88,7 @@ class RpcClient {
                                   Deadline deadline, Lane lane);
   static Task<Result<Envelope<Buffer>>> exchange(OutgoingRequest request);
   static bool send_one_way(OutgoingRequest request);
+  std::shared_ptr<void> add_notification_handler(uint16_t method_id, NotificationHandler handler);
 
   template <typename Response, typename Output>
   static Task<Result<Output>> parse_response(Task<Result<Envelope<Buffer>>> task) {

@@ -16,6 +16,7 @@ constexpr size_t kMaxRunningRequestBytes = 256 << 20;
 constexpr size_t kRequestOverheadBytes = 2048;
 // A peer that leaves this much unread is disconnected.
 constexpr size_t kMaxQueuedResponseBytes = 256 << 20;
+constexpr size_t kMaxQueuedNotificationBytes = 32 << 20;
 
 }  // namespace
 
@@ -81,7 +82,8 @@ struct RpcServer::State {
     const Access access = connections.at(connection_id)->get_stream()->get_peer_access();
     const Result<Registration*> registration = find_registration(frame.header, access);
     if (!registration) return respond(connection_id, frame.header, Failure(registration.error()));
-    RequestContext context{.payload = std::move(frame.payload), .access = access};
+    RequestContext context{
+        .payload = std::move(frame.payload), .access = access, .connection_id = connection_id};
     if (frame.header.timeout_ms != 0) {
       context.deadline = runtime.get_time() + frame.header.timeout_ms * 1ms;
     }
@@ -148,6 +150,19 @@ void RpcServer::stop() {
   state_->listener.reset();
   state_->scope.cancel_all();
   state_->connections.clear();
+}
+
+bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id,
+                                      std::string_view message) {
+  const auto found = state_->connections.find(connection_id);
+  if (found == state_->connections.end() || found->second->is_closed() ||
+      found->second->get_queued_bytes() > kMaxQueuedNotificationBytes ||
+      message.size() > kMaxMessageBytes) {
+    return false;
+  }
+  found->second->send_frame({.kind = FrameKind::kOneWayRequest, .method_id = method_id}, message,
+                            {});
+  return true;
 }
 
 void RpcServer::register_raw_handler(uint16_t method_id, const char* name, Access required_access,

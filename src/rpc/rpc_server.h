@@ -17,6 +17,8 @@ struct RequestContext {
   Deadline deadline = kNoDeadline;
   Buffer payload;
   Access access = Access::kNode;
+  // For send_notification(). A newer connection has a higher id.
+  uint64_t connection_id = 0;
 };
 
 // Runs one task per request, started in arrival order. Requests beyond a memory limit are refused
@@ -54,6 +56,14 @@ class RpcServer {
         });
   }
 
+  // Sends a one-way request back to the RpcClient at the other end of an accepted connection.
+  // Returns false if that connection has closed or its send queue is full.
+  template <typename Request, typename Response>
+  bool send_notification(uint64_t connection_id, Method<Request, Response> method,
+                         const Request& request) {
+    return send_raw_notification(connection_id, method.id, request.SerializeAsString());
+  }
+
  private:
   using RawTask = Task<Result<Envelope<std::string>>>;
   using RawHandler = std::function<RawTask(Buffer, RequestContext)>;
@@ -61,6 +71,7 @@ class RpcServer {
 
   void register_raw_handler(uint16_t method_id, const char* name, Access required_access,
                             RawHandler handler);
+  bool send_raw_notification(uint64_t connection_id, uint16_t method_id, std::string_view message);
 
   std::unique_ptr<State> state_;
 };

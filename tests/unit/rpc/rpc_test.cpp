@@ -187,6 +187,32 @@ TEST_F(SimulatedRpcTest, CallsSucceedAfterLongPartitionHeals) {
   EXPECT_TRUE(is_ok(call_echo()));
 }
 
+TEST_F(SimulatedRpcTest, NotificationReachesSubscriberWhileTheConnectionIsOpen) {
+  uint64_t connection_id = 0;
+  server.register_handler(kEchoForNodes, [&](proto::Extent request, RequestContext context) {
+    connection_id = context.connection_id;
+    return handle_echo(std::move(request), std::move(context));
+  });
+  std::vector<uint64_t> received_lengths;
+  auto subscription = client.subscribe_to_notifications(
+      kEcho, [&](const proto::Extent& extent) { received_lengths.push_back(extent.length()); });
+  const auto send_notification = [&](uint32_t length) {
+    proto::Extent extent;
+    extent.set_length(length);
+    const bool is_sent = server.send_notification(connection_id, kEcho, extent);
+    simulator.run_for(1s);
+    return is_sent;
+  };
+  client.send({"server:1"}, kEchoForNodes, {});
+  simulator.run_for(1s);
+  EXPECT_TRUE(send_notification(1));
+  subscription.reset();
+  EXPECT_TRUE(send_notification(2));
+  simulator.run_for(2min);
+  EXPECT_FALSE(send_notification(3));
+  EXPECT_THAT(received_lengths, testing::ElementsAre(1));
+}
+
 TEST_F(SimulatedRpcTest, IdleConnectionIsClosed) {
   ASSERT_TRUE(is_ok(call_echo()));
   EXPECT_EQ(server_host.get_metrics().get_values().at("rpc_connections"), 1);
