@@ -8,6 +8,7 @@ target_link_libraries(quorumfs PRIVATE quorumfs_bench quorumfs_fuse quorumfs_nod
 # Sanitizers bring their own allocator, and the libraries use the application's.
 if(NOT QUORUMFS_SANITIZERS)
   target_link_libraries(quorumfs PRIVATE ${mimalloc_library})
+  target_compile_definitions(quorumfs PRIVATE QUORUMFS_USES_MIMALLOC)
 endif()
 
 file(READ dashboard/index.html page)

@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <mimalloc.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -14,6 +15,16 @@ void raise_open_file_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// By default mimalloc returns freed memory to the kernel after 25 ms, so every checkpoint and
+// large transfer would fault its buffers in again. See journal/small-write-path.md.
+void retain_freed_memory() {
+#ifdef QUORUMFS_USES_MIMALLOC
+  constexpr long kDecommitDelayMs = 2000;
+  mi_option_set(mi_option_decommit_delay, kDecommitDelayMs);
+  mi_option_set(mi_option_segment_decommit_delay, kDecommitDelayMs);
+#endif
 }
 
 // Returns the parser of `definition`. A nested command's parent lists its children as description.
@@ -65,5 +76,6 @@ int run_program(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   quorumfs::raise_open_file_limit();
+  quorumfs::retain_freed_memory();
   return quorumfs::run_program(argument_count, arguments);
 }

@@ -1,7 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
-#include <malloc.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -21,13 +20,6 @@ namespace quorumfs {
 namespace {
 
 constexpr int kFuseUnavailableExitStatus = 3;
-
-// By default glibc returns the buffers of large reads and writes to the kernel, and faults them in
-// again for the next request. See journal/mount-round-trips.md.
-void retain_freed_buffers() {
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 128 << 20);
-}
 
 // Continues in a child process in a new session, and returns the descriptor on which that reports
 // readiness. The parent exits once it has, or else with the child's status.
@@ -88,7 +80,6 @@ class MountCommand final : public Command {
       QFS_ASSIGN_OR_RETURN(ready_descriptor_, fork_daemon());
     }
 
-    retain_freed_buffers();
     EventLoop loop;
     QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
                          create_configured_network(loop, config));
