@@ -52,6 +52,8 @@ WORKLOADS = {
     "size_1m": Workload("MB/s", "", "append --writers 32 --size 1048576", "8 4 1048576"),
     "sequential_1": Workload("MB/s", "sequential", bare_arguments="1 1 1048576"),
     "sequential_8": Workload("MB/s", "sequential --writers 8", bare_arguments="8 4 1048576"),
+    **{f"night_{rate}k": Workload("writes/s MB/s max_ms", "", f"night --rate {rate * 1000} "
+                                  "--clients 16 --threads 16") for rate in (20, 40, 80)},
 }
 
 
@@ -82,7 +84,9 @@ def measure_library(binary: str, directory: Path, seconds: int, workload: Worklo
     return {"writes/s": writes["latency"]["count"] / summary["duration_seconds"],
             "MB/s": writes["bytes"] / summary["duration_seconds"] / 1e6,
             "p50_ms": writes["latency"]["p50_us"] / 1000,
-            "p99_ms": writes["latency"]["p99_us"] / 1000, "errors": sum(writes["errors"].values()),
+            "p99_ms": writes["latency"]["p99_us"] / 1000,
+            "errors": sum(count for name, count in writes["errors"].items() if name != "file_gone"),
+            "max_ms": max(writes[key]["max_us"] for key in ("latency", "error_latency")) / 1000,
             "cpu_us": summary["server_cpu_us_per_write"],
             "client_cpu_us": summary["client_cpu_us_per_write"]}
 
