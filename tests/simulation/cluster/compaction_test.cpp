@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/stripe_geometry.h"
+#include "maintenance/operations/reclamation_run.h"
 #include "simulation/cluster/scenario.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
@@ -17,12 +18,27 @@ class CompactionSimulationTest : public testing::TestWithParam<uint64_t> {
   static constexpr int kSlowNodeCount = 2;
 
   CompactionSimulationTest() {
-    scenario.simulator.run_for(2s);
+    scenario.simulator.run_for(3s);
     scenario.workload.stop_clients();
     scenario.wait_until_backfilled();
     std::iota(storage_indexes.begin(), storage_indexes.end(), kVoterCount);
     std::ranges::shuffle(storage_indexes, scenario.simulator.get_random_engine());
-    set_disk_delay(3s);
+    set_disk_delay(1s);
+    tasks.spawn(reclaim_space());
+  }
+
+  Task<void> reclaim_space() {
+    std::ignore = co_await run_reclamation(group_client, client->get_cluster_view());
+  }
+
+  // Returns false if the reclamation ends before the nodes' counter `name` increases.
+  bool wait_for_counter_increase(const std::string& name) {
+    const double initial_value = scenario.cluster.sum_metric(name);
+    while (tasks.get_task_count() > 0) {
+      scenario.simulator.run_for(100ms);
+      if (scenario.cluster.sum_metric(name) > initial_value) return true;
+    }
+    return false;
   }
 
   // With separate roles, the groups keep their quorums when six storage nodes crash.
@@ -30,7 +46,7 @@ class CompactionSimulationTest : public testing::TestWithParam<uint64_t> {
     SimulatedCluster::Options options = Scenario::get_cluster_options(GetParam());
     options.metadata_node_count = kVoterCount;
     options.node_count = kVoterCount + kShardCount;
-    options.node.maintenance.is_compaction_enabled = true;
+    options.node.maintenance.is_compaction_enabled = false;
     return options;
   }
 
@@ -43,17 +59,23 @@ class CompactionSimulationTest : public testing::TestWithParam<uint64_t> {
   Scenario scenario{GetParam(), get_cluster_options()};
   // The slow nodes are first.
   std::array<int, kShardCount> storage_indexes{};
+  std::unique_ptr<Client> client = scenario.cluster.connect_client("administrator");
+  GroupClient group_client{client->get_rpc_client(), client->get_cluster_view()};
+  TaskScope tasks{client->get_runtime()};
 };
 
 INSTANTIATE_TEST_SUITE_P(Seed, CompactionSimulationTest, testing::ValuesIn(get_test_seeds(6)),
                          testing::PrintToStringParamName());
 
-TEST_P(CompactionSimulationTest, BackfilledDataSurvivesFourLossesAtAnyPointOfARewrite) {
-  scenario.faults.run_for_random_time(8s);
+TEST_P(CompactionSimulationTest, BackfilledDataSurvivesFourLossesAtTheTimeOfASwap) {
+  ASSERT_TRUE(wait_for_counter_increase("compaction_written_bytes_total"));
+  scenario.faults.run_for_random_time(200ms);
   // The slow nodes lose only the shards that they have not synced.
   for (int i = 0; i < kSlowNodeCount + kParityShardCount; ++i) {
     scenario.cluster.crash_node(storage_indexes[i]);
   }
+  // After an immediate restart, the rewriter would send the lost shards again.
+  scenario.simulator.run_for(1s);
   set_disk_delay(0s);
   for (int i = 0; i < kSlowNodeCount; ++i) {
     ASSERT_TRUE(is_ok(scenario.cluster.start_node(storage_indexes[i])));
@@ -62,12 +84,11 @@ TEST_P(CompactionSimulationTest, BackfilledDataSurvivesFourLossesAtAnyPointOfARe
 }
 
 TEST_P(CompactionSimulationTest, SwapUndoesNoWriteThatOverlappedTheRewrite) {
-  for (int round = 0; round < 3; ++round) {
-    scenario.faults.run_for_random_time(8s);
-    scenario.workload.write_files();
-    scenario.simulator.run_for(8s);
-    scenario.workload.verify_files();
-  }
+  ASSERT_TRUE(wait_for_counter_increase("client_fetched_bytes_total"));
+  do {
+    scenario.workload.write_random_files();
+  } while (wait_for_counter_increase("client_fetched_bytes_total"));
+  scenario.workload.verify_files();
 }
 
 }  // namespace

@@ -55,6 +55,16 @@ void FaultInjector::stop_nodes(int count) {
   }
 }
 
+void FaultInjector::stop_partition_majority() {
+  const PartitionId partition_id = draw_below(SimulatedCluster::Options().partition_count);
+  int remaining_count = kVoterCount / 2 + 1;
+  for (const int index : draw_nodes(cluster_.get_node_count())) {
+    if (!cluster_.find_node(index)->find_group_host()->find_replica(partition_id)) continue;
+    cluster_.crash_node(index);
+    if (--remaining_count == 0) return;
+  }
+}
+
 void FaultInjector::inject_transient_fault() {
   const auto fault = TransientFault(draw_below(static_cast<int>(TransientFault::kCount)));
   QFS_LOG_INFO("transient fault {}", static_cast<int>(fault));

@@ -17,6 +17,8 @@ class FaultInjector {
   std::vector<int> draw_nodes(int count);
   // Crashes or pauses `count` nodes, at once or shortly after each other.
   void stop_nodes(int count);
+  // Crashes five members of one partition. Requires that all nodes run.
+  void stop_partition_majority();
   // Injects one fault that destroys no synced data, with no limit on its extent.
   void inject_transient_fault();
   // Wipes, rolls back or corrupts the disks of `count` nodes.

@@ -63,6 +63,15 @@ TEST_P(ClusterSimulationTest, ElevenRunningNodesAcknowledgeNoWrite) {
   scenario.verify_final_state();
 }
 
+TEST_P(ClusterSimulationTest, LongOutageOfOnePartitionLosesNothing) {
+  // The other partitions then have closed segments, and mark them again during the outage.
+  scenario.simulator.run_for(10s);
+  scenario.faults.stop_partition_majority();
+  scenario.simulator.run_for(25s);
+  scenario.faults.heal_cluster();
+  scenario.verify_final_state();
+}
+
 TEST_P(ClusterSimulationTest, TwoStoppedNodesFailNoWrite) {
   EXPECT_THAT(run_with_stopped_nodes(2), testing::IsEmpty());
 }

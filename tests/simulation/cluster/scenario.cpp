@@ -22,7 +22,7 @@ SimulatedCluster::Options Scenario::get_cluster_options(uint64_t seed) {
   options.node.maintenance.commit_grace_period = 2s;
   options.node.maintenance.reclamation_interval = 1s;
   options.node.maintenance.compaction_delay = 1s;
-  options.node.maintenance.sweep_period = 15s;
+  options.node.maintenance.sweep_period = seed % 4 < 2 ? 1s : 15s;
   options.node.storage.checkpoint_interval = 2s;
   options.node.storage.scrub_interval = 10s;
   // Spills the inodes of most new files to other partitions.

@@ -60,9 +60,10 @@ void Workload::verify_files() {
   simulator_.run_task(simulator_.get_host("verifier"), verify_with_client(*client));
 }
 
-void Workload::write_files() {
+void Workload::write_random_files() {
   ClientProcess process{.client = cluster_.connect_client("verifier")};
   for (File& file : files_) {
+    if (simulator_.get_random_engine()() % 4 != 0) continue;
     simulator_.run_task(simulator_.get_host("verifier"), write_file(process, file));
   }
 }

@@ -38,8 +38,8 @@ class Workload {
   void stop_clients();
   // Reads everything through a new client. Every read must succeed.
   void verify_files();
-  // Writes once to every file, through a new client.
-  void write_files();
+  // Writes once to about a quarter of the files, through a new client.
+  void write_random_files();
   // Deletes every file that may have data, through a new client.
   void delete_files();
   const Statistics& get_statistics() const { return statistics_; }
