@@ -15,6 +15,9 @@ threshold was measured; the arithmetic ruled them out.
 | `bench soak --rate 300`, 30 min, default settings; files expire after 30 s | 0.002 |
 | `bench night --rate 1000 --retention 25`, 40 s, with 10 s epochs and a 3 s delay, three runs | 0.29, 0.42, 0.37 |
 
+With default settings, after 120 s of `bench soak --rate 600 --retention 60 --keep` that left 389 MB, raw usage
+was 3.3 times the live bytes until the epoch closed, 1.48 times after 6.5 idle minutes, and 1.41 after 8.
+
 In the soak, with 173 client crashes, the largest raw usage per 3 minutes stayed between 1.6 and 2.4 GB from
 the second period on, while clients wrote 6.8 GB. Metadata stayed at 390 to 404 MB (mostly journals), and open
 files at 1,200 to 1,500. The nodes' memory had not levelled off: 1,085 MB in total after 3 minutes, 1,508
@@ -56,6 +59,12 @@ after 16,000 random overwrites of 8 KiB and `gc run`, against a fresh copy; medi
 
 Reads of either file took about 0.6 or about 0.9 s at random, so the first row may be noise. The third
 option is safe under both readings.
+
+## `gc run` under load
+
+Repeating a failed step made the command endless with 6 s epochs: each attempt failed on a closed
+segment, and the next one included the segments that had closed since. A run now compacts only below its
+own epoch, and a batch whose segment closes is written again instead of failing the pass.
 
 ## Planted bugs
 

@@ -92,6 +92,16 @@ Task<Result<void>> ExtentRewriter::flush_batch() {
   items.clear();
   if (data.empty()) co_return Result<void>();
 
+  Result<void> result = co_await write_and_swap(kept_items, data);
+  // The epoch ended between the write and the swap. Bytes that were swapped are not swapped again.
+  if (has_error(result, ErrorCode::kSegmentClosed))
+    result = co_await write_and_swap(kept_items, data);
+  if (result) rewritten_bytes_ += data.size();
+  co_await throttle_(cost_bytes);
+  co_return result;
+}
+
+Task<Result<void>> ExtentRewriter::write_and_swap(std::vector<Item>& items, std::string_view data) {
   QFS_CO_ASSIGN_OR_RETURN(
       const std::vector<proto::Extent> stripes,
       co_await data_path_.write_data(data, context_.runtime.get_time() + kTransferTimeout,
@@ -99,7 +109,7 @@ Task<Result<void>> ExtentRewriter::flush_batch() {
   QFS_CHECK(stripes.size() == 1);
   written_bytes_counter_.Increment(static_cast<double>(data.size()));
 
-  const auto files = split_into_groups(kept_items, [](const Item& item) { return item.inode_id; });
+  const auto files = split_into_groups(items, [](const Item& item) { return item.inode_id; });
   std::vector<FileExtent> replacements;
   FileExtent next_replacement = FileExtent::from_proto(stripes.front());
   for (const std::span<Item> file : files) {
@@ -113,12 +123,8 @@ Task<Result<void>> ExtentRewriter::flush_batch() {
         const Result<void> swap_result = co_await swap_file(files[index], replacements[index]);
         if (!swap_result) result = swap_result;
       });
-  if (has_error(result, ErrorCode::kSegmentClosed)) {
-    // The unswapped extents stay where they are, and a later pass finds them again.
+  if (has_error(result, ErrorCode::kSegmentClosed))
     data_path_.abandon_segments(next_replacement.segment_id);
-  }
-  if (result) rewritten_bytes_ += data.size();
-  co_await throttle_(cost_bytes);
   co_return result;
 }
 
