@@ -20,7 +20,7 @@ struct Scenario {
 
   Simulator simulator;
   SimulatedCluster cluster;
-  Workload workload{simulator, cluster, {}};
+  Workload workload;
   FaultInjector faults{simulator, cluster, workload};
 
  private:

@@ -1,0 +1,1 @@
+add_quorumfs_test(overlapped_commit_simulation quorumfs_test_support)
