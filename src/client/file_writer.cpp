@@ -96,11 +96,6 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   for (CircuitBreaker* breaker : {&get_partition_breaker(write.handle), &storage_breaker_}) {
     if (breaker->is_open()) QFS_CO_RETURN_IF_ERROR(co_await breaker->admit_write());
   }
-  if (options_.data_path.use_overlapped_commit && write.data.size() <= kMaxStripeLength &&
-      !lock_manager_.has_locks(write.handle.inode_id)) {
-    Result<WriteResult> result = co_await execute_overlapped_write(write);
-    if (!has_error(result, ErrorCode::kAborted)) co_return result;
-  }
   while (true) {
     QFS_CO_ASSIGN_OR_RETURN(std::vector<proto::Extent> extents, co_await store_data(write));
     const SegmentId oldest_segment_id =
@@ -117,42 +112,10 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   }
 }
 
-// Errors: kAborted if the write was not applied and should be repeated with a sequential commit.
-Task<Result<WriteResult>> FileWriter::execute_overlapped_write(const Write& write) {
-  QFS_CO_RETURN_IF_ERROR(co_await session_.wait_until_settled(
-      get_inode_partition(write.handle.inode_id), write.data_deadline));
-  OverlappedCommit commit(runtime_, session_, confirmations_, make_commit(write),
-                          write.commit_deadline);
-  const auto extents = co_await store_data(write, &commit.get_observer());
+Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& write) {
   const TimePoint start_time = runtime_.get_time();
-  Result<proto::MutationResponse> response = co_await commit.finish_write(extents);
-  if (extents) {
-    record_outcome(get_partition_breaker(write.handle), response, start_time,
-                   write.commit_deadline);
-  }
-  if (response) co_return WriteResult{response->offset(), response->size(), response->version()};
-  if (extents && has_error(response, ErrorCode::kSegmentClosed)) {
-    data_path_.abandon_segments(extents->front().segment_id());
-    response.error().code = ErrorCode::kAborted;
-  }
-  co_return Failure(std::move(response.error()));
-}
-
-proto::CommitWrite FileWriter::make_commit(const Write& write) {
-  proto::CommitWrite commit;
-  commit.set_inode_id(write.handle.inode_id);
-  commit.set_generation(write.handle.generation);
-  commit.set_is_append(write.offset == kAppendOffset);
-  if (!commit.is_append()) commit.set_offset(write.offset);
-  commit.set_clears_set_id_bits(write.set_id_bits == SetIdBits::kClear);
-  return commit;
-}
-
-Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& write,
-                                                                StripeObserver* observer) {
-  const TimePoint start_time = runtime_.get_time();
-  Result<std::vector<proto::Extent>> extents = co_await data_path_.write_data(
-      write.data.get_view(), write.data_deadline, WriteMode::kQuorum, observer);
+  Result<std::vector<proto::Extent>> extents =
+      co_await data_path_.write_data(write.data.get_view(), write.data_deadline);
   record_outcome(storage_breaker_, extents, start_time, write.data_deadline);
   co_return extents;
 }
@@ -174,7 +137,12 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   }
 
   proto::MutationRequest request;
-  proto::CommitWrite& commit = *request.mutable_commit_write() = make_commit(write);
+  proto::CommitWrite& commit = *request.mutable_commit_write();
+  commit.set_inode_id(inode_id);
+  commit.set_generation(write.handle.generation);
+  commit.set_is_append(write.offset == kAppendOffset);
+  if (!commit.is_append()) commit.set_offset(write.offset);
+  commit.set_clears_set_id_bits(write.set_id_bits == SetIdBits::kClear);
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
 
   Result<proto::MutationResponse> response =

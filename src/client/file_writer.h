@@ -11,7 +11,6 @@
 #include "client/file_types.h"
 #include "client/lock_manager.h"
 #include "client/metadata_session.h"
-#include "client/overlapped_commit.h"
 
 namespace quorumfs {
 
@@ -40,10 +39,7 @@ class FileWriter {
   Result<void> validate_write(const Write& write) const;
   Result<void> check_file_exists(FileHandle handle) const;
   Task<Result<WriteResult>> execute_write(const Write& write);
-  Task<Result<std::vector<proto::Extent>>> store_data(const Write& write,
-                                                      StripeObserver* observer = nullptr);
-  Task<Result<WriteResult>> execute_overlapped_write(const Write& write);
-  static proto::CommitWrite make_commit(const Write& write);
+  Task<Result<std::vector<proto::Extent>>> store_data(const Write& write);
   Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents);
   CircuitBreaker& get_partition_breaker(FileHandle handle);
   template <typename T>
@@ -63,7 +59,6 @@ class FileWriter {
   std::deque<FileHandle> gone_handles_by_age_;
   CircuitBreaker storage_breaker_;
   std::map<PartitionId, CircuitBreaker> partition_breakers_;
-  ConfirmationQueue confirmations_{runtime_, session_};
 };
 
 }  // namespace quorumfs

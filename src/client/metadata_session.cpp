@@ -1,5 +1,7 @@
 #include "client/metadata_session.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace quorumfs {
 namespace {
 
@@ -65,35 +67,23 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
                                                                      proto::MutationRequest request,
                                                                      Deadline deadline,
                                                                      GroupCallOptions options) {
-  Sequence sequence(*this, partition_id);
+  PartitionState& partition = partitions_[partition_id];
+  const uint64_t sequence = next_sequence_++;
+  const Epoch epoch = cluster_view_.get_map()->epoch();
+  partition.unresolved_sequences.insert(sequence);
+  set_session_header(request, partition, sequence, epoch);
+
+  absl::Cleanup start_settlement = [&] {
+    partition.unsettled_epochs.emplace(sequence, epoch);
+    scope_.spawn(settle_sequence(partition_id, sequence));
+  };
   Result<proto::MutationResponse> result =
-      co_await sequence.send_request(std::move(request), deadline, options);
-  if (!has_error(result, ErrorCode::kOutcomeUnknown)) sequence.mark_resolved();
-  co_return result;
-}
-
-MetadataSession::Sequence::Sequence(MetadataSession& session, PartitionId partition_id)
-    : session_(session),
-      partition_id_(partition_id),
-      number_(session.next_sequence_++),
-      epoch_(session.cluster_view_.get_map()->epoch()) {
-  session_.partitions_[partition_id_].unresolved_sequences.insert(number_);
-}
-
-MetadataSession::Sequence::~Sequence() {
-  PartitionState& partition = session_.partitions_[partition_id_];
-  if (is_resolved_) {
-    partition.unresolved_sequences.erase(number_);
-    return;
+      co_await group_client_.call(partition_id, kMutate, std::move(request), deadline, options);
+  if (!has_error(result, ErrorCode::kOutcomeUnknown)) {
+    std::move(start_settlement).Cancel();
+    partition.unresolved_sequences.erase(sequence);
   }
-  partition.unsettled_epochs.emplace(number_, epoch_);
-  session_.scope_.spawn(session_.settle_sequence(partition_id_, number_));
-}
-
-Task<Result<proto::MutationResponse>> MetadataSession::Sequence::send_request(
-    proto::MutationRequest request, Deadline deadline, GroupCallOptions options) {
-  session_.set_session_header(request, session_.partitions_[partition_id_], number_, epoch_);
-  return session_.group_client_.call(partition_id_, kMutate, std::move(request), deadline, options);
+  co_return result;
 }
 
 void MetadataSession::set_session_header(proto::MutationRequest& request,

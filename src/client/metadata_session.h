@@ -22,29 +22,6 @@ bool is_transient_failure(const Result<T>& result) {
 // it, later requests to its partition wait. It must outlive its tasks.
 class MetadataSession {
  public:
-  // One sequence, which several requests may share. Unless it is marked as resolved, it is aborted
-  // in the background after its destruction.
-  class Sequence {
-   public:
-    Sequence(MetadataSession& session, PartitionId partition_id);
-    Sequence(const Sequence&) = delete;
-    ~Sequence();
-
-    // Sets the session header of `request`. Errors: those of GroupClient::call().
-    Task<Result<proto::MutationResponse>> send_request(proto::MutationRequest request,
-                                                       Deadline deadline,
-                                                       GroupCallOptions options = {});
-    void mark_resolved() { is_resolved_ = true; }
-    uint64_t get_number() const { return number_; }
-
-   private:
-    MetadataSession& session_;
-    const PartitionId partition_id_;
-    const uint64_t number_;
-    const Epoch epoch_;
-    bool is_resolved_ = false;
-  };
-
   MetadataSession(Runtime& runtime, GroupClient& group_client, ClusterView& cluster_view);
 
   // Sets the session header of `request`.

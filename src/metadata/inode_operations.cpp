@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "metadata/extended_attributes.h"
-#include "metadata/intent_operations.h"
 #include "metadata/methods.h"
 #include "metadata/reclamation_operations.h"
 
@@ -49,11 +48,6 @@ Result<proto::MutationResponse> commit_write(PartitionTables& tables,
   QFS_ASSIGN_OR_RETURN(proto::InodeRecord* const inode,
                        find_writable_file(tables, request.inode_id(), request.generation()));
   QFS_RETURN_IF_ERROR(check_segments_open(tables, request.extents()));
-  return apply_write(tables, inode, request, time_ns);
-}
-
-Result<proto::MutationResponse> apply_write(PartitionTables& tables, proto::InodeRecord* inode,
-                                            const proto::CommitWrite& request, int64_t time_ns) {
   proto::InodeAttributes& attributes = *inode->mutable_attributes();
   const uint64_t offset = request.is_append() ? attributes.size() : request.offset();
   uint64_t length = 0;
@@ -145,7 +139,6 @@ Result<proto::MutationResponse> set_file_lock(PartitionTables& tables,
 }
 
 void delete_inode(PartitionTables& tables, proto::InodeRecord& inode) {
-  abort_intent(tables, inode.attributes().inode_id());
   tables.extent_map.clear_range(inode, {0, UINT64_MAX});
   clear_file_hint(tables, inode);
   erase_extended_attributes(tables, inode);

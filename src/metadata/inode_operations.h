@@ -6,9 +6,6 @@
 
 namespace quorumfs {
 
-// commit_write() without the checks of the generation and the segments. `inode` is not null.
-Result<proto::MutationResponse> apply_write(PartitionTables& tables, proto::InodeRecord* inode,
-                                            const proto::CommitWrite& request, int64_t time_ns);
 Result<proto::MutationResponse> commit_write(PartitionTables& tables,
                                              const proto::CommitWrite& request, int64_t time_ns);
 Result<proto::MutationResponse> allocate_range(PartitionTables& tables,

@@ -21,7 +21,6 @@ inline constexpr char kGarbageTag = 'G';
 inline constexpr char kSegmentHintTag = 'H';
 inline constexpr char kInodeTag = 'I';
 inline constexpr char kFileLocksTag = 'L';
-inline constexpr char kIntentTag = 'N';
 inline constexpr char kLockHolderTag = 'O';
 inline constexpr char kHeaderTag = 'P';
 inline constexpr char kReferenceTag = 'R';

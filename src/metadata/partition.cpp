@@ -7,7 +7,6 @@
 
 #include "metadata/extended_attributes.h"
 #include "metadata/inode_operations.h"
-#include "metadata/intent_operations.h"
 #include "metadata/reclamation_operations.h"
 
 namespace quorumfs {
@@ -53,9 +52,7 @@ std::string Partition::apply_command(std::string_view command, const ApplyContex
 
   has_unflushed_changes_ = true;
   tables.extents.set_log_index(context.log_index);
-  const uint64_t intent_change_count = tables.intents.get_change_count();
   std::string result = apply_partition_command(parsed);
-  if (tables.intents.get_change_count() != intent_change_count) intents_changed_.notify_all();
   tables.trim_caches();
   if (tables.get_statistics().garbage_range_count() > 0) has_garbage_.notify_all();
   return result;
@@ -72,7 +69,6 @@ void Partition::handle_snapshot_installed() {
   segment_table_.handle_snapshot_installed();
   transaction_progressed_.notify_all();
   file_locks_changed_.notify_all();
-  intents_changed_.notify_all();
 }
 
 std::string Partition::apply_partition_command(const Command& command) {
@@ -93,17 +89,12 @@ std::string Partition::apply_partition_command(const Command& command) {
       tables.extent_map.collect_garbage(tables.inodes, kGarbageBatchLength);
       return encode_empty_success();
     case Command::kRaiseCommitWatermark:
-      // The segment of an intent stays open, because its write may be acknowledged already (G1).
       tables.get_statistics().set_commit_watermark(
-          std::max(get_commit_watermark(),
-                   std::min(command.raise_commit_watermark(), tables.intents.get_lowest_epoch())));
+          std::max(get_commit_watermark(), command.raise_commit_watermark()));
       return encode_success(tables.get_statistics());
     case Command::kFenceEpoch:
       fence_earlier_epochs(tables.header, command.fence_epoch());
       segment_table_.raise_epoch(command.fence_epoch());
-      return encode_empty_success();
-    case Command::kSettleIntent:
-      settle_intent(tables, command.settle_intent());
       return encode_empty_success();
     case Command::kSwapExtents:
       return encode_result(swap_extents(tables, command.swap_extents()));
@@ -135,7 +126,6 @@ std::string Partition::apply_transaction_command(const Command& command) {
 
 std::string Partition::apply_mutation(const Command& command) {
   const Request& request = command.mutation();
-  confirm_intents(state_->tables, request);
   const Result<std::string*> reserved = state_->tables.sessions.reserve_result(request.session());
   if (!reserved) return encode_failure(reserved.error());
   std::string& result = **reserved;
@@ -143,12 +133,8 @@ std::string Partition::apply_mutation(const Command& command) {
     state_->coordinator.abort_mutation(request.session());
     transaction_progressed_.notify_all();
   }
-  if (!result.empty()) return resolve_own_intent(state_->tables, request, result);
+  if (!result.empty()) return result;
   if (needs_transaction(request)) return begin_transaction(command);
-  if (const Result<void> admitted = check_intent_admission(state_->tables, request); !admitted) {
-    state_->tables.sessions.erase_result(request.session());
-    return encode_failure(admitted.error());
-  }
   return result = encode_result(apply_inode_mutation(request, command.time_ns()));
 }
 
@@ -181,7 +167,6 @@ Result<proto::MutationResponse> Partition::apply_inode_mutation(const Request& r
   switch (request.operation_case()) {
     case Request::kCommitWrite:
       ++applied_commit_count_;
-      if (request.commit_write().is_intent()) return add_intent(tables, request, time_ns);
       return commit_write(tables, request.commit_write(), time_ns);
     case Request::kSetAttributes:
       return set_attributes(tables, request.set_attributes(), time_ns);

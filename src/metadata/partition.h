@@ -41,8 +41,6 @@ class Partition final : public StateMachine {
   WaitQueue& get_file_lock_queue() { return file_locks_changed_; }
   // Notified while dead extents await removal.
   WaitQueue& get_garbage_queue() { return has_garbage_; }
-  // Notified when an intent is added or resolved.
-  WaitQueue& get_intent_queue() { return intents_changed_; }
 
  private:
   struct State {
@@ -69,7 +67,6 @@ class Partition final : public StateMachine {
   WaitQueue transaction_progressed_;
   WaitQueue file_locks_changed_;
   WaitQueue has_garbage_;
-  WaitQueue intents_changed_;
 };
 
 }  // namespace quorumfs

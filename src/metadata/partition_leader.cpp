@@ -3,7 +3,6 @@
 #include "common/log.h"
 #include "io/task_scope.h"
 #include "metadata/inode_operations.h"
-#include "metadata/intent_settlement.h"
 #include "metadata/proposal.h"
 
 namespace quorumfs {
@@ -35,7 +34,6 @@ Task<void> PartitionLeader::run_background_work() {
   tasks.spawn(transaction_driver_.drive_transactions());
   tasks.spawn(spill_policy_.track_load());
   tasks.spawn(collect_garbage());
-  tasks.spawn(settle_intents(context_, replica_, partition_));
   tasks.spawn(expire_file_locks());
   while (true) {
     co_await runtime_.sleep_for(kExpiryInterval);

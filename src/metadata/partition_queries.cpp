@@ -27,8 +27,6 @@ Result<InodeId> find_parent_id(const PartitionTables& tables, InodeId directory_
 
 void add_local_attributes(const PartitionTables& tables, proto::DirectoryEntry& entry) {
   if (get_inode_partition(entry.inode_id()) != tables.partition_id) return;
-  // The client then sends GetAttributesRequest, which waits for the intent.
-  if (tables.intents.find_intent(entry.inode_id()) != nullptr) return;
   proto::InodeRecord buffer;
   if (const proto::InodeRecord* inode = tables.inodes.find_inode(entry.inode_id(), buffer)) {
     *entry.mutable_attributes() = export_attributes(*inode);

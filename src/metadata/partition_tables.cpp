@@ -47,7 +47,6 @@ void PartitionTables::trim_caches() {
 void PartitionTables::flush_caches() {
   sessions.flush_cache();
   inodes.flush_cache();
-  intents.flush_to_store();
   store.put_record(keys::FixedKey(keys::kHeaderTag), header);
 }
 

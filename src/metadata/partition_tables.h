@@ -3,7 +3,6 @@
 #include "metadata/extent_map.h"
 #include "metadata/file_lock_table.h"
 #include "metadata/inode_table.h"
-#include "metadata/intent_table.h"
 #include "metadata/key_lock_table.h"
 #include "metadata/session_table.h"
 
@@ -30,7 +29,6 @@ struct PartitionTables {
   ExtentMap extent_map;
   FileLockTable file_locks;
   KeyLockTable key_locks;
-  IntentTable intents{store};
   // No retained file has a lower key. Scans start here, to skip the keys of deleted ones.
   std::string retained_files_begin = keys::get_tag_begin(keys::kRetainedFileTag);
 };

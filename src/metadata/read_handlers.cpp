@@ -36,42 +36,6 @@ Task<Result<void>> wait_for_locked_keys(Runtime& runtime, Partition& partition, 
   co_return {};
 }
 
-// Waits for the intents that `inode_ids` have now. A later intent was not acknowledged before the
-// read began. Errors: kUnavailable.
-Task<Result<void>> wait_for_intents(Runtime& runtime, Partition& partition,
-                                    std::vector<InodeId> inode_ids, Deadline deadline) {
-  deadline = std::min(deadline, runtime.get_time() + kMaxWaitTime);
-  std::vector<IntentId> intent_ids;
-  for (const InodeId inode_id : inode_ids) {
-    if (const proto::WriteIntent* intent = partition.get_tables().intents.find_intent(inode_id)) {
-      intent_ids.push_back(get_intent_id(*intent));
-    }
-  }
-  for (const IntentId& intent_id : intent_ids) {
-    while (partition.get_tables().intents.find_intent(intent_id) != nullptr) {
-      if (!co_await partition.get_intent_queue().wait(deadline)) {
-        co_return make_error(ErrorCode::kUnavailable, "inode_id={} has an unresolved write intent",
-                             intent_id.inode_id);
-      }
-    }
-  }
-  co_return {};
-}
-
-Task<Result<proto::ReadExtentsResponse>> handle_read_extents(ServiceContext& context,
-                                                             Replica& replica, Partition& partition,
-                                                             proto::ReadExtentsRequest request,
-                                                             Deadline deadline) {
-  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
-  if (!partition.get_tables().intents.is_empty()) {
-    std::vector<InodeId> inode_ids;
-    for (const proto::ExtentQuery& query : request.queries()) inode_ids.push_back(query.inode_id());
-    QFS_CO_RETURN_IF_ERROR(
-        co_await wait_for_intents(context.runtime, partition, std::move(inode_ids), deadline));
-  }
-  co_return read_extents(partition.get_tables(), request, TimeSlice(context.runtime));
-}
-
 bool is_empty(const proto::ReadDirectoryResponse& page) { return page.entries().empty(); }
 bool is_empty(const proto::ScanInodesResponse& page) { return page.inodes().empty(); }
 
@@ -123,11 +87,6 @@ Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
     ServiceContext& context, Replica& replica, Partition& partition,
     proto::GetAttributesRequest request, Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
-  if (!partition.get_tables().intents.is_empty()) {
-    std::vector<InodeId> inode_ids(request.inode_ids().begin(), request.inode_ids().end());
-    QFS_CO_RETURN_IF_ERROR(
-        co_await wait_for_intents(context.runtime, partition, std::move(inode_ids), deadline));
-  }
   const PartitionTables& tables = partition.get_tables();
   QFS_CO_ASSIGN_OR_RETURN(proto::GetAttributesResponse response, get_attributes(tables, request));
   for (const proto::InodeAttributes& attributes : response.attributes()) {
@@ -233,7 +192,7 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
   register_handler(group_host, context, kScanInodes, kAnyReplica, &handle_scan_inodes);
   register_handler(group_host, context, kTestFileLock, kAnyReplica, &handle_test_file_lock);
   register_handler(group_host, context, kRenewLocks, Routing::kLeader, &handle_renew_locks);
-  register_handler(group_host, context, kReadExtents, kAnyReplica, &handle_read_extents);
+  register_query(group_host, kReadExtents, &read_extents);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);
   register_query(group_host, kListHints, &list_hints);

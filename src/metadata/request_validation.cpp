@@ -60,9 +60,6 @@ Result<void> validate_commit(const proto::CommitWrite& request) {
   if (length == 0 || length > kMaxWriteLength) {
     return make_argument_error("a write has {} bytes, expected 1 to {}", length, kMaxWriteLength);
   }
-  if (request.is_intent() && request.extents_size() != 1) {
-    return make_argument_error("an intent has {} extents, expected 1", request.extents_size());
-  }
   if (request.generation() == 0) return make_argument_error("a write needs a generation");
   return {};
 }
@@ -157,8 +154,6 @@ Result<void> validate_mutation(const proto::MutationRequest& request, PartitionI
         session.client_id(), session.sequence(), session.lowest_unresolved_sequence());
   }
   QFS_RETURN_IF_ERROR(validate_operation(request, partition_count));
-  QFS_RETURN_IF_ERROR(
-      validate_list_length("confirmations", request.confirmations_size(), kMaxPageLength));
   if (!request.has_abort_mutation() && get_mutation_partition(request) != partition_id) {
     return make_argument_error("a mutation for partition {} was sent to partition {}",
                                get_mutation_partition(request), partition_id);

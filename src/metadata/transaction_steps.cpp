@@ -1,7 +1,6 @@
 #include "metadata/transaction_steps.h"
 
 #include "metadata/inode_operations.h"
-#include "metadata/intent_operations.h"
 #include "metadata/methods.h"
 #include "metadata/transaction_plan.h"
 
@@ -84,10 +83,6 @@ Result<void> prepare_step(PartitionTables& tables, Step& step) {
   if (step.kind() == Step::ADD_LINK)
     QFS_RETURN_IF_ERROR(check_may_add_link(inode, step.inode_id()));
   QFS_RETURN_IF_ERROR(check_readable(inode, step.inode_id(), 0));
-  // The removal of the last link does not depend on the outcome of an intent.
-  if (step.kind() != Step::DROP_LINK || inode->attributes().link_count() > 1) {
-    QFS_RETURN_IF_ERROR(check_no_intent(tables, step.inode_id()));
-  }
   if (step.kind() == Step::DROP_LINK && is_directory(*inode)) {
     QFS_RETURN_IF_ERROR(check_directory_empty(tables, *inode, step));
   }

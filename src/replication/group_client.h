@@ -67,7 +67,6 @@ class GroupClient {
 
   // Returns 0 if no response has named the leader yet.
   NodeId get_presumed_leader(GroupId group_id) const;
-  RpcClient& get_rpc_client() { return rpc_client_; }
 
  private:
   class Call;

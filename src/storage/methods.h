@@ -5,8 +5,8 @@
 
 namespace quorumfs {
 
-inline constexpr Method<proto::WriteShardRequest, proto::WriteShardResponse> kWriteShard{
-    200, "write_shard", Access::kClient};
+inline constexpr Method<proto::WriteShardRequest, proto::Empty> kWriteShard{200, "write_shard",
+                                                                            Access::kClient};
 inline constexpr Method<proto::ReadFragmentRequest, proto::Empty> kReadFragment{
     201, "read_fragment", Access::kClient};
 inline constexpr Method<proto::GetDurableRangesRequest, proto::GetDurableRangesResponse>

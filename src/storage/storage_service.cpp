@@ -154,8 +154,8 @@ class DiskStorageService final : public StorageService {
     server.register_handler(method, std::bind_front(handler, this));
   }
 
-  Task<Result<proto::WriteShardResponse>> handle_write(proto::WriteShardRequest request,
-                                                       RequestContext context) {
+  Task<Result<proto::Empty>> handle_write(proto::WriteShardRequest request,
+                                          RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
     const size_t length = context.payload.size();
     if (request.offset() > kMaxFragmentLength - length) {
@@ -169,9 +169,7 @@ class DiskStorageService final : public StorageService {
                     : disks_.write_bytes(key, request.offset(), std::move(context.payload),
                                          space_class, context.deadline));
     if (length > 0) (result ? write_counter_ : failed_write_counter_).Increment();
-    proto::WriteShardResponse response;
-    if (request.requests_fence_token()) response.set_fence_token(fence_token_);
-    co_return result.map([&] { return response; });
+    co_return result.map([] { return proto::Empty(); });
   }
 
   Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request,
@@ -201,7 +199,6 @@ class DiskStorageService final : public StorageService {
   Task<Result<proto::GetDurableRangesResponse>> handle_get_durable_ranges(
       proto::GetDurableRangesRequest request, RequestContext) {
     QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKey> keys, parse_keys(request.fragments()));
-    if (request.is_fence()) fence_token_ += 2;
     proto::GetDurableRangesResponse response;
     size_t range_count = 0;
     for (const auto& batch : split_into_batches(keys, kLookupBatchSize)) {
@@ -294,8 +291,6 @@ class DiskStorageService final : public StorageService {
   ClusterView& view_;
   StorageOptions options_;
   uint64_t first_incarnation_;
-  // Odd, and so never 0.
-  uint64_t fence_token_ = first_incarnation_;
   uint32_t disk_count_ = 0;
   DamageHandler damage_handler_ = [](SegmentId) {};
   DiskSet disks_;

@@ -27,8 +27,8 @@ struct DataPath::Components {
     return {lane, context.options.use_write_quorum ? kWriteQuorum : kShardCount};
   }
 
-  Task<Result<proto::Extent>> write_stripe(std::string_view data, Deadline deadline, WriteMode mode,
-                                           StripeObserver* observer = nullptr);
+  Task<Result<proto::Extent>> write_stripe(std::string_view data, Deadline deadline,
+                                           WriteMode mode);
 
   DataPathContext context;
   const uint64_t placement_seed = context.runtime.get_random();
@@ -57,8 +57,7 @@ struct DataPath::Components {
 };
 
 Task<Result<proto::Extent>> DataPath::Components::write_stripe(std::string_view data,
-                                                               Deadline deadline, WriteMode mode,
-                                                               StripeObserver* observer) {
+                                                               Deadline deadline, WriteMode mode) {
   const bool is_small = mode == WriteMode::kQuorum && data.size() < kLargeTransferBytes;
   Semaphore& buffer_bytes = is_small ? small_buffer_bytes : large_buffer_bytes;
   const auto permit = co_await buffer_bytes.acquire(get_stripe_cost(data.size()), deadline);
@@ -69,7 +68,7 @@ Task<Result<proto::Extent>> DataPath::Components::write_stripe(std::string_view 
   }
   StripeWriter& quorum_writer = is_small ? small_writer : large_writer;
   co_return co_await (mode == WriteMode::kCompaction ? compaction_writer : quorum_writer)
-      .write_stripe(data, deadline, observer);
+      .write_stripe(data, deadline);
 }
 
 DataPath::DataPath(Runtime& runtime, RpcClient& rpc_client, ClusterView& cluster_view,
@@ -82,8 +81,7 @@ DataPath::~DataPath() = default;
 void DataPath::prepare_for_writes() { components_->small_writer.get_pool().prepare_for_writes(); }
 
 Task<Result<std::vector<proto::Extent>>> DataPath::write_data(std::string_view data,
-                                                              Deadline deadline, WriteMode mode,
-                                                              StripeObserver* observer) {
+                                                              Deadline deadline, WriteMode mode) {
   Runtime& runtime = components_->context.runtime;
   if (data.size() > kMaxWriteLength) {
     co_return make_error(ErrorCode::kTooLarge, "a write of {} bytes exceeds the limit of {}",
@@ -99,8 +97,7 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(std::string_view d
   const size_t stripe_count = (data.size() + kMaxStripeLength - 1) / kMaxStripeLength;
   std::vector<proto::Extent> extents(stripe_count);
   if (stripe_count == 1) {
-    QFS_CO_ASSIGN_OR_RETURN(extents[0],
-                            co_await components_->write_stripe(data, deadline, mode, observer));
+    QFS_CO_ASSIGN_OR_RETURN(extents[0], co_await components_->write_stripe(data, deadline, mode));
     co_return extents;
   }
 

@@ -6,7 +6,6 @@
 
 #include "client/data/data_path_options.h"
 #include "client/data/segment_directory.h"
-#include "client/data/stripe_observer.h"
 #include "cluster/cluster_view.h"
 #include "proto/common.pb.h"
 #include "rpc/rpc_client.h"
@@ -40,8 +39,7 @@ class DataPath {
   // bytes until the caller commits the extents, so every error is definite.
   // Errors: kUnavailable, kOverloaded, kNoSpace, kTooLarge.
   Task<Result<std::vector<proto::Extent>>> write_data(std::string_view data, Deadline deadline,
-                                                      WriteMode mode = WriteMode::kQuorum,
-                                                      StripeObserver* observer = nullptr);
+                                                      WriteMode mode = WriteMode::kQuorum);
 
   // Call after kSegmentClosed for a commit into `segment_id`. Later writes use only segments of
   // a higher epoch.

@@ -18,10 +18,6 @@ struct DataPathOptions {
   bool use_hedged_reads = true;
   // Delays or refuses writes when the backfill of this client's missed shards falls behind.
   bool use_write_admission = true;
-  // Replicates the commit of a one-stripe write while its shards are in flight, which saves one
-  // round. Off because a file can be unreadable after its writer crashed while other nodes are
-  // down. Turn it on only to measure it. See journal/overlapped-commit.md.
-  bool use_overlapped_commit = false;
 
   // Stripes of one iteration of the event loop share one request per node, up to this size.
   uint64_t max_coalesced_shard_bytes = 128 << 10;
@@ -42,7 +38,6 @@ struct DataPathOptions {
     visit("use_hedged_writes", use_hedged_writes);
     visit("use_hedged_reads", use_hedged_reads);
     visit("use_write_admission", use_write_admission);
-    visit("use_overlapped_commit", use_overlapped_commit);
     visit("max_coalesced_shard_bytes", max_coalesced_shard_bytes);
     visit("use_coalesced_reads", use_coalesced_reads);
     visit("segment_bytes", segment_bytes);

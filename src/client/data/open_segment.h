@@ -38,8 +38,6 @@ struct OpenSegment {
   uint64_t next_fragment_offset = 0;
   // The transfer that ends at `next_fragment_offset`.
   std::weak_ptr<StripeTransfer> last_transfer;
-  // The last fence token in a response of each member, or 0.
-  std::array<uint64_t, kShardCount> fence_tokens{};
   // Set once nothing more may be appended.
   bool is_retired = false;
 

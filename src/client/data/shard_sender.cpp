@@ -65,7 +65,6 @@ std::shared_ptr<StripeTransfer> ShardSender::start_transfer(std::shared_ptr<Open
   auto transfer = std::make_shared<StripeTransfer>();
   transfer->write_class = write_class;
   transfer->fragment_offset = segment->next_fragment_offset;
-  transfer->initial_fence_tokens = segment->fence_tokens;
   segment->last_transfer = transfer;
   transfer->segment = std::move(segment);
   tasks_.spawn(run_transfer(transfer));
@@ -128,7 +127,6 @@ Task<void> ShardSender::send_shard(StripeTransfer& transfer, int shard_index, Bu
   request.set_shard_index(shard_index);
   request.set_offset(transfer.fragment_offset);
   request.set_may_use_reserve(write_class.may_use_reserve);
-  request.set_requests_fence_token(context_.options.use_overlapped_commit);
   const Deadline deadline = transfer.start_time + kShardTimeout;
 
   Result<void> result = check_destination(node, write_class);
@@ -137,10 +135,6 @@ Task<void> ShardSender::send_shard(StripeTransfer& transfer, int shard_index, Bu
         node.peer, kWriteShard, request, shard, deadline, write_class.lane);
     if (response) {
       health_.record_response(node, write_class.lane);
-      const uint64_t token = response->message.fence_token();
-      transfer.segment->fence_tokens[shard_index] = token;
-      transfer.unfenced_shards[shard_index] =
-          token != 0 && token == transfer.initial_fence_tokens[shard_index];
       break;
     }
     const ErrorCode code = response.error().code;

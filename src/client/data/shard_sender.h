@@ -25,9 +25,6 @@ struct StripeTransfer {
   // The members are distinct nodes, and each answers for its own shard index only (D2).
   ShardSet durable_shards;
   ShardSet failed_shards;
-  // The durable shards whose node was neither fenced nor restarted since the transfer started.
-  ShardSet unfenced_shards;
-  std::array<uint64_t, kShardCount> initial_fence_tokens{};
   // The latency of the seventh durable shard, with which the later ones are compared.
   std::optional<Duration> median_latency;
   std::optional<Error> last_error;

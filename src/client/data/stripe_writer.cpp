@@ -52,8 +52,7 @@ StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, La
           "client_hedged_write_wins_total", "Hedged stripes whose later copy was durable first")),
       pool_(context, health, layouts, write_class, placement_seed) {}
 
-Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, Deadline deadline,
-                                                       StripeObserver* observer) {
+Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, Deadline deadline) {
   Runtime& runtime = context_.runtime;
   const WriteClass& write_class = pool_.get_write_class();
   WaitQueue progress;
@@ -73,12 +72,6 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, De
         hedge_policy_.record_useless_hedge();
       } else {
         winning_hedge_counter_.Increment();
-      }
-      if (observer != nullptr) {
-        observer->has_unfenced_quorum =
-            winner == copies.begin() &&
-            std::cmp_greater_equal(winner->transfer->unfenced_shards.count(),
-                                   write_class.required_shard_count);
       }
       co_return make_extent(*winner, data.size());
     }
@@ -111,9 +104,6 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, De
     }
     if (segment != nullptr) {
       copies.push_back(sender_.send_stripe(std::move(segment), write_class, data, progress));
-      if (observer != nullptr && copies.size() == 1) {
-        observer->handle_first_copy(make_extent(copies.front(), data.size()));
-      }
     } else {
       co_await progress.wait(wait_deadline);
     }

@@ -4,7 +4,6 @@
 
 #include "client/data/segment_pool.h"
 #include "client/data/shard_sender.h"
-#include "client/data/stripe_observer.h"
 #include "rpc/hedge_policy.h"
 
 namespace quorumfs {
@@ -18,8 +17,7 @@ class StripeWriter {
 
   // `data` holds 1 to kMaxStripeLength bytes. Returns an extent for all of it, at file_offset 0.
   // Errors: kUnavailable, kOverloaded, kNoSpace.
-  Task<Result<proto::Extent>> write_stripe(std::string_view data, Deadline deadline,
-                                           StripeObserver* observer = nullptr);
+  Task<Result<proto::Extent>> write_stripe(std::string_view data, Deadline deadline);
 
   SegmentPool& get_pool() { return pool_; }
 

@@ -33,9 +33,7 @@ SimulatedCluster::Options Scenario::get_cluster_options(uint64_t seed) {
 }
 
 Scenario::Scenario(uint64_t seed, SimulatedCluster::Options options)
-    : simulator(seed),
-      cluster(simulator, std::move(options)),
-      workload(simulator, cluster, {.data_path = {.use_overlapped_commit = seed % 4 >= 2}}) {
+    : simulator(seed), cluster(simulator, std::move(options)) {
   simulator.get_network_options().latency = seed % 3 == 0 ? 700us : 100us;
 }
 

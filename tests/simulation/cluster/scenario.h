@@ -20,7 +20,7 @@ struct Scenario {
 
   Simulator simulator;
   SimulatedCluster cluster;
-  Workload workload;
+  Workload workload{simulator, cluster, {}};
   FaultInjector faults{simulator, cluster, workload};
 
  private:

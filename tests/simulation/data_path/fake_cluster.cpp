@@ -22,14 +22,14 @@ void FakeStorageNode::start() {
   get_value(server_->listen(host.get_name() + ":1"));
 }
 
-Task<Result<proto::WriteShardResponse>> FakeStorageNode::handle_write(
-    proto::WriteShardRequest request, Buffer payload) {
+Task<Result<proto::Empty>> FakeStorageNode::handle_write(proto::WriteShardRequest request,
+                                                         Buffer payload) {
   ++(payload.empty() ? probe_count : write_request_count);
   if (write_error && !(write_error == ErrorCode::kNoSpace && request.may_use_reserve())) {
     co_return make_error(*write_error, "injected");
   }
   co_await host.sleep_for(disk_delay);
-  if (payload.empty()) co_return proto::WriteShardResponse();
+  if (payload.empty()) co_return proto::Empty();
   Fragment& fragment = fragments[{request.segment_id(), request.shard_index()}];
   const Range range{request.offset(), request.offset() + payload.size()};
   if (!fragment.durable_ranges.get_intersection(range).empty()) {
@@ -39,7 +39,7 @@ Task<Result<proto::WriteShardResponse>> FakeStorageNode::handle_write(
   fragment.bytes.resize(std::max(fragment.bytes.size(), range.end));
   fragment.bytes.replace(range.begin, payload.size(), payload.get_view());
   fragment.durable_ranges.add(range);
-  co_return proto::WriteShardResponse();
+  co_return proto::Empty();
 }
 
 Task<Result<Envelope<proto::Empty>>> FakeStorageNode::handle_read(

@@ -39,8 +39,7 @@ class FakeStorageNode {
   uint64_t read_bytes = 0;
 
  private:
-  Task<Result<proto::WriteShardResponse>> handle_write(proto::WriteShardRequest request,
-                                                       Buffer payload);
+  Task<Result<proto::Empty>> handle_write(proto::WriteShardRequest request, Buffer payload);
   Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request);
 
   std::unique_ptr<RpcServer> server_;

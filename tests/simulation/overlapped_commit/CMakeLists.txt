@@ -1,1 +1,0 @@
-add_quorumfs_test(overlapped_commit_simulation quorumfs_test_support)
