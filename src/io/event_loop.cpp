@@ -21,8 +21,6 @@ namespace {
 constexpr int kMaxEventsPerIteration = 256;
 constexpr std::array kTerminationSignals{SIGINT, SIGTERM};
 
-bool has_disk = false;
-
 uint64_t generate_seed() {
   std::random_device device;
   return uint64_t{device()} << 32 | device();
@@ -129,14 +127,6 @@ void EventLoop::run() {
 
 void EventLoop::dispatch_events(bool may_block) {
   int event_count = -1;
-  // Experiment: clients poll for QUORUMFS_POLL_US before they block.
-  static const Duration kPollTime = atoi(getenv("QUORUMFS_POLL_US") ?: "0") * 1us;
-  if (may_block && !has_disk && kPollTime > 0s) {
-    for (const TimePoint end = get_time() + kPollTime; event_count < 0 && get_time() < end;) {
-      event_count = ::epoll_wait(state_->poller.get_number(), state_->event_buffer.data(),
-                                 kMaxEventsPerIteration, 0) ?: -1;
-    }
-  }
   // A wait is interrupted when the process continues after SIGSTOP.
   for (int timeout_ms = may_block ? -1 : 0; event_count < 0; timeout_ms = 0) {
     event_count = ::epoll_wait(state_->poller.get_number(), state_->event_buffer.data(),
@@ -195,7 +185,6 @@ Task<void> EventLoop::stop_after(Task<void> task) {
 Network& EventLoop::get_network() { return *state_->network; }
 
 Result<std::unique_ptr<Disk>> EventLoop::open_disk(const std::string& directory) {
-  has_disk = true;
   return open_local_disk(*this, directory);
 }
 

@@ -1,11 +1,7 @@
 #include "io/local_disk.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <liburing.h>
-#include <linux/aio_abi.h>
-#include <sys/eventfd.h>
 #include <sys/file.h>
-#include <sys/syscall.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -14,7 +10,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <filesystem>
-#include <cstring>
 #include <mutex>
 
 #include "io/descriptor.h"
@@ -54,81 +49,6 @@ Result<void> create_directory_path(const fs::path& path, mode_t mode) {
   }
   return sync_directory_path(path.parent_path());
 }
-
-// Experiment: QUORUMFS_JOURNAL_IO selects how a journal write reaches the kernel.
-const std::string kJournalIo = getenv("QUORUMFS_JOURNAL_IO") ? getenv("QUORUMFS_JOURNAL_IO") : "";
-
-struct AsyncWrite {
-  Buffer bytes;
-  int64_t result = 0;
-  Event finished;
-};
-
-// Linux AIO with an eventfd, or io_uring.
-class AsyncWriter {
- public:
-  explicit AsyncWriter(EventLoop& loop) {
-    if (kJournalIo == "aio") {
-      QFS_CHECK(syscall(SYS_io_setup, 16, &context_) == 0);
-      watch_.emplace(loop, event_descriptor_, 0x80000001, [this](uint32_t) {
-        io_event events[16];
-        timespec timeout{};
-        const long count = syscall(SYS_io_getevents, context_, 0, 16, events, &timeout);
-        for (long i = 0; i < count; ++i) complete_write(events[i].data, events[i].res);
-      });
-    } else if (kJournalIo == "uring") {
-      QFS_CHECK(io_uring_queue_init(16, &ring_, 0) == 0);
-      watch_.emplace(loop, ring_.ring_fd, 1, [this](uint32_t) {
-        for (io_uring_cqe* entry; io_uring_peek_cqe(&ring_, &entry) == 0;) {
-          complete_write(entry->user_data, entry->res);
-          io_uring_cqe_seen(&ring_, entry);
-        }
-      });
-    }
-  }
-
-  Task<void> write_bytes(int descriptor, uint64_t offset, Buffer bytes) {
-    const auto write = std::make_shared<AsyncWrite>(bytes);
-    const auto tag = reinterpret_cast<uint64_t>(new std::shared_ptr(write));
-    if (kJournalIo == "aio") {
-      iocb request{.aio_data = tag, .aio_rw_flags = RWF_DSYNC, .aio_lio_opcode = IOCB_CMD_PWRITE,
-                   .aio_fildes = static_cast<uint32_t>(descriptor),
-                   .aio_buf = reinterpret_cast<uint64_t>(bytes.data()), .aio_nbytes = bytes.size(),
-                   .aio_offset = static_cast<int64_t>(offset), .aio_flags = IOCB_FLAG_RESFD,
-                   .aio_resfd = static_cast<uint32_t>(event_descriptor_)};
-      iocb* pointer = &request;
-      QFS_CHECK(syscall(SYS_io_submit, context_, 1, &pointer) == 1);
-    } else {
-      io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-      io_uring_prep_write(entry, descriptor, bytes.data(), bytes.size(), offset);
-      entry->rw_flags = RWF_DSYNC;
-      entry->user_data = tag;
-      QFS_CHECK(io_uring_submit(&ring_) == 1);
-    }
-    co_await write->finished.wait();
-    QFS_CHECK(write->result == static_cast<int64_t>(bytes.size()));
-  }
-
- private:
-  static void complete_write(uint64_t tag, int64_t result) {
-    const std::unique_ptr<std::shared_ptr<AsyncWrite>> write(
-        reinterpret_cast<std::shared_ptr<AsyncWrite>*>(tag));
-    (*write)->result = result;
-    (*write)->finished.set();
-  }
-
-  int event_descriptor_ = eventfd(0, EFD_NONBLOCK);
-  aio_context_t context_ = 0;
-  io_uring ring_{};
-  std::optional<DescriptorWatch> watch_;
-};
-
-// Emulates the disk traffic of one journal for shards and Raft: the batches that wait for either
-// journal become one write to the file of the first. The journals cannot be replayed afterwards.
-struct MergedWrite {
-  std::vector<Buffer> parts;
-  Event finished;
-};
 
 class LocalDisk final : public Disk {
  public:
@@ -183,33 +103,6 @@ class LocalDisk final : public Disk {
     return open_rocksdb_store(root_ / path);
   }
 
-  AsyncWriter& get_async_writer() { return async_writer_; }
-
-  Task<void> write_merged(int descriptor, Buffer bytes) {
-    const bool is_first = !next_merged_write_;
-    if (is_first) next_merged_write_ = std::make_shared<MergedWrite>();
-    const auto write = next_merged_write_;
-    write->parts.push_back(bytes);
-    if (is_first) {
-      const auto permit = co_await merged_write_lock_.acquire();
-      co_await loop_.yield();
-      next_merged_write_.reset();
-      std::vector<iovec> vectors;
-      size_t size = 0;
-      for (Buffer& part : write->parts) {
-        vectors.push_back({part.get_mutable_data(), part.size()});
-        size += part.size();
-      }
-      if (merged_offset_ + size > 15 << 20) merged_offset_ = 1 << 20;
-      co_await run_on_journal_thread([&] {
-        QFS_CHECK(::pwritev2(descriptor, vectors.data(), vectors.size(), merged_offset_, RWF_DSYNC) > 0);
-      });
-      merged_offset_ += size;
-      write->finished.set();
-    }
-    co_await write->finished.wait();
-  }
-
   Task<void> run_on_journal_thread(std::function<void()> function) {
     return run_on_pool(journal_threads_, std::move(function));
   }
@@ -244,10 +137,6 @@ class LocalDisk final : public Disk {
   EventLoop& loop_;
   fs::path root_;
   Descriptor lock_;
-  AsyncWriter async_writer_{loop_};
-  std::shared_ptr<MergedWrite> next_merged_write_;
-  Semaphore merged_write_lock_{1};
-  uint64_t merged_offset_ = 1 << 20;
   asio::thread_pool worker_threads_{kWorkerThreadCount};
   asio::thread_pool journal_threads_{kJournalThreadCount};
 };
@@ -290,15 +179,6 @@ class LocalFile final : public File {
   Task<Result<void>> write_durably(uint64_t offset, Buffer bytes) override {
     QFS_CHECK(is_direct_);
     Result<void> result;
-    if (kJournalIo == "inline") co_return write_with_flags(offset, bytes.get_view(), RWF_DSYNC);
-    if (kJournalIo == "shared") {
-      co_await disk_.write_merged(descriptor_.get_number(), bytes);
-      co_return result;
-    }
-    if (!kJournalIo.empty()) {
-      co_await disk_.get_async_writer().write_bytes(descriptor_.get_number(), offset, bytes);
-      co_return result;
-    }
     co_await disk_.run_on_journal_thread(
         [&] { result = write_with_flags(offset, bytes.get_view(), RWF_DSYNC); });
     co_return result;

@@ -1,7 +1,5 @@
 #include "client/data/shard_sender.h"
 
-#include <map>
-
 #include "erasure/stripe_codec.h"
 #include "storage/methods.h"
 
@@ -87,12 +85,6 @@ void ShardSender::release_transfer(StripeTransfer& transfer, WaitQueue& writer_q
 Task<void> ShardSender::run_transfer(std::shared_ptr<StripeTransfer> transfer) {
   context_.runtime.schedule_when_idle(notify_loop_idle_);
   co_await loop_idle_.wait();
-  // Experiment: at most QUORUMFS_TRANSFER_DEPTH transfers of a client wait for their quorum.
-  static const int kDepth = atoi(getenv("QUORUMFS_TRANSFER_DEPTH") ?: "0");
-  if (kDepth > 0 && transfer->write_class.lane == Lane::kLatency) {
-    static thread_local auto& slots = *new std::map<ShardSender*, Semaphore>;
-    transfer->slot = co_await slots.try_emplace(this, kDepth).first->second.acquire();
-  }
   TaskScope sends(context_.runtime);
   for (int i = 0; i < kShardCount; ++i) {
     sends.spawn(send_shard(*transfer, i, concatenate_shards(*transfer, i)));
@@ -204,7 +196,6 @@ void ShardSender::finish_shard(StripeTransfer& transfer, int shard_index, Result
     }
   }
   if (has_new_median || transfer.get_pending_shards().none()) transfer.sender_queue.notify_all();
-  if (transfer.has_succeeded() || transfer.has_failed()) transfer.slot.reset();
   if (has_new_median || transfer.has_succeeded() || transfer.has_failed()) {
     for (WaitQueue* writer_queue : transfer.writer_queues) writer_queue->notify_all();
   }

@@ -22,7 +22,6 @@ struct StripeTransfer {
   // The shards of each stripe, until they are sent.
   std::vector<std::array<Buffer, kShardCount>> unsent_stripes;
   TimePoint start_time;
-  std::optional<Semaphore::Permit> slot;
   // The members are distinct nodes, and each answers for its own shard index only (D2).
   ShardSet durable_shards;
   ShardSet failed_shards;
