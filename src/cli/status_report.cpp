@@ -9,6 +9,8 @@
 #include "common/stripe_geometry.h"
 #include "maintenance/methods.h"
 
+#define kVoterCount atoi(getenv("QUORUMFS_VOTER_COUNT") ?: "9")
+
 namespace quorumfs {
 namespace {
 

@@ -10,6 +10,8 @@
 #include "common/stripe_geometry.h"
 #include "controller/node_monitor.h"
 
+#define kVoterCount atoi(getenv("QUORUMFS_VOTER_COUNT") ?: "9")
+
 namespace quorumfs {
 namespace {
 

@@ -3,6 +3,8 @@
 #include "cli/status_report.h"
 #include "common/stripe_geometry.h"
 
+#define kVoterCount atoi(getenv("QUORUMFS_VOTER_COUNT") ?: "9")
+
 namespace quorumfs {
 namespace {
 
