@@ -9,8 +9,6 @@
 #include "common/stripe_geometry.h"
 #include "maintenance/methods.h"
 
-#define kVoterCount atoi(getenv("QUORUMFS_VOTER_COUNT") ?: "9")
-
 namespace quorumfs {
 namespace {
 

@@ -10,8 +10,6 @@
 #include "common/stripe_geometry.h"
 #include "controller/node_monitor.h"
 
-#define kVoterCount atoi(getenv("QUORUMFS_VOTER_COUNT") ?: "9")
-
 namespace quorumfs {
 namespace {
 

@@ -7,7 +7,7 @@
 namespace quorumfs {
 namespace {
 // Waking the thread costs as much as one reply.
-const size_t kMinRepliesForThread = atoi(getenv("QUORUMFS_REPLY_BATCH") ?: "3");
+constexpr size_t kMinRepliesForThread = 3;
 }  // namespace
 
 ssize_t ReplyWriter::write_reply(std::span<const iovec> parts) {

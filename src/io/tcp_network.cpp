@@ -1,7 +1,6 @@
 #include "io/tcp_network.h"
 
 #include <absl/container/inlined_vector.h>
-#include <liburing.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
@@ -35,18 +34,10 @@ void set_socket_option(const Descriptor& socket, int level, int name, int value)
   ::setsockopt(socket.get_number(), level, name, &value, sizeof value);
 }
 
-class TcpStream;
-
 // What the sockets of one loop share. Receivers do not keep bytes, so one buffer serves all.
 struct SocketContext {
   EventLoop& loop;
   Buffer receive_buffer = Buffer::allocate(kReceiveBufferBytes);
-  // Experiment: the sends of one iteration share one io_uring submission.
-  const bool uses_ring = getenv("QUORUMFS_RING_SENDS") != nullptr;
-  io_uring ring{};
-  std::vector<TcpStream*> unsent_streams;
-  void submit_sends();
-  Callback submit_callback{[this] { submit_sends(); }};
 };
 
 class TcpStream final : public Stream {
@@ -70,13 +61,8 @@ class TcpStream final : public Stream {
       output_.push_back(buffer);
       queued_bytes_ += buffer.size();
     }
-    if (is_sending_blocked_) return;
-    if (!context_.uses_ring) return send_queued_buffers();
-    if (std::ranges::count(context_.unsent_streams, this) == 0) context_.unsent_streams.push_back(this);
-    context_.loop.schedule_when_idle(context_.submit_callback);
+    if (!is_sending_blocked_) send_queued_buffers();
   }
-  ~TcpStream() override { std::erase(context_.unsent_streams, this); }
-  friend struct SocketContext;
 
   size_t get_queued_bytes() const override { return queued_bytes_; }
   std::string get_remote_address() const override { return format_socket_address(remote_address_); }
@@ -158,27 +144,6 @@ class TcpStream final : public Stream {
   bool is_sending_blocked_ = false;
   bool is_closed_ = false;
 };
-
-void SocketContext::submit_sends() {
-  if (ring.ring_fd == 0) QFS_CHECK(io_uring_queue_init(1024, &ring, 0) == 0);
-  int count = 0;
-  for (TcpStream* stream : std::exchange(unsent_streams, {})) {
-    if (stream->output_.empty()) continue;
-    io_uring_sqe* entry = io_uring_get_sqe(&ring);
-    const Buffer& bytes = stream->output_.front();
-    io_uring_prep_send(entry, stream->socket_->get_number(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-    io_uring_sqe_set_data(entry, stream);
-    ++count;
-  }
-  io_uring_submit(&ring);
-  for (io_uring_cqe* entry; count > 0; --count) {
-    while (io_uring_wait_cqe(&ring, &entry) != 0) {}
-    auto* stream = static_cast<TcpStream*>(io_uring_cqe_get_data(entry));
-    if (entry->res > 0) stream->consume_output(entry->res);
-    io_uring_cqe_seen(&ring, entry);
-    stream->send_queued_buffers();
-  }
-}
 
 class TcpListener final : public Listener {
  public:

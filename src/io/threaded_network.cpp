@@ -204,7 +204,6 @@ class ThreadedNetwork final : public Network {
         workers_(thread_count) {}
 
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
-    if (getenv("QUORUMFS_THREADED_SOCKETS") && !workers_.empty()) return connect_for_bulk(std::move(address));
     return network_->connect(std::move(address));
   }
 

@@ -3,8 +3,6 @@
 #include "cli/status_report.h"
 #include "common/stripe_geometry.h"
 
-#define kVoterCount atoi(getenv("QUORUMFS_VOTER_COUNT") ?: "9")
-
 namespace quorumfs {
 namespace {
 
