@@ -39,7 +39,6 @@ size_t get_max_write_bytes() {
 
 KernelSession::~KernelSession() {
   stop_receiving();
-  reply_writer_.reset();
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
@@ -72,7 +71,6 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   }
 
   const int descriptor = fuse_session_fd(session_);
-  reply_writer_.emplace(loop_, descriptor);
   const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
   QFS_CHECK(fuse_session_custom_io(session_, &custom_io, descriptor) == 0);
   QFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
@@ -128,7 +126,7 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
     char* end = static_cast<char*>(body.iov_base) + body.iov_len;
     reinterpret_cast<fuse_open_out*>(end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
   }
-  return self.reply_writer_->write_reply({parts, static_cast<size_t>(part_count)});
+  return writev(descriptor, parts, part_count);
 }
 
 void KernelSession::receive_requests() {

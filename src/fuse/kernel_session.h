@@ -5,12 +5,10 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "common/buffer.h"
 #include "fuse/mount_options.h"
-#include "fuse/reply_writer.h"
 #include "io/event_loop.h"
 
 namespace quorumfs {
@@ -61,7 +59,6 @@ class KernelSession {
   EventLoop& loop_;
   MountContext& context_;
   fuse_session* session_ = nullptr;
-  std::optional<ReplyWriter> reply_writer_;
   bool uses_readdirplus_ = false;
   size_t max_write_bytes_ = 0;
   Buffer receive_buffer_;
