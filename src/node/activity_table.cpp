@@ -36,7 +36,8 @@ Task<Result<proto::ClientActivityList>> ActivityTable::list_reports() {
   proto::ClientActivityList list;
   std::set<uint64_t> client_ids;
   for (const Report& report : reports_ | std::views::reverse) {
-    if (client_ids.insert(report.activity.client_id()).second) *list.add_clients() = report.activity;
+    if (client_ids.insert(report.activity.client_id()).second)
+      *list.add_clients() = report.activity;
   }
   co_return list;
 }

@@ -13,7 +13,8 @@ class FullClusterTest : public MaintenanceFixture, public testing::WithParamInte
   Result<void> append_block(const std::string& name) {
     ExpectedFile& file = files_.at(name);
     const std::string data = make_random_bytes(kBlockBytes);
-    QFS_RETURN_IF_ERROR(run_as_writer(writer_->write_file(file.handle, kAppendOffset, Buffer::copy_from(data))));
+    QFS_RETURN_IF_ERROR(
+        run_as_writer(writer_->write_file(file.handle, kAppendOffset, Buffer::copy_from(data))));
     file.contents += data;
     return {};
   }
@@ -39,7 +40,8 @@ TEST_P(FullClusterTest, CompactionFromTheReserveLetsWritesResumeWithoutAnOperato
     }
     return files_.at("new").contents.size() >= freed_bytes * 3 / 4;
   };
-  EXPECT_TRUE(wait_until(has_refilled, 2min)) << files_.at("new").contents.size() << " of " << freed_bytes;
+  EXPECT_TRUE(wait_until(has_refilled, 2min))
+      << files_.at("new").contents.size() << " of " << freed_bytes;
   EXPECT_TRUE(are_files_intact());
 }
 
