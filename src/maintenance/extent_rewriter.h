@@ -11,7 +11,7 @@
 namespace quorumfs {
 
 // Moves extents of any files into large stripes of a new segment, as an ordinary client: it reads,
-// writes with all 14 shards durable (G2), and swaps the bytes that have not changed meanwhile.
+// writes with all 14 shards durable, and swaps the bytes that have not changed meanwhile.
 // It may be destroyed at any point; what it has written and not swapped is garbage.
 class ExtentRewriter {
  public:

@@ -11,7 +11,7 @@
 namespace quorumfs {
 
 // Deletes the fragments of reclaimed segments and of retired locations from storage nodes. Neither
-// ever becomes valid again, so a deletion is safe however late it arrives (G3).
+// ever becomes valid again, so a deletion is safe however late it arrives.
 class FragmentSweeper {
  public:
   explicit FragmentSweeper(const LeaderContext& context);

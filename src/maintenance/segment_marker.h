@@ -5,7 +5,7 @@
 namespace quorumfs {
 
 // Mark and sweep: collects the references to the partition's closed segments from all partitions,
-// and deletes the segments that have none (G1).
+// and deletes the segments that have none.
 class SegmentMarker {
  public:
   SegmentMarker(const LeaderContext& context, const EpochTracker& epochs, SegmentMonitor& monitor,

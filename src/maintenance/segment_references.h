@@ -37,7 +37,7 @@ class ReferenceCursor {
   uint64_t next_fragment_offset_ = 0;
 };
 
-// Returns the references to each of `segment_ids`. Fails unless every partition answers (G1).
+// Returns the references to each of `segment_ids`. Fails unless every partition answers.
 Task<Result<std::vector<SegmentReferences>>> collect_references(GroupClient& group_client,
                                                                 const ClusterView& cluster_view,
                                                                 std::vector<SegmentId> segment_ids);

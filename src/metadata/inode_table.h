@@ -35,7 +35,7 @@ class InodeTable {
   // Returns null if the inode is absent. The result may point to `buffer`.
   const proto::InodeRecord* find_inode(InodeId inode_id, proto::InodeRecord& buffer) const;
   proto::InodeRecord* find_inode_for_update(InodeId inode_id);
-  // True if the generation has ended. Even a lagging replica is right when it answers true (M6).
+  // True if the generation has ended. Even a lagging replica is right when it answers true.
   bool is_known_gone(FileHandle handle) const;
   // Visits the inodes in id order from `start_id` on, until `visitor` returns false.
   void scan_inodes(InodeId start_id, TimeSlice& time_slice,

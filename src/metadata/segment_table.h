@@ -38,7 +38,7 @@ class SegmentTable final : public StateMachine {
 
   std::optional<proto::SegmentRecord> find_segment(SegmentId segment_id) const;
   // True if the segment is absent and its id can never be allocated. Even a lagging replica is
-  // right when it answers true (M6). False after a disk error.
+  // right when it answers true. False after a disk error.
   bool is_reclaimed(SegmentId segment_id) const;
   proto::SegmentTableHeader get_header() const;
   proto::StorageNodeRecord get_node(NodeId node_id) const;

@@ -10,7 +10,7 @@
 
 namespace quorumfs {
 
-// Remembers the encoded results of clients' mutations, so that each applies once (M3).
+// Remembers the encoded results of clients' mutations, so that each applies once.
 class SessionTable {
  public:
   SessionTable(GroupStore& store, proto::PartitionHeader& header);

@@ -15,7 +15,7 @@ namespace quorumfs {
 enum class WriteMode {
   // Succeeds at 12 durable shards; the others are delivered in the background.
   kQuorum,
-  // Succeeds at 14 durable shards (G2), may use reserved space, and has segments of its own.
+  // Succeeds at 14 durable shards, may use reserved space, and has segments of its own.
   kCompaction,
 };
 
@@ -48,7 +48,7 @@ class DataPath {
   // Returns the `length` bytes of a file at `file_offset`, verified end to end. `extents` must not
   // overlap; they may reach beyond the range, and bytes that none covers are zeros. `length` is at
   // most kMaxWriteLength. To read ahead, read with kCached and drop the result.
-  // Errors: kSegmentReclaimed (fetch the extents again and restart the whole read, G3);
+  // Errors: kSegmentReclaimed (fetch the extents again and restart the whole read);
   // kUnavailable; kCorruption; kInvalidArgument for a malformed extent.
   Task<Result<Buffer>> read_data(std::vector<proto::Extent> extents, uint64_t file_offset,
                                  uint64_t length, Deadline deadline,

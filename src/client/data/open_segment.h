@@ -34,7 +34,7 @@ struct WriteClass {
 struct OpenSegment {
   SegmentId segment_id = 0;
   std::array<NodeHealth*, kShardCount> members{};
-  // Only grows, so no offset is written twice, not even after a failed write (D1).
+  // Only grows, so no offset is written twice, not even after a failed write.
   uint64_t next_fragment_offset = 0;
   // The transfer that ends at `next_fragment_offset`.
   std::weak_ptr<StripeTransfer> last_transfer;

@@ -14,7 +14,7 @@ class SegmentDirectory {
  public:
   virtual ~SegmentDirectory() = default;
 
-  // Registers a new segment on `nodes`, in `min_epoch` or later. No id is returned twice (D1).
+  // Registers a new segment on `nodes`, in `min_epoch` or later. No id is returned twice.
   virtual Task<Result<SegmentId>> open_segment(SegmentNodes nodes, Epoch min_epoch,
                                                Deadline deadline) = 0;
 

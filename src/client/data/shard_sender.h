@@ -22,7 +22,7 @@ struct StripeTransfer {
   // The shards of each stripe, until they are sent.
   std::vector<std::array<Buffer, kShardCount>> unsent_stripes;
   TimePoint start_time;
-  // The members are distinct nodes, and each answers for its own shard index only (D2).
+  // The members are distinct nodes, and each answers for its own shard index only.
   ShardSet durable_shards;
   ShardSet failed_shards;
   // The latency of the seventh durable shard, with which the later ones are compared.

@@ -13,7 +13,7 @@ namespace quorumfs {
 
 namespace {
 
-// Compaction can reclaim a segment between the reads of the extents and of its layout (G3).
+// Compaction can reclaim a segment between the reads of the extents and of its layout.
 constexpr int kMaxAttemptCount = 3;
 
 Task<Result<FileInspection>> read_all_extents(GroupClient& group_client, FileHandle handle) {

@@ -34,7 +34,7 @@ Task<Result<proto::Empty>> FakeStorageNode::handle_write(proto::WriteShardReques
   const Range range{request.offset(), request.offset() + payload.size()};
   if (!fragment.durable_ranges.get_intersection(range).empty()) {
     EXPECT_EQ(fragment.bytes.substr(range.begin, payload.size()), payload.get_view())
-        << "D1: two values at offset " << range.begin;
+        << "two values at offset " << range.begin;
   }
   fragment.bytes.resize(std::max(fragment.bytes.size(), range.end));
   fragment.bytes.replace(range.begin, payload.size(), payload.get_view());

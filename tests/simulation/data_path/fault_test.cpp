@@ -1,4 +1,5 @@
-// Concurrent writes and reads under random faults. FakeStorageNode checks D1 on every shard.
+// Concurrent writes and reads under random faults. FakeStorageNode checks that no offset of a
+// fragment receives two values.
 #include <gtest/gtest.h>
 
 #include "simulation/data_path/fake_cluster.h"

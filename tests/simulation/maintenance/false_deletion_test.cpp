@@ -1,4 +1,4 @@
-// Missing information must never count as proof that data is unreferenced (G1).
+// Missing information must never count as proof that data is unreferenced.
 #include <gmock/gmock.h>
 
 #include "client/data/data_path.h"
