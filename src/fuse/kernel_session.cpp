@@ -142,6 +142,8 @@ void KernelSession::receive_requests() {
     fuse_session_process_buf(session_, &request);
     if (std::exchange(is_receive_buffer_shared_, false)) {
       receive_buffer_ = Buffer::allocate(receive_buffer_.size());
+      // The shards of this large write travel while the next one is copied and encoded.
+      return;
     }
   }
 }
