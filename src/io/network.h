@@ -17,6 +17,10 @@ enum class Access { kNone, kClient, kNode };
 // An ordered, reliable byte stream. Destroying it closes it and drops unsent bytes.
 class Stream {
  public:
+  // Consumes bytes on any one thread. Returns null, or a function that passes what they completed
+  // to the receiver, and that the stream calls in place of Receiver::handle_bytes().
+  using InputDecoder = std::function<std::function<void()>(std::string_view)>;
+
   // Called from the event loop, never from inside a method of the stream. A receiver must not
   // destroy the stream during these calls.
   class Receiver {
@@ -24,6 +28,12 @@ class Stream {
     virtual ~Receiver() = default;
     // `bytes` is valid during the call only.
     virtual void handle_bytes(std::string_view bytes) = 0;
+    // For a stream that receives on another thread. By default, the decoder copies the bytes.
+    virtual InputDecoder create_input_decoder() {
+      return [this](std::string_view bytes) {
+        return [this, copy = Buffer::copy_from(bytes)] { handle_bytes(copy.get_view()); };
+      };
+    }
     // The last call.
     virtual void handle_close(const Error& error) = 0;
   };

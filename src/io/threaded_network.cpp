@@ -9,8 +9,6 @@
 namespace quorumfs {
 namespace {
 
-// Input is passed on at this size, so that its parsing overlaps with further decryption.
-constexpr size_t kInputBatchBytes = 256 << 10;
 // A connection is closed if its owner leaves more input than this unprocessed.
 constexpr size_t kMaxUndeliveredBytes = 256 << 20;
 // A stream does not report that its queue has shrunk.
@@ -44,7 +42,10 @@ class WorkerConnection final : private Stream::Receiver {
     scope_.spawn(connect_transport(network, std::move(address)));
   }
 
-  void start_receiving() { transport_->start_receiving(*this); }
+  void start_receiving(Stream::InputDecoder decoder) {
+    decoder_ = std::move(decoder);
+    transport_->start_receiving(*this);
+  }
 
   void send_buffers(std::span<const Buffer> buffers, size_t byte_count) {
     transport_->send(buffers);
@@ -86,38 +87,30 @@ class WorkerConnection final : private Stream::Receiver {
           {ErrorCode::kNoResponse,
            fmt::format("more than {} received bytes are unprocessed", kMaxUndeliveredBytes)});
     }
-    input_.push_back(Buffer::copy_from(bytes));
-    input_bytes_ += bytes.size();
-    if (input_bytes_ >= kInputBatchBytes) return post_input();
-    worker_loop_.schedule_when_idle(input_flush_);
+    unposted_input_bytes_ += bytes.size();
+    std::function<void()> deliver_input = decoder_(bytes);
+    if (!deliver_input) return;
+    const size_t byte_count = std::exchange(unposted_input_bytes_, 0);
+    state_->undelivered_input_bytes += byte_count;
+    owner_loop_.post([state = state_, deliver_input = std::move(deliver_input), byte_count] {
+      if (state->receiver != nullptr) deliver_input();
+      state->undelivered_input_bytes -= byte_count;
+    });
   }
 
   void handle_close(const Error& error) override {
     if (std::exchange(is_closed_, true)) return;
-    post_input();
     owner_loop_.post([state = state_, error] {
       if (state->receiver != nullptr) std::exchange(state->receiver, nullptr)->handle_close(error);
-    });
-  }
-
-  void post_input() {
-    if (input_.empty()) return;
-    state_->undelivered_input_bytes += std::exchange(input_bytes_, 0);
-    owner_loop_.post([state = state_, input = std::exchange(input_, {})] {
-      for (const Buffer& bytes : input) {
-        if (state->receiver != nullptr) state->receiver->handle_bytes(bytes.get_view());
-        state->undelivered_input_bytes -= bytes.size();
-      }
     });
   }
 
   EventLoop& owner_loop_;
   EventLoop& worker_loop_;
   std::shared_ptr<SharedState> state_;
-  std::vector<Buffer> input_;
-  size_t input_bytes_ = 0;
+  Stream::InputDecoder decoder_;
+  size_t unposted_input_bytes_ = 0;
   bool is_closed_ = false;
-  Callback input_flush_{[this] { post_input(); }};
   Callback queue_poll_{[this] { publish_queued_bytes(); }};
   std::unique_ptr<Stream> transport_;
   TaskScope scope_;
@@ -164,7 +157,9 @@ class ThreadedStream final : public Stream {
 
   void start_receiving(Receiver& receiver) override {
     state_->receiver = &receiver;
-    post_to_connection([](WorkerConnection& connection) { connection.start_receiving(); });
+    post_to_connection([decoder = receiver.create_input_decoder()](WorkerConnection& connection) {
+      connection.start_receiving(decoder);
+    });
   }
 
   void send(std::span<const Buffer> buffers) override {

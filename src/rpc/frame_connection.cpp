@@ -37,17 +37,38 @@ void FrameConnection::close(const Error& cause) {
 
 void FrameConnection::handle_bytes(std::string_view bytes) {
   if (is_closed_) return;
-  const Result<void> result = parser_.parse_bytes(bytes, [this](Frame frame) {
-    if (is_closed_) return;
-    if (frame.header.kind == FrameKind::kError && frame.header.request_id == 0) {
-      return close(decode_error_frame(frame));
-    }
-    frame_handler_(std::move(frame));
-  });
-  if (result) return;
-  send_error(0, result.error());
+  const Result<void> result =
+      parser_.parse_bytes(bytes, [this](Frame frame) { handle_frame(std::move(frame)); });
+  if (!result) handle_parse_error(result.error());
+}
+
+// The decoder has its own parser, because it may outlive this connection.
+Stream::InputDecoder FrameConnection::create_input_decoder() {
+  return [this, parser = FrameParser(),
+          result = Result<void>()](std::string_view bytes) mutable -> std::function<void()> {
+    if (!result) return nullptr;
+    std::vector<Frame> frames;
+    result = parser.parse_bytes(bytes, [&](Frame frame) { frames.push_back(std::move(frame)); });
+    if (result && frames.empty()) return nullptr;
+    return [this, frames = std::move(frames), result] {
+      for (const Frame& frame : frames) handle_frame(frame);
+      if (!result) handle_parse_error(result.error());
+    };
+  };
+}
+
+void FrameConnection::handle_frame(Frame frame) {
+  if (is_closed_) return;
+  if (frame.header.kind == FrameKind::kError && frame.header.request_id == 0) {
+    return close(decode_error_frame(frame));
+  }
+  frame_handler_(std::move(frame));
+}
+
+void FrameConnection::handle_parse_error(const Error& error) {
+  send_error(0, error);
   flush_output();
-  close(result.error());
+  close(error);
 }
 
 void FrameConnection::flush_output() {

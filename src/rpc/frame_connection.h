@@ -37,6 +37,9 @@ class FrameConnection final : private Stream::Receiver {
 
  private:
   void handle_bytes(std::string_view bytes) override;
+  Stream::InputDecoder create_input_decoder() override;
+  void handle_frame(Frame frame);
+  void handle_parse_error(const Error& error);
   void handle_close(const Error& error) override { close(error); }
   void flush_output();
 

@@ -1,1 +1,1 @@
-add_quorumfs_test(runtime quorumfs_simulation)
+add_quorumfs_test(runtime quorumfs_rpc quorumfs_simulation)

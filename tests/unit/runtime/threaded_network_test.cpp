@@ -1,5 +1,6 @@
 #include "io/threaded_network.h"
 
+#include "rpc/frame_connection.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -114,6 +115,27 @@ TEST_F(ThreadedNetworkTest, DestroyingAStreamWithUndeliveredInputClosesIt) {
   server->send_text(generate_text(1'000'000));
   client.reset();
   EXPECT_TRUE(wait_until([&] { return server->is_closed; }));
+}
+
+TEST_F(ThreadedNetworkTest, FramesArriveUntilOneHasAWrongChecksum) {
+  std::vector<std::string> payloads;
+  std::optional<Error> close_error;
+  FrameConnection connection(
+      loop, [&](const Frame& frame) { payloads.emplace_back(frame.payload.get_view()); },
+      [&](const Error& error) { close_error = error; });
+  connection.attach_stream(
+      get_value(loop.run_task(network->connect_for_bulk(listener->get_address()))));
+  ASSERT_TRUE(wait_until([&] { return server.has_value(); }));
+  const std::string text = generate_text(1'000'000);
+  std::vector<Buffer> output;
+  for (int i = 0; i < 4; ++i) {
+    encode_frame({.kind = FrameKind::kResponse}, "", Buffer::copy_from(text), output);
+    if (i == 2) output.back().get_mutable_data()[0] ^= 1;
+  }
+  server->stream->send(output);
+  ASSERT_TRUE(wait_until([&] { return close_error.has_value(); }));
+  EXPECT_EQ(close_error->code, ErrorCode::kProtocolError);
+  EXPECT_TRUE(payloads == std::vector(2, text));
 }
 
 TEST_F(ThreadedNetworkTest, ConnectErrorReachesTheCaller) {
