@@ -24,8 +24,8 @@ class CircuitBreaker {
 
   void record_success() { last_success_time_ = runtime_.get_time(); }
   // Opens the breaker, unless the target has answered in the second half of the time since
-  // `start_time`, or the failure came so
-  // long after `deadline` that this process must have been paused.
+  // `start_time`, or the failure came so long after `deadline` that this process must have been
+  // paused.
   void record_failure(const Error& error, TimePoint start_time, Deadline deadline);
 
  private:

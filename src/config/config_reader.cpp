@@ -6,8 +6,8 @@
 #include <filesystem>
 #include <sstream>
 
-#include "cluster/address.h"
 #include "config/text_file.h"
+#include "io/address.h"
 
 namespace quorumfs {
 namespace {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/address.h"
+#include "io/address.h"
 
 namespace quorumfs {
 

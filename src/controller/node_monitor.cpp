@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "cluster/address.h"
 #include "cluster/map_records.h"
+#include "io/address.h"
 
 namespace quorumfs {
 namespace {

@@ -1,8 +1,11 @@
 #include "io/disk.h"
 
-#include <filesystem>
-
 namespace quorumfs {
+
+std::string get_parent_path(const std::string& path) {
+  const size_t separator = path.rfind('/');
+  return separator == std::string::npos ? "" : path.substr(0, separator);
+}
 
 Result<std::string> Disk::read_whole_file(const std::string& path) {
   QFS_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_file(path, {}));
@@ -21,7 +24,7 @@ Result<void> Disk::replace_file(const std::string& path, std::string_view conten
   QFS_RETURN_IF_ERROR(file->write(0, contents));
   QFS_RETURN_IF_ERROR(file->sync());
   QFS_RETURN_IF_ERROR(rename_file(temporary_path, path));
-  return sync_directory(std::filesystem::path(path).parent_path());
+  return sync_directory(get_parent_path(path));
 }
 
 }  // namespace quorumfs

@@ -88,4 +88,7 @@ class Disk {
   Duration injected_delay_{0};
 };
 
+// Returns the directory of `path`, which is relative to the root of a Disk. The root is "".
+std::string get_parent_path(const std::string& path);
+
 }  // namespace quorumfs

@@ -12,11 +12,6 @@ constexpr size_t kInitialBufferBytes = 64 << 10;
 // A longer batch would delay its first records without saving much.
 constexpr size_t kPreferredBatchBytes = 1 << 20;
 
-std::string get_parent_directory(const std::string& path) {
-  const size_t separator = path.rfind('/');
-  return separator == std::string::npos ? "" : path.substr(0, separator);
-}
-
 Result<std::shared_ptr<File>> open_or_create_file(Runtime& runtime, Disk& disk,
                                                   const std::string& path, uint64_t size_bytes) {
   Result<std::shared_ptr<File>> file = disk.open_file(path, {.is_direct = true});
@@ -33,7 +28,7 @@ Result<std::unique_ptr<Journal>> Journal::open(Runtime& runtime, Disk& disk,
   QFS_ASSIGN_OR_RETURN(std::shared_ptr<File> file,
                        open_or_create_file(runtime, disk, path, size_bytes));
   // A process that was killed may have left complete writes that are not durable yet.
-  QFS_RETURN_IF_ERROR(disk.sync_directory(get_parent_directory(path)));
+  QFS_RETURN_IF_ERROR(disk.sync_directory(get_parent_path(path)));
   QFS_RETURN_IF_ERROR(file->sync());
   Result<RecoveredJournal> recovered = replay_journal_file(*file, handler);
   if (!recovered) {

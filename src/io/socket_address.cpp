@@ -1,27 +1,24 @@
 #include "io/socket_address.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
 #include <netdb.h>
 
 #include <array>
 #include <cstring>
 
+#include "io/address.h"
+
 namespace quorumfs {
 
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, bool may_block) {
-  const size_t colon_index = address.rfind(':');
-  uint32_t port = 0;
-  if (colon_index == std::string::npos || colon_index == 0 ||
-      !absl::SimpleAtoi(address.substr(colon_index + 1), &port) || port > UINT16_MAX) {
+  const std::optional<Address> parsed = split_address(address);
+  if (!parsed) {
     return make_error(ErrorCode::kInvalidArgument, "address '{}' is not host:port", address);
   }
-  const absl::string_view bracketed_host(address.data(), colon_index);
-  const std::string host(absl::StripSuffix(absl::StripPrefix(bracketed_host, "["), "]"));
+  const std::string host = parsed->get_host_without_brackets();
   const addrinfo hints{.ai_flags = may_block ? 0 : AI_NUMERICHOST, .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int code =
-          ::getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &entries)) {
+          ::getaddrinfo(host.c_str(), std::to_string(parsed->port).c_str(), &hints, &entries)) {
     return make_error(ErrorCode::kNotFound, "{}", ::gai_strerror(code));
   }
   std::vector<SocketAddress> addresses;

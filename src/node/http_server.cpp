@@ -10,8 +10,8 @@
 #include <boost/beast/http.hpp>
 #include <thread>
 
-#include "cluster/address.h"
 #include "common/time.h"
+#include "io/address.h"
 
 namespace quorumfs {
 namespace {
@@ -90,10 +90,10 @@ class HttpServer {
 }  // namespace
 
 Result<std::shared_ptr<void>> start_http_server(const std::string& address, HttpHandler handler) {
-  QFS_ASSIGN_OR_RETURN(Address parsed, parse_address(address));
-  if (parsed.host.starts_with('[')) parsed.host = parsed.host.substr(1, parsed.host.size() - 2);
+  QFS_ASSIGN_OR_RETURN(const Address parsed, parse_address(address));
   try {
-    return std::make_shared<HttpServer>(parsed.host, parsed.port, std::move(handler));
+    return std::make_shared<HttpServer>(parsed.get_host_without_brackets(), parsed.port,
+                                        std::move(handler));
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::kUnavailable, "cannot serve HTTP on {}: {}", address,
                       error.code().message());

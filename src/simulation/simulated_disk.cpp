@@ -22,11 +22,6 @@ namespace {
 constexpr uint64_t kSectorBytes = 512;
 constexpr Duration kHalfOperationLatency = 60us;
 
-std::string get_parent_path(const std::string& path) {
-  const size_t slash_index = path.rfind('/');
-  return slash_index == std::string::npos ? "" : path.substr(0, slash_index);
-}
-
 Failure make_not_found_error(const std::string& path) {
   return make_error(ErrorCode::kNotFound, "'{}': No such file or directory", path);
 }

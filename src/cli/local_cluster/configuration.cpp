@@ -7,9 +7,9 @@
 #include <random>
 
 #include "cli/config_writer.h"
-#include "cluster/address.h"
 #include "config/node_config.h"
 #include "config/text_file.h"
+#include "io/address.h"
 
 namespace quorumfs {
 namespace {
