@@ -22,8 +22,8 @@ would be a false report of unavailable data, so the nodes are probed again after
 ## Delayed deletions
 
 After a relocation the old fragment is deleted. If the same node later got the same shard index back,
-a deletion from a paused former leader could remove a good shard unnoticed. I considered a token from
-the listing that the deletion must present, and a layout version stored with each fragment. Both need
+a deletion from a paused former leader could remove a good shard unnoticed. One option was a token from
+the listing that the deletion must present, another a layout version stored with each fragment. Both need
 state on the storage node. Instead a retired (node, shard index) pair is never used again, so every
 deletion is a permanent fact. The price: a 15-node cluster can run out of targets after two
 relocations. Then compaction rewrites the segment, which the simulation test

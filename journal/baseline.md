@@ -24,5 +24,5 @@ All appeared while the machine was oversubscribed two- to nine-fold.
 |---|---|---|
 | A 64 MiB Python write was refused | One write has 1.1 s for its shards | Data that need not be atomic is split into 4 MiB writes |
 | The night's mean write size was off | An unseeded draw of too few frames | The mix is checked by a seeded unit test |
-| `gc run` failed on a full cluster | Segments were larger than the reserve that compaction may use | See the reclamation entry |
+| `gc run` failed on a full cluster | Segments were larger than the reserve that compaction may use | See [compaction-policy.md](compaction-policy.md) |
 | 15 refused commits for 10 dead handles | The test counted hedged copies of the write in flight | It turns hedging off and subtracts retransmissions |

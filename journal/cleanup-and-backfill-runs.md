@@ -43,7 +43,7 @@ files began, at 120 s, and filled the read caches.
 
 Wrong guess: that debt would grow without backfill. It did not, because chasing and avoidance leave
 almost nothing (179 missed shards in 300 s); nearly all debt came from the killed node. To see it grow,
-turn off `client.use_chasing` and `client.use_avoidance` too; that was not run.
+also set `client.chase_buffer_bytes=0` and `client.use_avoidance=false`; that was not run.
 
 Open: both runs had `outcome_unknown`, which the design excludes with up to four failed nodes. The
 partitions reached terms above 30, and the overloaded machine is the probable cause, but that is

@@ -21,7 +21,7 @@ was 3.3 times the live bytes until the epoch closed, 1.48 times after 6.5 idle m
 In the soak, with 173 client crashes, the largest raw usage per 3 minutes stayed between 1.6 and 2.4 GB from
 the second period on, while clients wrote 6.8 GB. Metadata stayed at 390 to 404 MB (mostly journals), and open
 files at 1,200 to 1,500. The nodes' memory had not levelled off: 1,085 MB in total after 3 minutes, 1,508
-after 18 and 1,627 after 30. Memtables and caches that are still filling would explain it; I did not confirm that.
+after 18 and 1,627 after 30. Memtables and caches that are still filling would explain it; that is not confirmed.
 
 Write p99 with and without reclamation, alternately: 22, 42 and 82 ms against 13, 127 and 77 ms. The machine's
 load moved between 37 and 138 meanwhile, so this shows nothing and needs a quiet machine.
@@ -38,7 +38,7 @@ follow, or every full segment of a tiny cluster would be merged for ever.
 ## Tombstones
 
 A log of 1,191,636 appends of 100 bytes merged into 73 extents in 62 s, yet `inspect` took 0.33 to 0.38 s
-against 0.10 to 0.17 s for a file written in large blocks. I attributed this to the scan over the deleted
+against 0.10 to 0.17 s for a file written in large blocks. This was attributed to the scan over the deleted
 extent keys, which runs on the event loop. With RocksDB's compaction on long runs of deletions, a log of 827,160
 appends gave 0.48, 0.21 and 0.19 s in succession, against 0.11 to 0.12 s. The rest is probably in the memtable.
 

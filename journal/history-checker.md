@@ -5,8 +5,8 @@
 The simulation runs the production protocol code, but on a simulated disk and network, without the
 kernel's caches, and its model reads version numbers from the system under test. The promises also need
 a check from outside: real processes, only the public interfaces, and a model written from the
-documentation. The checker's author (a model, like the other authors) wrote it before reading the
-implementation, which was opened later to plant the bugs.
+documentation. The checker was written, by a model, without reading the implementation, which was
+opened later to plant the bugs.
 
 ## Decisions
 

@@ -20,9 +20,9 @@ From `-o debug` on Linux 7.3 with libfuse 3.14, with the parent directories leas
 | read | READ | 1 |
 | close | FLUSH, RELEASE | 0 |
 
-Two guesses were wrong. I expected a `security.capability` request before each write; with
-`direct_io` there is none, so `FUSE_HANDLE_KILLPRIV_V2` was not needed. I did not expect the GETATTR
-after CREATE, and found it only in the trace.
+Two guesses were wrong. A `security.capability` request was expected before each write; with
+`direct_io` there is none, so `FUSE_HANDLE_KILLPRIV_V2` was not needed. The GETATTR
+after CREATE was not expected, and showed only in the trace.
 
 ## Choices
 

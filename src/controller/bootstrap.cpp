@@ -42,7 +42,8 @@ Task<Result<void>> send_bootstrap_requests(RpcClient& rpc_client, const std::vec
 
 // The controller is founded last. It produces version 2, which therefore proves that every
 // partition has all its founders.
-Task<Result<void>> found_groups(RpcClient& rpc_client, proto::ClusterMap map, Deadline deadline) {
+Task<Result<void>> bootstrap_groups(RpcClient& rpc_client, proto::ClusterMap map,
+                                    Deadline deadline) {
   std::vector<Peer> all_peers;
   std::vector<Peer> controller_peers;
   for (const proto::NodeRecord& node : map.nodes()) {
@@ -98,7 +99,7 @@ Task<Result<bool>> bootstrap_cluster(RpcClient& rpc_client, std::vector<std::str
     const uint64_t cluster_id = rpc_client.get_runtime().get_random() | 1;
     QFS_CO_ASSIGN_OR_RETURN(map, create_initial_map(cluster_id, std::move(nodes), partition_count));
   }
-  QFS_CO_RETURN_IF_ERROR(co_await found_groups(rpc_client, std::move(map), deadline));
+  QFS_CO_RETURN_IF_ERROR(co_await bootstrap_groups(rpc_client, std::move(map), deadline));
   co_return true;
 }
 

@@ -23,14 +23,14 @@ MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_ser
   maintenance_service_.register_with(host_);
 }
 
-Task<Result<void>> MetadataRole::found_groups(const proto::BootstrapNodeRequest& request) {
+Task<Result<void>> MetadataRole::bootstrap_groups(const proto::BootstrapNodeRequest& request) {
   std::vector<Task<Result<void>>> tasks;
   for (const proto::GroupRecord& group : request.map().groups()) {
     const bool is_controller = group.group_id() == kControllerGroupId;
     if (is_controller != request.founds_controller() || !is_group_member(group, node_id_)) continue;
-    tasks.push_back(host_.found_group(group.group_id(),
-                                      {group.member_ids().begin(), group.member_ids().end()},
-                                      is_controller ? encode_initial_command(request.map()) : ""));
+    tasks.push_back(host_.bootstrap_group(
+        group.group_id(), {group.member_ids().begin(), group.member_ids().end()},
+        is_controller ? encode_initial_command(request.map()) : ""));
   }
   co_return co_await run_all_to_completion(std::move(tasks));
 }

@@ -17,7 +17,7 @@ class MetadataRole {
 
   GroupHost& get_host() { return host_; }
   // Creates the replicas that version 1 of the map gives this node.
-  Task<Result<void>> found_groups(const proto::BootstrapNodeRequest& request);
+  Task<Result<void>> bootstrap_groups(const proto::BootstrapNodeRequest& request);
 
  private:
   const NodeId node_id_;

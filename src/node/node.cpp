@@ -196,7 +196,7 @@ Task<Result<proto::Empty>> Node::bootstrap_node(proto::BootstrapNodeRequest requ
   if (current.version() > 1) co_return proto::Empty();
   view_.update_map(map);
   QFS_CO_RETURN_IF_ERROR(co_await map_cache_.save_map());
-  if (metadata_) QFS_CO_RETURN_IF_ERROR(co_await metadata_->found_groups(request));
+  if (metadata_) QFS_CO_RETURN_IF_ERROR(co_await metadata_->bootstrap_groups(request));
   co_return proto::Empty();
 }
 

@@ -42,7 +42,6 @@ class DurableState {
   std::optional<proto::RaftWrite> take_write();
   // Reports that the oldest outstanding write is durable.
   void complete_write();
-  size_t get_outstanding_write_count() const { return outstanding_writes_.size(); }
 
  private:
   struct OutstandingWrite {

@@ -195,9 +195,10 @@ Task<Result<void>> GroupHost::start() {
   co_return Result<void>();
 }
 
-Task<Result<void>> GroupHost::found_group(GroupId group_id, std::vector<NodeId> voter_ids,
-                                          std::string initial_command) {
-  return state_->replicas.found_group(group_id, std::move(voter_ids), std::move(initial_command));
+Task<Result<void>> GroupHost::bootstrap_group(GroupId group_id, std::vector<NodeId> voter_ids,
+                                              std::string initial_command) {
+  return state_->replicas.bootstrap_group(group_id, std::move(voter_ids),
+                                          std::move(initial_command));
 }
 
 Task<bool> GroupHost::hand_over_leaderships(Deadline deadline) {

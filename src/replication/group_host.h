@@ -84,8 +84,8 @@ class GroupHost {
   // get the same `voter_ids` and `initial_command`; the latter is applied first unless it is
   // empty. Does nothing if the replica has state already. Only the bootstrap of a new cluster may
   // call it.
-  Task<Result<void>> found_group(GroupId group_id, std::vector<NodeId> voter_ids,
-                                 std::string initial_command = {});
+  Task<Result<void>> bootstrap_group(GroupId group_id, std::vector<NodeId> voter_ids,
+                                     std::string initial_command = {});
 
   // Transfers every leadership to another node and stops campaigning, before a graceful stop.
   // Returns false if a replica still leads at `deadline`.

@@ -176,8 +176,8 @@ Task<void> ReplicaSet::run_checkpoints() {
   }
 }
 
-Task<Result<void>> ReplicaSet::found_group(GroupId group_id, std::vector<NodeId> voter_ids,
-                                           std::string initial_command) {
+Task<Result<void>> ReplicaSet::bootstrap_group(GroupId group_id, std::vector<NodeId> voter_ids,
+                                               std::string initial_command) {
   if (!is_open_) co_return make_error(ErrorCode::kUnavailable, "the group host has not started");
   QFS_CO_RETURN_IF_ERROR(storage_.check_result({}));
   if (std::ranges::count(voter_ids, environment_.node_id) != 1 ||

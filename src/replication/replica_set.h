@@ -28,9 +28,9 @@ class ReplicaSet {
   // Demotes all present and future replicas.
   void avoid_leadership();
 
-  // See GroupHost::found_group(), kImportGroup and kRecoverGroup.
-  Task<Result<void>> found_group(GroupId group_id, std::vector<NodeId> voter_ids,
-                                 std::string initial_command);
+  // See GroupHost::bootstrap_group(), kImportGroup and kRecoverGroup.
+  Task<Result<void>> bootstrap_group(GroupId group_id, std::vector<NodeId> voter_ids,
+                                     std::string initial_command);
   Task<Result<proto::ImportGroupResponse>> import_records(proto::ImportGroupRequest request);
   Task<Result<void>> recover_group(proto::RecoverGroupRequest request);
 

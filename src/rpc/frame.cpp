@@ -44,8 +44,7 @@ Result<void> validate_header(const FrameHeader& header) {
 
 // Moves bytes from `input` to `destination`. Returns true once `size` bytes have been filled.
 bool fill_from(std::string_view& input, char* destination, size_t size, size_t& filled_bytes) {
-  const size_t count = std::min(input.size(), size - filled_bytes);
-  std::copy_n(input.data(), count, destination + filled_bytes);
+  const size_t count = input.copy(destination + filled_bytes, size - filled_bytes);
   input.remove_prefix(count);
   filled_bytes += count;
   return filled_bytes == size;

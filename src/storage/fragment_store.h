@@ -63,7 +63,6 @@ class FragmentStore {
   Task<Result<void>> store_scrub_progress(proto::ScrubProgress progress);
 
   const DiskSpace& get_space() const { return space_; }
-  size_t get_cached_fragment_count() const { return cache_.get_size(); }
   const std::optional<Error>& get_failure() const {
     return failure_ ? failure_ : journal_->get_failure();
   }

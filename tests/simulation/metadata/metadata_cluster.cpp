@@ -93,7 +93,7 @@ MetadataCluster::MetadataCluster(uint64_t seed, MetadataOptions options)
   for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
     for (auto& [node_id, process] : processes_) {
       get_value(simulator.run_task(get_host(node_id),
-                                   process->group_host.found_group(partition_id, node_ids)));
+                                   process->group_host.bootstrap_group(partition_id, node_ids)));
     }
   }
   // Outlasts the first elections and the leases that their winners inherit.

@@ -17,7 +17,7 @@ TEST(AvailabilityTest, InitialCommandIsAppliedFirstAndFoundingIsIdempotent) {
   ReplicatedCluster cluster;
   EXPECT_EQ(get_value(cluster.insert("a")), "2");
   GroupHost& host = cluster.get_process(1).group_host;
-  ASSERT_TRUE(is_ok(cluster.simulator.run_task(cluster.get_host(1), host.found_group(0, {1}))));
+  ASSERT_TRUE(is_ok(cluster.simulator.run_task(cluster.get_host(1), host.bootstrap_group(0, {1}))));
   ASSERT_TRUE(cluster.wait_until_converged());
   EXPECT_EQ(cluster.read_records(1).at("key/initial"), "1");
   EXPECT_EQ(cluster.read_records(1).at("key/a"), "2");

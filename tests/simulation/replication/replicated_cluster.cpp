@@ -107,8 +107,9 @@ ReplicatedCluster::ReplicatedCluster(uint64_t seed, int group_count, Replication
   for (GroupId group_id = 0; group_id < group_count; ++group_id) {
     for (const NodeId node_id : founder_ids) {
       const std::string command = make_record("initial").SerializeAsString();
-      get_value(simulator.run_task(get_host(node_id), get_process(node_id).group_host.found_group(
-                                                          group_id, founder_ids, command)));
+      get_value(simulator.run_task(
+          get_host(node_id),
+          get_process(node_id).group_host.bootstrap_group(group_id, founder_ids, command)));
     }
   }
   QFS_CHECK(wait_until_converged());

@@ -66,10 +66,6 @@ void TestPartition::collect_garbage_batch() {
   get_value(apply(command));
 }
 
-void TestPartition::collect_all_garbage() {
-  while (get_statistics().garbage_range_count() > 0) collect_garbage_batch();
-}
-
 Result<proto::DirectoryEntry> TestPartition::look_up(InodeId directory_id,
                                                      const std::string& name) const {
   QFS_ASSIGN_OR_RETURN(const proto::LookupResponse response,

@@ -55,7 +55,6 @@ class TestPartition {
     return get_value(mutate(std::move(request))).attributes();
   }
   void collect_garbage_batch();
-  void collect_all_garbage();
 
   Result<proto::DirectoryEntry> look_up(InodeId directory_id, const std::string& name) const;
   proto::InodeAttributes get_inode(InodeId inode_id) const;
