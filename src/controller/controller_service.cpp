@@ -106,6 +106,9 @@ Task<Result<proto::MapVersionResponse>> handle_suspend_partitions(
         change.set_are_partitions_suspended(request.is_suspended());
         // A segment may have been opened one epoch ahead.
         if (request.is_suspended()) change.set_epoch(map.epoch() + 2);
+        if (request.restored_map_version() != 0) {
+          plan_restoration(map, request.restored_map_version(), change);
+        }
         return {};
       },
       context.deadline);

@@ -91,12 +91,29 @@ Result<void> plan_retention(const proto::ClusterMap& map, uint64_t duration_seco
   if (duration_seconds == 0) return {};
   const proto::BackupRetention& current = map.backup_retention();
   const Duration duration = std::chrono::seconds(duration_seconds);
+  *retention.mutable_discarded_versions() = current.discarded_versions();
   // A segment may be opened one epoch ahead, and the epoch may advance before the snapshots.
   retention.set_epoch(map.epoch() + 2);
   retention.set_start_version(current.epoch() != 0 ? current.start_version() : map.version() + 1);
   retention.set_duration_seconds(std::max(current.duration_seconds(), duration_seconds));
   retention.set_expiry_time_ns(std::max(current.expiry_time_ns(), wall_time_ns + duration.count()));
   return {};
+}
+
+void plan_restoration(const proto::ClusterMap& map, uint64_t restored_map_version,
+                      proto::MapChange& change) {
+  // Without a retention, start_version already excludes every existing backup.
+  if (map.backup_retention().epoch() == 0) return;
+  *change.mutable_backup_retention() = map.backup_retention();
+  auto& ranges = *change.mutable_backup_retention()->mutable_discarded_versions();
+  while (!ranges.empty() && ranges.rbegin()->begin() > restored_map_version) ranges.RemoveLast();
+  proto::VersionRange& range = *ranges.Add();
+  range.set_begin(restored_map_version + 1);
+  range.set_end(map.version() + 1);
+  if (ranges.size() > kMaxDiscardedRangeCount) {
+    ranges[1].set_begin(ranges[0].begin());
+    ranges.DeleteSubrange(0, 1);
+  }
 }
 
 Task<Result<uint64_t>> count_node_segments(GroupClient& group_client, uint32_t partition_count,

@@ -24,6 +24,12 @@ Result<void> plan_retention(const proto::ClusterMap& map, uint64_t duration_seco
                             int64_t wall_time_ns, proto::MapChange& change);
 inline constexpr uint64_t kMaxRetentionSeconds = 366 * 24 * 3600;
 
+// Records that the backups after the one with `restored_map_version` lose their data. Beyond
+// kMaxDiscardedRangeCount ranges the oldest two merge, which discards the backups between them.
+void plan_restoration(const proto::ClusterMap& map, uint64_t restored_map_version,
+                      proto::MapChange& change);
+inline constexpr int kMaxDiscardedRangeCount = 64;
+
 // Returns the number of segments, in all partitions, that have a location on `node_id`.
 Task<Result<uint64_t>> count_node_segments(GroupClient& group_client, uint32_t partition_count,
                                            NodeId node_id, Deadline deadline);

@@ -4,6 +4,7 @@ import errno
 import itertools
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -124,6 +125,60 @@ def test_unusable_backup_changes_nothing(start_cluster, tmp_path):
     assert_refused("needs no recovery", "recover", 0, "--yes")
     assert_refused("needs no recovery", "recover", "controller", "--yes")
     assert_files_equal(cluster, files)
+
+
+def test_restore_invalidates_only_the_backups_that_it_discards(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    files = {}
+
+    def create_backup(name):
+        files[name] = write_tree(cluster, f"/{name}", directory_count=2)
+        cluster.run_command("admin", "backup", tmp_path / name)
+
+    def restore_backup(name, check=True):
+        return cluster.run_command("admin", "restore", tmp_path / name, "--yes", check=check)
+
+    for name in ["first", "second", "discarded"]:
+        create_backup(name)
+    restore_backup("second")
+    create_backup("later")
+    cluster.run_command("gc", "run")
+    result = restore_backup("discarded", check=False)
+    assert result.returncode == 1 and "a restore has discarded" in result.stderr
+
+    restore_backup("later")
+    assert_files_equal(cluster, files["second"] | files["later"])
+    restore_backup("first")
+    cluster.run_command("gc", "run")
+    assert_files_equal(cluster, files["first"])
+    assert restore_backup("second", check=False).returncode == 1
+
+
+def test_restore_is_refused_if_retention_ends_during_staging(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    write_tree(cluster, "/tree", directory_count=2)
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.run_command("rm", "-r", "/tree")
+    files = write_tree(cluster, "/later", directory_count=2)
+    contents = (tmp_path / "backup").read_bytes()
+
+    # The command opens the path twice, to verify and to stage. A FIFO blocks it at each.
+    fifo_path, staging_fifo_path = tmp_path / "fifo", tmp_path / "staging_fifo"
+    os.mkfifo(fifo_path)
+    os.mkfifo(staging_fifo_path)
+    with ThreadPoolExecutor(1) as executor:
+        restore = executor.submit(
+            cluster.run_command, "admin", "restore", fifo_path, "--yes", check=False
+        )
+        with open(fifo_path, "wb") as fifo:
+            staging_fifo_path.rename(fifo_path)
+            fifo.write(contents)
+        with open(fifo_path, "wb") as fifo:
+            cluster.run_command("admin", "backup", "--release")
+            cluster.run_command("gc", "run")
+            fifo.write(contents)
+    assert restore.result().returncode == 1 and "--allow-expired" in restore.result().stderr
+    assert_files_equal(cluster, files | write_tree(cluster, "/resumed", directory_count=1))
 
 
 def test_groups_recover_from_their_surviving_replicas(start_cluster):

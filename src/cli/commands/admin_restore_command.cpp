@@ -22,13 +22,7 @@ class AdminRestoreCommand final : public ClusterCommand {
     QFS_CO_ASSIGN_OR_RETURN(const proto::BackupHeader header, verify_backup_file(path_));
     const std::time_t creation_time = header.creation_time_ns() / kNanosecondsPerSecond;
     const std::string time_text = fmt::format("{:%F %T} UTC", fmt::gmtime(creation_time));
-    if (!allows_expired_ && !is_data_retained(cluster, header)) {
-      co_return make_error(
-          ErrorCode::kNotPermitted,
-          "the retention of the backup of {} has ended, so files that were deleted "
-          "or compacted since may be unreadable; --allow-expired accepts that",
-          time_text);
-    }
+    QFS_CO_RETURN_IF_ERROR(check_backup_usable(cluster, header, allows_expired_));
     if (!is_confirmed_) {
       co_return make_error(
           ErrorCode::kNotPermitted,
@@ -36,18 +30,11 @@ class AdminRestoreCommand final : public ClusterCommand {
           "--yes",
           path_, time_text);
     }
-    QFS_CO_RETURN_IF_ERROR(co_await restore_backup(cluster, path_));
+    QFS_CO_RETURN_IF_ERROR(co_await restore_backup(cluster, path_, allows_expired_));
     fmt::print(
         "Restored the state of {}. Remount every client, then run `backfill wait` and `fsck`.\n",
         time_text);
     co_return {};
-  }
-
-  static bool is_data_retained(ClusterConnection& cluster, const proto::BackupHeader& header) {
-    const proto::BackupRetention& retention = cluster.view.get_map()->backup_retention();
-    const int64_t age_ns = cluster.loop.get_wall_time_ns() - header.creation_time_ns();
-    return retention.epoch() != 0 && retention.start_version() <= header.map_version() &&
-           std::cmp_less(age_ns / kNanosecondsPerSecond, header.retention_seconds());
   }
 
   std::string path_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/cluster_command.h"
+#include "proto/backup.pb.h"
 
 namespace quorumfs {
 
@@ -10,8 +11,15 @@ namespace quorumfs {
 Task<Result<uint64_t>> create_backup(ClusterConnection& cluster, std::string path,
                                      uint64_t retention_seconds);
 
-// Replaces the state of all partitions with the backup at `path`, which has been verified. It can
-// be repeated after any failure.
-Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path);
+// Errors: kInvalidArgument (a backup of another cluster); kNotPermitted if the data that it refers
+// to may have been reclaimed, unless `allows_expired`.
+Result<void> check_backup_usable(ClusterConnection& cluster, const proto::BackupHeader& header,
+                                 bool allows_expired);
+
+// Replaces the state of all partitions with the backup at `path`, which has been verified and has
+// passed check_backup_usable(). That check is repeated once the partitions are suspended. It can be
+// repeated after any failure.
+Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path,
+                                  bool allows_expired);
 
 }  // namespace quorumfs

@@ -21,24 +21,28 @@ class BackupRestoration {
   explicit BackupRestoration(ClusterConnection& cluster)
       : cluster_(cluster), imports_(cluster.view.get_map()->partition_count()) {}
 
-  Task<Result<void>> run(BackupReader& reader) {
+  Task<Result<void>> run(BackupReader& reader, bool allows_expired) {
     QFS_CO_RETURN_IF_ERROR(choose_targets(co_await survey_nodes(cluster_)));
     QFS_CO_RETURN_IF_ERROR(co_await stage_pages(reader));
 
-    proto::SuspendPartitionsRequest request;
-    request.set_is_suspended(true);
-    QFS_CO_ASSIGN_OR_RETURN(suspension_,
-                            co_await change_cluster_map(cluster_, kSuspendPartitions, request));
-    QFS_CO_RETURN_IF_ERROR(co_await wait_for_nodes(&BackupRestoration::check_suspension));
+    const bool was_suspended = cluster_.view.get_map()->are_partitions_suspended();
+    QFS_CO_RETURN_IF_ERROR(co_await suspend_partitions(0));
+    // Suspended partitions delete no segment, so this result stays valid until the switch.
+    const Result<void> usability =
+        check_backup_usable(cluster_, reader.get_header(), allows_expired);
+    if (!usability) {
+      // An interrupted restore may have switched only some of the partitions.
+      if (!was_suspended) QFS_CO_RETURN_IF_ERROR(co_await resume_partitions());
+      co_return usability;
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await suspend_partitions(reader.get_header().map_version()));
     QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(
         cluster_.view, std::bind_front(&BackupRestoration::finish_import, this)));
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_nodes(&BackupRestoration::check_lineages));
     QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(cluster_.view, [this](PartitionId id) {
       return promote_replicas(cluster_, id, imports_[id].replicas);
     }));
-    request.set_is_suspended(false);
-    QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster_, kSuspendPartitions, request));
-    co_return {};
+    co_return co_await resume_partitions();
   }
 
  private:
@@ -48,6 +52,20 @@ class BackupRestoration {
     uint64_t import_id = 0;
     uint64_t last_index = 0;
   };
+
+  Task<Result<void>> suspend_partitions(uint64_t restored_map_version) {
+    proto::SuspendPartitionsRequest request;
+    request.set_is_suspended(true);
+    request.set_restored_map_version(restored_map_version);
+    QFS_CO_ASSIGN_OR_RETURN(suspension_,
+                            co_await change_cluster_map(cluster_, kSuspendPartitions, request));
+    co_return co_await wait_for_nodes(&BackupRestoration::check_suspension);
+  }
+
+  Task<Result<void>> resume_partitions() {
+    QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster_, kSuspendPartitions, {}));
+    co_return {};
+  }
 
   Result<void> choose_targets(const NodeObservations& observations) {
     for (PartitionId id = 0; id < imports_.size(); ++id) {
@@ -138,19 +156,40 @@ class BackupRestoration {
 
 }  // namespace
 
-Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path) {
-  QFS_CO_ASSIGN_OR_RETURN(BackupReader reader, BackupReader::open(path));
+Result<void> check_backup_usable(ClusterConnection& cluster, const proto::BackupHeader& header,
+                                 bool allows_expired) {
   const proto::ClusterMap& map = *cluster.view.get_map();
-  const proto::BackupHeader& header = reader.get_header();
   if (header.cluster_id() != map.cluster_id() ||
       header.partition_count() != map.partition_count()) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "{} is a backup of cluster {:016x}, whose nodes hold its data; this is "
-                         "cluster {:016x}",
-                         path, header.cluster_id(), map.cluster_id());
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the backup is of cluster {:016x}, whose nodes hold its data; this is "
+                      "cluster {:016x}",
+                      header.cluster_id(), map.cluster_id());
   }
+  if (allows_expired) return {};
+  const proto::BackupRetention& retention = map.backup_retention();
+  const Duration age(cluster.loop.get_wall_time_ns() - header.creation_time_ns());
+  if (retention.epoch() == 0 || header.map_version() < retention.start_version() ||
+      std::cmp_greater_equal(age / 1s, header.retention_seconds())) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "the retention of the backup has ended, so files that were deleted or "
+                      "compacted since may be unreadable; --allow-expired accepts that");
+  }
+  for (const proto::VersionRange& range : retention.discarded_versions()) {
+    if (header.map_version() < range.begin() || header.map_version() >= range.end()) continue;
+    return make_error(ErrorCode::kNotPermitted,
+                      "a restore has discarded the state of this backup, so data that was written "
+                      "or compacted after the restored backup may be unreadable; --allow-expired "
+                      "accepts that");
+  }
+  return {};
+}
+
+Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path,
+                                  bool allows_expired) {
+  QFS_CO_ASSIGN_OR_RETURN(BackupReader reader, BackupReader::open(path));
   BackupRestoration restoration(cluster);
-  co_return co_await restoration.run(reader);
+  co_return co_await restoration.run(reader, allows_expired);
 }
 
 }  // namespace quorumfs
