@@ -1,6 +1,7 @@
 """Bad frames and bad starts give clear errors, and leave the cluster and its data intact."""
 
 import os
+import re
 import socket
 import struct
 import subprocess
@@ -11,12 +12,37 @@ import pytest
 from local_cluster import run_quorumfs
 
 FRAME_MAGIC = 0x31534651
+HEADER_FORMAT = struct.Struct("<IBBHQQIIII")
+CLIENT_METHOD_IDS = {
+    100, 101, 110, 111, 200, 201, 202, 300, *range(400, 409), 420, 421, *range(500, 505),
+    550, 551, 552, 604,
+}
 
 
 def encode_header(magic=FRAME_MAGIC, version=1, kind=1, message_length=0, payload_length=0):
-    return struct.pack(
-        "<IBBHQQIIII", magic, version, kind, 200, 1, 0, 0, message_length, payload_length, 0
-    )
+    return HEADER_FORMAT.pack(magic, version, kind, 200, 1, 0, 0, message_length, payload_length, 0)
+
+
+def encode_empty_request(method_id):
+    """The request id equals method_id."""
+    header = HEADER_FORMAT.pack(FRAME_MAGIC, 1, 1, method_id, method_id, 0, 0, 0, 0, 0)[:-4]
+    checksum = 0xFFFFFFFF
+    for byte in header:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = (checksum >> 1) ^ (0x82F63B78 * (checksum & 1))
+    return header + struct.pack("<I", checksum ^ 0xFFFFFFFF)
+
+
+def parse_messages(frames):
+    """Return the messages of consecutive frames by request id."""
+    messages = {}
+    while frames:
+        *_, request_id, _, _, message_length, payload_length, _ = HEADER_FORMAT.unpack_from(frames)
+        body = frames[HEADER_FORMAT.size:]
+        messages[request_id] = body[:message_length]
+        frames = body[message_length + payload_length:]
+    return messages
 
 
 def send_with_client_key(cluster, address, request):
@@ -78,6 +104,23 @@ def test_malformed_and_oversized_frames_get_errors(cluster):
         while connection.recv(4096):
             pass
     assert "TLS handshake failed" in cluster.read_log(0)
+
+
+def test_client_key_is_refused_for_every_other_method(cluster):
+    method_ids = set(range(1, 1000))
+    # The malformed last frame makes the node close the connection.
+    requests = b"".join(map(encode_empty_request, method_ids)) + encode_header(magic=7)
+    messages = parse_messages(send_with_client_key(cluster, get_listen_address(cluster), requests))
+    refused_ids = {
+        method_id for method_id, message in messages.items()
+        if re.search(b"requires the node key|does not serve method", message)
+    }
+    assert method_ids - refused_ids == CLIENT_METHOD_IDS
+    for method_id, name in [
+        (103, b"inject_fault"), (203, b"rebuild_fragment"), (204, b"delete_fragments"),
+        (303, b"import_group"), (310, b"deliver_raft_batch"), (603, b"remove_node"),
+    ]:
+        assert name + b" requires the node key" in messages[method_id]
 
 
 def test_bad_node_starts_name_their_cause(cluster):

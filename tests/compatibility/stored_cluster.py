@@ -1,0 +1,109 @@
+"""Archives of a stopped cluster. Run this file with an output path to create one."""
+
+import hashlib
+import json
+import os
+import stat
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+from local_cluster import LocalCluster
+
+NODE_COUNT = 14
+JOURNAL_BYTES = 1 << 20
+
+
+def describe_tree(root):
+    """Return the attributes and the content hash of everything below root, by relative path."""
+    entries = {}
+    for path in root.rglob("*"):
+        status = path.lstat()
+        entry = {
+            name: getattr(status, f"st_{name}")
+            for name in ["ino", "mode", "nlink", "uid", "gid", "size", "mtime_ns"]
+        }
+        if stat.S_ISLNK(status.st_mode):
+            entry["target"] = os.readlink(path)
+        elif stat.S_ISREG(status.st_mode):
+            entry["sha256"] = hashlib.sha256(path.read_bytes()).hexdigest()
+            entry["attributes"] = {key: os.getxattr(path, key).hex() for key in os.listxattr(path)}
+        entries[str(path.relative_to(root))] = entry
+    return entries
+
+
+def write_files(directory):
+    """The contents are periodic, so that the archive is small."""
+    (directory / "nested/empty").mkdir(parents=True)
+    (directory / "frame").write_bytes(b"quorumfs frame\n" * 50_000)
+    with open(directory / "log", "ab", buffering=0) as log:
+        for index in range(10):
+            log.write(b"line %d\n" % index)
+    with open(directory / "sparse", "wb", buffering=0) as file:
+        os.pwrite(file.fileno(), b"a" * 20_000, 1 << 20)
+        os.pwrite(file.fileno(), b"overwritten", (1 << 20) + 5000)
+        file.truncate((1 << 20) + 15_000)
+    for name in ["replacement", "nested/replaced", "deleted", os.fsdecode(b"name \xff\n")]:
+        (directory / name).write_bytes(os.fsencode(name))
+    (directory / "replacement").rename(directory / "nested/replaced")
+    (directory / "deleted").unlink()
+    os.link(directory / "log", directory / "nested/hard_link")
+    (directory / "symlink").symlink_to("nested/replaced")
+    os.setxattr(directory / "frame", "user.shot", b"010\0")
+    (directory / "frame").chmod(0o604)
+
+
+def force_checkpoints(cluster):
+    """Fill every journal, so that earlier changes are in fragment files and RocksDB."""
+    path = cluster.mounts[0] / "padding"
+    with open(path, "wb", buffering=0) as file:
+        for _ in range(300):
+            file.write(bytes(50_000))
+            os.setxattr(path, "user.padding", bytes(5000))
+    path.unlink()
+    cluster.run_command("gc", "run")
+
+
+def clear_owner(member):
+    member.uid = member.gid = 0
+    member.uname = member.gname = ""
+    return member
+
+
+def create_archive(cluster, output_path):
+    """The archive has no keys, which `cluster up` generates, and no logs."""
+    write_files(cluster.mounts[0] / "checkpointed")
+    force_checkpoints(cluster)
+    write_files(cluster.mounts[0] / "journaled")
+    cluster.run_command("backfill", "wait")
+    cluster.run_command("admin", "backup", cluster.directory / "backup")
+    manifest = json.dumps(describe_tree(cluster.mounts[0]), indent=1, sort_keys=True)
+    (cluster.directory / "manifest.json").write_text(manifest)
+    cluster.kill_nodes(range(NODE_COUNT))
+    paths = [cluster.directory / name for name in ["backup", "manifest.json", "cluster.toml"]]
+    paths += [*cluster.directory.glob("config/*"), *cluster.directory.glob("node.*/**/*")]
+    # Adjacent replicas of one file compress best.
+    paths.sort(key=lambda path: (path.is_file(), path.parts[len(cluster.directory.parts) + 1:]))
+    with tarfile.open(output_path, "x:xz", preset=9) as archive:
+        for path in paths:
+            if not path.name.startswith("LOG"):
+                name = path.relative_to(cluster.directory)
+                archive.add(path, name, recursive=False, filter=clear_owner)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        new_cluster = LocalCluster(
+            Path(temporary_directory) / "cluster", NODE_COUNT, arguments=["--partitions", 2],
+            settings={
+                "storage.journal_bytes": JOURNAL_BYTES,
+                "storage.capacity_bytes": 4 << 30,
+                "replication.journal_bytes": JOURNAL_BYTES,
+            },
+        )
+        try:
+            new_cluster.start()
+            create_archive(new_cluster, sys.argv[1])
+        finally:
+            new_cluster.stop()

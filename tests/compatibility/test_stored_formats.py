@@ -1,0 +1,71 @@
+"""Every release must open the archives of the earlier ones. Never regenerate an archive."""
+
+import fcntl
+import json
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from local_cluster import LocalCluster, run_quorumfs
+from stored_cluster import NODE_COUNT, describe_tree, write_files
+
+ARCHIVE_NAMES = ["0.1.0.tar.xz"]
+
+
+@pytest.fixture(params=ARCHIVE_NAMES)
+def cluster(request, tmp_path):
+    """A stopped cluster. Its map fixes its addresses, so a lock excludes concurrent tests."""
+    cluster = LocalCluster(tmp_path / "cluster", NODE_COUNT)
+    with tarfile.open(Path(__file__).parent / request.param) as archive:
+        archive.extractall(cluster.directory)
+    with open(Path(tempfile.gettempdir()) / "quorumfs-compatibility.lock", "a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield cluster
+        cluster.stop()
+
+
+def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster):
+    expected_entries = json.loads((cluster.directory / "manifest.json").read_text())
+    cluster.start()
+    (mount,) = cluster.mounts
+    assert describe_tree(mount) == expected_entries
+    cluster.run_command("fsck")
+    backup_path = cluster.directory / "backup"
+    result = cluster.run_command("admin", "restore", backup_path, "--allow-expired", check=False)
+    assert "is intact" in result.stderr
+
+    # Without 4 nodes and without a cache, reads decode the stored parity.
+    cluster.kill_mount(0)
+    cluster.start()
+    cluster.kill_nodes(range(4))
+    cluster.get_leader_indexes()
+    assert describe_tree(mount) == expected_entries
+
+    cluster.start()
+    write_files(mount / "new")
+    cluster.run_command("gc", "run")
+    cluster.run_command("fsck")
+    assert describe_tree(mount).items() >= expected_entries.items()
+
+
+def test_node_refuses_unknown_versions_and_leaves_the_file_unchanged(cluster):
+    cluster.start()
+    cluster.stop()
+    for name, old_prefix, new_prefix, expected_message in [
+        ("node.0/identity", b"QFSR\0\0\0\1", b"QFSR\0\0\0\x63", "version 99"),
+        ("node.0/cluster_map", b"QFSR\0\0\0\1", b"QFSR\0\0\0\x63", "version 99"),
+        ("node.key", b"quorumfs-node-key-v1", b"quorumfs-node-key-v99", "quorumfs-node-key-v1"),
+    ]:
+        path = cluster.directory / name
+        contents = path.read_bytes()
+        assert contents.startswith(old_prefix)
+        edited_contents = new_prefix + contents.removeprefix(old_prefix)
+        path.write_bytes(edited_contents)
+        config_path = cluster.directory / "config/node.0.toml"
+        result = run_quorumfs("node", "--config", config_path, check=False, timeout=60)
+        assert result.returncode == 1
+        assert path.name in result.stderr and expected_message in result.stderr
+        assert path.read_bytes() == edited_contents
+        path.write_bytes(contents)
