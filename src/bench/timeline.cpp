@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "bench/process_usage.h"
+#include "io/process_usage.h"
 
 namespace quorumfs::bench {
 namespace {

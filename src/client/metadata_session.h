@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "client/transient_error.h"
 #include "io/task_scope.h"
 #include "metadata/methods.h"
 #include "replication/group_client.h"
@@ -13,8 +14,7 @@ namespace quorumfs {
 // Returns whether a mutation failed because its partition did not process it in time.
 template <typename T>
 bool is_transient_failure(const Result<T>& result) {
-  return has_error(result, ErrorCode::kUnavailable) || has_error(result, ErrorCode::kOverloaded) ||
-         has_error(result, ErrorCode::kOutcomeUnknown);
+  return !result && is_transient_error(result.error());
 }
 
 // A client's requests to the metadata partitions. Each mutation applies at most once. One that was

@@ -46,16 +46,12 @@ constexpr GaugeDefinition kGauges[] = {
      [](const Status& status) { return status.admission().delay_ms() / 1000.0; }},
 };
 
-uint64_t to_milliseconds(Duration duration) {
-  return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
-}
-
 void add_segment(const SegmentHealth& health, TimePoint now, Status& status) {
   uint64_t missing_bytes = 0;
   uint64_t age_ms = 0;
   for (const auto& [shard_index, fragment] : health.incomplete_fragments) {
     missing_bytes += fragment.debt.get_missing_ranges().get_total_length();
-    age_ms = std::max(age_ms, to_milliseconds(now - fragment.debt.get_start_time()));
+    age_ms = std::max<uint64_t>(age_ms, (now - fragment.debt.get_start_time()) / 1ms);
   }
   const int incomplete_count = health.incomplete_fragments.empty() ? 0 : 1;
   if (health.is_sealed) {

@@ -15,10 +15,6 @@ namespace {
 
 constexpr Duration kMaxWaitTime = 30s;
 
-uint32_t to_milliseconds(Duration duration) {
-  return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
-}
-
 // Waits for the transactions that hold keys in [begin, end) now. One that locks a key later takes
 // effect after the read began, so the read may precede it. Errors: kUnavailable.
 Task<Result<void>> wait_for_locked_keys(Runtime& runtime, Partition& partition, std::string begin,
@@ -60,8 +56,8 @@ uint32_t try_grant_lease(ServiceContext& context, const PartitionTables& tables,
       tables.key_locks.find_lock(make_inode_lock_key(directory_id)) != nullptr) {
     return 0;
   }
-  return to_milliseconds(
-      leader->get_leases().grant_lease(directory_id, client_id, context.runtime.get_time()));
+  return leader->get_leases().grant_lease(directory_id, client_id, context.runtime.get_time()) /
+         1ms;
 }
 
 Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Replica& replica,
@@ -150,7 +146,7 @@ Task<Result<proto::RenewLocksResponse>> handle_renew_locks(ServiceContext& conte
   if (leader == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
   proto::RenewLocksResponse response;
   response.set_holds_locks(leader->renew_file_locks(request.client_id()));
-  response.set_timeout_ms(to_milliseconds(context.options.lock_timeout));
+  response.set_timeout_ms(context.options.lock_timeout / 1ms);
   co_return response;
 }
 

@@ -4,11 +4,10 @@
 #include <prometheus/text_serializer.h>
 #include <unistd.h>
 
-#include <ctime>
 #include <filesystem>
-#include <fstream>
 #include <mutex>
 
+#include "io/process_usage.h"
 #include "node/http_server.h"
 
 namespace quorumfs {
@@ -26,15 +25,11 @@ Result<std::shared_ptr<void>> start_metrics_endpoint(Metrics& metrics, const std
 void update_process_metrics(Metrics& metrics) {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
+  const ProcessUsage usage = get_process_usage(getpid());
   prometheus::Counter& cpu_seconds =
       metrics.get_counter("process_cpu_seconds_total", "User and system CPU time");
-  cpu_seconds.Increment(static_cast<double>(std::clock()) / CLOCKS_PER_SEC - cpu_seconds.Value());
-
-  uint64_t total_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
-  metrics.get_gauge("process_resident_memory_bytes", "Resident memory")
-      .Set(resident_pages * getpagesize());
+  cpu_seconds.Increment(usage.cpu_seconds - cpu_seconds.Value());
+  metrics.get_gauge("process_resident_memory_bytes", "Resident memory").Set(usage.resident_bytes);
 
   std::error_code error;
   metrics.get_gauge("process_open_fds", "Open file descriptors")

@@ -1,5 +1,6 @@
 #include "maintenance/operations/reclamation_run.h"
 
+#include "client/transient_error.h"
 #include "controller/methods.h"
 #include "maintenance/methods.h"
 #include "maintenance/partition_calls.h"
@@ -22,9 +23,8 @@ constexpr Duration kExtentRemovalTimeout = 2min;
 constexpr Duration kStepRetryTimeout = 30s;
 constexpr Duration kStepRetryDelay = 500ms;
 
-bool is_transient(const Error& error) {
-  return error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kUnavailable ||
-         error.code == ErrorCode::kOutcomeUnknown || error.code == ErrorCode::kSegmentClosed ||
+bool should_repeat_step(const Error& error) {
+  return is_transient_error(error) || error.code == ErrorCode::kSegmentClosed ||
          error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kBusy;
 }
 
@@ -99,7 +99,7 @@ class ReclamationRun {
                                   summary_.rewritten_bytes > earlier_rewritten_bytes;
       if (has_progressed || deadline == kNoDeadline)
         deadline = runtime_.get_time() + kStepRetryTimeout;
-      if (result || !is_transient(result.error()) || runtime_.get_time() >= deadline)
+      if (result || !should_repeat_step(result.error()) || runtime_.get_time() >= deadline)
         co_return result;
       report_progress_(definition.activity);
       co_await runtime_.sleep_for(runtime_.add_jitter(kStepRetryDelay));

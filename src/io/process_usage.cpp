@@ -1,4 +1,4 @@
-#include "bench/process_usage.h"
+#include "io/process_usage.h"
 
 #include <fmt/core.h>
 #include <unistd.h>
@@ -6,7 +6,7 @@
 #include <ctime>
 #include <fstream>
 
-namespace quorumfs::bench {
+namespace quorumfs {
 
 ProcessUsage get_process_usage(pid_t process_id) {
   clockid_t clock = 0;
@@ -21,4 +21,4 @@ ProcessUsage get_process_usage(pid_t process_id) {
           resident_pages * sysconf(_SC_PAGESIZE)};
 }
 
-}  // namespace quorumfs::bench
+}  // namespace quorumfs

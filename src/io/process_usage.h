@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-namespace quorumfs::bench {
+namespace quorumfs {
 
 struct ProcessUsage {
   double cpu_seconds = 0;
@@ -14,4 +14,4 @@ struct ProcessUsage {
 // Returns zeros if the process has ended.
 ProcessUsage get_process_usage(pid_t process_id);
 
-}  // namespace quorumfs::bench
+}  // namespace quorumfs
