@@ -1,4 +1,5 @@
 /* Two overlapped appends to one file, with hedged copies, a reader, a delete and reclamation.
+ * The product does not use this protocol; journal/overlapped-commit.md says why.
  *
  * Each d_step that changes the partition is one log entry. The shard nodes are abstracted by what
  * intent_settlement.pml verifies: a settlement commits only a durable first copy, and aborts only

@@ -1,4 +1,5 @@
 /* One overlapped write on 14 shard nodes, and the settlement of its intent.
+ * The product does not use this protocol; journal/overlapped-commit.md says why.
  *
  * The nodes are symmetric, so the model counts the nodes in each state. The partition's log is
  * assumed to be linearizable: `intent` changes in atomic steps. Any step may be delayed for ever,
