@@ -19,7 +19,8 @@ test: build install-test-packages
 	ctest --test-dir build/release/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
 	$(PYTHON) -m pytest tests --numprocesses $(CLUSTER_TEST_JOBS)
 
-test-asan test-tsan: test-%: install-packages
+test-tsan: export TSAN_OPTIONS := suppressions=$(CURDIR)/tests/tsan_suppressions.txt
+test-asan test-tsan: test-%: install-packages install-test-packages
 	cmake --preset $* --log-level=WARNING
 	cmake --build build/$*
 	ctest --test-dir build/$*/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
