@@ -138,6 +138,7 @@ Task<Result<void>> RaftReplica::fetch_and_install_snapshot() {
   lock.reset();
   QFS_CO_RETURN_IF_ERROR(co_await storage.flush_store());
   is_descriptor_durable_ = true;
+  descriptor_persisted_.notify_all();
   update_consensus();
   QFS_LOG_INFO("group_id={}: installed a snapshot with last_index={}", get_group_id(),
                page.metadata().last_index());

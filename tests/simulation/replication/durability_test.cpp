@@ -63,6 +63,24 @@ TEST_F(DurabilityTest, LaggingFollowerInstallsSnapshotAndKeepsItAcrossRestart) {
   }
 }
 
+TEST_F(DurabilityTest, BootstrapRequestDuringSnapshotInstallationIsAnswered) {
+  const NodeId node_id = cluster_.get_followers()[0];
+  cluster_.insert_keys(50);
+  cluster_.crash_node(node_id);
+  cluster_.simulator.run_for(1s);
+  cluster_.insert_keys(1500);
+  ASSERT_TRUE(is_ok(cluster_.start_node(node_id)));
+  SimulatedHost& host = cluster_.get_host(node_id);
+  GroupHost& group_host = cluster_.get_process(node_id).group_host;
+  const Deadline deadline = host.get_time() + 5s;
+  while (host.get_time() < deadline) {
+    ASSERT_TRUE(cluster_.simulator.run_task(
+        host, run_with_deadline(group_host.bootstrap_group(0, {node_id}), host.get_time() + 5s)));
+    cluster_.simulator.run_for(50us);
+  }
+  EXPECT_EQ(cluster_.get_metric(node_id, "raft_installed_snapshots_total"), 1);
+}
+
 TEST_F(DurabilityTest, VoterWithEmptyOrDamagedDiskCatchesUp) {
   const NodeId node_id = cluster_.get_followers()[0];
   SimulatedDisk& disk = cluster_.get_host(node_id).get_disk();
