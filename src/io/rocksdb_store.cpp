@@ -7,6 +7,7 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
+#include <rocksdb/write_buffer_manager.h>
 
 namespace quorumfs {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 constexpr size_t kBlockCacheBytes = 256 << 20;
 constexpr uint64_t kMaxSkippedKeyCount = 1024;
 constexpr size_t kMemtableBytes = 32 << 20;
+// Near this total of all stores of the process, a write starts a flush.
+constexpr size_t kTotalMemtableBytes = 1 << 30;
 // A scan skips deleted keys one by one, on the event loop, so a file with a long run of them is
 // compacted at once. Merging or deleting a file of many extents leaves such runs.
 constexpr size_t kDeletionWindowLength = 16384;
@@ -29,39 +32,15 @@ Result<void> convert_status(const rocksdb::Status& status, const std::string& di
   return make_error(code, "database {}: {}", directory, status.ToString());
 }
 
-rocksdb::Options create_options() {
-  static const std::shared_ptr<rocksdb::Cache> block_cache = rocksdb::NewLRUCache(kBlockCacheBytes);
-  rocksdb::BlockBasedTableOptions table;
-  table.block_cache = block_cache;
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  table.cache_index_and_filter_blocks = true;
-  // A cache shard holds 4 MiB. The whole filter of a file with small keys is larger, so that every
-  // get would read it from the file again.
-  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  table.partition_filters = true;
-  table.pin_l0_filter_and_index_blocks_in_cache = true;
+struct SharedMemory {
+  std::shared_ptr<rocksdb::Cache> block_cache = rocksdb::NewLRUCache(kBlockCacheBytes);
+  std::shared_ptr<rocksdb::WriteBufferManager> write_buffer_manager =
+      std::make_shared<rocksdb::WriteBufferManager>(kTotalMemtableBytes);
+};
 
-  rocksdb::Options options;
-  options.create_if_missing = true;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  options.compression = rocksdb::kLZ4Compression;
-  options.write_buffer_size = kMemtableBytes;
-  options.max_write_buffer_number = 4;
-  options.memtable_prefix_bloom_size_ratio = 0.02;
-  options.memtable_whole_key_filtering = true;
-  options.level_compaction_dynamic_level_bytes = true;
-  options.table_properties_collector_factories.push_back(
-      rocksdb::NewCompactOnDeletionCollectorFactory(kDeletionWindowLength, kDeletionTriggerCount));
-  options.max_open_files = 2000;
-  options.max_file_opening_threads = 1;
-  options.allow_fallocate = false;
-  options.avoid_flush_during_shutdown = true;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
-  options.max_manifest_file_size = 16 << 20;
-  options.stats_dump_period_sec = 0;
-  options.stats_persist_period_sec = 0;
-  return options;
+const SharedMemory& get_shared_memory() {
+  static const SharedMemory memory;
+  return memory;
 }
 
 Result<std::optional<std::string>> get_value(rocksdb::DB& database,
@@ -180,11 +159,51 @@ class RocksDbStore final : public KeyValueStore {
 
 }  // namespace
 
+rocksdb::Options create_rocksdb_options() {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = get_shared_memory().block_cache;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.cache_index_and_filter_blocks = true;
+  // A cache shard holds 4 MiB. The whole filter of a file with small keys is larger, so that every
+  // get would read it from the file again.
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
+
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.compression = rocksdb::kLZ4Compression;
+  options.write_buffer_size = kMemtableBytes;
+  options.write_buffer_manager = get_shared_memory().write_buffer_manager;
+  options.max_write_buffer_number = 4;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.memtable_whole_key_filtering = true;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(kDeletionWindowLength, kDeletionTriggerCount));
+  options.max_open_files = 2000;
+  options.max_file_opening_threads = 1;
+  options.allow_fallocate = false;
+  options.avoid_flush_during_shutdown = true;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.max_manifest_file_size = 16 << 20;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory) {
   rocksdb::DB* database = nullptr;
   QFS_RETURN_IF_ERROR(
-      convert_status(rocksdb::DB::Open(create_options(), directory, &database), directory));
+      convert_status(rocksdb::DB::Open(create_rocksdb_options(), directory, &database), directory));
   return std::make_unique<RocksDbStore>(database);
+}
+
+RocksDbMemoryUsage get_rocksdb_memory_usage() {
+  return {.memtable_bytes = get_shared_memory().write_buffer_manager->memory_usage(),
+          .block_cache_bytes = get_shared_memory().block_cache->GetUsage()};
 }
 
 }  // namespace quorumfs

@@ -5,8 +5,23 @@
 
 #include "io/key_value_store.h"
 
+namespace rocksdb {
+struct Options;
+}
+
 namespace quorumfs {
 
+// Returns the options that open_rocksdb_store() uses.
+rocksdb::Options create_rocksdb_options();
+
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory);
+
+struct RocksDbMemoryUsage {
+  size_t memtable_bytes = 0;
+  size_t block_cache_bytes = 0;
+};
+
+// Returns the totals of all stores of the process. Thread-safe.
+RocksDbMemoryUsage get_rocksdb_memory_usage();
 
 }  // namespace quorumfs

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "io/process_usage.h"
+#include "io/rocksdb_store.h"
 #include "node/http_server.h"
 
 namespace quorumfs {
@@ -30,6 +31,12 @@ void update_process_metrics(Metrics& metrics) {
       metrics.get_counter("process_cpu_seconds_total", "User and system CPU time");
   cpu_seconds.Increment(usage.cpu_seconds - cpu_seconds.Value());
   metrics.get_gauge("process_resident_memory_bytes", "Resident memory").Set(usage.resident_bytes);
+
+  const RocksDbMemoryUsage rocksdb_usage = get_rocksdb_memory_usage();
+  metrics.get_gauge("process_memtable_bytes", "Memory of RocksDB's memtables")
+      .Set(rocksdb_usage.memtable_bytes);
+  metrics.get_gauge("process_block_cache_bytes", "Memory of RocksDB's block cache")
+      .Set(rocksdb_usage.block_cache_bytes);
 
   std::error_code error;
   metrics.get_gauge("process_open_fds", "Open file descriptors")

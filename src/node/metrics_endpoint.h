@@ -13,7 +13,7 @@ namespace quorumfs {
 // Errors: kUnavailable if the address cannot be bound.
 Result<std::shared_ptr<void>> start_metrics_endpoint(Metrics& metrics, const std::string& address);
 
-// Samples the CPU time, resident memory and open descriptors of this process. Thread-safe.
+// Samples the CPU time, memory usage and open descriptors of this process. Thread-safe.
 void update_process_metrics(Metrics& metrics);
 
 }  // namespace quorumfs

@@ -1,0 +1,54 @@
+#include "io/rocksdb_store.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest.h>
+#include <rocksdb/db.h>
+#include <rocksdb/perf_context.h>
+#include <rocksdb/perf_level.h>
+#include <rocksdb/sst_file_writer.h>
+
+#include <filesystem>
+
+#include "common/key_encoding.h"
+#include "support/result_assertions.h"
+
+namespace quorumfs {
+namespace {
+
+// Writes the even keys below 2 * `key_count` into one table file of the last level, where a
+// compaction would put them. Filters of level 0 are pinned in the cache.
+void create_database(const std::string& directory, uint64_t key_count) {
+  const rocksdb::Options options = create_rocksdb_options();
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, directory, &opened).ok());
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  const std::string path = directory + "/external";
+  rocksdb::SstFileWriter writer({}, options);
+  ASSERT_TRUE(writer.Open(path).ok());
+  for (uint64_t i = 0; i < key_count; ++i) ASSERT_TRUE(writer.Put(encode_key(2 * i), "").ok());
+  ASSERT_TRUE(writer.Finish().ok());
+  ASSERT_TRUE(database->IngestExternalFile({path}, {}).ok());
+}
+
+TEST(RocksDbStoreTest, GetsDoNotRereadAFilterThatExceedsACacheShard) {
+  const std::string directory = fmt::format("rocksdb-store-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  // At 10 bits per key, the filter of one table file has 5 MB. A cache shard holds 4 MiB.
+  constexpr uint64_t kKeyCount = 4'000'000;
+  ASSERT_NO_FATAL_FAILURE(create_database(directory, kKeyCount));
+
+  const auto store = get_value(open_rocksdb_store(directory));
+  rocksdb::SetPerfLevel(rocksdb::kEnableCount);
+  rocksdb::get_perf_context()->Reset();
+  constexpr uint64_t kGetCount = 2000;
+  for (uint64_t i = 0; i < kGetCount; ++i) {
+    const uint64_t key = i * (2 * kKeyCount / kGetCount) + 1;
+    ASSERT_EQ(get_value(store->get(encode_key(key))), std::nullopt);
+  }
+  const uint64_t read_bytes = rocksdb::get_perf_context()->block_read_byte;
+  EXPECT_GT(read_bytes, 0);
+  EXPECT_LT(read_bytes, 20'000'000);
+}
+
+}  // namespace
+}  // namespace quorumfs
