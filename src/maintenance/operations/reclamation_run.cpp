@@ -1,8 +1,8 @@
 #include "maintenance/operations/reclamation_run.h"
 
-#include "client/transient_error.h"
 #include "controller/methods.h"
 #include "maintenance/methods.h"
+#include "maintenance/operations/step_retry.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/command_codec.h"
 #include "metadata/methods.h"
@@ -19,14 +19,6 @@ constexpr Duration kFirstPollInterval = 5ms;
 constexpr Duration kMaxPollInterval = 250ms;
 // Under load there may always be dead extents that await removal.
 constexpr Duration kExtentRemovalTimeout = 2min;
-// A step is repeated after transient errors until it has made no progress for this long.
-constexpr Duration kStepRetryTimeout = 30s;
-constexpr Duration kStepRetryDelay = 500ms;
-
-bool should_repeat_step(const Error& error) {
-  return is_transient_error(error) || error.code == ErrorCode::kSegmentClosed ||
-         error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kBusy;
-}
 
 struct StepDefinition {
   Request::Step step;
@@ -90,20 +82,13 @@ class ReclamationRun {
   }
 
   Task<Result<void>> run_step(StepDefinition definition, PartitionId partition_id) {
-    Deadline deadline = kNoDeadline;
-    while (true) {
-      const uint64_t earlier_deleted_count = summary_.deleted_segment_count;
-      const uint64_t earlier_rewritten_bytes = summary_.rewritten_bytes;
-      const Result<void> result = co_await attempt_step(definition, partition_id);
-      const bool has_progressed = summary_.deleted_segment_count > earlier_deleted_count ||
-                                  summary_.rewritten_bytes > earlier_rewritten_bytes;
-      if (has_progressed || deadline == kNoDeadline)
-        deadline = runtime_.get_time() + kStepRetryTimeout;
-      if (result || !should_repeat_step(result.error()) || runtime_.get_time() >= deadline)
-        co_return result;
-      report_progress_(definition.activity);
-      co_await runtime_.sleep_for(runtime_.add_jitter(kStepRetryDelay));
-    }
+    bool is_retry = false;
+    co_return co_await retry_step(
+        [&] {
+          if (std::exchange(is_retry, true)) report_progress_(definition.activity);
+          return attempt_step(definition, partition_id);
+        },
+        [&] { return summary_.deleted_segment_count + summary_.rewritten_bytes; });
   }
 
   Task<Result<void>> attempt_step(StepDefinition definition, PartitionId partition_id) {

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+
+#include "common/result.h"
+#include "io/task.h"
+
+namespace quorumfs {
+
+// Calls `attempt_step` again after a transient error, for 30 s from the first one. An increase of
+// `get_progress_count()` restarts that timeout, at most 9 times. Returns the last result.
+Task<Result<void>> retry_step(std::function<Task<Result<void>>()> attempt_step,
+                              std::function<uint64_t()> get_progress_count);
+
+}  // namespace quorumfs
