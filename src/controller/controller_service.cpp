@@ -91,10 +91,15 @@ Task<Result<proto::MapVersionResponse>> handle_retain_data(Replica& replica, Con
   co_return co_await change_current_map(
       replica, controller,
       [&](const proto::ClusterMap& map, proto::MapChange& change) {
-        return plan_retention(map, request.duration_seconds(),
-                              replica.get_runtime().get_wall_time_ns(), change);
+        return plan_retention(map, request.duration_seconds(), change);
       },
       context.deadline);
+}
+
+Task<Result<proto::BackupRetention>> handle_get_retention(Replica& replica, Controller& controller,
+                                                          proto::Empty, RequestContext context) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(context.deadline));
+  co_return controller.get_map().backup_retention();
 }
 
 Task<Result<proto::MapVersionResponse>> handle_suspend_partitions(
@@ -164,6 +169,8 @@ void ControllerService::register_with(GroupHost& group_host) {
                                   context.deadline);
       });
   group_host.register_handler<Controller>(kRetainData, Routing::kLeader, &handle_retain_data);
+  group_host.register_handler<Controller>(kGetRetention, Routing::kAnyReplica,
+                                          &handle_get_retention);
   group_host.register_handler<Controller>(kSuspendPartitions, Routing::kLeader,
                                           &handle_suspend_partitions);
   group_host.register_handler<Controller>(kGetClusterUsage, Routing::kLeader,
@@ -183,6 +190,7 @@ Task<void> ControllerService::run_leader_tasks(Controller& controller) {
 Task<void> ControllerService::monitor_nodes(Controller& controller) {
   NodeMonitor& monitor = controller.get_monitor();
   MapGauges gauges(runtime_.get_metrics());
+  TimePoint retention_step_start_time = runtime_.get_time();
   const auto plan_change = [&](const proto::ClusterMap& map,
                                proto::MapChange& change) -> Result<void> {
     const TimePoint now = runtime_.get_time();
@@ -192,10 +200,7 @@ Task<void> ControllerService::monitor_nodes(Controller& controller) {
     if (now - controller.get_epoch_start_time() >= options_.epoch_interval) {
       change.set_epoch(map.epoch() + 1);
     }
-    const proto::BackupRetention& retention = map.backup_retention();
-    if (retention.epoch() != 0 && runtime_.get_wall_time_ns() >= retention.expiry_time_ns()) {
-      change.mutable_backup_retention();
-    }
+    plan_retention_clock(map, now, retention_step_start_time, change);
     // A version above 1 tells `cluster bootstrap` that it has nothing left to do.
     if (map.version() == 1) change.set_base_version(1);
     return {};

@@ -30,6 +30,9 @@ inline constexpr Method<proto::Empty, proto::StorageUsage> kGetClusterUsage{
 // Starts or extends ClusterMap.backup_retention for a backup that is about to be taken.
 inline constexpr Method<proto::RetainDataRequest, proto::MapVersionResponse> kRetainData{
     605, "retain_data", Access::kNode};
+// Returns ClusterMap.backup_retention, linearizably.
+inline constexpr Method<proto::Empty, proto::BackupRetention> kGetRetention{607, "get_retention",
+                                                                            Access::kNode};
 // Sets ClusterMap.are_partitions_suspended. Suspending also starts an epoch that no segment has.
 inline constexpr Method<proto::SuspendPartitionsRequest, proto::MapVersionResponse>
     kSuspendPartitions{606, "suspend_partitions", Access::kNode};

@@ -21,8 +21,12 @@ Result<void> plan_removal(const proto::ClusterMap& map, NodeId node_id,
 // Never shortens the retention of earlier backups, unless `duration_seconds` is 0.
 // Errors: kInvalidArgument above kMaxRetentionSeconds.
 Result<void> plan_retention(const proto::ClusterMap& map, uint64_t duration_seconds,
-                            int64_t wall_time_ns, proto::MapChange& change);
+                            proto::MapChange& change);
 inline constexpr uint64_t kMaxRetentionSeconds = 366 * 24 * 3600;
+// Once a step has passed since `step_start_time`, sets that to `now` and advances the retention
+// clock, or ends a retention that has expired.
+void plan_retention_clock(const proto::ClusterMap& map, TimePoint now, TimePoint& step_start_time,
+                          proto::MapChange& change);
 
 // Records that the backups after the one with `restored_map_version` lose their data. Beyond
 // kMaxDiscardedRangeCount ranges the oldest two merge, which discards the backups between them.

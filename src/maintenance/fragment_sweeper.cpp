@@ -1,6 +1,9 @@
 #include "maintenance/fragment_sweeper.h"
 
+#include "common/log.h"
 #include "maintenance/fragment_prober.h"
+#include "maintenance/segment_adoption.h"
+#include "maintenance/segment_references.h"
 #include "metadata/segment_layout.h"
 #include "storage/methods.h"
 
@@ -76,6 +79,34 @@ bool FragmentSweeper::is_orphan(NodeId node_id, const proto::FragmentId& fragmen
                            make_location(fragment.shard_index(), node_id));
 }
 
+Task<Result<std::vector<proto::FragmentId>>> FragmentSweeper::exclude_referenced_fragments(
+    NodeId node_id, std::vector<proto::FragmentId> fragments) {
+  std::vector<SegmentId> segment_ids;
+  for (const proto::FragmentId& fragment : fragments) {
+    if (!context_.table.find_segment(fragment.segment_id())) {
+      segment_ids.push_back(fragment.segment_id());
+    }
+  }
+  if (segment_ids.empty()) co_return fragments;
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::vector<SegmentReferences> references,
+      co_await collect_references(context_.group_client, context_.view, segment_ids));
+  for (size_t i = 0; i < segment_ids.size(); ++i) {
+    if (references[i].is_closed && references[i].live_bytes == 0) continue;
+    std::erase_if(fragments,
+                  [&](const auto& fragment) { return fragment.segment_id() == segment_ids[i]; });
+    request_sweep(node_id);
+    // The sweeps of up to 14 nodes find the same segment.
+    const auto permit = co_await adoption_mutex_.acquire();
+    if (references[i].live_bytes == 0 || context_.table.find_segment(segment_ids[i])) continue;
+    if (const Result<void> result = co_await adopt_segment(context_, segment_ids[i]); !result) {
+      QFS_LOG_WARNING("segment_id={:016x} has references but no record: {}", segment_ids[i],
+                      format_error(result.error()));
+    }
+  }
+  co_return fragments;
+}
+
 Task<void> FragmentSweeper::drain_queue(NodeId node_id) {
   while (!deletion_queues_[node_id].empty()) {
     if (!co_await delete_fragments(node_id, std::exchange(deletion_queues_[node_id], {}))) {
@@ -101,6 +132,8 @@ Task<Result<SegmentId>> FragmentSweeper::sweep_page(NodeId node_id, SegmentId st
   for (const proto::FragmentId& fragment : page.fragments()) {
     if (is_orphan(node_id, fragment)) orphans.push_back(fragment);
   }
+  QFS_CO_ASSIGN_OR_RETURN(orphans,
+                          co_await exclude_referenced_fragments(node_id, std::move(orphans)));
   if (!orphans.empty()) {
     QFS_CO_RETURN_IF_ERROR(co_await delete_fragments(node_id, std::move(orphans)));
   }

@@ -29,6 +29,10 @@ class FragmentSweeper {
 
  private:
   bool is_orphan(NodeId node_id, const proto::FragmentId& fragment) const;
+  // Returns `fragments` without those whose segment has no record but may have references. Such a
+  // segment is adopted. Errors: those of collect_references().
+  Task<Result<std::vector<proto::FragmentId>>> exclude_referenced_fragments(
+      NodeId node_id, std::vector<proto::FragmentId> fragments);
   Task<void> drain_queue(NodeId node_id);
   // Returns where the next page starts, or 0 after the last page.
   Task<Result<SegmentId>> sweep_page(NodeId node_id, SegmentId start_id);
@@ -39,6 +43,7 @@ class FragmentSweeper {
   const LeaderContext& context_;
   std::map<NodeId, std::vector<proto::FragmentId>> deletion_queues_;
   std::set<NodeId> requested_nodes_;
+  Semaphore adoption_mutex_{1};
   TaskScope tasks_;
 };
 

@@ -1,5 +1,7 @@
 #include "maintenance/segment_marker.h"
 
+#include "cluster/backup_retention.h"
+#include "controller/methods.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/methods.h"
 #include "metadata/segment_methods.h"
@@ -11,6 +13,17 @@ namespace {
 constexpr size_t kMarkBatchLength = 128;
 // Hints that are renewed while they are forwarded stay, so a pass needs a bound.
 constexpr int kMaxHintPageCount = 64;
+
+// `record` has no references.
+bool is_needed_by_backup(const proto::SegmentRecord& record,
+                         const proto::BackupRetention& retention) {
+  if (retention.duration_seconds() == 0 ||
+      get_segment_epoch(record.layout().segment_id()) > retention.epoch()) {
+    return false;
+  }
+  const uint64_t end_ms = record.retained_since_clock_ms() + retention.duration_seconds() * 1000;
+  return !record.is_retained() || !has_retention_clock_passed(retention, end_ms);
+}
 }  // namespace
 
 SegmentMarker::SegmentMarker(const LeaderContext& context, const EpochTracker& epochs,
@@ -64,7 +77,8 @@ Task<Result<void>> SegmentMarker::mark_segments() {
     start_id = requests.back().segment_id + 1;
     std::erase_if(requests, [&](const auto& request) {
       const auto record = context_.table.find_segment(request.segment_id);
-      return record && record->is_retained() && is_needed_by_backup(*record);
+      return record && record->is_retained() &&
+             is_needed_by_backup(*record, context_.view.get_map()->backup_retention());
     });
     co_await context_.runtime.yield();
     QFS_CO_RETURN_IF_ERROR(co_await mark_batch(std::move(requests)));
@@ -78,6 +92,13 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
   QFS_CO_ASSIGN_OR_RETURN(
       const std::vector<SegmentReferences> references,
       co_await collect_references(context_.group_client, context_.view, std::move(segment_ids)));
+  // This node's map may predate a backup. The retention is read after the references, so a backup
+  // that starts later cannot refer to a segment that has none.
+  proto::BackupRetention retention;
+  if (std::ranges::count(references, 0, &SegmentReferences::live_bytes) > 0) {
+    QFS_CO_ASSIGN_OR_RETURN(retention, co_await query_partition(context_.group_client,
+                                                                kControllerGroupId, kGetRetention));
+  }
 
   const CompactionPolicy policy = context_.get_compaction_policy();
   std::vector<proto::SegmentUpdate> updates;
@@ -89,7 +110,7 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
     const uint64_t live_bytes = references[i].live_bytes;
     proto::SegmentUpdate& update =
         updates.emplace_back(make_segment_update(requests[i].segment_id));
-    if (live_bytes == 0 && !is_needed_by_backup(*record)) {
+    if (live_bytes == 0 && !is_needed_by_backup(*record, retention)) {
       update.mutable_delete_segment();
       dead_segments.push_back(std::move(*record));
       continue;
@@ -97,6 +118,7 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
     proto::SegmentUpdate::Usage& usage = *update.mutable_record_usage();
     usage.set_live_bytes(live_bytes);
     usage.set_time_ns(context_.runtime.get_wall_time_ns());
+    usage.set_retention_clock_ms(retention.clock_ms());
     usage.set_mark_stamp(requests[i].stamp);
     usage.set_is_compaction_candidate(live_bytes > 0 && policy.is_candidate(*record, live_bytes));
   }
@@ -115,17 +137,6 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
     monitor_.request_check(segment_id);
   }
   co_return result;
-}
-
-bool SegmentMarker::is_needed_by_backup(const proto::SegmentRecord& record) const {
-  const auto& retention = context_.view.get_map()->backup_retention();
-  if (retention.duration_seconds() == 0 ||
-      get_segment_epoch(record.layout().segment_id()) > retention.epoch()) {
-    return false;
-  }
-  const Duration retained_time(context_.runtime.get_wall_time_ns() -
-                               record.live_bytes_changed_ns());
-  return !record.is_retained() || to_seconds(retained_time) < retention.duration_seconds();
 }
 
 Task<Result<void>> SegmentMarker::advance_sweep() {

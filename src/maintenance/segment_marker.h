@@ -23,9 +23,6 @@ class SegmentMarker {
  private:
   Task<Result<void>> mark_batch(std::vector<SegmentTable::MarkRequest> requests);
 
-  // `record` has no references.
-  bool is_needed_by_backup(const proto::SegmentRecord& record) const;
-
   const LeaderContext& context_;
   const EpochTracker& epochs_;
   SegmentMonitor& monitor_;

@@ -12,9 +12,8 @@ constexpr Duration kReportInterval = 1s;
 SegmentDamageReporter::SegmentDamageReporter(Runtime& runtime, GroupClient& group_client)
     : runtime_(runtime), group_client_(group_client), tasks_(runtime) {}
 
-void SegmentDamageReporter::report_damage(SegmentId segment_id, bool has_checksum_mismatch) {
-  const auto [queue, is_new] =
-      queues_.try_emplace({get_segment_owner(segment_id), has_checksum_mismatch});
+void SegmentDamageReporter::report_damage(SegmentId segment_id, bool needs_rewrite) {
+  const auto [queue, is_new] = queues_.try_emplace({get_segment_owner(segment_id), needs_rewrite});
   if (queue->second.size() < kMaxSegmentBatchLength) queue->second.insert(segment_id);
   if (is_new) tasks_.spawn(deliver_reports(queue->first));
 }
@@ -24,7 +23,7 @@ Task<void> SegmentDamageReporter::deliver_reports(QueueKey key) {
     const std::set<SegmentId> segment_ids = std::exchange(queues_[key], {});
     proto::ReportDamageRequest request;
     request.mutable_segment_ids()->Add(segment_ids.begin(), segment_ids.end());
-    request.set_has_checksum_mismatch(key.second);
+    request.set_needs_rewrite(key.second);
     const auto response = co_await group_client_.call(key.first, kReportDamage, std::move(request),
                                                       runtime_.get_time() + kCallTimeout);
     if (!response && response.error().code != ErrorCode::kInvalidArgument) {

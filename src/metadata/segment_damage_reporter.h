@@ -15,11 +15,11 @@ class SegmentDamageReporter {
   SegmentDamageReporter(Runtime& runtime, GroupClient& group_client);
 
   // Returns at once. Beyond a limit on undelivered reports it drops this one; the owner's periodic
-  // sweep then finds the damage. `has_checksum_mismatch` is as in ReportDamageRequest.
-  void report_damage(SegmentId segment_id, bool has_checksum_mismatch = false);
+  // sweep then finds the damage. `needs_rewrite` is as in ReportDamageRequest.
+  void report_damage(SegmentId segment_id, bool needs_rewrite = false);
 
  private:
-  // The owner, and `has_checksum_mismatch`.
+  // The owner, and `needs_rewrite`.
   using QueueKey = std::pair<PartitionId, bool>;
 
   Task<void> deliver_reports(QueueKey key);

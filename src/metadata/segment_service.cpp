@@ -119,7 +119,7 @@ Task<Result<proto::Empty>> handle_report_damage(Replica& replica, Partition& par
                                                 proto::ReportDamageRequest request,
                                                 RequestContext context) {
   proto::SegmentUpdate change;
-  if (request.has_checksum_mismatch()) {
+  if (request.needs_rewrite()) {
     change.mutable_request_rewrite();
   } else {
     change.mutable_report_damage();

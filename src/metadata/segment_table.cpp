@@ -136,18 +136,28 @@ SegmentId SegmentTable::open_segment(const proto::OpenSegmentRequest& request, u
   const SegmentId segment_id =
       make_segment_id(partition_id_, header.epoch(), header.next_counter());
   header.set_next_counter(header.next_counter() + 1);
+  store_.put_record(encode_key(kHeaderTag), header);
+
+  LocationList locations;
+  for (int shard_index = 0; shard_index < request.node_ids_size(); ++shard_index) {
+    *locations.Add() = make_location(shard_index, request.node_ids(shard_index));
+  }
+  insert_segment(segment_id, locations, log_index);
+  return segment_id;
+}
+
+void SegmentTable::insert_segment(SegmentId segment_id, const LocationList& locations,
+                                  uint64_t log_index) {
+  proto::SegmentTableHeader header = get_header();
   header.set_segment_count(header.segment_count() + 1);
   store_.put_record(encode_key(kHeaderTag), header);
 
   proto::SegmentRecord record;
   record.mutable_layout()->set_segment_id(segment_id);
-  for (int shard_index = 0; shard_index < request.node_ids_size(); ++shard_index) {
-    add_location(record, make_location(shard_index, request.node_ids(shard_index)));
-  }
+  for (const proto::FragmentLocation& location : locations) add_location(record, location);
   store_segment(record);
   store_.put(encode_key(kMarkTag, segment_id), encode_key(log_index));
   if (pending_observer_) pending_observer_(segment_id);
-  return segment_id;
 }
 
 void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log_index) {
@@ -164,6 +174,9 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
     return store_.put_record(encode_key(kHeaderTag), header);
   }
   const SegmentId segment_id = update.segment_id();
+  if (update.has_adopt_segment() && is_reclaimed(segment_id)) {
+    return insert_segment(segment_id, update.adopt_segment().locations(), log_index);
+  }
   std::optional<proto::SegmentRecord> record = find_segment(segment_id);
   if (!record) return;
   switch (update.change_case()) {
@@ -242,6 +255,7 @@ void SegmentTable::record_usage(proto::SegmentRecord& record,
     record.set_is_retained(is_retained);
     record.set_live_bytes(usage.live_bytes());
     record.set_live_bytes_changed_ns(usage.time_ns());
+    record.set_retained_since_clock_ms(usage.retention_clock_ms());
   }
   if (is_retained) record.set_needs_rewrite(false);
   const std::string mark_key = encode_key(kMarkTag, segment_id);

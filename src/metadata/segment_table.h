@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "metadata/segment_layout.h"
 #include "proto/segments.pb.h"
 #include "replication/group_store.h"
 #include "replication/state_machine.h"
@@ -38,7 +39,8 @@ class SegmentTable final : public StateMachine {
 
   std::optional<proto::SegmentRecord> find_segment(SegmentId segment_id) const;
   // True if the segment is absent and its id can never be allocated. Even a lagging replica is
-  // right when it answers true. False after a disk error.
+  // right when it answers true. False after a disk error. Also true for a record that
+  // `admin recover` has lost, so it does not prove that the segment is unreferenced.
   bool is_reclaimed(SegmentId segment_id) const;
   proto::SegmentTableHeader get_header() const;
   proto::StorageNodeRecord get_node(NodeId node_id) const;
@@ -57,6 +59,7 @@ class SegmentTable final : public StateMachine {
                                     size_t limit) const;
 
   SegmentId open_segment(const proto::OpenSegmentRequest& request, uint64_t log_index);
+  void insert_segment(SegmentId segment_id, const LocationList& locations, uint64_t log_index);
   void apply_update(const proto::SegmentUpdate& update, uint64_t log_index);
   void add_location(proto::SegmentRecord& record, const proto::FragmentLocation& location);
   void seal_segment(proto::SegmentRecord& record, const proto::SegmentUpdate::Seal& seal);

@@ -49,7 +49,7 @@ Task<Result<void>> Node::start_roles() {
         storage_, StorageService::open(environment_.runtime, rpc_server_, rpc_client_, view_,
                                        get_node_id(), identity_.disks, options_.storage));
     storage_->set_damage_handler(
-        [this](SegmentId segment_id) { damage_reporter_.report_damage(segment_id); });
+        std::bind_front(&SegmentDamageReporter::report_damage, &damage_reporter_));
   }
   if (options_.has_metadata_role) {
     metadata_.emplace(get_metadata_disk(), rpc_client_, rpc_server_, group_client_, view_,

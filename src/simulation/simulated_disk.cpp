@@ -15,6 +15,8 @@ struct SimulatedFileData {
   std::string current;
   std::string durable;
   std::vector<Write> unsynced_writes;
+  uint64_t unreadable_begin = 0;
+  uint64_t unreadable_end = 0;
 };
 
 namespace {
@@ -56,6 +58,9 @@ class SimulatedDisk::SimulatedFile final : public File {
 
   Result<size_t> read(uint64_t offset, std::span<char> destination) override {
     check_alignment(offset, destination.data(), destination.size());
+    if (offset < data_->unreadable_end && offset + destination.size() > data_->unreadable_begin) {
+      return make_error(ErrorCode::kIoError, "read: Input/output error");
+    }
     if (offset >= data_->current.size()) return 0;
     return data_->current.copy(destination.data(), destination.size(), offset);
   }
@@ -125,6 +130,11 @@ void SimulatedDisk::lose_power() {
 void SimulatedDisk::fail_store_reads(const std::string& path,
                                      std::function<bool(std::string_view key)> predicate) {
   contents_.stores.at(path)->is_key_unreadable = std::move(predicate);
+}
+
+void SimulatedDisk::fail_file_reads(const std::string& path, uint64_t begin, uint64_t end) {
+  contents_.files.at(path)->unreadable_begin = begin;
+  contents_.files.at(path)->unreadable_end = end;
 }
 
 void SimulatedDisk::erase_contents() { restore_contents({}); }

@@ -39,6 +39,8 @@ class SimulatedDisk final : public Disk {
   // Until lose_power(), reads of the keys that `predicate` selects fail in the store at `path`.
   void fail_store_reads(const std::string& path,
                         std::function<bool(std::string_view key)> predicate);
+  // Reads that overlap [begin, end) of the file at `path` fail with kIoError, until the next call.
+  void fail_file_reads(const std::string& path, uint64_t begin, uint64_t end);
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
 
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) override;

@@ -139,11 +139,11 @@ Result<void> FragmentFileReader::read_blocks(Range blocks, const BlockVisitor& v
   if (pages_.size() < buffer_size) pages_ = Buffer::allocate_aligned(buffer_size);
   for (uint64_t begin = blocks.begin; begin < blocks.end; begin += kMaxLength) {
     const Range part{begin, std::min(blocks.end, begin + kMaxLength)};
-    QFS_ASSIGN_OR_RETURN(const uint64_t read_length, read_pages(part, cache_mode_, 0));
+    const uint64_t read_length = read_pages(part, cache_mode_, 0).value_or(0);
     for (size_t index = 0; index < part.get_length() / kBlockLength; ++index) {
       const Range block = get_block_at(begin + index * kBlockLength);
       if (block.end > begin + read_length || !is_page_intact(block.begin, index)) {
-        // The second read isolates a bad sector, and rules out a stale or corrupt cached page.
+        // The second read rules out a corrupt cached page, and a bad sector in the read-ahead.
         QFS_ASSIGN_OR_RETURN(const uint64_t block_length,
                              read_pages(block, CacheMode::kBypassPageCache, index));
         if (block_length == 0 || !is_page_intact(block.begin, index)) {
@@ -166,10 +166,10 @@ Result<uint64_t> FragmentFileReader::read_pages(Range blocks, CacheMode cache_mo
     if (has_error(opened, ErrorCode::kNotFound)) return 0;
     QFS_ASSIGN_OR_RETURN(file, std::move(opened));
   }
-  const Result<size_t> read_bytes = file->read(
-      get_page_offset(blocks.begin), {pages_.get_mutable_data() + first_page_index * kPageLength,
-                                      get_page_offset(blocks.get_length())});
-  return read_bytes.value_or(0) / kPageLength * kBlockLength;
+  const std::span<char> pages(pages_.get_mutable_data() + first_page_index * kPageLength,
+                              get_page_offset(blocks.get_length()));
+  QFS_ASSIGN_OR_RETURN(const size_t read_bytes, file->read(get_page_offset(blocks.begin), pages));
+  return read_bytes / kPageLength * kBlockLength;
 }
 
 bool FragmentFileReader::is_page_intact(uint64_t block_offset, size_t page_index) const {

@@ -47,8 +47,8 @@ class FragmentFileReader {
   FragmentFileReader(Disk& disk, FragmentKey key, CacheMode cache_mode)
       : disk_(disk), key_(key), cache_mode_(cache_mode) {}
 
-  // Calls `visitor` for each intact block of `blocks`. A block that is absent, unreadable or
-  // corrupt is added to `damaged_blocks`. Fails only if an existing file cannot be opened.
+  // Calls `visitor` for each intact block of `blocks`. A block that is absent or fails its
+  // checksum is added to `damaged_blocks`. An I/O error proves neither, and is returned.
   Result<void> read_blocks(Range blocks, const BlockVisitor& visitor, RangeSet& damaged_blocks);
 
  private:

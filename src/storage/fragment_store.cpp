@@ -19,6 +19,10 @@ constexpr size_t kMaxDirtyFragmentCount = kCachedFragmentCount / 2;
 constexpr size_t kRemovalBatchSize = 16;
 constexpr size_t kLoadBatchSize = 256;
 constexpr Duration kStalledJournalTimeout = 1s;
+// Longer than a controller reset. With the limit, it bounds the rate of rewrites that a disk
+// causes.
+constexpr Duration kRereadDelay = 1min;
+constexpr size_t kMaxUnreadableFragmentCount = 64;
 
 // Copies the pending bytes of `ranges` to `output`, and returns where the other bytes belong.
 std::vector<ReadTarget> copy_pending_bytes(const Fragment& fragment, const RangeSet& ranges,
@@ -53,7 +57,9 @@ FragmentStore::FragmentStore(Runtime& runtime, Disk& disk, size_t disk_index,
       direct_bytes_counter_(runtime.get_metrics().get_counter(
           "storage_direct_bytes_total", "Shard bytes that were written to fragment files only.")),
       damaged_blocks_counter_(runtime.get_metrics().get_counter(
-          "storage_damaged_blocks_total", "Blocks that were dropped as corrupt or unreadable.")),
+          "storage_damaged_blocks_total", "Blocks that were dropped as corrupt or absent.")),
+      read_error_counter_(runtime.get_metrics().get_counter(
+          "storage_read_errors_total", "Reads of fragments that failed with an I/O error.")),
       checkpoint_histogram_(runtime.get_metrics().get_latency_histogram(
           "storage_checkpoint_seconds", "Duration of moving journaled shards to fragments.")),
       tasks_(runtime) {}
@@ -145,12 +151,34 @@ Task<Result<Buffer>> FragmentStore::read_ranges(FragmentPointer fragment, RangeS
         [&] { return read_stored_bytes(disk_, index_, key, file_blocks, targets, cache_mode); });
     // The blocks may have been deleted or rewritten during the read.
     if (fragment->get_drop_count() != drop_count) continue;
-    if (!damaged_blocks) co_return Failure(damaged_blocks.error());
+    if (!damaged_blocks) {
+      read_error_counter_.Increment();
+      if (unreadable_fragments_.size() < kMaxUnreadableFragmentCount &&
+          unreadable_fragments_.insert(key).second) {
+        tasks_.spawn(report_if_still_unreadable(fragment, ranges));
+      }
+      co_return Failure(damaged_blocks.error());
+    }
     if (damaged_blocks->empty()) co_return output;
     drop_damaged_blocks(fragment, *damaged_blocks);
     co_return make_error(ErrorCode::kCorruption, "fragment {} is damaged at offset {}",
                          format_fragment_key(key), damaged_blocks->begin()->begin);
   }
+}
+
+Task<void> FragmentStore::report_if_still_unreadable(FragmentPointer fragment, RangeSet ranges) {
+  co_await runtime_.sleep_for(kRereadDelay);
+  const FragmentKey key = fragment->get_key();
+  const Result<Buffer> bytes = co_await read_ranges(
+      fragment, fragment->get_ranges().get_intersection(ranges), CacheMode::kBypassPageCache);
+  unreadable_fragments_.erase(key);
+  if (bytes || has_error(bytes, ErrorCode::kCorruption) ||
+      has_error(bytes, ErrorCode::kRangeMissing)) {
+    co_return;
+  }
+  QFS_LOG_WARNING("disk {}: fragment {} is unreadable, so its segment will be rewritten: {}",
+                  disk_index_, format_fragment_key(key), format_error(bytes.error()));
+  damage_handler_(key.segment_id, /*needs_rewrite=*/true);
 }
 
 void FragmentStore::forget_blocks(const FragmentPointer& fragment, Range blocks) {
@@ -175,7 +203,7 @@ void FragmentStore::drop_damaged_blocks(const FragmentPointer& fragment, const R
                   blocks.begin()->begin);
   damaged_blocks_counter_.Increment(static_cast<double>(block_count));
   for (const Range& range : blocks) drop_blocks(fragment, range);
-  damage_handler_(fragment->get_key().segment_id);
+  damage_handler_(fragment->get_key().segment_id, /*needs_rewrite=*/false);
 }
 
 Task<Result<void>> FragmentStore::delete_fragments(std::vector<FragmentKey> keys) {

@@ -20,10 +20,10 @@ namespace quorumfs {
 // operation returns that error. Not thread-safe. It must outlive the tasks that it returns.
 class FragmentStore {
  public:
-  using DamageHandler = std::function<void(SegmentId segment_id)>;
+  using DamageHandler = std::function<void(SegmentId segment_id, bool needs_rewrite)>;
 
   // Formats an empty disk or recovers a used one. `disk_index` labels messages and metrics.
-  // `damage_handler` is called after corrupt blocks were dropped. Blocks.
+  // `damage_handler` is as for StorageService::set_damage_handler(). Blocks.
   // Errors: kUnsupportedVersion; kInvalidArgument if the disk belongs to another node.
   static Result<std::unique_ptr<FragmentStore>> open(Runtime& runtime, Disk& disk,
                                                      size_t disk_index, NodeId node_id,
@@ -48,7 +48,8 @@ class FragmentStore {
   RangeSet get_durable_ranges(const Fragment& fragment) const;
 
   // Returns the verified concatenation of `ranges`.
-  // Errors: kRangeMissing; kCorruption, after the damaged blocks were dropped.
+  // Errors: kRangeMissing; kCorruption, after the damaged blocks were dropped; kIoError, which
+  // drops nothing.
   Task<Result<Buffer>> read_ranges(FragmentPointer fragment, RangeSet ranges, CacheMode cache_mode);
 
   // Succeeds once the deletion is durable and the files are removed. Idempotent.
@@ -81,6 +82,7 @@ class FragmentStore {
                          std::string_view bytes = {});
   void forget_blocks(const FragmentPointer& fragment, Range blocks);
   void drop_blocks(const FragmentPointer& fragment, Range blocks);
+  Task<void> report_if_still_unreadable(FragmentPointer fragment, RangeSet ranges);
   void drop_damaged_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
   Task<Result<void>> remove_unused_files(std::vector<FragmentPointer> fragments);
 
@@ -119,6 +121,8 @@ class FragmentStore {
   DiskSpace space_{options_};
   FragmentCache cache_;
   std::optional<Error> failure_;
+  // The fragments for which report_if_still_unreadable() runs.
+  std::set<FragmentKey> unreadable_fragments_;
 
   // The fragments that differ from their rows in the index.
   std::vector<FragmentPointer> dirty_fragments_;
@@ -139,6 +143,7 @@ class FragmentStore {
   prometheus::Counter& journaled_bytes_counter_;
   prometheus::Counter& direct_bytes_counter_;
   prometheus::Counter& damaged_blocks_counter_;
+  prometheus::Counter& read_error_counter_;
   prometheus::Histogram& checkpoint_histogram_;
   TaskScope tasks_;
 };

@@ -97,8 +97,9 @@ class DiskStorageService final : public StorageService {
     disk_count_ = disks.size();
     std::optional<Error> first_error;
     for (size_t i = 0; i < disks.size(); ++i) {
-      auto store = FragmentStore::open(runtime_, *disks[i], i, node_id, options_,
-                                       [this](SegmentId id) { damage_handler_(id); });
+      auto store = FragmentStore::open(
+          runtime_, *disks[i], i, node_id, options_,
+          [this](SegmentId id, bool needs_rewrite) { damage_handler_(id, needs_rewrite); });
       if (store) {
         disks_.add_store(std::move(*store));
         continue;
@@ -292,7 +293,7 @@ class DiskStorageService final : public StorageService {
   StorageOptions options_;
   uint64_t first_incarnation_;
   uint32_t disk_count_ = 0;
-  DamageHandler damage_handler_ = [](SegmentId) {};
+  DamageHandler damage_handler_ = [](SegmentId, bool) {};
   DiskSet disks_;
   Rebuilder rebuilder_;
   RateLimiter scrub_rate_limiter_;

@@ -33,7 +33,7 @@ struct StorageStatus {
 // disk. Everything that it is given must outlive it; stop the RpcServer before destroying it.
 class StorageService {
  public:
-  using DamageHandler = std::function<void(SegmentId segment_id)>;
+  using DamageHandler = std::function<void(SegmentId segment_id, bool needs_rewrite)>;
 
   // Formats empty disks, recovers the others and registers the handlers. A disk that cannot be
   // recovered counts as failed. Blocks.
@@ -50,7 +50,8 @@ class StorageService {
   virtual StorageStatus get_status() const = 0;
 
   // `handler` is called after a read or the scrubber has dropped a corrupt range from the durable
-  // set of this node's fragment of a segment, so that its owner can be told.
+  // set of this node's fragment of a segment, so that its owner can be told. With
+  // `needs_rewrite`, a range has been unreadable for a minute, and is still in the durable set.
   virtual void set_damage_handler(DamageHandler handler) = 0;
 };
 

@@ -6,12 +6,46 @@
 #include "common/key_encoding.h"
 #include "controller/methods.h"
 #include "maintenance/methods.h"
+#include "metadata/segment_service.h"
 #include "simulation/maintenance/maintenance_fixture.h"
+#include "storage/fragment_layout.h"
 
 namespace quorumfs {
 namespace {
 
-using FalseDeletionTest = MaintenanceFixture;
+class FalseDeletionTest : public MaintenanceFixture {
+ protected:
+  void retain_data(uint64_t duration_seconds) {
+    proto::RetainDataRequest request;
+    request.set_duration_seconds(duration_seconds);
+    call_group(kControllerGroupId, kRetainData, request);
+    simulator_.run_for(2s);
+  }
+
+  // Leaves the table as `admin recover` does if the surviving replica never had the record: the id
+  // counts as allocated, and the record is absent.
+  void erase_segment_record(SegmentId segment_id) {
+    const PartitionId owner = get_segment_owner(segment_id);
+    const int leader_index = get_leader_index(owner);
+    proto::SegmentUpdate update = make_segment_update(segment_id);
+    update.mutable_delete_segment();
+    get_value(simulator_.run_task(
+        cluster_->get_host(leader_index),
+        propose_segment_updates(
+            *cluster_->find_node(leader_index)->find_group_host()->find_replica(owner), {update},
+            simulator_.get_time() + 5s)));
+  }
+
+  // Makes the fragment files of the first `count` shard indexes unreadable below offset `end`.
+  void fail_fragment_reads(const std::vector<int>& shard_nodes, SegmentId segment_id, uint8_t count,
+                           uint64_t end) {
+    for (uint8_t index = 0; index < count; ++index) {
+      const std::string path = fmt::format("storage/fragments/{}/{}", get_segment_owner(segment_id),
+                                           format_fragment_key({segment_id, index}));
+      cluster_->get_host(shard_nodes[index]).get_disk().fail_file_reads(path, 0, end);
+    }
+  }
+};
 
 TEST_F(FalseDeletionTest, UnreadableSegmentRecordDeletesNoFragment) {
   // No periodic work meets the read error before the sweep of `gc run` does.
@@ -57,10 +91,7 @@ TEST_F(FalseDeletionTest, SegmentOfABackupSurvivesALongOutageOfFiveNodes) {
   const std::vector<int> shard_nodes = get_shard_nodes("file");
   const std::vector<proto::Extent> extents = inspect("file").extents;
   const std::string contents = files_.at("file").contents;
-  proto::RetainDataRequest request;
-  request.set_duration_seconds(3600);
-  call_group(kControllerGroupId, kRetainData, request);
-  simulator_.run_for(2s);
+  retain_data(3600);
   remove_file("file");
   ASSERT_TRUE(is_ok(run_reclamation()));
 
@@ -78,6 +109,101 @@ TEST_F(FalseDeletionTest, SegmentOfABackupSurvivesALongOutageOfFiveNodes) {
       data_path.read_data(extents, 0, contents.size(), simulator_.get_time() + 10s));
   ASSERT_TRUE(is_ok(data));
   EXPECT_TRUE(data->get_view() == contents);
+}
+
+TEST_F(FalseDeletionTest, TransientReadErrorsOnFiveNodesLoseNoData) {
+  start_cluster(14);
+  append_to_file("file", 500'000);
+  simulator_.run_for(30s);
+  const std::vector<int> shard_nodes = get_shard_nodes("file");
+  const SegmentId segment_id = inspect("file").extents.at(0).segment_id();
+  fail_fragment_reads(shard_nodes, segment_id, 5, UINT64_MAX);
+  EXPECT_FALSE(are_files_intact());
+  fail_fragment_reads(shard_nodes, segment_id, 5, 0);
+  simulator_.run_for(5s);
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_F(FalseDeletionTest, PersistentReadErrorMovesTheDataToAnotherSegment) {
+  shorten_reclamation_delays();
+  options_.node.maintenance.is_compaction_enabled = false;
+  start_cluster(14);
+  append_to_file("file", 500'000);
+  simulator_.run_for(30s);
+  const SegmentId segment_id = inspect("file").extents.at(0).segment_id();
+  fail_fragment_reads(get_shard_nodes("file"), segment_id, 1, 1);
+  EXPECT_TRUE(are_files_intact());
+  EXPECT_TRUE(
+      wait_until([&] { return inspect("file").extents.at(0).segment_id() != segment_id; }, 2min));
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_F(FalseDeletionTest, LeaderWithAStaleMapKeepsTheSegmentOfABackup) {
+  start_cluster(14);
+  append_to_file("file", 5000);
+  const PartitionId owner = get_segment_owner(inspect("file").extents.at(0).segment_id());
+  // A view ignores maps with a lower version than its own.
+  ClusterView& leader_view = cluster_->find_node(get_leader_index(owner))->get_cluster_view();
+  proto::ClusterMap stale_map = *leader_view.get_map();
+  stale_map.set_version(stale_map.version() + 1000);
+  leader_view.update_map(stale_map);
+  retain_data(3600);
+  ASSERT_EQ(leader_view.get_map()->backup_retention().duration_seconds(), 0);
+  const uint64_t stored_bytes = get_stored_bytes();
+
+  remove_file("file");
+  ASSERT_TRUE(is_ok(run_reclamation()));
+  simulator_.run_for(1min);
+  EXPECT_EQ(get_stored_bytes(), stored_bytes);
+}
+
+TEST_F(FalseDeletionTest, ForwardJumpOfAllWallClocksKeepsTheSegmentOfABackup) {
+  shorten_reclamation_delays();
+  start_cluster(14);
+  append_to_file("file", 5000);
+  retain_data(3600);
+  const uint64_t stored_bytes = get_stored_bytes();
+  remove_file("file");
+  ASSERT_TRUE(is_ok(run_reclamation()));
+
+  for (int i = 0; i < cluster_->get_node_count(); ++i) cluster_->get_host(i).shift_wall_clock(48h);
+  simulator_.run_for(1min);
+  EXPECT_EQ(get_stored_bytes(), stored_bytes);
+}
+
+TEST_F(FalseDeletionTest, ReferencedSegmentWithoutARecordIsAdopted) {
+  start_cluster(16);
+  append_to_file("file", 5000);
+  writer_.reset();
+  const std::vector<int> shard_nodes = get_shard_nodes("file");
+  const uint64_t stored_bytes = get_stored_bytes();
+  erase_segment_record(inspect("file").extents.at(0).segment_id());
+
+  // Nine fragments are too few for an adoption, and must stay.
+  crash_nodes({shard_nodes.begin(), shard_nodes.begin() + 5});
+  simulator_.run_for(10s);
+  ASSERT_TRUE(is_ok(run_reclamation()));
+  start_nodes({shard_nodes.begin(), shard_nodes.begin() + 5});
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_stored_bytes(), stored_bytes);
+
+  ASSERT_TRUE(is_ok(run_reclamation()));
+  EXPECT_TRUE(are_files_intact());
+  EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+}
+
+TEST_F(FalseDeletionTest, AdoptionRebuildsTheShardsOfLostNodes) {
+  start_cluster(16);
+  append_to_file("file", 5000);
+  writer_.reset();
+  const std::vector<int> shard_nodes = get_shard_nodes("file");
+  erase_segment_record(inspect("file").extents.at(0).segment_id());
+  crash_nodes({shard_nodes[0], shard_nodes[1]});
+  simulator_.run_for(10s);
+  ASSERT_TRUE(is_ok(run_reclamation()));
+  ASSERT_TRUE(is_ok(wait_for_backfill(1min)));
+  crash_nodes({shard_nodes.begin() + 2, shard_nodes.begin() + 6});
+  EXPECT_TRUE(are_files_intact());
 }
 
 }  // namespace

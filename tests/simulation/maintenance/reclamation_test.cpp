@@ -401,7 +401,7 @@ TEST_F(ReclamationTest, ReportedChecksumMismatchMovesTheData) {
   const SegmentId segment_id = inspect("file").extents.at(0).segment_id();
   proto::ReportDamageRequest request;
   request.add_segment_ids(segment_id);
-  request.set_has_checksum_mismatch(true);
+  request.set_needs_rewrite(true);
   call_group(get_segment_owner(segment_id), kReportDamage, request);
   EXPECT_TRUE(
       wait_until([&] { return inspect("file").extents.at(0).segment_id() != segment_id; }, 1min));

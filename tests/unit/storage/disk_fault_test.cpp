@@ -56,6 +56,39 @@ TEST_F(DiskFaultTest, CorruptBlockIsDroppedReportedAndRewritable) {
   EXPECT_TRUE(is_ok(read(kTenBlocks)));
 }
 
+TEST_F(DiskFaultTest, TransientReadErrorDropsAndReportsNothing) {
+  store_range(kTenBlocks);
+  get_disk().fail_file_reads(get_fragment_path(kKey), 0, UINT64_MAX);
+  EXPECT_TRUE(is_error(read(kTenBlocks), ErrorCode::kIoError));
+  simulator.run_for(30s);
+  get_disk().fail_file_reads(get_fragment_path(kKey), 0, 0);
+  simulator.run_for(5min);
+  EXPECT_TRUE(is_ok(read(kTenBlocks)));
+  EXPECT_THAT(damaged_segments, testing::IsEmpty());
+}
+
+TEST_F(DiskFaultTest, ScrubberReportsPersistentReadErrorAndDropsNothing) {
+  store_range(kTenBlocks);
+  get_disk().fail_file_reads(get_fragment_path(kKey), kPageLength, kPageLength + 1);
+  simulator.run_for(30min);
+  EXPECT_THAT(damaged_segments, ElementsAre(kKey.segment_id));
+  EXPECT_EQ(get_durable_ranges(), RangeSet(kTenBlocks));
+  EXPECT_TRUE(is_ok(read({2 * kBlockLength, kTenBlocks.end})));
+}
+
+TEST_F(DiskFaultTest, ReadErrorDuringRecoveryKeepsAnAcknowledgedDirectWrite) {
+  get_value(start_node());
+  ASSERT_TRUE(is_ok(write({0, 100'000})));
+  stop_node();
+  get_disk().fail_file_reads(get_fragment_path(kKey), 0, UINT64_MAX);
+  std::ignore = start_node();
+  wait_for_checkpoint();
+  stop_node();
+  get_disk().fail_file_reads(get_fragment_path(kKey), 0, 0);
+  get_value(start_node());
+  EXPECT_TRUE(is_ok(read({0, 100'000})));
+}
+
 TEST_F(DiskFaultTest, DuplicateShardReplacesCorruptBlock) {
   store_range(kTenBlocks);
   flip_bit(get_disk(), get_fragment_path(kKey), 0);

@@ -134,7 +134,8 @@ Result<void> StorageCluster::start_node(int node_index) {
   QFS_ASSIGN_OR_RETURN(process->service,
                        StorageService::open(host, process->server, process->client, view_,
                                             get_node_id(node_index), disks, options));
-  process->service->set_damage_handler([this](SegmentId id) { damaged_segments.push_back(id); });
+  process->service->set_damage_handler(
+      [this](SegmentId id, bool) { damaged_segments.push_back(id); });
   QFS_RETURN_IF_ERROR(process->server.listen(get_address(node_index)));
   processes_[node_index] = std::move(process);
   return {};
