@@ -86,8 +86,8 @@ watermark, which stops reclamation of that epoch and later ones in the whole clu
 | Off | 143,305 | 19 | 1.889 s | None |
 
 All four late writes were on mounts while half of the nodes were paused. There an overlapped write
-waits 1.9 s for its abort, where a sequential one whose shards fail ends after 1.0 s. I did not find
-where the other 0.1 to 0.25 s went.
+waits 1.9 s for its abort, where a sequential one whose shards fail ends after 1.0 s. The cause of
+the other 0.1 to 0.25 s is unknown.
 
 ## Measurements
 
