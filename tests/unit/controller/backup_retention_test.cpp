@@ -13,7 +13,7 @@ class BackupRetentionTest : public testing::Test {
   // Returns the map version of the backup.
   uint64_t create_backup() {
     proto::MapChange change;
-    EXPECT_TRUE(plan_retention(map_, /*duration_seconds=*/60, /*wall_time_ns=*/0, change));
+    EXPECT_TRUE(plan_retention(map_, /*duration_seconds=*/60, change));
     apply_change(change);
     return map_.version();
   }
