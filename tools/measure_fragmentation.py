@@ -107,7 +107,7 @@ def measure_writes(directory: Path, workload: Workload) -> None:
     with multiprocessing.get_context("spawn").Pool(len(FILE_PATHS)) as pool:
         for index in range(INTERVAL_COUNT):
             start_time, cpu_seconds = time.monotonic(), get_node_cpu_seconds(directory)
-            latencies = sum(
+            latencies: list[float] = sum(
                 pool.starmap(write_interval, [(path, workload) for path in FILE_PATHS]), [])
             cpu_seconds = get_node_cpu_seconds(directory) - cpu_seconds
             print(f"interval {index}: {time.monotonic() - start_time:.0f} s, "
