@@ -32,12 +32,6 @@ Result<void> check_system_call(ssize_t return_value, std::string_view operation,
   return make_system_error(errno_value, fmt::format("{} {}", operation, path));
 }
 
-Result<void> sync_directory_path(const std::string& path) {
-  QFS_ASSIGN_OR_RETURN(const Descriptor descriptor,
-                       Descriptor::open_path(path, O_RDONLY | O_DIRECTORY));
-  return check_system_call(::fsync(descriptor.get_number()), "fsync", path);
-}
-
 // Creates `path` and its missing ancestors durably.
 Result<void> create_directory_path(const fs::path& path, mode_t mode) {
   std::error_code ignored;
@@ -209,6 +203,12 @@ Result<std::shared_ptr<File>> LocalDisk::open_file(const std::string& path, Open
 }
 
 }  // namespace
+
+Result<void> sync_directory_path(const std::string& path) {
+  QFS_ASSIGN_OR_RETURN(const Descriptor descriptor,
+                       Descriptor::open_path(path, O_RDONLY | O_DIRECTORY));
+  return check_system_call(::fsync(descriptor.get_number()), "fsync", path);
+}
 
 Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop, const std::string& directory) {
   std::error_code error;

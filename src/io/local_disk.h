@@ -11,4 +11,7 @@ namespace quorumfs {
 // Implements EventLoop::open_disk() on a local file system.
 Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop, const std::string& directory);
 
+// Makes the entries of the local directory `path` durable. Blocks.
+Result<void> sync_directory_path(const std::string& path);
+
 }  // namespace quorumfs

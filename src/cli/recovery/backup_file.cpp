@@ -8,6 +8,7 @@
 #include "common/checksum.h"
 #include "common/ids.h"
 #include "common/key_encoding.h"
+#include "io/local_disk.h"
 #include "rpc/method.h"
 
 namespace quorumfs {
@@ -18,12 +19,7 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kPrefixLength = 8;
 
 Result<void> sync_parent_directory(const std::string& path) {
-  const std::string directory = std::filesystem::path(path).parent_path() / ".";
-  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  const int error = descriptor >= 0 && fsync(descriptor) == 0 ? 0 : errno;
-  close(descriptor);
-  if (error != 0) return make_system_error(error, "sync " + directory);
-  return {};
+  return sync_directory_path(std::filesystem::path(path).parent_path() / ".");
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ using testing::Not;
 class BackfillTest : public MaintenanceFixture {
  protected:
   bool wait_for_full_redundancy(const std::string& name, Duration timeout) {
-    return wait_until([&] { return inspect(name).get_lowest_shard_count() == kShardCount; },
+    return wait_until([&] { return get_inspection(name).get_lowest_shard_count() == kShardCount; },
                       timeout);
   }
 
@@ -94,9 +94,9 @@ TEST_F(BackfillTest, FragmentMovesWithinTheLimitThoughLeadersKeepChanging) {
   options_.node.controller.dead_timeout = 24h;
   start_cluster(15);
   write_without_nodes("file", 1);
-  const PartitionId owner = get_segment_owner(inspect("file").extents.at(0).segment_id());
+  const PartitionId owner = get_segment_owner(get_inspection("file").extents.at(0).segment_id());
   const TimePoint start_time = simulator_.get_time();
-  while (inspect("file").get_lowest_shard_count() < kShardCount) {
+  while (get_inspection("file").get_lowest_shard_count() < kShardCount) {
     ASSERT_LT(simulator_.get_time() - start_time, 4min);
     simulator_.run_for(40s);
     const std::vector<int> leader = {get_leader_index(owner)};
@@ -151,7 +151,7 @@ TEST_F(BackfillTest, AbandonedWriteOnFewNodesIsNoDebt) {
   append_to_file("file", 5000);
   const std::vector<int> nodes = get_shard_nodes("file");
   proto::WriteShardRequest request;
-  request.set_segment_id(inspect("file").extents.at(0).segment_id());
+  request.set_segment_id(get_inspection("file").extents.at(0).segment_id());
   request.set_offset(1 << 20);
   for (uint32_t shard_index = 0; shard_index < 9; ++shard_index) {
     request.set_shard_index(shard_index);
@@ -168,7 +168,7 @@ TEST_F(BackfillTest, AbandonedWriteOnFewNodesIsNoDebt) {
 TEST_F(BackfillTest, UnavailableRangeIsReportedAndDelaysNoOtherRange) {
   start_cluster(14);
   append_to_file("lost", 5000);
-  const FileInspection lost = inspect("lost");
+  const FileInspection lost = get_inspection("lost");
   const std::vector<int> nodes = get_shard_nodes("lost");
   for (uint32_t shard_index = 0; shard_index < 5; ++shard_index) {
     proto::DeleteFragmentsRequest request;
@@ -232,7 +232,7 @@ TEST_F(BackfillTest, NodeThatReturnsWithAnEmptyDiskTakesItsFragmentsBack) {
   cluster_->get_host(node).get_disk().erase_contents();
   start_nodes({node});
   EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
-  EXPECT_EQ(inspect("file").get_lowest_shard_count(), kShardCount);
+  EXPECT_EQ(get_inspection("file").get_lowest_shard_count(), kShardCount);
 }
 
 TEST_F(BackfillTest, FragmentMovesAtOnceIfItsNodeHasNoSpaceForTheRebuild) {
@@ -261,8 +261,8 @@ TEST_F(BackfillTest, DrainedNodeHoldsNoFragmentOfSealedOrOpenSegments) {
   call_group(kControllerGroupId, kDrainNode, request);
   ASSERT_TRUE(wait_until([&] { return count_fragments(node) == 0; }, 2min));
   crash_nodes({node});
-  EXPECT_EQ(inspect("sealed").get_lowest_shard_count(), kShardCount);
-  EXPECT_EQ(inspect("open").get_lowest_shard_count(), kShardCount);
+  EXPECT_EQ(get_inspection("sealed").get_lowest_shard_count(), kShardCount);
+  EXPECT_EQ(get_inspection("open").get_lowest_shard_count(), kShardCount);
 }
 
 TEST_F(BackfillTest, SegmentWithoutAnAllowedTargetIsRewritten) {
@@ -274,7 +274,7 @@ TEST_F(BackfillTest, SegmentWithoutAnAllowedTargetIsRewritten) {
     const std::vector<int> node = {get_shard_nodes("file")[shard_index]};
     crash_nodes(node);
     ASSERT_TRUE(is_ok(wait_for_backfill(3min)));
-    ASSERT_EQ(inspect("file").get_lowest_shard_count(), kShardCount);
+    ASSERT_EQ(get_inspection("file").get_lowest_shard_count(), kShardCount);
     start_nodes(node);
     simulator_.run_for(3s);
   }

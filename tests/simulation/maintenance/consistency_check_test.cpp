@@ -64,7 +64,7 @@ TEST_F(ConsistencyCheckTest, ExtentWithoutAReverseIndexEntryIsFound) {
 }
 
 TEST_F(ConsistencyCheckTest, ExtentWithoutASegmentIsFound) {
-  const SegmentId segment_id = inspect("file").extents.at(0).segment_id();
+  const SegmentId segment_id = get_inspection("file").extents.at(0).segment_id();
   erase_records(get_segment_owner(segment_id), encode_key('s', segment_id));
   EXPECT_THAT(find_problem_kinds(), ElementsAre("missing_segment", "unreadable_file"));
 }

@@ -58,7 +58,7 @@ TEST_F(FalseDeletionTest, UnreadableSegmentRecordDeletesNoFragment) {
   ASSERT_TRUE(is_ok(run_reclamation()));
   simulator_.run_for(1min);
   const uint64_t stored_bytes = get_stored_bytes();
-  const SegmentId segment_id = inspect("file").extents.at(0).segment_id();
+  const SegmentId segment_id = get_inspection("file").extents.at(0).segment_id();
   const PartitionId owner = get_segment_owner(segment_id);
 
   // The leader is paused while the listings arrive, so it handles them in one loop iteration.
@@ -89,7 +89,7 @@ TEST_F(FalseDeletionTest, SegmentOfABackupSurvivesALongOutageOfFiveNodes) {
   start_cluster(19);
   append_to_file("file", 5000);
   const std::vector<int> shard_nodes = get_shard_nodes("file");
-  const std::vector<proto::Extent> extents = inspect("file").extents;
+  const std::vector<proto::Extent> extents = get_inspection("file").extents;
   const std::string contents = files_.at("file").contents;
   retain_data(3600);
   remove_file("file");
@@ -116,7 +116,7 @@ TEST_F(FalseDeletionTest, TransientReadErrorsOnFiveNodesLoseNoData) {
   append_to_file("file", 500'000);
   simulator_.run_for(30s);
   const std::vector<int> shard_nodes = get_shard_nodes("file");
-  const SegmentId segment_id = inspect("file").extents.at(0).segment_id();
+  const SegmentId segment_id = get_inspection("file").extents.at(0).segment_id();
   fail_fragment_reads(shard_nodes, segment_id, 5, UINT64_MAX);
   EXPECT_FALSE(are_files_intact());
   fail_fragment_reads(shard_nodes, segment_id, 5, 0);
@@ -130,18 +130,18 @@ TEST_F(FalseDeletionTest, PersistentReadErrorMovesTheDataToAnotherSegment) {
   start_cluster(14);
   append_to_file("file", 500'000);
   simulator_.run_for(30s);
-  const SegmentId segment_id = inspect("file").extents.at(0).segment_id();
+  const SegmentId segment_id = get_inspection("file").extents.at(0).segment_id();
   fail_fragment_reads(get_shard_nodes("file"), segment_id, 1, 1);
   EXPECT_TRUE(are_files_intact());
-  EXPECT_TRUE(
-      wait_until([&] { return inspect("file").extents.at(0).segment_id() != segment_id; }, 2min));
+  EXPECT_TRUE(wait_until(
+      [&] { return get_inspection("file").extents.at(0).segment_id() != segment_id; }, 2min));
   EXPECT_TRUE(are_files_intact());
 }
 
 TEST_F(FalseDeletionTest, LeaderWithAStaleMapKeepsTheSegmentOfABackup) {
   start_cluster(14);
   append_to_file("file", 5000);
-  const PartitionId owner = get_segment_owner(inspect("file").extents.at(0).segment_id());
+  const PartitionId owner = get_segment_owner(get_inspection("file").extents.at(0).segment_id());
   // A view ignores maps with a lower version than its own.
   ClusterView& leader_view = cluster_->find_node(get_leader_index(owner))->get_cluster_view();
   proto::ClusterMap stale_map = *leader_view.get_map();
@@ -177,7 +177,7 @@ TEST_F(FalseDeletionTest, ReferencedSegmentWithoutARecordIsAdopted) {
   writer_.reset();
   const std::vector<int> shard_nodes = get_shard_nodes("file");
   const uint64_t stored_bytes = get_stored_bytes();
-  erase_segment_record(inspect("file").extents.at(0).segment_id());
+  erase_segment_record(get_inspection("file").extents.at(0).segment_id());
 
   // Nine fragments are too few for an adoption, and must stay.
   crash_nodes({shard_nodes.begin(), shard_nodes.begin() + 5});
@@ -197,7 +197,7 @@ TEST_F(FalseDeletionTest, AdoptionRebuildsTheShardsOfLostNodes) {
   append_to_file("file", 5000);
   writer_.reset();
   const std::vector<int> shard_nodes = get_shard_nodes("file");
-  erase_segment_record(inspect("file").extents.at(0).segment_id());
+  erase_segment_record(get_inspection("file").extents.at(0).segment_id());
   crash_nodes({shard_nodes[0], shard_nodes[1]});
   simulator_.run_for(10s);
   ASSERT_TRUE(is_ok(run_reclamation()));

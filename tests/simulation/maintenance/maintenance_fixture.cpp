@@ -91,13 +91,13 @@ testing::AssertionResult MaintenanceFixture::are_files_intact() {
   return testing::AssertionSuccess();
 }
 
-FileInspection MaintenanceFixture::inspect(const std::string& name) {
+FileInspection MaintenanceFixture::get_inspection(const std::string& name) {
   return get_value(run_as_administrator(inspect_file(
       administrator_->get_rpc_client(), *group_client_, get_view(), files_.at(name).handle)));
 }
 
 std::vector<int> MaintenanceFixture::get_shard_nodes(const std::string& name) {
-  const FileInspection inspection = inspect(name);
+  const FileInspection inspection = get_inspection(name);
   std::vector<int> indexes(kShardCount);
   for (const FragmentState& fragment :
        inspection.segments.at(inspection.extents.at(0).segment_id()).snapshot.get_fragments()) {

@@ -55,7 +55,7 @@ class MaintenanceFixture : public testing::Test {
   // Reads every file through a new client.
   testing::AssertionResult are_files_intact();
 
-  FileInspection inspect(const std::string& name);
+  FileInspection get_inspection(const std::string& name);
   // Returns the indexes of the nodes of the newest locations of the file's first segment.
   std::vector<int> get_shard_nodes(const std::string& name);
   Result<void> wait_for_backfill(Duration timeout);

@@ -109,9 +109,9 @@ TEST_F(ReclamationTest, MergingKeepsContentsAndTimestamps) {
   start_cluster(14);
   append_to_file("log", 100, 700);
   write_file("log", 100'000, 10);
-  const proto::InodeAttributes before = inspect("log").attributes;
+  const proto::InodeAttributes before = get_inspection("log").attributes;
   ASSERT_TRUE(is_ok(run_reclamation()));
-  const FileInspection after = inspect("log");
+  const FileInspection after = get_inspection("log");
   EXPECT_EQ(after.extents.size(), 2);
   EXPECT_EQ(after.attributes.mtime_ns(), before.mtime_ns());
   EXPECT_EQ(after.attributes.ctime_ns(), before.ctime_ns());
@@ -127,8 +127,8 @@ TEST_F(ReclamationTest, FileIsMergedOnlyOnceItsWriterPauses) {
     append_to_file("log", 100);
     simulator_.run_for(300ms);
   }
-  EXPECT_EQ(inspect("log").extents.size(), 40);
-  EXPECT_TRUE(wait_until([&] { return inspect("log").extents.size() == 1; }, 10s));
+  EXPECT_EQ(get_inspection("log").extents.size(), 40);
+  EXPECT_TRUE(wait_until([&] { return get_inspection("log").extents.size() == 1; }, 10s));
 }
 
 TEST_F(ReclamationTest, CommitAfterTheSegmentWasReclaimedIsRefused) {
@@ -179,14 +179,14 @@ TEST_F(ReclamationTest, NothingIsReclaimedWhileAPartitionDoesNotAnswer) {
   // With 18 nodes, the groups have different members, so one can lose its majority alone.
   start_cluster(18, /*separate_roles=*/false);
   append_to_file("0", 5000);
-  const SegmentId segment_id = inspect("0").extents.at(0).segment_id();
+  const SegmentId segment_id = get_inspection("0").extents.at(0).segment_id();
   const PartitionId owner = get_segment_owner(segment_id);
   std::string name = "0";
   while (get_inode_partition(files_.at(name).handle.inode_id) == owner) {
     remove_file(std::exchange(name, name + "0"));
     append_to_file(name, 5000);
   }
-  ASSERT_EQ(inspect(name).extents.at(0).segment_id(), segment_id);
+  ASSERT_EQ(get_inspection(name).extents.at(0).segment_id(), segment_id);
   ASSERT_TRUE(wait_until(
       [&] { return call_group(owner, kGetMaintenanceStatus).closed_epoch() > 1; }, 1min));
 
@@ -211,7 +211,7 @@ TEST_F(ReclamationTest, NothingIsReclaimedWhileAPartitionDoesNotAnswer) {
 TEST_F(ReclamationTest, ReaderWithExtentsFromBeforeCompactionRestartsItsRead) {
   start_cluster(14);
   write_sparse_segment();
-  const FileInspection before = inspect("kept");
+  const FileInspection before = get_inspection("kept");
   const auto read_old_extents = [&] {
     return run_as_administrator(
         get_data_path().read_data(before.extents, 0, before.attributes.size(),
@@ -245,7 +245,7 @@ TEST_F(ReclamationTest, FourLossesDirectlyAfterASwapLoseNothing) {
   options_.node.maintenance.is_backfill_enabled = false;
   start_cluster(14);
   write_sparse_segment();
-  const SegmentId old_segment_id = inspect("kept").extents.at(0).segment_id();
+  const SegmentId old_segment_id = get_inspection("kept").extents.at(0).segment_id();
   // A swap at 12 shards would not wait for these two.
   const int first_node = kMetadataNodeCount;
   for (const int index : {first_node, first_node + 1}) {
@@ -256,7 +256,7 @@ TEST_F(ReclamationTest, FourLossesDirectlyAfterASwapLoseNothing) {
   };
   TaskScope scope(administrator_->get_runtime());
   scope.spawn(reclaim());
-  // inspect() would wait for the slow disks.
+  // get_inspection() would wait for the slow disks.
   const auto get_first_segment = [&] {
     return get_value(run_as_administrator(
                          read_extent_page(*group_client_, files_.at("kept").handle, {0, 1})))
@@ -287,9 +287,9 @@ TEST_F(ReclamationTest, CompactionFailsAndDeletionWorksWithThirteenNodes) {
   const uint64_t stored_bytes = get_stored_bytes();
   crash_nodes({kMetadataNodeCount});
   append_to_file("log", 100, 20);
-  const size_t extent_count = inspect("log").extents.size();
+  const size_t extent_count = get_inspection("log").extents.size();
   EXPECT_FALSE(run_reclamation());
-  EXPECT_EQ(inspect("log").extents.size(), extent_count);
+  EXPECT_EQ(get_inspection("log").extents.size(), extent_count);
   EXPECT_LT(get_stored_bytes(), stored_bytes - (1 << 20));
   EXPECT_TRUE(are_files_intact());
 }
@@ -398,13 +398,13 @@ TEST_F(ReclamationTest, ReportedChecksumMismatchMovesTheData) {
   options_.node.maintenance.is_compaction_enabled = false;
   start_cluster(14);
   append_to_file("file", 5000);
-  const SegmentId segment_id = inspect("file").extents.at(0).segment_id();
+  const SegmentId segment_id = get_inspection("file").extents.at(0).segment_id();
   proto::ReportDamageRequest request;
   request.add_segment_ids(segment_id);
   request.set_needs_rewrite(true);
   call_group(get_segment_owner(segment_id), kReportDamage, request);
-  EXPECT_TRUE(
-      wait_until([&] { return inspect("file").extents.at(0).segment_id() != segment_id; }, 1min));
+  EXPECT_TRUE(wait_until(
+      [&] { return get_inspection("file").extents.at(0).segment_id() != segment_id; }, 1min));
   EXPECT_TRUE(are_files_intact());
 }
 
