@@ -23,7 +23,8 @@ segment is no longer sealed while a location does not answer.
 **A partition with about a million files slowed down sharply.** Unlinking them had not finished after
 10 minutes. Wrong guess: tombstones. `strace` showed 1,170 reads of one 4,223,306-byte block in a second:
 the Bloom filter of one table file was larger than a 4 MiB shard of the block cache, so it never stayed
-there. Filters and indexes are now partitioned. No test guards this; use the benchmark.
+there. Filters and indexes are now partitioned. `rocksdb_store_test.cpp` counts the bytes that 2,000
+gets read: 10 GB without partitioning, against a limit of 20 MB.
 
 | `partition_benchmark --files 1000000`, event loop CPU per operation | Before | After |
 |---|---|---|
@@ -83,11 +84,10 @@ rewrite, and seeds without compaction, which can hide errors of repair by rewrit
 - `tests/test_one_definition_rule.py` fails if two types with external linkage have one name. It does not
   cover functions.
 
-## Suspected from reading, not reproduced, not changed
+## Suspected from reading
 
 - `admin restore` accepts a backup that an earlier restore has invalidated, and it checks the retention
   only before the staging, which can take long. Either gives unreadable files without a warning.
-- A partition leader whose cluster map predates a backup, or whose wall clock jumps forward, can delete
-  retained segments early.
-- A storage node drops a block after two failed reads, whatever the error. A transient fault of five or
-  more nodes during a read or a scrub would become a permanent loss.
+  Both were fixed later, with tests in `test_recovery.py`.
+- Read errors, a stale cluster map and clock jumps could discard data. All three were
+  [reproduced and fixed](proof-before-deletion.md) later.
