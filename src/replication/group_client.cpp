@@ -16,6 +16,8 @@ namespace {
 constexpr double kMaxTokenCount = 50;
 constexpr double kTokensPerCall = 0.1;
 constexpr double kTokensPerSecond = 5;
+// Without a token, a client looks for new leaders at most this often, over all groups.
+constexpr Duration kMinProbeInterval = 40ms;
 // The first hedge follows after this multiple of the group's mean latency; later delays double.
 constexpr int kHedgeLatencyFactor = 4;
 constexpr Duration kMinHedgeDelay = 15ms;
@@ -59,6 +61,8 @@ Outcome classify_error(ErrorCode code) {
 
 struct GroupState {
   NodeId leader_id = 0;
+  TimePoint last_response_time;
+  TimePoint next_probe_time;
   Duration mean_latency = kMinHedgeDelay / kHedgeLatencyFactor;
   Buffer routing_header;
 };
@@ -76,6 +80,7 @@ struct GroupClient::State {
   absl::flat_hash_map<NodeId, TimePoint> suspicion_end_times;
   double token_count = kMaxTokenCount;
   TimePoint refill_time;
+  TimePoint next_probe_time;
   // A read on a follower has no failover that bounds its delay, so its first hedge comes earlier.
   HedgePolicy follower_read_policy;
   Duration mean_follower_read_latency = kMinHedgeDelay / kHedgeLatencyFactor;
@@ -166,18 +171,46 @@ class GroupClient::Call {
     return best_id;
   }
 
+  Duration get_probe_period() const { return client_.options.attempt_timeout / 2; }
+
+  // True if another call has been answered since this one's last attempt, by a leader that does not
+  // have this call's request and has not just refused it.
+  bool can_follow_leader(TimePoint now) {
+    if (group_.last_response_time <= last_attempt_time_ ||
+        client_.cluster_view.find_node(group_.leader_id) == nullptr) {
+      return false;
+    }
+    const Target* target = find_target(group_.leader_id);
+    return target == nullptr ||
+           (!target->is_outstanding && now >= last_attempt_time_ + get_probe_period());
+  }
+
+  // Without tokens, one call per group looks for a new leader and the others follow it. Retries
+  // then stay bounded however many calls are waiting.
+  bool try_start_probe(TimePoint now) {
+    if (now < std::max({last_attempt_time_ + get_probe_period(), group_.next_probe_time,
+                        client_.next_probe_time})) {
+      return false;
+    }
+    group_.next_probe_time = now + get_probe_period();
+    client_.next_probe_time = now + kMinProbeInterval;
+    return true;
+  }
+
   void start_attempt_if_allowed(TimePoint now) {
     const GroupClientOptions& options = client_.options;
-    // Without a token, one attempt per half `attempt_timeout` still finds a new leader in time.
-    const TimePoint free_attempt_time = last_attempt_time_ + options.attempt_timeout / 2;
+    bool follows_leader = false;
     if (attempt_count_ == 1 && outstanding_count_ == 1 && now < regular_hedge_time_) {
       next_attempt_time_ = regular_hedge_time_;
       if (!client_.follower_read_policy.try_acquire_token()) return;
-    } else if (attempt_count_ > 0 && now < free_attempt_time && !client_.take_token()) {
-      next_attempt_time_ = free_attempt_time;
-      return;
+    } else if (attempt_count_ > 0 && !client_.take_token()) {
+      follows_leader = can_follow_leader(now);
+      if (!follows_leader && !try_start_probe(now)) {
+        next_attempt_time_ = now + runtime_.add_jitter(kMinProbeInterval);
+        return;
+      }
     }
-    const NodeId node_id = select_node();
+    const NodeId node_id = follows_leader ? group_.leader_id : select_node();
     if (node_id == 0 || attempt_count_ == kVoterCount / 2) client_.cluster_view.request_refresh();
     if (node_id == 0) {
       next_attempt_time_ = now + kMaxRetryDelay;
@@ -217,6 +250,7 @@ class GroupClient::Call {
     if (!hint) co_return handle_error(node_id, std::move(hint.error()));
     const NodeId leader_id = decode_leader_hint(*hint);
     group_.leader_id = leader_id != 0 ? leader_id : node_id;
+    group_.last_response_time = runtime_.get_time();
     if (!options_.is_long_running) {
       const Duration latency = std::min(runtime_.get_time() - start_time, kMaxHedgeDelay);
       group_.mean_latency += (latency - group_.mean_latency) / 16;

@@ -6,8 +6,9 @@ namespace quorumfs {
 namespace {
 
 constexpr uint32_t kMaxOpenAttemptCount = 4;
-// Doubles with each further partition.
-constexpr Duration kFirstOpenHedgeDelay = 50ms;
+// Doubles with each further partition. It is long because every request that loses leaves an
+// empty segment for its owner to check; GroupClient's hedges cover a slow leader.
+constexpr Duration kFirstOpenHedgeDelay = 400ms;
 
 }  // namespace
 

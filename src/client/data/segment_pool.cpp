@@ -8,7 +8,12 @@ namespace {
 constexpr Duration kIdlePeriod = 1min;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kOpenTimeout = 2s;
-// Bounds the rate of new segments while nodes change between slow and healthy.
+// Segments whose members are merely slow are replaced at this mean interval, in bursts of at most
+// this many. In a saturated cluster every node is slow now and then, and new segments only add
+// load.
+constexpr Duration kAvoidanceInterval = 10s;
+constexpr int kAvoidanceBurstCount = 8;
+constexpr int kSlowNodeCost = 1;
 constexpr Duration kMinOpenInterval = 5ms;
 constexpr Duration kOpenRetryInterval = 100ms;
 constexpr Duration kMaxEpochJitter = 5s;
@@ -188,7 +193,7 @@ int SegmentPool::compute_node_cost(const NodeHealth& node) const {
   const proto::NodeRecord* record = context_.cluster_view.find_node(node.peer.node_id);
   if (write_class_.is_node_lost(node) || record == nullptr) return 1 << 12;
   if (!is_node_writable(*record, write_class_.may_use_reserve)) return 1 << 8;
-  return node.condition == NodeCondition::kSlow ? 1 : 0;
+  return node.condition == NodeCondition::kSlow ? kSlowNodeCost : 0;
 }
 
 bool SegmentPool::is_improvement(const SegmentNodes& nodes, const OpenSegment& segment) {
@@ -226,10 +231,21 @@ Task<Result<bool>> SegmentPool::maintain_slot(size_t slot_index) {
   const bool needs_segment = slot.segment == nullptr || is_rotation_due(slot);
   if (!needs_segment) keep_connections_open(slot);
   if (!needs_segment && !needs_other_nodes(slot)) co_return false;
+  const bool avoids_slowness =
+      !needs_segment && std::ranges::all_of(slot.segment->members, [&](const NodeHealth* node) {
+        return compute_node_cost(*node) <= kSlowNodeCost;
+      });
+  if (avoids_slowness && runtime.get_time() < next_avoidance_time_) co_return false;
   // wait_for_segment() reports a failure of placement.
   const Result<SegmentNodes> nodes = choose_nodes(slot_index);
   if (!nodes || (!needs_segment && !is_improvement(*nodes, *slot.segment))) co_return false;
 
+  if (avoids_slowness) {
+    next_avoidance_time_ =
+        kAvoidanceInterval +
+        std::max(next_avoidance_time_,
+                 runtime.get_time() - (kAvoidanceBurstCount - 1) * kAvoidanceInterval);
+  }
   const Epoch min_epoch = std::max(min_epoch_, context_.cluster_view.get_map()->epoch());
   auto segment = std::make_shared<OpenSegment>();
   for (int i = 0; i < kShardCount; ++i) segment->members[i] = &health_.get_node((*nodes)[i]);

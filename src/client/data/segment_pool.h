@@ -73,6 +73,7 @@ class SegmentPool {
   std::array<Slot, 2> slots_;
   Epoch min_epoch_ = 0;
   TimePoint last_use_time_;
+  TimePoint next_avoidance_time_ = TimePoint::min();
   bool needs_standby_ = false;
   // Why the latest attempt to open the active segment failed, if it did.
   std::optional<Error> open_error_;

@@ -13,6 +13,27 @@ Task<void> propose(Replica& replica, std::string key, Priority priority, Deadlin
   results.push_back(result ? Result<std::string>(key) : result);
 }
 
+TEST(AvailabilityTest, RetriesDoNotGrowWithTheNumberOfWaitingCalls) {
+  for (const bool pauses_all_voters : {false, true}) {
+    ReplicatedCluster cluster;
+    cluster.insert_keys(5);
+    cluster.get_host(cluster.find_leader()).set_paused(true);
+    for (NodeId node_id = 1; pauses_all_voters && node_id <= kVoterCount; ++node_id) {
+      cluster.get_host(node_id).set_paused(true);
+    }
+    constexpr int kCallCount = 1000;
+    std::vector<Task<Result<std::string>>> calls;
+    calls.reserve(kCallCount);
+    for (int i = 0; i < kCallCount; ++i) calls.push_back(cluster.insert_async(std::to_string(i)));
+    for (const auto& result : cluster.run_on_client(run_all(std::move(calls)))) {
+      ASSERT_EQ(result.has_value(), !pauses_all_voters);
+    }
+    // Each call goes to the new leader once. Without one, only tokens and probes are spent.
+    EXPECT_LT(cluster.client_host.get_metrics().get_values().at("group_call_retries_total"),
+              pauses_all_voters ? 200 : kCallCount + 200);
+  }
+}
+
 TEST(AvailabilityTest, InitialCommandIsAppliedFirstAndFoundingIsIdempotent) {
   ReplicatedCluster cluster;
   EXPECT_EQ(get_value(cluster.insert("a")), "2");
