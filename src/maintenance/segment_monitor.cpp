@@ -28,6 +28,22 @@ bool is_complete(const SegmentAssessment& assessment) {
   return assessment.undecided_ranges.empty() && assessment.unavailable_ranges.empty() &&
          std::ranges::all_of(assessment.missing_ranges, &RangeSet::empty);
 }
+
+// Returns the fewest shards of a recoverable range, and updates `health.observed_ranges`. In an
+// open segment, a range that the previous check did not see may be a stripe in flight. It counts as
+// having at least the write quorum, if that many nodes answered.
+int count_lowest_redundancy(const SegmentAssessment& assessment, bool is_closed,
+                            SegmentHealth& health) {
+  const SegmentSnapshot& snapshot = *assessment.snapshot;
+  const RangeSet previous_ranges = std::exchange(
+      health.observed_ranges, is_closed ? RangeSet() : snapshot.get_ranges_with_shards(1));
+  const int shard_count = snapshot.get_lowest_shard_count(assessment.recoverable_ranges);
+  if (is_closed) return shard_count;
+  const int in_flight_count = std::min(kWriteQuorum, snapshot.count_answered_shards());
+  return std::min(std::max(shard_count, in_flight_count),
+                  snapshot.get_lowest_shard_count(
+                      assessment.recoverable_ranges.get_intersection(previous_ranges)));
+}
 }  // namespace
 
 SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epochs,
@@ -246,8 +262,7 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   const bool has_changed =
       std::exchange(health.recoverable_bytes, recoverable_bytes) != recoverable_bytes;
   health.is_sealed = record->is_sealed();
-  health.lowest_shard_count =
-      assessment.snapshot->get_lowest_shard_count(assessment.recoverable_ranges);
+  health.lowest_shard_count = count_lowest_redundancy(assessment, is_closed, health);
   const bool is_awaited = waits_.is_segment_awaited(segment_id);
   auto updates = planner_.plan_rebuilds(*record, assessment, is_awaited, health);
   health.has_been_checked = true;
@@ -258,7 +273,13 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
       assessment.recoverable_ranges.empty() && !assessment.undecided_ranges.empty() &&
       std::ranges::any_of(assessment.snapshot->get_fragments(),
                           [](const FragmentState& fragment) { return !fragment.ranges; });
-  co_await resolve_undecided_ranges(*record, is_closed || is_awaited, assessment, health);
+  const bool is_answer_needed = is_closed || is_awaited;
+  // Without any shard, only the references distinguish an unused segment from a lost one (B2).
+  if (!record->is_sealed() && assessment.recoverable_ranges.empty() &&
+      (is_answer_needed || health.unavailable_bytes > 0) && assessment.undecided_ranges.empty()) {
+    assessment.undecided_ranges = RangeSet({0, kMaxFragmentLength});
+  }
+  co_await resolve_undecided_ranges(*record, is_answer_needed, assessment, health);
   waits_.record_check(segment_id, wait_generation, assessment);
   if (is_closed && is_complete(assessment) && !may_have_unreachable_data) {
     co_await seal_segment(*record, assessment.recoverable_ranges);

@@ -35,6 +35,30 @@ class BackfillTest : public MaintenanceFixture {
     get_value(run_reclamation());
   }
 
+  // Appends to the file every 20 ms until the task is destroyed.
+  Task<void> append_continuously(FileHandle handle) {
+    while (true) {
+      EXPECT_TRUE(
+          is_ok(co_await writer_->write_file(handle, kAppendOffset, Buffer::copy_from("x"))));
+      co_await writer_->get_runtime().sleep_for(20ms);
+    }
+  }
+
+  // Deletes the fragments of the first `shard_count` shard indexes of the file's first segment.
+  void delete_fragments(const std::string& name, int shard_count) {
+    const SegmentId segment_id = get_inspection(name).extents.at(0).segment_id();
+    const std::vector<int> shard_nodes = get_shard_nodes(name);
+    for (int shard_index = 0; shard_index < shard_count; ++shard_index) {
+      proto::DeleteFragmentsRequest request;
+      proto::FragmentId& fragment = *request.add_fragments();
+      fragment.set_segment_id(segment_id);
+      fragment.set_shard_index(shard_index);
+      get_value(run_as_administrator(administrator_->get_rpc_client().call(
+          get_view().find_peer(get_node_id(shard_nodes[shard_index])).value(), kDeleteFragments,
+          request, simulator_.get_time() + 5s)));
+    }
+  }
+
   uint64_t count_fragments(int node_index) {
     proto::GetSegmentCountsRequest request;
     request.add_node_ids(get_node_id(node_index));
@@ -76,18 +100,49 @@ TEST_F(BackfillTest, WaitReturnsWhileNewWritesKeepMissingASlowNode) {
   start_cluster(14);
   append_to_file("log", 1000);
   cluster_->get_host(get_shard_nodes("log")[0]).get_disk().set_injected_delay(300ms);
-  const FileHandle handle = files_.at("log").handle;
-  const auto append_forever = [&]() -> Task<void> {
-    while (true) {
-      EXPECT_TRUE(
-          is_ok(co_await writer_->write_file(handle, kAppendOffset, Buffer::copy_from("x"))));
-      co_await writer_->get_runtime().sleep_for(20ms);
-    }
-  };
   TaskScope appender(writer_->get_runtime());
-  appender.spawn(append_forever());
+  appender.spawn(append_continuously(files_.at("log").handle));
   simulator_.run_for(1s);
   EXPECT_TRUE(is_ok(wait_for_backfill(30s)));
+}
+
+// `admin restore --allow-expired` can restore the unsealed record of a reclaimed segment.
+TEST_F(BackfillTest, ReferencedSegmentWithoutAnyShardIsReportedAsUnavailable) {
+  start_cluster(14);
+  append_to_file("file", 5000);
+  writer_.reset();
+  simulator_.run_for(1s);
+  delete_fragments("file", kShardCount);
+  EXPECT_TRUE(is_error(wait_for_backfill(20s), ErrorCode::kDeadlineExceeded));
+
+  // The closure must not seal the segment as empty.
+  call_group(kControllerGroupId, kRaiseEpoch);
+  simulator_.run_for(5min);
+  EXPECT_GT(get_status().unavailable_bytes(), 0);
+  EXPECT_EQ(get_status().lowest_shard_count(), 0);
+  EXPECT_TRUE(is_error(wait_for_backfill(20s), ErrorCode::kDeadlineExceeded));
+}
+
+TEST_F(BackfillTest, StripesInFlightDoNotLowerTheReportedRedundancy) {
+  start_cluster(14);
+  append_to_file("log", 1000);
+  const std::vector<int> shard_nodes = get_shard_nodes("log");
+  // Every stripe has 10 durable shards for 200 ms before its acknowledgement.
+  for (int i = 0; i < kParityShardCount; ++i) {
+    cluster_->get_host(shard_nodes[i]).get_disk().set_injected_delay(200ms);
+  }
+  TaskScope appender(writer_->get_runtime());
+  appender.spawn(append_continuously(files_.at("log").handle));
+  EXPECT_FALSE(wait_until([&] { return get_status().lowest_shard_count() < kWriteQuorum; }, 1min));
+}
+
+TEST_F(BackfillTest, LostShardsOfAnOpenSegmentLowerTheReportedRedundancy) {
+  options_.node.maintenance.is_backfill_enabled = false;
+  start_cluster(14);
+  append_to_file("file", 5000);
+  simulator_.run_for(1s);
+  delete_fragments("file", 3);
+  EXPECT_TRUE(wait_until([&] { return get_status().lowest_shard_count() == 11; }, 15s));
 }
 
 TEST_F(BackfillTest, FragmentMovesWithinTheLimitThoughLeadersKeepChanging) {
