@@ -20,6 +20,7 @@ class CompactionSimulationTest : public testing::TestWithParam<uint64_t> {
   CompactionSimulationTest() {
     scenario.simulator.run_for(3s);
     scenario.workload.stop_clients();
+    scenario.workload.write_sparse_segment();
     scenario.wait_until_backfilled();
     std::iota(storage_indexes.begin(), storage_indexes.end(), kVoterCount);
     std::ranges::shuffle(storage_indexes, scenario.simulator.get_random_engine());

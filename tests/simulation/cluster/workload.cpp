@@ -60,6 +60,16 @@ void Workload::verify_files() {
   simulator_.run_task(simulator_.get_host("verifier"), verify_with_client(*client));
 }
 
+void Workload::write_sparse_segment() {
+  SimulatedHost& host = simulator_.get_host("verifier");
+  ClientProcess process{.client = cluster_.connect_client(host.get_name())};
+  get_value(simulator_.run_task(host, add_file(*process.client)));
+  File& file = files_.back();
+  file.model = {file.model.get_name(), FileModel::Kind::kRegister};
+  file.register_length = 40'000;
+  for (int i = 0; i < 2; ++i) simulator_.run_task(host, write_file(process, file));
+}
+
 void Workload::write_random_files() {
   ClientProcess process{.client = cluster_.connect_client("verifier")};
   for (File& file : files_) {

@@ -40,6 +40,8 @@ class Workload {
   void verify_files();
   // Writes once to about a quarter of the files, through a new client.
   void write_random_files();
+  // Adds a file and overwrites it, so that a segment is half garbage whatever the seed.
+  void write_sparse_segment();
   // Deletes every file that may have data, through a new client.
   void delete_files();
   const Statistics& get_statistics() const { return statistics_; }
