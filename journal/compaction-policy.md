@@ -21,10 +21,14 @@ was 3.3 times the live bytes until the epoch closed, 1.48 times after 6.5 idle m
 In the soak, with 173 client crashes, the largest raw usage per 3 minutes stayed between 1.6 and 2.4 GB from
 the second period on, while clients wrote 6.8 GB. Metadata stayed at 390 to 404 MB (mostly journals), and open
 files at 1,200 to 1,500. The nodes' memory had not levelled off: 1,085 MB in total after 3 minutes, 1,508
-after 18 and 1,627 after 30. Memtables and caches that are still filling would explain it; that is not confirmed.
+after 18 and 1,627 after 30. Memtables and caches that are still filling would explain it.
+A second soak with gauges for both settled that: the block cache grew by 19 MB a minute in total, the memtables did
+not, and the rest stayed near 1,060 MB ([figures](../docs/design/reclamation.md#measured-costs)). The cache has a
+fixed capacity, so nothing was changed. No run was long enough to fill it.
 
 Write p99 with and without reclamation, alternately: 22, 42 and 82 ms against 13, 127 and 77 ms. The machine's
-load moved between 37 and 138 meanwhile, so this shows nothing and needs a quiet machine.
+load moved between 37 and 138 meanwhile, so this shows nothing and needs a quiet machine. A second try at a load of 60 to
+194 was no better: 66, 1,196 and 717 ms against 307, 34 and 332 ms.
 
 ## A full cluster
 
@@ -45,6 +49,25 @@ appends gave 0.48, 0.21 and 0.19 s in succession, against 0.11 to 0.12 s. The re
 Merging costs the leader about 15 us of CPU per extent (perf, 108,000 extents). A swap is limited to 256
 extents so that it blocks commits only briefly. That would leave one extent per swap, so a last swap of the new
 mapping with itself joins them.
+
+## Measuring fragmented files
+
+With default settings, background merging kept up with logs of a million appends: the one to be deleted had 67
+extents left, which tests nothing. So both workloads were repeated with `maintenance.compaction=false`. CPU per
+write stayed level there too: 0.52 ms in the log's first tenth and 0.56 ms in its last, and 2.1 and 2.5 ms in the
+first and ninth minute of overwrites.
+
+Both repetitions ended with a failed write, the log's while its truncate was being measured. That looked like
+the stall that the run was meant to find, but a soak on a separate cluster of the same machine stalled in the
+same seconds. On the restarted cluster, a write failed once more, before the next truncate had begun. The last try
+therefore timed synchronous writes to a plain file on the same disk as a control:
+
+| 15 s with | Longest write in the partition | Longest write to the plain file |
+|---|---|---|
+| No operation, three times | 136, 239 and 50 ms | 128, 126 and 19 ms |
+| A truncate of a million extents | 169 ms | 113 ms |
+
+The truncate does not stand out. The shared disk is the likely cause of the failures, but they had no control.
 
 ## Stripe size
 
