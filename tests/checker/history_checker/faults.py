@@ -167,15 +167,21 @@ class FaultInjector:
             self._cluster.run_command("gc", "run")
 
     def _jump_clocks(self) -> None:
-        """Moves wall clocks. Forward jumps stay below the retention of replaced files."""
+        """Moves wall clocks forward, by less than the retention of replaced files, and back.
+
+        libfaketime also subtracts the offset from absolute CLOCK_MONOTONIC times in
+        timerfd_settime(). A negative offset would delay every timer of the process, and a positive
+        one makes its event loop spin, so offsets are positive and end with the scenario.
+        """
         names = [f"node.{node}" for node in self._choose_nodes(len(self._nodes) // 2)]
         names += [f"mount.{client}" for client in self._clients]
         with self._record_fault("clock_jump", []):
-            for name in names:
-                new_path = self._cluster.get_clock_path("new")
-                new_path.write_text(f"{self._random.choice([-900, -60, -3, 0, 3, 60, 900]):+}")
-                new_path.replace(self._cluster.get_clock_path(name))
-            self._hold_fault()
+            for offsets_seconds in ([0, 3, 60, 900], [0]):
+                for name in names:
+                    new_path = self._cluster.get_clock_path("new")
+                    new_path.write_text(f"{self._random.choice(offsets_seconds):+}")
+                    new_path.replace(self._cluster.get_clock_path(name))
+                self._hold_fault()
 
     def _partition_network(self, is_one_way: bool) -> None:
         nodes = self._choose_nodes(self._random.choice([1, 2, 4, len(self._nodes) // 2]))
