@@ -94,3 +94,13 @@ own epoch, and a batch whose segment closes is written again instead of failing 
 Each of these made a simulation test fail: swapping at 12 shards, ignoring a partition that does not
 answer, and trusting the owner's watermark alone. The test for four losses after a swap missed the first at
 first, because the compactor's client delivered the late shards; it now cuts that node's power too.
+
+## Compaction outran its deletions
+
+On a busy machine, `gc run` on a full cluster failed with `no_space`, and the cluster stayed full. With 16 such
+clusters running at once, 19 of 30 runs failed. The first guess, oversized segments, was wrong: none held more than
+1.5 MiB of live data. The record of a compacted segment was deleted before the next group started, but its fragments
+were deleted in the background, so the copies filled the reserve. The likely reason why it never recovered is that
+a compaction write needs all 14 nodes, and its failed attempts took the space that each node freed. Urgent
+compaction now waits for the nodes' answers before each group, for 10 s at most, and 16 of 16 runs passed. A node
+that deletes more slowly than that can still cause the failure.

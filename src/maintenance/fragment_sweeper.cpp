@@ -40,6 +40,13 @@ void FragmentSweeper::delete_orphan(SegmentId segment_id, const proto::FragmentL
   }
 }
 
+Task<void> FragmentSweeper::wait_for_deletions() {
+  const Deadline deadline = context_.runtime.get_time() + kCallTimeout;
+  while (!deletion_queues_.empty() && context_.runtime.get_time() < deadline) {
+    co_await deletions_finished_.wait(deadline);
+  }
+}
+
 void FragmentSweeper::request_sweep(NodeId node_id) { requested_nodes_.insert(node_id); }
 
 Task<void> FragmentSweeper::sweep_all_nodes() {
@@ -114,6 +121,7 @@ Task<void> FragmentSweeper::drain_queue(NodeId node_id) {
     }
   }
   deletion_queues_.erase(node_id);
+  deletions_finished_.notify_all();
 }
 
 Task<Result<SegmentId>> FragmentSweeper::sweep_page(NodeId node_id, SegmentId start_id) {

@@ -19,6 +19,8 @@ class FragmentSweeper {
   // Deletes the fragment in the background if the table proves that it is an orphan. If the node
   // does not answer, it is swept when it is up.
   void delete_orphan(SegmentId segment_id, const proto::FragmentLocation& location);
+  // Waits until the nodes have answered the calls of delete_orphan(), for one call timeout at most.
+  Task<void> wait_for_deletions();
   // Compares all fragments of `node_id` with the table once the node is up.
   void request_sweep(NodeId node_id);
   // Sweeps all nodes that are up. Those that fail are swept later.
@@ -42,6 +44,7 @@ class FragmentSweeper {
 
   const LeaderContext& context_;
   std::map<NodeId, std::vector<proto::FragmentId>> deletion_queues_;
+  WaitQueue deletions_finished_;
   std::set<NodeId> requested_nodes_;
   Semaphore adoption_mutex_{1};
   TaskScope tasks_;

@@ -29,7 +29,7 @@ Reclaimer::Reclaimer(const LeaderContext& context, EpochTracker& epochs, Segment
       reporter_(reporter),
       data_path_(data_path),
       marker_(context, epochs, monitor, sweeper),
-      compactor_(context, epochs, monitor, marker_),
+      compactor_(context, epochs, monitor, marker_, sweeper),
       rewrite_tasks_(context.runtime),
       tasks_(context.runtime) {
   tasks_.spawn(mark_periodically());

@@ -21,6 +21,9 @@ Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epo
     const auto candidates = co_await load_candidates(std::move(segment_ids), scope);
     for (const std::vector<SegmentId>& group : context_.get_compaction_policy().select_groups(
              candidates, context_.runtime.get_wall_time_ns(), scope == Scope::kAllSegments)) {
+      // Rewrites that outrun the deletions fill the reserve, and their failed stripes then take
+      // whatever each node frees.
+      if (scope == Scope::kAllSegments) co_await sweeper_.wait_for_deletions();
       QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(group, rewriter));
       QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());
     }

@@ -16,8 +16,8 @@ class SegmentCompactor {
   };
 
   SegmentCompactor(const LeaderContext& context, const EpochTracker& epochs,
-                   const SegmentMonitor& monitor, SegmentMarker& marker)
-      : context_(context), epochs_(epochs), monitor_(monitor), marker_(marker) {}
+                   const SegmentMonitor& monitor, SegmentMarker& marker, FragmentSweeper& sweeper)
+      : context_(context), epochs_(epochs), monitor_(monitor), marker_(marker), sweeper_(sweeper) {}
 
   // Makes one pass over the candidates that are closed and were opened before `end_epoch`.
   Task<Result<void>> compact_segments(Scope scope, Epoch end_epoch, ExtentRewriter& rewriter);
@@ -32,6 +32,7 @@ class SegmentCompactor {
   const EpochTracker& epochs_;
   const SegmentMonitor& monitor_;
   SegmentMarker& marker_;
+  FragmentSweeper& sweeper_;
 };
 
 }  // namespace quorumfs
