@@ -15,6 +15,9 @@ None of these was benchmarked against another; the choice was made on the requir
 | Hand-written epoll loop | Fewest system calls, but resolver, timers, signals and thread pool would all be ours |
 | A small `Task` and `Runtime` over Asio, confined to three files | Chosen |
 
+The loop and the sockets were later moved directly onto epoll, and Raft onto one connection per pair of
+nodes; see `small-write-path.md`.
+
 ## Decisions
 
 - **Cancellation is destruction.** Every awaiter unlinks itself in its destructor, and a `TaskScope`
