@@ -76,6 +76,49 @@ No run found a lost write, a wrong answer or a missed deadline. On the overloade
   changing leaders every one or two seconds (terms above 140 after 5 minutes). That is the likely
   cause, but it was not confirmed. The wait was never as slow on the separate machines.
 
+## Runs
+
+The first two ran on 20 nodes, before the last protocol changes. `83b612b` follows those changes. On separate
+machines, its two histories used one cluster of 18 nodes. There, a killed or paused node counts as failed until
+3 s after its return.
+
+| Commit | Machines | Faults | Calls | Acknowledged writes | Violations | Excused |
+|---|---|---|---|---|---|---|
+| Earlier | 26 | Power loss, kills, pauses, partitions, capped disks, packet loss, clock jumps | 278,748 | 96,658 | 0 | 0 |
+| Earlier | 26 | Wiped and rolled-back disks, power loss, silent failures, an isolated client | 265,669 | 111,269 | 0 | 0 |
+| `83b612b` | 26 | 2 leaders killed or paused, 7 times; 4 leaders, 4 times | 161,227 | 70,352 | 0 | 0 |
+| `83b612b` | 26 | Power loss on 1, 2 and all nodes, 3 partitions, capped disks, 9 paused nodes | 186,249 | 74,058 | 0 | 0 |
+| `83b612b` | 1 | All 20 scenarios | 231,908 | 78,855 | 4 `deadline`, see below | 2,931 |
+| `83b612b` | 1 | The same seed, with `clock_jump` corrected | 196,428 | 68,323 | 0 | 4,055 |
+
+`bench night` ran beside the recorders on the separate machines, and its final verification found no failure:
+
+| Faults | Acknowledged writes | Errors other than `file_gone` | Longest write |
+|---|---|---|---|
+| 2 leaders | 302,676 | None | 0.402 s |
+| 4 leaders | 166,022 | 79 `unavailable` | 1.125 s |
+| Power loss and the rest | 375,506 | 40,530 `unavailable`, 449 `outcome_unknown` | 1.935 s |
+
+**The 4 late writes came from the fault injector.** They took 3.4 s on one mount, which answered nothing from the
+start of `pause_half` until the nodes continued. The first guess was a blocked log write, but the log showed that the
+timers themselves had fired 2.4 s late. That mount was the only one that `clock_jump` had left with a negative
+offset. libfaketime 0.9.10 applies its offset to absolute `timerfd_settime` times on `CLOCK_MONOTONIC` too, even with
+`FAKETIME_DONT_FAKE_MONOTONIC`: in a test program, a 1 s timer was armed for 61 s at an offset of -60 s, and expired
+at once at +3 s. So the mount's timers ran only when a message woke its loop. The scenario now moves clocks
+forward and then back to 0. No rule changed. On the separate machines, which have no libfaketime, 9 paused nodes
+delayed no write beyond 2 s.
+
+## Two wrong redundancy reports
+
+Each has a test in `backfill_test.cpp` that failed before `83b612b`.
+
+- After `admin restore --allow-expired`, `backfill wait` succeeded for a referenced segment with no shard on any
+  node. The check asked the reverse indexes only about ranges that some node held, and then sealed the segment as
+  empty. It now asks about an unsealed segment with no shard too. Asking before every seal would also find a lost
+  range beside complete ones, but costs a query of all partitions for every segment; `fsck` finds that case.
+- The lowest redundancy counted stripes in flight. A range of an open segment now counts below 12 only if the
+  previous check saw it, or if fewer than 12 nodes answered. Lost shards of a newer range are reported one check later.
+
 ## The storage model test
 
 Its runs with injected corruption had been relaxed to accept any range that was ever sent, because a
