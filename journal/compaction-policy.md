@@ -28,7 +28,8 @@ fixed capacity, so nothing was changed. No run was long enough to fill it.
 
 Write p99 with and without reclamation, alternately: 22, 42 and 82 ms against 13, 127 and 77 ms. The machine's
 load moved between 37 and 138 meanwhile, so this shows nothing and needs a quiet machine. A second try at a load of 60 to
-194 was no better: 66, 1,196 and 717 ms against 307, 34 and 332 ms.
+194 was no better: 66, 1,196 and 717 ms against 307, 34 and 332 ms. On an idle machine the medians were 10.2 against
+8.0 ms, or 1.27 times, with a target of 1.25. The cause of the increase was not profiled.
 
 ## A full cluster
 
