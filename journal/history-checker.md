@@ -90,6 +90,7 @@ machines, its two histories used one cluster of 18 nodes. There, a killed or pau
 | `83b612b` | 26 | Power loss on 1, 2 and all nodes, 3 partitions, capped disks, 9 paused nodes | 186,249 | 74,058 | 0 | 0 |
 | `83b612b` | 1 | All 20 scenarios | 231,908 | 78,855 | 4 `deadline`, see below | 2,931 |
 | `83b612b` | 1 | The same seed, with `clock_jump` corrected | 196,428 | 68,323 | 0 | 4,055 |
+| `1481917` | 1 | All 20 scenarios, seed 2, as the load average fell from over 100 | 315,874 | 120,362 | 0 | 4 |
 
 `bench night` ran beside the recorders on the separate machines, and its final verification found no failure:
 
