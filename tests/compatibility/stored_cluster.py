@@ -11,7 +11,7 @@ from pathlib import Path
 
 from local_cluster import LocalCluster
 
-NODE_COUNT = 14
+CLUSTER_SIZE = 14
 JOURNAL_BYTES = 1 << 20
 
 
@@ -80,7 +80,7 @@ def create_archive(cluster, output_path):
     cluster.run_command("admin", "backup", cluster.directory / "backup")
     manifest = json.dumps(describe_tree(cluster.mounts[0]), indent=1, sort_keys=True)
     (cluster.directory / "manifest.json").write_text(manifest)
-    cluster.kill_nodes(range(NODE_COUNT))
+    cluster.kill_nodes(range(CLUSTER_SIZE))
     paths = [cluster.directory / name for name in ["backup", "manifest.json", "cluster.toml"]]
     paths += [*cluster.directory.glob("config/*"), *cluster.directory.glob("node.*/**/*")]
     # Adjacent replicas of one file compress best.
@@ -95,7 +95,7 @@ def create_archive(cluster, output_path):
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as temporary_directory:
         new_cluster = LocalCluster(
-            Path(temporary_directory) / "cluster", NODE_COUNT, arguments=["--partitions", 2],
+            Path(temporary_directory) / "cluster", CLUSTER_SIZE, arguments=["--partitions", 2],
             settings={
                 "storage.journal_bytes": JOURNAL_BYTES,
                 "storage.capacity_bytes": 4 << 30,

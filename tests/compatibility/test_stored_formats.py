@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import LocalCluster, run_quorumfs
-from stored_cluster import NODE_COUNT, describe_tree, write_files
+from stored_cluster import CLUSTER_SIZE, describe_tree, write_files
 
 ARCHIVE_NAMES = ["0.1.0.tar.xz"]
 
@@ -17,7 +17,7 @@ ARCHIVE_NAMES = ["0.1.0.tar.xz"]
 @pytest.fixture(params=ARCHIVE_NAMES)
 def cluster(request, tmp_path):
     """A stopped cluster. Its map fixes its addresses, so a lock excludes concurrent tests."""
-    cluster = LocalCluster(tmp_path / "cluster", NODE_COUNT)
+    cluster = LocalCluster(tmp_path / "cluster", CLUSTER_SIZE)
     with tarfile.open(Path(__file__).parent / request.param) as archive:
         archive.extractall(cluster.directory)
     with open(Path(tempfile.gettempdir()) / "quorumfs-compatibility.lock", "a") as lock_file:
