@@ -74,3 +74,10 @@ compaction scenarios, that `gc run` compacts something.
 Two wrong guesses: that those seeds had drawn only logs, and that their garbage was below 5%. It was
 below the absolute minimum of 16 KiB per segment. The fixture now adds one overwritten file; the assertions are
 unchanged, and those 55 seeds and 200 others pass.
+
+## Cleanup on 100 storage machines
+
+One run on `98a7ab8`, at 1,000 writes/s. Metadata refused 2,001 requests for 2,000 dead handles while the writers
+retried 108 million times, and the slowest first `file_gone` took 223 ms. Other writers' p99 was 852 ms before the
+deletes and 152 ms during them. The baseline began seconds after the cluster's start and was the slower phase, for
+a reason that was not found, so this run gives no usable ratio.
