@@ -76,7 +76,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
   for (Duration delay = kMinConflictDelay;; delay = std::min(2 * delay, kMaxConflictDelay)) {
     command.set_time_ns(runtime.get_wall_time_ns());
     if (mutation.has_create_inode()) {
-      command.set_inode_partition_id(choose_inode_partition(partition_id, mutation.create_inode()));
+      command.set_inode_partition_id(choose_inode_partition(partition_id, mutation));
     }
     std::string encoded_command = encode_partition_command(command);
     Result<std::string> applied =
@@ -140,13 +140,15 @@ Result<void> MutationHandler::refuse_dead_commit(const Partition& partition,
 }
 
 PartitionId MutationHandler::choose_inode_partition(PartitionId partition_id,
-                                                    const proto::CreateInode& request) {
-  if (S_ISDIR(request.mode())) {
+                                                    const proto::MutationRequest& request) {
+  const uint32_t mode = request.create_inode().mode();
+  if (S_ISDIR(mode)) {
     return next_directory_index_++ % context_.cluster_view.get_map()->partition_count();
   }
   PartitionLeader* leader = context_.find_leader(partition_id);
-  if (leader == nullptr || !S_ISREG(request.mode())) return partition_id;
-  const PartitionId chosen_id = leader->get_spill_policy().choose_partition();
+  if (leader == nullptr || !S_ISREG(mode)) return partition_id;
+  const PartitionId chosen_id =
+      leader->get_spill_policy().choose_partition(request.session().client_id());
   if (chosen_id != partition_id) spill_counter_.Increment();
   return chosen_id;
 }

@@ -26,7 +26,8 @@ class MutationHandler {
   // Returns an error if this replica alone proves that to be the result of the commit.
   Result<void> refuse_dead_commit(const Partition& partition,
                                   const proto::MutationRequest& request) const;
-  PartitionId choose_inode_partition(PartitionId partition_id, const proto::CreateInode& request);
+  PartitionId choose_inode_partition(PartitionId partition_id,
+                                     const proto::MutationRequest& request);
   void count_result(const proto::MutationRequest& request,
                     const Result<proto::MutationResponse>& result);
 

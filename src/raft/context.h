@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "raft/durable_state.h"
-#include "raft/options.h"
+#include "raft/timeouts.h"
 
 namespace quorumfs::raft {
 
@@ -21,6 +21,7 @@ struct Context {
   DurableState state;
   TimePoint now;
   std::vector<OutgoingMessage> outbox;
+  Timeouts timeouts{options};
 
   const Log& get_log() const { return state.get_log(); }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/time.h"
 
@@ -16,10 +17,12 @@ class DelayDetector {
     start_time_ = now;
   }
 
-  void report_progress(uint64_t value, TimePoint now, Duration threshold) {
-    if (target_ == 0 || value < target_) return;
+  // Returns the delay if `value` ends a sample.
+  std::optional<Duration> report_progress(uint64_t value, TimePoint now, Duration threshold) {
+    if (target_ == 0 || value < target_) return std::nullopt;
     slow_sample_count_ = now - start_time_ > threshold ? slow_sample_count_ + 1 : 0;
     target_ = 0;
+    return now - start_time_;
   }
 
   // True after consecutive samples above the threshold, or during one that is far above it.

@@ -15,10 +15,11 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
   leader_id_ = sender_id;
   campaign_count_ = 0;
   recovery_poll_.reset();
-  const Options& options = context_.options;
-  const Duration timeout = request.is_active() && options.active_election_timeout > 0s
-                               ? options.active_election_timeout
-                               : options.election_timeout;
+  Timeouts& timeouts = context_.timeouts;
+  timeouts.set_typical_round_trip(request.typical_round_trip_us() * 1us);
+  const Duration timeout = request.is_active() && timeouts.get_active_election_timeout() > 0s
+                               ? timeouts.get_active_election_timeout()
+                               : timeouts.get_election_timeout();
   reset_election_timer(timeout);
   // Shorter than the timeout, because followers last heard from the leader at different times.
   leader_expiry_time_ = context_.now + timeout * 2 / 3;

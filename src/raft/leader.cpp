@@ -49,12 +49,12 @@ bool Leader::change_membership(NodeId node_id, MemberRole role) {
 
 bool Leader::start_transfer(NodeId target_id) {
   // After an abandoned transfer, entries are accepted for a while.
-  if (context_.now < transfer_deadline_ + context_.options.election_timeout ||
+  if (context_.now < transfer_deadline_ + context_.timeouts.get_election_timeout() ||
       std::ranges::count(get_transfer_targets(), target_id) == 0) {
     return false;
   }
   transfer_target_id_ = target_id;
-  transfer_deadline_ = context_.now + context_.options.election_timeout;
+  transfer_deadline_ = context_.now + context_.timeouts.get_election_timeout();
   find_follower(target_id)->needs_message = true;
   return true;
 }
@@ -99,8 +99,10 @@ void Leader::handle_append_response(NodeId sender_id, const Message& response) {
   follower->is_demoted = response.is_demoted();
   follower->silent_time = 0s;
   follower->acknowledged_sequence = std::max(follower->acknowledged_sequence, response.sequence());
-  network_delay_.report_progress(response.sequence(), context_.now,
-                                 context_.options.slow_leader_threshold);
+  if (const std::optional<Duration> round_trip = network_delay_.report_progress(
+          response.sequence(), context_.now, context_.timeouts.get_slow_leader_threshold())) {
+    context_.timeouts.record_round_trip(*round_trip, context_.now);
+  }
   if (follower->is_recovering && follower->recovery_index == 0 && !is_transferring()) {
     follower->recovery_index = append_entry(EntryKind::kNoOperation, {});
   }
@@ -138,8 +140,11 @@ TimePoint Leader::get_next_deadline() const { return std::min(heartbeat_time_, l
 Duration Leader::get_heartbeat_interval() const {
   const Options& options = context_.options;
   if (!is_active_) return options.heartbeat_interval;
-  return std::min(options.heartbeat_interval,
-                  options.active_election_timeout / kActiveHeartbeatsPerTimeout);
+  // A multiple of the unscaled interval, so that the heartbeats of all groups stay aligned.
+  const Duration interval = options.active_election_timeout / kActiveHeartbeatsPerTimeout;
+  const auto scale =
+      context_.timeouts.get_active_election_timeout() / options.active_election_timeout;
+  return std::min(options.heartbeat_interval, interval * scale);
 }
 
 // Aligned to the clock, so that the heartbeats of a node's groups share messages.
@@ -149,10 +154,10 @@ void Leader::schedule_heartbeat() {
 }
 
 void Leader::handle_heartbeat_timer() {
-  const Options& options = context_.options;
+  const Timeouts& timeouts = context_.timeouts;
   const Duration interval = get_heartbeat_interval();
   const bool was_active = is_active_;
-  is_active_ &= context_.now - last_command_time_ < options.active_election_timeout &&
+  is_active_ &= context_.now - last_command_time_ < timeouts.get_active_election_timeout() &&
                 !has_many_demoted_voters();
   int responsive_count = 1;
   for (Follower& follower : followers_) {
@@ -165,7 +170,7 @@ void Leader::handle_heartbeat_timer() {
       follower.lagging_time = 0s;
     }
     responsive_count +=
-        follower.is_in_quorums() && follower.silent_time <= options.election_timeout;
+        follower.is_in_quorums() && follower.silent_time <= timeouts.get_election_timeout();
   }
   has_quorum_ = responsive_count >= get_quorum_size(log_.get_membership());
   schedule_heartbeat();
@@ -199,7 +204,7 @@ void Leader::advance_commit_index() {
     disk_delay_.start_sample(state.get_commit_index(), context_.now);
   }
   disk_delay_.report_progress(state.get_durable_index(), context_.now,
-                              context_.options.slow_leader_threshold);
+                              context_.timeouts.get_slow_leader_threshold());
 }
 
 void Leader::confirm_reads() {
@@ -274,7 +279,7 @@ void Leader::send_messages() {
                          std::ssize(followers_) > quorum_size;
   }
   if (has_deferred_work && lazy_send_time_ == kNoDeadline) {
-    lazy_send_time_ = context_.now + context_.options.lazy_follower_delay;
+    lazy_send_time_ = context_.now + context_.timeouts.get_lazy_follower_delay();
   }
 }
 
@@ -288,6 +293,7 @@ void Leader::send_append(Follower& follower, bool includes_entries, bool needs_r
   message.set_replicated_index(replicated_index_);
   message.set_needs_response(needs_response);
   message.set_is_active(is_active_);
+  message.set_typical_round_trip_us(context_.timeouts.get_typical_round_trip() / 1us);
   message.set_offers_snapshot(previous_index >= follower.next_index);
   if (includes_entries) {
     const uint64_t last_index = log_.encode_entries(
@@ -307,7 +313,7 @@ void Leader::send_append(Follower& follower, bool includes_entries, bool needs_r
 }
 
 bool Leader::is_healthy(const Follower& follower) const {
-  const Duration timeout = context_.options.election_timeout;
+  const Duration timeout = context_.timeouts.get_election_timeout();
   return !follower.is_recovering && follower.match_index >= first_index_ &&
          follower.silent_time <= timeout && follower.lagging_time <= timeout;
 }
@@ -320,12 +326,13 @@ bool Leader::has_many_demoted_voters() const {
 
 bool Leader::has_follower_catching_up() const {
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
-    return !is_healthy(follower) && follower.silent_time <= context_.options.election_timeout;
+    return !is_healthy(follower) &&
+           follower.silent_time <= context_.timeouts.get_election_timeout();
   });
 }
 
 bool Leader::is_slow() const {
-  const Duration threshold = context_.options.slow_leader_threshold;
+  const Duration threshold = context_.timeouts.get_slow_leader_threshold();
   return threshold > 0s &&
          (network_delay_.is_slow(context_.now, threshold) ||
           disk_delay_.is_slow(context_.now, threshold)) &&

@@ -211,6 +211,17 @@ TEST_F(SpillTest, FilesOfAHotDirectorySpreadOverThePartitions) {
   expect_consistent_state();
 }
 
+TEST_F(SpillTest, FilesThatManyClientsCreateAtOnceSpreadBeforeTheirFirstCommit) {
+  constexpr int kClientCount = 400;
+  std::vector<int> file_counts(kPartitionCount);
+  for (int i = 0; i < kClientCount; ++i) {
+    const auto response = mutate(make_create(kRootInodeId, fmt::format("{}.log", i)), i);
+    ++file_counts[get_inode_partition(get_value(response).attributes().inode_id())];
+  }
+  for (const int file_count : file_counts) EXPECT_GT(file_count, kClientCount / 10);
+  expect_consistent_state();
+}
+
 TEST_F(SpillTest, FilesWithOneWriteStayInTheirDirectorysPartition) {
   write_files(3s, 1);
   EXPECT_EQ(get_metric("metadata_spilled_creates_total"), 0);

@@ -142,6 +142,32 @@ TEST(AvailabilityTest, WriteToLeaderWithSlowNetworkIsNotDelayedForLong) {
   }
 }
 
+TEST(AvailabilityTest, NetworkThatIsSlowForEveryLeaderCausesNoLastingElections) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    ReplicatedCluster cluster(seed);
+    cluster.insert_keys(1);
+    cluster.simulator.get_network_options().latency = 40ms;
+    cluster.insert_keys(100);
+    const NodeId leader_id = cluster.find_leader();
+    const uint64_t term = cluster.get_status(leader_id).term();
+    cluster.insert_keys(300);
+    EXPECT_EQ(cluster.get_status(leader_id).term(), term);
+
+    cluster.crash_node(leader_id);
+    cluster.insert_keys(1);
+
+    // On a fast network again, a slow leader is replaced as early as before.
+    cluster.simulator.get_network_options().latency = 100us;
+    cluster.simulator.run_for(20s);
+    cluster.insert_keys(20);
+    cluster.get_host(cluster.find_leader()).set_network_delay(100ms);
+    const TimePoint start_time = cluster.simulator.get_time();
+    cluster.insert_keys(20);
+    EXPECT_LT(cluster.simulator.get_time() - start_time, 200ms);
+  }
+}
+
 TEST(AvailabilityTest, ForwardedRequestEndsSoonAfterTheLeaderChanges) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     ReplicatedCluster cluster(seed);
