@@ -3,18 +3,25 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_batch.h>
 #include <rocksdb/write_buffer_manager.h>
 
+#include <algorithm>
+#include <mutex>
+
 namespace quorumfs {
 namespace {
 
 // Shared by all stores of the process. It also holds their indexes and filters, so that memory
 // does not grow with the stored data.
-constexpr size_t kBlockCacheBytes = 256 << 20;
+constexpr uint64_t kMaxBlockCacheBytes = 256 << 20;
+constexpr uint64_t kMinBlockCacheBytes = 4 << 20;
+// The cache holds blocks uncompressed.
+constexpr uint64_t kCacheBytesPerTableByte = 8;
 constexpr uint64_t kMaxSkippedKeyCount = 1024;
 constexpr size_t kMemtableBytes = 32 << 20;
 // Near this total of all stores of the process, a write starts a flush.
@@ -33,15 +40,53 @@ Result<void> convert_status(const rocksdb::Status& status, const std::string& di
 }
 
 struct SharedMemory {
-  std::shared_ptr<rocksdb::Cache> block_cache = rocksdb::NewLRUCache(kBlockCacheBytes);
+  std::shared_ptr<rocksdb::Cache> block_cache = rocksdb::NewLRUCache(kMaxBlockCacheBytes);
   std::shared_ptr<rocksdb::WriteBufferManager> write_buffer_manager =
       std::make_shared<rocksdb::WriteBufferManager>(kTotalMemtableBytes);
+  std::mutex mutex;
+  // The size of the live table files of all stores. Guarded by `mutex`.
+  uint64_t table_bytes = 0;
 };
 
-const SharedMemory& get_shared_memory() {
-  static const SharedMemory memory;
+SharedMemory& get_shared_memory() {
+  static SharedMemory memory;
   return memory;
 }
+
+// RocksDB leaves the blocks of deleted table files in the cache until newer blocks evict them, so
+// even a tiny store would fill any fixed capacity. This listener of one store keeps the capacity in
+// proportion to the live files.
+class BlockCacheSizer final : public rocksdb::EventListener {
+ public:
+  ~BlockCacheSizer() override { set_table_bytes(0); }
+
+  void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo&) override {
+    update_capacity(*database);
+  }
+  void OnCompactionCompleted(rocksdb::DB* database, const rocksdb::CompactionJobInfo&) override {
+    update_capacity(*database);
+  }
+
+  void update_capacity(rocksdb::DB& database) {
+    uint64_t table_bytes = 0;
+    if (database.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes)) {
+      set_table_bytes(table_bytes);
+    }
+  }
+
+ private:
+  void set_table_bytes(uint64_t table_bytes) {
+    SharedMemory& memory = get_shared_memory();
+    const std::lock_guard lock(memory.mutex);
+    memory.table_bytes = memory.table_bytes - table_bytes_ + table_bytes;
+    table_bytes_ = table_bytes;
+    memory.block_cache->SetCapacity(std::clamp(kCacheBytesPerTableByte * memory.table_bytes,
+                                               kMinBlockCacheBytes, kMaxBlockCacheBytes));
+  }
+
+  // Guarded by SharedMemory::mutex.
+  uint64_t table_bytes_ = 0;
+};
 
 Result<std::optional<std::string>> get_value(rocksdb::DB& database,
                                              const rocksdb::Snapshot* snapshot,
@@ -195,9 +240,12 @@ rocksdb::Options create_rocksdb_options() {
 }
 
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory) {
+  rocksdb::Options options = create_rocksdb_options();
+  const auto cache_sizer = std::make_shared<BlockCacheSizer>();
+  options.listeners.push_back(cache_sizer);
   rocksdb::DB* database = nullptr;
-  QFS_RETURN_IF_ERROR(
-      convert_status(rocksdb::DB::Open(create_rocksdb_options(), directory, &database), directory));
+  QFS_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database), directory));
+  cache_sizer->update_capacity(*database);
   return std::make_unique<RocksDbStore>(database);
 }
 

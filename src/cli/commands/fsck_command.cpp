@@ -15,6 +15,7 @@ void print_json_report(const ConsistencyReport& report) {
   print_json({{"directory_count", report.directory_count},
               {"file_count", report.file_count},
               {"extent_count", report.extent_count},
+              {"extent_bytes", report.extent_bytes},
               {"referenced_segment_count", report.referenced_segment_count},
               {"degraded_segment_count", report.degraded_segment_count},
               {"problems", std::move(problems)}});

@@ -22,6 +22,8 @@ struct ConsistencyReport {
   uint64_t directory_count = 0;
   uint64_t file_count = 0;
   uint64_t extent_count = 0;
+  // The live data: file sizes without holes.
+  uint64_t extent_bytes = 0;
   uint64_t referenced_segment_count = 0;
   // Readable, with fewer than 14 reachable shards of some referenced range. Not a problem: backfill
   // and repair complete them.

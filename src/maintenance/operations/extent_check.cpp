@@ -99,6 +99,7 @@ std::map<InodeId, uint64_t> ExtentCheck::get_unreadable_files() const {
 
 void ExtentCheck::add_extent(const proto::InodeAttributes& inode, const proto::Extent& extent) {
   ++report_.extent_count;
+  report_.extent_bytes += extent.length();
   if (extent.length() == 0 || extent.stripe_length() > kMaxStripeLength ||
       uint64_t{extent.stripe_data_offset()} + extent.length() > extent.stripe_length() ||
       get_stripe_range(extent).end > kMaxFragmentLength) {

@@ -7,7 +7,9 @@
 #include <rocksdb/perf_level.h>
 #include <rocksdb/sst_file_writer.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <random>
 
 #include "common/key_encoding.h"
 #include "support/result_assertions.h"
@@ -48,6 +50,35 @@ TEST(RocksDbStoreTest, GetsDoNotRereadAFilterThatExceedsACacheShard) {
   const uint64_t read_bytes = rocksdb::get_perf_context()->block_read_byte;
   EXPECT_GT(read_bytes, 0);
   EXPECT_LT(read_bytes, 20'000'000);
+}
+
+// Writes `key_count` incompressible values of 4 KiB into a new table file, and reads them.
+void write_and_read_values(KeyValueStore& store, uint64_t key_count, std::mt19937& random_engine) {
+  std::string value(4096, 0);
+  for (uint64_t i = 0; i < key_count; ++i) {
+    std::ranges::generate(value, std::ref(random_engine));
+    const std::string key = encode_key(i);
+    get_value(store.write(std::array{KeyValueUpdate{KeyValueUpdate::Kind::kPut, key, value}}));
+  }
+  get_value(store.flush());
+  for (uint64_t i = 0; i < key_count; ++i) ASSERT_TRUE(get_value(store.get(encode_key(i))));
+}
+
+TEST(RocksDbStoreTest, BlockCacheFollowsTheSizeOfTheLiveTableFiles) {
+  const std::string directory = fmt::format("rocksdb-cache-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  auto store = get_value(open_rocksdb_store(directory));
+  std::mt19937 random_engine(1);
+  // 25 MiB pass through the cache. Writes stop at 36 files in level 0, which would be 2.3 MiB.
+  for (int i = 0; i < 400; ++i) write_and_read_values(*store, 16, random_engine);
+  EXPECT_LT(get_rocksdb_memory_usage().block_cache_bytes, 20 << 20);
+
+  constexpr uint64_t kKeyCount = 7000;
+  write_and_read_values(*store, kKeyCount, random_engine);
+  store.reset();
+  store = get_value(open_rocksdb_store(directory));
+  for (uint64_t i = 0; i < kKeyCount; ++i) ASSERT_TRUE(get_value(store->get(encode_key(i))));
+  EXPECT_GE(get_rocksdb_memory_usage().block_cache_bytes, kKeyCount * 4096);
 }
 
 }  // namespace
