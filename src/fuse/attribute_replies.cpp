@@ -54,9 +54,7 @@ Result<void> reply_with_entry(KernelRequest& request, const FileAttributes& attr
 }
 
 Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry) {
-  if (fuse_reply_entry(request.get_raw_request(), &entry) != 0) {
-    request.get_context().nodes.remove_references(entry.ino, 1);
-  }
+  fuse_reply_entry(request.get_raw_request(), &entry);
   return {};
 }
 

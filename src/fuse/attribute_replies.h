@@ -7,13 +7,11 @@
 
 namespace quorumfs {
 
-// Counts a reference of the kernel to the node, which the caller removes if the reply fails.
-// `fetch_time` is when `attributes` were requested.
+// Counts a reference of the kernel to the node. `fetch_time` is when `attributes` were requested.
 fuse_entry_param make_entry_parameters(MountContext& context, const FileAttributes& attributes,
                                        TimePoint fetch_time);
 
 Result<void> reply_with_entry(KernelRequest& request, const FileAttributes& attributes);
-// Sends `entry`, and removes its reference if the kernel does not take it.
 Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry);
 Result<void> reply_with_attributes(KernelRequest& request, MountNode& node,
                                    const FileAttributes& attributes);

@@ -19,9 +19,9 @@ Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle,
 
 KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t, size_t length, off_t offset,
                                    fuse_file_info file) {
-  QFS_CO_ASSIGN_OR_RETURN(const Buffer data,
+  QFS_CO_ASSIGN_OR_RETURN(Buffer data,
                           co_await read_open_file(request.get_context(), file.fh, offset, length));
-  fuse_reply_buf(request.get_raw_request(), data.data(), data.size());
+  request.get_context().session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};
 }
 

@@ -39,6 +39,7 @@ size_t get_max_write_bytes() {
 
 KernelSession::~KernelSession() {
   stop_receiving();
+  reply_writer_.reset();
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
@@ -74,6 +75,7 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
   QFS_CHECK(fuse_session_custom_io(session_, &custom_io, descriptor) == 0);
   QFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
+  reply_writer_.emplace(loop_, descriptor);
   uses_readdirplus_ = options.attribute_timeout > 0s;
   unmount_handler_ = std::move(unmount_handler);
   max_write_bytes_ = get_max_write_bytes();
@@ -94,6 +96,11 @@ uint32_t KernelSession::get_write_flags(const char* data) {
   return header.write_flags;
 }
 
+void KernelSession::reply_with_data(fuse_req_t request, Buffer data) {
+  next_reply_payload_ = std::move(data);
+  fuse_reply_buf(request, next_reply_payload_.data(), next_reply_payload_.size());
+}
+
 void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connection) {
   auto& self = *static_cast<KernelSession*>(session);
   connection->max_background = kMaxBackgroundRequestCount;
@@ -111,7 +118,7 @@ ssize_t KernelSession::read_request(int descriptor, void* bytes, size_t, void* s
   return read(descriptor, bytes, static_cast<KernelSession*>(session)->receive_buffer_.size());
 }
 
-ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count, void* session) {
+ssize_t KernelSession::write_reply(int, iovec* parts, int part_count, void* session) {
   auto& self = *static_cast<KernelSession*>(session);
   const ReplyKind kind = std::exchange(self.next_reply_kind_, ReplyKind::kOther);
   const iovec& body = parts[part_count - 1];
@@ -126,7 +133,10 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
     char* end = static_cast<char*>(body.iov_base) + body.iov_len;
     reinterpret_cast<fuse_open_out*>(end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
   }
-  return writev(descriptor, parts, part_count);
+  Buffer payload = std::exchange(self.next_reply_payload_, {});
+  const size_t copied_part_count = payload.empty() ? part_count : part_count - 1;
+  self.reply_writer_->add_reply({parts, copied_part_count}, std::move(payload));
+  return static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
 }
 
 void KernelSession::receive_requests() {

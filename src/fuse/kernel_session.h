@@ -5,10 +5,12 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/buffer.h"
 #include "fuse/mount_options.h"
+#include "fuse/reply_writer.h"
 #include "io/event_loop.h"
 
 namespace quorumfs {
@@ -40,6 +42,8 @@ class KernelSession {
   // Returns the FUSE_WRITE_* flags, which libfuse does not pass on.
   static uint32_t get_write_flags(const char* data);
 
+  // As fuse_reply_buf(), but without a copy of `data`.
+  void reply_with_data(fuse_req_t request, Buffer data);
   // Makes the next reply, which ends in fuse_open_out, allow concurrent writes within the size.
   void allow_parallel_writes_in_next_reply() { next_reply_kind_ = ReplyKind::kOpen; }
 
@@ -64,6 +68,8 @@ class KernelSession {
   Buffer receive_buffer_;
   bool is_receive_buffer_shared_ = false;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;
+  Buffer next_reply_payload_;
+  std::optional<ReplyWriter> reply_writer_;
   std::function<void()> unmount_handler_;
   Callback unmount_callback_{[this] {
     stop_receiving();

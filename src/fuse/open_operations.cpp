@@ -60,7 +60,7 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
     QFS_CO_RETURN_IF_ERROR(co_await truncate_on_open(request, node->handle, node->mode));
   }
   add_open_file(context, node, file);
-  if (fuse_reply_open(request.get_raw_request(), &file) != 0) remove_open_file(context, file.fh);
+  fuse_reply_open(request.get_raw_request(), &file);
   co_return Result<void>{};
 }
 
@@ -116,10 +116,7 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
   const std::shared_ptr<MountNode> node = context.nodes.get_node(entry.ino);
   add_open_file(context, node, file);
   remember_lookup(request, *node, attributes);
-  if (fuse_reply_create(request.get_raw_request(), &entry, &file) != 0) {
-    remove_open_file(context, file.fh);
-    context.nodes.remove_references(entry.ino, 1);
-  }
+  fuse_reply_create(request.get_raw_request(), &entry, &file);
   co_return Result<void>{};
 }
 
