@@ -93,16 +93,19 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   ++pending_write_count_;
   const absl::Cleanup finish_write = [this] { --pending_write_count_; };
 
-  for (CircuitBreaker* breaker : {&get_partition_breaker(write.handle), &storage_breaker_}) {
+  Partition& partition = get_partition(write.handle);
+  for (CircuitBreaker* breaker : {&partition.breaker, &storage_breaker_}) {
     if (breaker->is_open()) QFS_CO_RETURN_IF_ERROR(co_await breaker->admit_write());
   }
+  QFS_CO_ASSIGN_OR_RETURN(const CongestionWindow::Permit permit,
+                          co_await partition.window.acquire_permit(write.data_deadline));
   while (true) {
     QFS_CO_ASSIGN_OR_RETURN(std::vector<proto::Extent> extents, co_await store_data(write));
     const SegmentId oldest_segment_id =
         std::ranges::min_element(extents, {}, [](const proto::Extent& extent) {
           return get_segment_epoch(extent.segment_id());
         })->segment_id();
-    Result<WriteResult> result = co_await commit_extents(write, std::move(extents));
+    Result<WriteResult> result = co_await commit_extents(write, std::move(extents), permit);
     if (!has_error(result, ErrorCode::kSegmentClosed)) co_return result;
     data_path_.abandon_segments(oldest_segment_id);
     if (runtime_.get_time() >= write.data_deadline) {
@@ -121,7 +124,8 @@ Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& wri
 }
 
 Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
-                                                     std::vector<proto::Extent> extents) {
+                                                     std::vector<proto::Extent> extents,
+                                                     const CongestionWindow::Permit& permit) {
   const InodeId inode_id = write.handle.inode_id;
   if (lock_manager_.has_locks(inode_id)) {
     QFS_CO_RETURN_IF_ERROR(co_await lock_manager_.confirm_locks(inode_id, write.data_deadline));
@@ -147,23 +151,23 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
 
   Result<proto::MutationResponse> response =
       co_await session_.send_mutation(std::move(request), write.commit_deadline);
-  record_outcome(get_partition_breaker(write.handle), response, start_time, write.commit_deadline);
+  permit.record_result(response, runtime_.get_time() - start_time);
+  record_outcome(get_partition(write.handle).breaker, response, start_time, write.commit_deadline);
   if (!response) co_return Failure(std::move(response.error()));
   co_return WriteResult{response->offset(), response->size(), response->version()};
 }
 
-CircuitBreaker& FileWriter::get_partition_breaker(FileHandle handle) {
+FileWriter::Partition::Partition(FileWriter& writer, PartitionId partition_id)
+    : breaker(writer.runtime_, fmt::format("metadata partition {}", partition_id),
+              [&writer, partition_id](Deadline deadline) {
+                return writer.session_.probe_partition(partition_id, deadline);
+              }),
+      window(writer.runtime_, fmt::format("metadata partition {}", partition_id),
+             writer.options_.data_path.congestion_latency) {}
+
+FileWriter::Partition& FileWriter::get_partition(FileHandle handle) {
   const PartitionId partition_id = get_inode_partition(handle.inode_id);
-  if (const auto found = partition_breakers_.find(partition_id);
-      found != partition_breakers_.end()) {
-    return found->second;
-  }
-  return partition_breakers_
-      .try_emplace(partition_id, runtime_, fmt::format("metadata partition {}", partition_id),
-                   [this, partition_id](Deadline deadline) {
-                     return session_.probe_partition(partition_id, deadline);
-                   })
-      .first->second;
+  return partitions_.try_emplace(partition_id, *this, partition_id).first->second;
 }
 
 template <typename T>
@@ -181,7 +185,7 @@ void FileWriter::record_outcome(CircuitBreaker& breaker, const Result<T>& result
 
 // Stores one byte that is never committed, and that reclamation removes.
 Task<Result<void>> FileWriter::probe_storage(Deadline deadline) {
-  QFS_CO_RETURN_IF_ERROR(co_await data_path_.write_data("p", deadline));
+  QFS_CO_RETURN_IF_ERROR(co_await data_path_.write_data("p", deadline, WriteMode::kProbe));
   co_return Result<void>{};
 }
 

@@ -7,6 +7,7 @@
 
 #include "client/circuit_breaker.h"
 #include "client/client_options.h"
+#include "client/data/congestion_window.h"
 #include "client/data/data_path.h"
 #include "client/file_types.h"
 #include "client/lock_manager.h"
@@ -36,12 +37,21 @@ class FileWriter {
     Deadline commit_deadline;
   };
 
+  struct Partition {
+    Partition(FileWriter& writer, PartitionId partition_id);
+
+    CircuitBreaker breaker;
+    // A write holds its permit from before its shards until the end of its commit.
+    CongestionWindow window;
+  };
+
   Result<void> validate_write(const Write& write) const;
   Result<void> check_file_exists(FileHandle handle) const;
   Task<Result<WriteResult>> execute_write(const Write& write);
   Task<Result<std::vector<proto::Extent>>> store_data(const Write& write);
-  Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents);
-  CircuitBreaker& get_partition_breaker(FileHandle handle);
+  Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents,
+                                           const CongestionWindow::Permit& permit);
+  Partition& get_partition(FileHandle handle);
   template <typename T>
   void record_outcome(CircuitBreaker& breaker, const Result<T>& result, TimePoint start_time,
                       Deadline deadline);
@@ -58,7 +68,7 @@ class FileWriter {
   absl::flat_hash_set<FileHandle> gone_handles_;
   std::deque<FileHandle> gone_handles_by_age_;
   CircuitBreaker storage_breaker_;
-  std::map<PartitionId, CircuitBreaker> partition_breakers_;
+  std::map<PartitionId, Partition> partitions_;
 };
 
 }  // namespace quorumfs

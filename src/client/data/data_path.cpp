@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "client/data/congestion_window.h"
 #include "client/data/read_cache.h"
 #include "client/data/stripe_writer.h"
 
@@ -29,6 +30,7 @@ struct DataPath::Components {
 
   Task<Result<proto::Extent>> write_stripe(std::string_view data, Deadline deadline,
                                            WriteMode mode);
+  Task<Result<CongestionWindow::Permit>> admit_write(uint64_t length, Deadline deadline);
 
   DataPathContext context;
   const uint64_t placement_seed = context.runtime.get_random();
@@ -36,6 +38,10 @@ struct DataPath::Components {
   LayoutCache layouts{context};
 
   WriteAdmission admission{context};
+  CongestionWindow small_window{context.runtime, "small stripes",
+                                context.options.congestion_latency};
+  CongestionWindow large_window{context.runtime, "large stripes",
+                                context.options.congestion_latency};
   ShardSender sender{context, health, admission};
   // Each buffer admits at least one stripe.
   Semaphore small_buffer_bytes{std::max(context.options.write_buffer_bytes / kSmallBufferDivisor,
@@ -58,7 +64,7 @@ struct DataPath::Components {
 
 Task<Result<proto::Extent>> DataPath::Components::write_stripe(std::string_view data,
                                                                Deadline deadline, WriteMode mode) {
-  const bool is_small = mode == WriteMode::kQuorum && data.size() < kLargeTransferBytes;
+  const bool is_small = mode != WriteMode::kCompaction && data.size() < kLargeTransferBytes;
   Semaphore& buffer_bytes = is_small ? small_buffer_bytes : large_buffer_bytes;
   const auto permit = co_await buffer_bytes.acquire(get_stripe_cost(data.size()), deadline);
   if (!permit || context.runtime.get_time() >= deadline) {
@@ -69,6 +75,17 @@ Task<Result<proto::Extent>> DataPath::Components::write_stripe(std::string_view 
   StripeWriter& quorum_writer = is_small ? small_writer : large_writer;
   co_return co_await (mode == WriteMode::kCompaction ? compaction_writer : quorum_writer)
       .write_stripe(data, deadline);
+}
+
+Task<Result<CongestionWindow::Permit>> DataPath::Components::admit_write(uint64_t length,
+                                                                         Deadline deadline) {
+  Runtime& runtime = context.runtime;
+  QFS_CO_ASSIGN_OR_RETURN(const Duration delay, admission.get_write_delay());
+  if (delay > Duration(0)) {
+    co_await runtime.sleep_for(std::min(delay, (deadline - runtime.get_time()) / 2));
+  }
+  CongestionWindow& window = length < kLargeTransferBytes ? small_window : large_window;
+  co_return co_await window.acquire_permit(deadline);
 }
 
 DataPath::DataPath(Runtime& runtime, RpcClient& rpc_client, ClusterView& cluster_view,
@@ -87,17 +104,22 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(std::string_view d
     co_return make_error(ErrorCode::kTooLarge, "a write of {} bytes exceeds the limit of {}",
                          data.size(), kMaxWriteLength);
   }
+  std::optional<CongestionWindow::Permit> permit;
   if (mode == WriteMode::kQuorum) {
-    QFS_CO_ASSIGN_OR_RETURN(const Duration delay, components_->admission.get_write_delay());
-    if (delay > Duration(0)) {
-      co_await runtime.sleep_for(std::min(delay, (deadline - runtime.get_time()) / 2));
-    }
+    QFS_CO_ASSIGN_OR_RETURN(auto granted, co_await components_->admit_write(data.size(), deadline));
+    permit.emplace(std::move(granted));
   }
+  // Later stripes queue behind the first, so only its latency shows the load of the nodes.
+  const auto record_first_result = [&, start_time = runtime.get_time()](const auto& extent) {
+    if (permit) permit->record_result(extent, runtime.get_time() - start_time);
+  };
 
   const size_t stripe_count = (data.size() + kMaxStripeLength - 1) / kMaxStripeLength;
   std::vector<proto::Extent> extents(stripe_count);
   if (stripe_count == 1) {
-    QFS_CO_ASSIGN_OR_RETURN(extents[0], co_await components_->write_stripe(data, deadline, mode));
+    Result<proto::Extent> extent = co_await components_->write_stripe(data, deadline, mode);
+    record_first_result(extent);
+    QFS_CO_ASSIGN_OR_RETURN(extents[0], std::move(extent));
     co_return extents;
   }
 
@@ -106,6 +128,7 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(std::string_view d
     const size_t offset = index * kMaxStripeLength;
     Result<proto::Extent> extent =
         co_await components_->write_stripe(data.substr(offset, kMaxStripeLength), deadline, mode);
+    if (index == 0) record_first_result(extent);
     if (extent) {
       extents[index] = std::move(*extent);
       extents[index].set_file_offset(offset);

@@ -17,6 +17,8 @@ enum class WriteMode {
   kQuorum,
   // Succeeds at 14 durable shards, may use reserved space, and has segments of its own.
   kCompaction,
+  // Like kQuorum, but is neither delayed nor refused for load, and its latency adjusts no window.
+  kProbe,
 };
 
 enum class ReadMode { kCached, kUncached };

@@ -18,6 +18,9 @@ struct DataPathOptions {
   bool use_hedged_reads = true;
   // Delays or refuses writes when the backfill of this client's missed shards falls behind.
   bool use_write_admission = true;
+  // Defence: while the shards or the commits of writes take longer than this, fewer are sent at
+  // once, and those that cannot meet their deadline are refused unsent. 0 turns that off.
+  Duration congestion_latency = 150ms;
 
   // Stripes of one iteration of the event loop share one request per node, up to this size.
   uint64_t max_coalesced_shard_bytes = 128 << 10;
@@ -38,6 +41,7 @@ struct DataPathOptions {
     visit("use_hedged_writes", use_hedged_writes);
     visit("use_hedged_reads", use_hedged_reads);
     visit("use_write_admission", use_write_admission);
+    visit("congestion_latency_ms", congestion_latency);
     visit("max_coalesced_shard_bytes", max_coalesced_shard_bytes);
     visit("use_coalesced_reads", use_coalesced_reads);
     visit("segment_bytes", segment_bytes);

@@ -11,7 +11,7 @@ namespace {
 // Copies of one stripe: the first, hedges, and retries after a failed quorum.
 constexpr size_t kMaxTransferCount = 5;
 // Applies while fewer than half of the nodes have answered, so that there are no peers to compare.
-constexpr Duration kHedgeDelayWithoutPeers = 300ms;
+constexpr Duration kMinHedgeDelayWithoutPeers = 300ms;
 constexpr Duration kHedgeRecheckInterval = 5ms;
 // A deadline that passes sooner than this after a send says nothing about the nodes.
 constexpr Duration kMinUnreachableTimeout = 500ms;
@@ -66,6 +66,7 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, De
     const auto winner = std::ranges::find_if(copies, &StripeCopy::has_succeeded);
     if (winner != copies.end()) {
       stripe_counter_.Increment();
+      mean_latency_ += (*winner->transfer->median_latency - mean_latency_) / 4;
       if (!is_hedged) {
         hedge_policy_.record_unhedged_request();
       } else if (winner == copies.begin()) {
@@ -111,9 +112,10 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, De
 }
 
 TimePoint StripeWriter::get_hedge_time(const StripeTransfer& transfer) const {
-  return transfer.start_time + (transfer.median_latency
-                                    ? hedge_policy_.get_delay(*transfer.median_latency)
-                                    : kHedgeDelayWithoutPeers);
+  return transfer.start_time +
+         (transfer.median_latency
+              ? hedge_policy_.get_delay(*transfer.median_latency)
+              : std::max(kMinHedgeDelayWithoutPeers, hedge_policy_.get_delay(mean_latency_)));
 }
 
 std::shared_ptr<OpenSegment> StripeWriter::choose_hedge_segment(

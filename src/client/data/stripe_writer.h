@@ -32,6 +32,8 @@ class StripeWriter {
   NodeHealthTable& health_;
   ShardSender& sender_;
   HedgePolicy hedge_policy_;
+  // Over the median shard latencies of recent stripes. It is high when every node is slow.
+  Duration mean_latency_{0};
   prometheus::Counter& stripe_counter_;
   prometheus::Counter& hedge_counter_;
   prometheus::Counter& winning_hedge_counter_;

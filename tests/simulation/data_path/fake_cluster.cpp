@@ -28,7 +28,9 @@ Task<Result<proto::Empty>> FakeStorageNode::handle_write(proto::WriteShardReques
   if (write_error && !(write_error == ErrorCode::kNoSpace && request.may_use_reserve())) {
     co_return make_error(*write_error, "injected");
   }
-  co_await host.sleep_for(disk_delay);
+  queue_end_time_ =
+      std::max(queue_end_time_, host.get_time()) + payload.size() * write_time_per_byte;
+  co_await host.sleep_until(queue_end_time_ + disk_delay);
   if (payload.empty()) co_return proto::Empty();
   Fragment& fragment = fragments[{request.segment_id(), request.shard_index()}];
   const Range range{request.offset(), request.offset() + payload.size()};

@@ -31,6 +31,8 @@ class FakeStorageNode {
   SimulatedHost& host;
   const NodeId node_id;
   Duration disk_delay = 100us;
+  // Writes queue for this much time per byte of their shards, before `disk_delay`.
+  Duration write_time_per_byte{0};
   std::optional<ErrorCode> write_error;
   std::map<std::pair<SegmentId, int>, Fragment> fragments;
   uint64_t probe_count = 0;
@@ -42,6 +44,7 @@ class FakeStorageNode {
   Task<Result<proto::Empty>> handle_write(proto::WriteShardRequest request, Buffer payload);
   Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request);
 
+  TimePoint queue_end_time_;
   std::unique_ptr<RpcServer> server_;
 };
 

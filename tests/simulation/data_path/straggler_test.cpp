@@ -82,6 +82,37 @@ TEST(StragglerTest, UniformSlownessCausesNoHedgeOrExclusion) {
   EXPECT_EQ(cluster.get_metric("client_slow_nodes_total"), 0);
 }
 
+TEST(StragglerTest, HedgesStopWhenEveryNodeIsSlowerThanTheHedgeDelay) {
+  FakeCluster cluster(40, {.use_avoidance = false});
+  cluster.warm_up();
+  for (const auto& node : cluster.nodes) node->disk_delay = 400ms;
+  for (int i = 0; i < 100; ++i) measure_write(cluster);
+  EXPECT_LE(cluster.get_metric("client_hedged_writes_total"), 3);
+}
+
+TEST(StragglerTest, ReplacementsForSlownessAreLimitedButNotThoseForFailures) {
+  FakeCluster cluster(100, {.use_hedged_writes = false});
+  SegmentId segment_id = cluster.warm_up().segment_id();
+  const uint32_t initial_open_count = cluster.directory.open_count;
+  // For 55 s, three members of whichever segment was written last are slow.
+  for (const TimePoint end_time = cluster.simulator.get_time() + 55s;
+       cluster.simulator.get_time() < end_time;) {
+    for (const auto& node : cluster.nodes) node->disk_delay = 100us;
+    for (int i = 0; i < 3; ++i) cluster.get_holder(segment_id, i).disk_delay = kSlowDelay;
+    cluster.warm_up();
+    segment_id = cluster.warm_up().segment_id();
+  }
+  // A burst of 8, and then one per 10 s.
+  EXPECT_EQ(cluster.directory.open_count - initial_open_count, 8 + 5);
+
+  const uint32_t open_count = cluster.directory.open_count;
+  for (const auto& [_, layout] : cluster.directory.layouts) {
+    cluster.nodes[layout.locations(0).node_id() - 1]->stop();
+  }
+  cluster.warm_up();
+  EXPECT_GT(cluster.directory.open_count, open_count);
+}
+
 TEST(StragglerTest, ShareOfExcludedNodesIsLimited) {
   FakeCluster cluster(40);
   for (int round = 0; round < 6; ++round) {

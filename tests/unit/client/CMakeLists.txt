@@ -1,1 +1,1 @@
-add_quorumfs_test(client quorumfs_client)
+add_quorumfs_test(client quorumfs_client quorumfs_simulation)

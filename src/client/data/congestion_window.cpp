@@ -1,0 +1,102 @@
+#include "client/data/congestion_window.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace quorumfs {
+namespace {
+
+// Limits the pause between two writes to seven times the latency.
+constexpr double kMinSize = 1.0 / 8;
+// The latency target is this multiple of the minimum at most.
+constexpr double kMaxTargetFactor = 4;
+// A timeout or a refusal counts as this multiple of the latency target.
+constexpr double kFailureLatencyRatio = 50;
+// This many consecutive late writes show a queue, not a few slow nodes. Only then does a window
+// lose its unused part.
+constexpr uint64_t kStandingQueueWriteCount = 3;
+// The share of the difference from the target that one round trip corrects. A latency shows the
+// effect of a change one round trip late, so a gain of 1 would oscillate.
+constexpr double kGain = 0.5;
+
+}  // namespace
+
+CongestionWindow::Permit::Permit(CongestionWindow& window)
+    : window_(&window),
+      initial_size_(std::min(window.size_, static_cast<double>(++window.write_count_))) {}
+
+CongestionWindow::Permit::~Permit() {
+  if (window_ == nullptr) return;
+  --window_->write_count_;
+  window_->grant_permits();
+}
+
+CongestionWindow::CongestionWindow(Runtime& runtime, std::string resource_name,
+                                   Duration latency_target)
+    : runtime_(runtime),
+      resource_name_(std::move(resource_name)),
+      min_latency_target_(latency_target),
+      delayed_write_counter_(runtime.get_metrics().get_counter(
+          "client_congestion_waits_total", "Times that a write waited for a congestion window")) {}
+
+Task<Result<CongestionWindow::Permit>> CongestionWindow::acquire_permit(Deadline deadline) {
+  if (waiters_.empty() && has_capacity()) co_return Permit(*this);
+  delayed_write_counter_.Increment();
+  const TimePoint now = runtime_.get_time();
+  const Duration timeout =
+      std::max(deadline - now - 2 * get_latency_target(size_), (deadline - now) / 4);
+  Waiter waiter;
+  waiters_.push_back(waiter);
+  co_await waiter.granted.wait(now + timeout);
+  if (waiter.permit) co_return std::move(*waiter.permit);
+  co_return make_error(ErrorCode::kOverloaded,
+                       "the queue for {} did not admit the write in {} ms; its window is {:.1f}",
+                       resource_name_, timeout / 1ms, size_);
+}
+
+bool CongestionWindow::has_capacity() const {
+  return static_cast<double>(write_count_) < size_ && !pause_timer_.is_scheduled();
+}
+
+Duration CongestionWindow::get_latency_target(double size) const {
+  const double factor = std::min(1 + 2 / std::sqrt(size), kMaxTargetFactor);
+  return std::chrono::duration_cast<Duration>(factor * min_latency_target_);
+}
+
+void CongestionWindow::grant_permits() {
+  while (!waiters_.empty() && has_capacity()) {
+    Waiter& waiter = waiters_.front();
+    waiters_.pop_front();
+    waiter.permit.emplace(*this);
+    waiter.granted.notify_one();
+  }
+}
+
+void CongestionWindow::adjust_size(double initial_size, Duration latency,
+                                   std::optional<ErrorCode> error) {
+  if (min_latency_target_ == 0s) return;
+  // The part of the window that is in use. Responses arrive in batches, so the current count alone
+  // would understate it.
+  const double used_size =
+      std::min(size_, std::max(initial_size, static_cast<double>(write_count_)));
+  double ratio = to_seconds(latency) / to_seconds(get_latency_target(used_size));
+  if (error == ErrorCode::kOverloaded || (error && ratio > 1)) ratio = kFailureLatencyRatio;
+  // Linear in the latency, so that the mean reaches the target whatever the distribution.
+  const double change = kGain * (1 - ratio) * std::min(used_size, 1.0);
+  late_write_count_ = change < 0 ? late_write_count_ + 1 : 0;
+  if (change < 0) {
+    const bool is_queue_standing = error || late_write_count_ >= kStandingQueueWriteCount;
+    // One round trip at most halves the window. One late write can be a failover or a pause of
+    // this process, so it starts no duty cycle.
+    const double min_size = std::max(initial_size / 2, size_ > 1 ? 1 : kMinSize);
+    size_ = std::min(size_, std::max((is_queue_standing ? used_size : size_) + change, min_size));
+  } else if (!error) {
+    size_ += change;
+  }
+  if (size_ >= 1) return pause_timer_.cancel();
+  const Duration busy_time = std::min(latency, get_latency_target(size_));
+  runtime_.schedule_at(pause_timer_, runtime_.get_time() + std::chrono::duration_cast<Duration>(
+                                                               busy_time * (1 / size_ - 1)));
+}
+
+}  // namespace quorumfs

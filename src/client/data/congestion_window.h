@@ -1,0 +1,74 @@
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string>
+
+#include "common/result.h"
+#include "io/sync.h"
+
+namespace quorumfs {
+
+// Limits one client's writes in flight to a resource that it shares with other clients, so that
+// the resource's queue stays well below the write deadline. Excess writes wait here in arrival
+// order, and are refused before they have cost the cluster anything.
+//
+// The window is unlimited until a latency exceeds the target. It then keeps the mean latency at
+// the target. A smaller window has a higher target, which makes the windows of all
+// clients converge to one size. Below one write, the window is a duty cycle: a pause follows each
+// write. See journal/overload.md.
+class CongestionWindow {
+ public:
+  // Counts as one write in flight until it is destroyed. Must not outlive the window.
+  class Permit {
+   public:
+    explicit Permit(CongestionWindow& window);
+    Permit(Permit&& other) noexcept
+        : window_(std::exchange(other.window_, nullptr)), initial_size_(other.initial_size_) {}
+    ~Permit();
+
+    // Adjusts the window to the `latency` with which the resource produced `result`.
+    template <typename T>
+    void record_result(const Result<T>& result, Duration latency) const {
+      window_->adjust_size(initial_size_, latency,
+                           result ? std::nullopt : std::optional(result.error().code));
+    }
+
+   private:
+    CongestionWindow* window_;
+    // The used part of the window when the write started.
+    double initial_size_;
+  };
+
+  // `latency_target` applies to a large window; 0 admits every write.
+  CongestionWindow(Runtime& runtime, std::string resource_name, Duration latency_target);
+
+  // Waits for as long as the write can still be expected to end by `deadline`.
+  // Errors: kOverloaded.
+  Task<Result<Permit>> acquire_permit(Deadline deadline);
+
+ private:
+  struct Waiter : ListHook {
+    std::optional<Permit> permit;
+    WaitQueue granted;
+  };
+
+  bool has_capacity() const;
+  Duration get_latency_target(double size) const;
+  void grant_permits();
+  void adjust_size(double initial_size, Duration latency, std::optional<ErrorCode> error);
+
+  Runtime& runtime_;
+  const std::string resource_name_;
+  const Duration min_latency_target_;
+  double size_ = std::numeric_limits<double>::infinity();
+  uint64_t write_count_ = 0;
+  // Consecutive writes whose latency exceeded the target.
+  uint64_t late_write_count_ = 0;
+  IntrusiveList<Waiter> waiters_;
+  // Scheduled during the pause that follows a write while `size_` is below 1.
+  Callback pause_timer_{[this] { grant_permits(); }};
+  prometheus::Counter& delayed_write_counter_;
+};
+
+}  // namespace quorumfs
