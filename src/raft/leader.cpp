@@ -9,6 +9,7 @@ constexpr size_t kMaxPendingReads = 1024;
 // With this many demoted voters, the cause of slowness is not the leader, and it stays.
 constexpr int kDemotedVoterLimit = 3;
 constexpr int kActiveHeartbeatsPerTimeout = 4;
+constexpr uint64_t kMaxEntriesAheadOfSmallBatch = 2;
 }  // namespace
 
 Leader::Leader(Context& context) : context_(context), log_(context.get_log()) {
@@ -236,10 +237,18 @@ void Leader::select_eager_followers() {
 }
 
 bool Leader::can_send_entries(const Follower& follower) const {
-  return follower.next_index > log_.get_base().index &&
-         follower.next_index <= log_.get_last_index() &&
-         (follower.batches_in_flight.size() < context_.options.max_batches_in_flight ||
-          (follower.node_id == transfer_target_id_ && follower.needs_message));
+  if (follower.next_index <= log_.get_base().index || follower.next_index > log_.get_last_index()) {
+    return false;
+  }
+  if (follower.batches_in_flight.empty() ||
+      (follower.node_id == transfer_target_id_ && follower.needs_message)) {
+    return true;
+  }
+  // Under load, a second small batch would double the packets to save a part of a round trip.
+  const uint64_t sent_index = follower.next_index - 1;
+  return follower.batches_in_flight.size() < context_.options.max_batches_in_flight &&
+         (sent_index - follower.match_index <= kMaxEntriesAheadOfSmallBatch ||
+          log_.get_bytes_after(sent_index) >= context_.options.max_batch_bytes);
 }
 
 void Leader::send_messages() {

@@ -171,6 +171,12 @@ class GroupClient::Call {
     return best_id;
   }
 
+  // Stays above the mean latency of a saturated group, whose calls would otherwise all be hedged.
+  Duration get_max_hedge_delay() const {
+    return std::max(kMaxHedgeDelay,
+                    std::min(2 * group_.mean_latency, client_.options.attempt_timeout));
+  }
+
   Duration get_probe_period() const { return client_.options.attempt_timeout / 2; }
 
   // True if another call has been answered since this one's last attempt, by a leader that does not
@@ -228,7 +234,7 @@ class GroupClient::Call {
         (1 << std::min(outstanding_count_, 4));
     const bool is_hedged = options.is_hedging_enabled && !options_.is_long_running;
     next_attempt_time_ =
-        now + (is_hedged ? std::min(hedge_delay, kMaxHedgeDelay) : options.attempt_timeout);
+        now + (is_hedged ? std::min(hedge_delay, get_max_hedge_delay()) : options.attempt_timeout);
     if (is_hedged && attempt_count_ == 0 && options_.prefers_any_replica) {
       regular_hedge_time_ = next_attempt_time_;
       next_attempt_time_ = std::min(
@@ -252,7 +258,7 @@ class GroupClient::Call {
     group_.leader_id = leader_id != 0 ? leader_id : node_id;
     group_.last_response_time = runtime_.get_time();
     if (!options_.is_long_running) {
-      const Duration latency = std::min(runtime_.get_time() - start_time, kMaxHedgeDelay);
+      const Duration latency = std::min(runtime_.get_time() - start_time, get_max_hedge_delay());
       group_.mean_latency += (latency - group_.mean_latency) / 16;
       if (options_.prefers_any_replica) record_follower_read(node_id, latency);
     }

@@ -13,6 +13,10 @@ Task<void> propose(Replica& replica, std::string key, Priority priority, Deadlin
   results.push_back(result ? Result<std::string>(key) : result);
 }
 
+double get_retry_count(ReplicatedCluster& cluster) {
+  return cluster.client_host.get_metrics().get_values().at("group_call_retries_total");
+}
+
 TEST(AvailabilityTest, RetriesDoNotGrowWithTheNumberOfWaitingCalls) {
   for (const bool pauses_all_voters : {false, true}) {
     ReplicatedCluster cluster;
@@ -29,8 +33,7 @@ TEST(AvailabilityTest, RetriesDoNotGrowWithTheNumberOfWaitingCalls) {
       ASSERT_EQ(result.has_value(), !pauses_all_voters);
     }
     // Each call goes to the new leader once. Without one, only tokens and probes are spent.
-    EXPECT_LT(cluster.client_host.get_metrics().get_values().at("group_call_retries_total"),
-              pauses_all_voters ? 200 : kCallCount + 200);
+    EXPECT_LT(get_retry_count(cluster), pauses_all_voters ? 200 : kCallCount + 200);
   }
 }
 
@@ -142,7 +145,7 @@ TEST(AvailabilityTest, WriteToLeaderWithSlowNetworkIsNotDelayedForLong) {
   }
 }
 
-TEST(AvailabilityTest, NetworkThatIsSlowForEveryLeaderCausesNoLastingElections) {
+TEST(AvailabilityTest, NetworkThatIsSlowForEveryLeaderCausesNoLastingElectionsOrHedges) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     SCOPED_TRACE(seed);
     ReplicatedCluster cluster(seed);
@@ -151,8 +154,10 @@ TEST(AvailabilityTest, NetworkThatIsSlowForEveryLeaderCausesNoLastingElections) 
     cluster.insert_keys(100);
     const NodeId leader_id = cluster.find_leader();
     const uint64_t term = cluster.get_status(leader_id).term();
+    const double retry_count = get_retry_count(cluster);
     cluster.insert_keys(300);
     EXPECT_EQ(cluster.get_status(leader_id).term(), term);
+    EXPECT_EQ(get_retry_count(cluster), retry_count);
 
     cluster.crash_node(leader_id);
     cluster.insert_keys(1);
@@ -166,6 +171,24 @@ TEST(AvailabilityTest, NetworkThatIsSlowForEveryLeaderCausesNoLastingElections) 
     cluster.insert_keys(20);
     EXPECT_LT(cluster.simulator.get_time() - start_time, 200ms);
   }
+}
+
+TEST(AvailabilityTest, BusyLeaderSendsOneBatchPerFollowerAndRoundTrip) {
+  ReplicatedCluster cluster;
+  cluster.simulator.get_network_options().latency = 2ms;
+  const NodeId leader_id = cluster.find_leader();
+  Replica& replica = *cluster.get_process(leader_id).group_host.find_replica(0);
+  std::vector<Result<std::string>> results;
+  TaskScope tasks(cluster.get_host(leader_id));
+  const double old_batch_count = cluster.get_metric(leader_id, "raft_sent_batches_total");
+  for (int i = 0; i < 4000; ++i) {
+    tasks.spawn(propose(replica, "a", Priority::kForeground, cluster.get_deadline(), results));
+    cluster.simulator.run_for(250us);
+  }
+  // 250 round trips to each of eight followers.
+  EXPECT_LT(cluster.get_metric(leader_id, "raft_sent_batches_total") - old_batch_count, 8 * 250);
+  cluster.simulator.run_for(100ms);
+  EXPECT_EQ(std::ranges::count_if(results, &Result<std::string>::has_value), 4000);
 }
 
 TEST(AvailabilityTest, ForwardedRequestEndsSoonAfterTheLeaderChanges) {
