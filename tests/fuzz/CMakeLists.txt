@@ -3,7 +3,7 @@
 # coverage instrumentation. For a long run, start the program with -max_total_time=SECONDS.
 function(add_quorumfs_fuzzer name)
   list(TRANSFORM ARGN PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE sources)
-  add_executable(${name}_fuzzer ${name}_fuzzer.cpp ${sources})
+  add_executable(${name}_fuzzer ${name}_fuzzer.cpp fuzzer_entry.cpp ${sources})
   set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                         ${PROJECT_BINARY_DIR}/test-programs)
   target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -1,8 +1,7 @@
 // Parses a stream of valid frames and arbitrary bytes, whole and in fragments. The outcomes must
 // agree, the leading valid frames must arrive, and every frame must encode to the bytes it came
 // from.
-#include <fuzzer/FuzzedDataProvider.h>
-
+#include "fuzz/fuzzer_entry.h"
 #include "rpc/frame.h"
 
 namespace quorumfs {
@@ -44,6 +43,8 @@ ParseOutcome parse_stream(std::string_view stream, size_t fragment_length) {
   return outcome;
 }
 
+}  // namespace
+
 void run_input(FuzzedDataProvider& input) {
   const auto fragment_length = input.ConsumeIntegralInRange<size_t>(1, 100);
   std::string stream;
@@ -63,11 +64,4 @@ void run_input(FuzzedDataProvider& input) {
   QFS_CHECK(stream.starts_with(outcome.encoded_frames));
 }
 
-}  // namespace
 }  // namespace quorumfs
-
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  FuzzedDataProvider input(data, size);
-  quorumfs::run_input(input);
-  return 0;
-}

@@ -1,9 +1,8 @@
 // Opens a journal whose superblock and batches have arbitrary fields and contents, mostly with
 // valid checksums. It must be refused, or else accept a new record and replay it.
-#include <fuzzer/FuzzedDataProvider.h>
-
 #include <cstring>
 
+#include "fuzz/fuzzer_entry.h"
 #include "io/journal.h"
 #include "simulation/simulator.h"
 
@@ -53,6 +52,8 @@ void write_batch(FuzzedDataProvider& input, File& file) {
   QFS_CHECK(file.write(kJournalRingOffset + header.position % kRingBytes, batch));
 }
 
+}  // namespace
+
 void run_input(FuzzedDataProvider& input) {
   Simulator simulator(1);
   SimulatedHost& host = simulator.get_host("node");
@@ -85,11 +86,4 @@ void run_input(FuzzedDataProvider& input) {
   QFS_CHECK(!open_journal() || has_new_record);
 }
 
-}  // namespace
 }  // namespace quorumfs
-
-extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  FuzzedDataProvider input(data, size);
-  quorumfs::run_input(input);
-  return 0;
-}

@@ -7,14 +7,13 @@
 
 #include "bench/client_target.h"
 #include "bench/posix_target.h"
-#include "cluster/map_subscriber.h"
+#include "cli/cluster_command.h"
 #include "config/client_overrides.h"
 #include "config/text_file.h"
 
 namespace quorumfs::bench {
 namespace {
 
-constexpr Duration kConnectTimeout = 10s;
 // Shared by the clients of the process, so that hundreds of them fit in memory.
 constexpr uint64_t kTotalReadCacheBytes = uint64_t{1} << 30;
 
@@ -101,7 +100,7 @@ Result<void> BenchCommand::run() {
                       "--config, QUORUMFS_CONFIG or --mount is required");
   }
   EventLoop loop;
-  return run_on_loop(loop, get_posix_factory_creator(), std::nullopt);
+  return loop.run_task(run_and_report(loop, get_posix_factory_creator(), std::nullopt));
 }
 
 Result<void> BenchCommand::run_with_config() {
@@ -115,23 +114,21 @@ Result<void> BenchCommand::run_with_config() {
   };
   if (!mount_paths_.empty()) create_factory = get_posix_factory_creator();
 
-  if (injects_faults()) config.key_file = config.admin_key_file;
-  EventLoop loop;
-  QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
-                       create_configured_network(loop, config));
-  RpcClient rpc_client(loop, *network);
-  ClusterView view;
-  MapSubscriber subscriber(rpc_client, view, config.seeds);
-  QFS_RETURN_IF_ERROR(loop.run_task(subscriber.wait_for_map(loop.get_time() + kConnectTimeout)));
-  return run_on_loop(loop, std::move(create_factory), ClusterAccess{rpc_client, view});
+  return run_with_connection(config_path_, injects_faults() ? Access::kNode : Access::kClient,
+                             [&](ClusterConnection& cluster) {
+                               return run_and_report(
+                                   cluster.loop, create_factory,
+                                   ClusterAccess{cluster.rpc_client, cluster.view});
+                             });
 }
 
 TargetFactoryCreator BenchCommand::get_posix_factory_creator() const {
   return [this](EventLoop& loop) { return create_posix_target_factory(loop, mount_paths_); };
 }
 
-Result<void> BenchCommand::run_on_loop(EventLoop& loop, TargetFactoryCreator create_factory,
-                                       std::optional<ClusterAccess> cluster) {
+Task<Result<void>> BenchCommand::run_and_report(EventLoop& loop,
+                                                TargetFactoryCreator create_factory,
+                                                std::optional<ClusterAccess> cluster) {
   Benchmark benchmark(loop, options_, std::move(create_factory), cluster);
   bool is_interrupted = false;
   loop.handle_termination_signals([&] {
@@ -139,14 +136,14 @@ Result<void> BenchCommand::run_on_loop(EventLoop& loop, TargetFactoryCreator cre
     fmt::print(stderr, "Stopping; a second signal exits without clearing injected delays\n");
     benchmark.interrupt();
   });
-  QFS_ASSIGN_OR_RETURN(Report report, loop.run_task(run_benchmark(benchmark)));
+  QFS_CO_ASSIGN_OR_RETURN(Report report, co_await run_benchmark(benchmark));
   report.scenario = app_->get_name();
   report.parameters = get_option_values(*app_);
   Result<void> written;
   if (!report_path_.empty()) written = write_text_file(report_path_, format_report_as_json(report));
-  QFS_RETURN_IF_ERROR(print_report(report, is_json_));
-  if (is_interrupted) return make_error(ErrorCode::kInterrupted, "a signal ended the run early");
-  return written;
+  QFS_CO_RETURN_IF_ERROR(print_report(report, is_json_));
+  if (is_interrupted) co_return make_error(ErrorCode::kInterrupted, "a signal ended the run early");
+  co_return written;
 }
 
 void ScenarioCommand::add_scenario_options(CLI::App& app) {

@@ -43,8 +43,8 @@ class BenchCommand : public Command {
   BenchmarkOptions options_;
 
  private:
-  Result<void> run_on_loop(EventLoop& loop, TargetFactoryCreator create_factory,
-                           std::optional<ClusterAccess> cluster);
+  Task<Result<void>> run_and_report(EventLoop& loop, TargetFactoryCreator create_factory,
+                                    std::optional<ClusterAccess> cluster);
   Result<void> run_with_config();
   TargetFactoryCreator get_posix_factory_creator() const;
 
