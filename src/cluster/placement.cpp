@@ -67,7 +67,8 @@ std::vector<Candidate> score_storage_nodes(const proto::ClusterMap& map, uint64_
 }
 
 Tier get_tier(const proto::NodeRecord& node, const PlacementRequest& request) {
-  if (!request.may_use_reserve && (node.is_full() || request.full_nodes.contains(node.node_id()))) {
+  if (request.may_use_reserve ? node.is_reserve_exhausted()
+                              : node.is_full() || request.full_nodes.contains(node.node_id())) {
     return Tier::kFull;
   }
   if (node.state() == proto::NODE_STATE_DEAD ||
@@ -97,12 +98,14 @@ class RackCounter {
 
 bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve) {
   return node.has_storage_role() && node.state() == proto::NODE_STATE_UP && !node.is_draining() &&
-         (may_use_reserve || !node.is_full());
+         !(may_use_reserve ? node.is_reserve_exhausted() : node.is_full());
 }
 
 uint64_t get_segment_byte_limit(const proto::ClusterMap& map) {
-  constexpr uint64_t kFragmentsPerNodeCapacity = 100;
-  constexpr uint64_t kMinLimit = 1 << 20;
+  // The default reserve is 5%.
+  constexpr uint64_t kCompactionCapacityPercent = 4;
+  constexpr uint64_t kMinConcurrentCompactionCount = 4;
+  constexpr uint64_t kMinLimit = 128 << 10;
   uint64_t total_capacity = 0;
   uint64_t node_count = 0;
   for (const proto::NodeRecord& node : map.nodes()) {
@@ -110,8 +113,12 @@ uint64_t get_segment_byte_limit(const proto::ClusterMap& map) {
     node_count += node.capacity_bytes() > 0 ? 1 : 0;
   }
   if (node_count == 0) return kMaxFragmentLength * kDataShardCount;
-  return std::max(kMinLimit,
-                  total_capacity / node_count / kFragmentsPerNodeCapacity * kDataShardCount);
+  // The partitions whose compaction writes to one node, on average.
+  const uint64_t concurrent_count = std::max(
+      kMinConcurrentCompactionCount, uint64_t{map.partition_count()} * kShardCount / node_count);
+  const uint64_t fragment_bytes =
+      total_capacity / node_count * kCompactionCapacityPercent / 100 / concurrent_count;
+  return std::max(kMinLimit, fragment_bytes * kDataShardCount);
 }
 
 Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,

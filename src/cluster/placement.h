@@ -21,12 +21,13 @@ using NodeIdSet = absl::flat_hash_set<NodeId>;
 // combinations whose simultaneous loss destroys data.
 inline constexpr uint64_t kCopysetCount = 4096;
 
-// Returns true if `node` is up and accepts new fragments: a storage node, neither draining nor,
-// unless `may_use_reserve`, full.
+// Returns true if `node` is up and accepts new fragments: a storage node that is not draining,
+// and is not full or, with `may_use_reserve`, has some reserve left.
 bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve = false);
 
 // Returns the most data that a segment should hold, so that the reserve of a full cluster has room
-// to compact several segments at once. It is below 1 GiB only for nodes of less than 10 GiB.
+// for every partition to compact one segment at once. With up to 4 partitions per 14 nodes, it is
+// below 1 GiB only for nodes of less than 10 GiB.
 uint64_t get_segment_byte_limit(const proto::ClusterMap& map);
 
 struct PlacementRequest {

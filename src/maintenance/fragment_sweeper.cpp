@@ -1,6 +1,8 @@
 #include "maintenance/fragment_sweeper.h"
 
+#include "cluster/methods.h"
 #include "common/log.h"
+#include "io/concurrent_loop.h"
 #include "maintenance/fragment_prober.h"
 #include "maintenance/segment_adoption.h"
 #include "maintenance/segment_references.h"
@@ -11,6 +13,9 @@ namespace quorumfs {
 
 namespace {
 constexpr Duration kCallTimeout = 10s;
+constexpr Duration kStatusTimeout = 5s;
+constexpr Duration kDeletionWaitTimeout = 1min;
+constexpr Duration kRetryDelay = 1s;
 constexpr uint32_t kPageLength = 256;
 constexpr size_t kConcurrentSweepCount = 16;
 }  // namespace
@@ -40,11 +45,29 @@ void FragmentSweeper::delete_orphan(SegmentId segment_id, const proto::FragmentL
   }
 }
 
-Task<void> FragmentSweeper::wait_for_deletions() {
-  const Deadline deadline = context_.runtime.get_time() + kCallTimeout;
-  while (!deletion_queues_.empty() && context_.runtime.get_time() < deadline) {
-    co_await deletions_finished_.wait(deadline);
-  }
+Task<Result<void>> FragmentSweeper::wait_for_deletions_on_full_nodes() {
+  const Deadline deadline = context_.runtime.get_time() + kDeletionWaitTimeout;
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, queue] : deletion_queues_) node_ids.push_back(node_id);
+  Result<void> result;
+  co_await run_concurrently(node_ids.size(), [&](size_t index) -> Task<void> {
+    const NodeId node_id = node_ids[index];
+    if (!co_await is_node_full(node_id)) co_return;
+    const auto has_finished = [&] { return !deletion_queues_.contains(node_id); };
+    if (co_await deletions_finished_.wait_until(has_finished, deadline)) co_return;
+    result = make_error(ErrorCode::kBusy,
+                        "node_id={:#x} is full and has not finished deleting fragments in {} s",
+                        node_id, kDeletionWaitTimeout / 1s);
+  });
+  co_return result;
+}
+
+Task<bool> FragmentSweeper::is_node_full(NodeId node_id) {
+  if (!context_.is_node_up(node_id)) co_return false;
+  const Result<proto::NodeStatus> status = co_await context_.rpc_client.call(
+      *context_.view.find_peer(node_id), kGetNodeStatus, proto::GetNodeStatusRequest(),
+      context_.runtime.get_time() + kStatusTimeout);
+  co_return status && status->node().is_full();
 }
 
 void FragmentSweeper::request_sweep(NodeId node_id) { requested_nodes_.insert(node_id); }
@@ -115,11 +138,16 @@ Task<Result<std::vector<proto::FragmentId>>> FragmentSweeper::exclude_referenced
 }
 
 Task<void> FragmentSweeper::drain_queue(NodeId node_id) {
-  while (!deletion_queues_[node_id].empty()) {
-    if (!co_await delete_fragments(node_id, std::exchange(deletion_queues_[node_id], {}))) {
-      request_sweep(node_id);
+  std::vector<proto::FragmentId>& queue = deletion_queues_[node_id];
+  while (!queue.empty() && context_.is_node_up(node_id)) {
+    const auto sent_count = std::ssize(queue);
+    if (co_await delete_fragments(node_id, queue)) {
+      queue.erase(queue.begin(), queue.begin() + sent_count);
+    } else {
+      co_await context_.runtime.sleep_for(context_.runtime.add_jitter(kRetryDelay));
     }
   }
+  if (!queue.empty()) request_sweep(node_id);
   deletion_queues_.erase(node_id);
   deletions_finished_.notify_all();
 }

@@ -16,11 +16,12 @@ class FragmentSweeper {
  public:
   explicit FragmentSweeper(const LeaderContext& context);
 
-  // Deletes the fragment in the background if the table proves that it is an orphan. If the node
-  // does not answer, it is swept when it is up.
+  // Deletes the fragment in the background if the table proves that it is an orphan. The call is
+  // repeated while the node is up. Otherwise the node is swept when it returns.
   void delete_orphan(SegmentId segment_id, const proto::FragmentLocation& location);
-  // Waits until the nodes have answered the calls of delete_orphan(), for one call timeout at most.
-  Task<void> wait_for_deletions();
+  // Waits until no full node has unconfirmed deletions of delete_orphan().
+  // Errors: kBusy if one still has them after a minute.
+  Task<Result<void>> wait_for_deletions_on_full_nodes();
   // Compares all fragments of `node_id` with the table once the node is up.
   void request_sweep(NodeId node_id);
   // Sweeps all nodes that are up. Those that fail are swept later.
@@ -35,6 +36,8 @@ class FragmentSweeper {
   // segment is adopted. Errors: those of collect_references().
   Task<Result<std::vector<proto::FragmentId>>> exclude_referenced_fragments(
       NodeId node_id, std::vector<proto::FragmentId> fragments);
+  // Asks the node, because the map may be older than the last writes. False if it does not answer.
+  Task<bool> is_node_full(NodeId node_id);
   Task<void> drain_queue(NodeId node_id);
   // Returns where the next page starts, or 0 after the last page.
   Task<Result<SegmentId>> sweep_page(NodeId node_id, SegmentId start_id);

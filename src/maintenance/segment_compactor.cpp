@@ -1,5 +1,6 @@
 #include "maintenance/segment_compactor.h"
 
+#include "common/stripe_geometry.h"
 #include "metadata/segment_service.h"
 
 namespace quorumfs {
@@ -21,9 +22,7 @@ Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epo
     const auto candidates = co_await load_candidates(std::move(segment_ids), scope);
     for (const std::vector<SegmentId>& group : context_.get_compaction_policy().select_groups(
              candidates, context_.runtime.get_wall_time_ns(), scope == Scope::kAllSegments)) {
-      // Rewrites that outrun the deletions fill the reserve, and their failed stripes then take
-      // whatever each node frees.
-      if (scope == Scope::kAllSegments) co_await sweeper_.wait_for_deletions();
+      QFS_CO_RETURN_IF_ERROR(co_await wait_for_space());
       QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(group, rewriter));
       QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());
     }
@@ -58,6 +57,18 @@ Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_candidates(
   }
   (void)co_await context_.propose_updates(std::move(updates));
   co_return candidates;
+}
+
+Task<Result<void>> SegmentCompactor::wait_for_space() {
+  QFS_CO_RETURN_IF_ERROR(co_await sweeper_.wait_for_deletions_on_full_nodes());
+  const auto node_count =
+      std::ranges::count_if(context_.view.get_map()->nodes(), [](const proto::NodeRecord& node) {
+        return node.has_storage_role() && !node.is_reserve_exhausted();
+      });
+  if (node_count >= kShardCount) co_return Result<void>();
+  co_return make_error(ErrorCode::kNoSpace,
+                       "{} storage nodes have space left in their reserve; compaction needs {}",
+                       node_count, kShardCount);
 }
 
 Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<SegmentId> segment_ids,

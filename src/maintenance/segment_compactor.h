@@ -26,6 +26,10 @@ class SegmentCompactor {
   // Also removes the segments that turned out not to be candidates from the index.
   Task<std::vector<proto::SegmentRecord>> load_candidates(std::vector<SegmentId> segment_ids,
                                                           Scope scope);
+  // Keeps this partition's share of the nodes' reserve to one group. A stripe that one node refuses
+  // is garbage on 13 others, and without a reserve no segment could be emptied any more.
+  // Errors: kNoSpace; kBusy.
+  Task<Result<void>> wait_for_space();
   Task<Result<void>> rewrite_segments(std::vector<SegmentId> segment_ids, ExtentRewriter& rewriter);
 
   const LeaderContext& context_;

@@ -135,6 +135,7 @@ proto::HeartbeatRequest Node::create_report() {
   node.set_incarnation(status.incarnation);
   node.set_capacity_bytes(status.capacity_bytes);
   node.set_is_full(status.is_full);
+  node.set_is_reserve_exhausted(status.is_reserve_exhausted);
   const uint64_t usable_bytes = status.used_bytes + status.available_bytes;
   node.set_used_percent(usable_bytes == 0 ? 100 : status.used_bytes * 100 / usable_bytes);
   proto::StorageUsage& usage = *report.mutable_usage();

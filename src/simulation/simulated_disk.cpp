@@ -186,7 +186,10 @@ Result<std::shared_ptr<File>> SimulatedDisk::open_file(const std::string& path,
 
 Result<void> SimulatedDisk::remove_file(const std::string& path) {
   QFS_RETURN_IF_ERROR(count_operation());
-  contents_.files.erase(path);
+  const auto entry = contents_.files.extract(path);
+  if (entry && runtime_.get_time() < removal_stall_end_time_) {
+    stalled_bytes_ += entry.mapped()->current.size();
+  }
   return {};
 }
 
@@ -230,7 +233,7 @@ Result<void> SimulatedDisk::sync_directory(const std::string& path) {
 }
 
 Result<DiskUsage> SimulatedDisk::get_usage() {
-  uint64_t used_bytes = 0;
+  uint64_t used_bytes = runtime_.get_time() < removal_stall_end_time_ ? stalled_bytes_ : 0;
   for (const auto& [path, file] : contents_.files) used_bytes += file->current.size();
   return DiskUsage{capacity_bytes_, capacity_bytes_ - std::min(used_bytes, capacity_bytes_)};
 }
@@ -245,7 +248,10 @@ Result<std::unique_ptr<KeyValueStore>> SimulatedDisk::open_key_value_store(
 
 Task<void> SimulatedDisk::run_on_worker(std::function<void()> function) {
   co_await wait_for_latency();
+  const uint64_t earlier_stalled_bytes = stalled_bytes_;
   function();
+  if (stalled_bytes_ > earlier_stalled_bytes)
+    co_await runtime_.sleep_until(removal_stall_end_time_);
   co_await wait_for_latency();
 }
 

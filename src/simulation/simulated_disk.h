@@ -42,6 +42,8 @@ class SimulatedDisk final : public Disk {
   // Reads that overlap [begin, end) of the file at `path` fail with kIoError, until the next call.
   void fail_file_reads(const std::string& path, uint64_t begin, uint64_t end);
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  // Until `end_time`, a run() that removes a file neither returns nor frees the file's space.
+  void stall_removals(TimePoint end_time) { removal_stall_end_time_ = end_time; }
 
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) override;
   Result<void> remove_file(const std::string& path) override;
@@ -65,6 +67,9 @@ class SimulatedDisk final : public Disk {
   std::map<std::string, std::shared_ptr<SimulatedFileData>> synced_files_;
   uint64_t remaining_operations_ = UINT64_MAX;
   uint64_t capacity_bytes_ = uint64_t{64} << 30;
+  TimePoint removal_stall_end_time_;
+  // The size of the files that were removed during a stall.
+  uint64_t stalled_bytes_ = 0;
 };
 
 }  // namespace quorumfs

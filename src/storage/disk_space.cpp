@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/stripe_geometry.h"
+
 namespace quorumfs {
 namespace {
 
@@ -46,9 +48,17 @@ uint64_t DiskSpace::get_free_bytes() const {
 
 uint64_t DiskSpace::get_available_bytes(SpaceClass space_class) const {
   if (space_class == SpaceClass::kReserve) return get_free_bytes();
-  const double reserve =
-      static_cast<double>(get_capacity_bytes()) * options_.reserved_percent / 100;
-  return subtract_saturating(get_free_bytes(), static_cast<uint64_t>(reserve));
+  return subtract_saturating(get_free_bytes(), get_reserve_bytes());
+}
+
+uint64_t DiskSpace::get_reserve_bytes() const {
+  return static_cast<uint64_t>(static_cast<double>(get_capacity_bytes()) *
+                               options_.reserved_percent / 100);
+}
+
+bool DiskSpace::is_reserve_exhausted() const {
+  return get_free_bytes() < get_shard_length(kMaxStripeLength) &&
+         get_free_bytes() <= get_reserve_bytes() / 4;
 }
 
 bool DiskSpace::has_space(uint64_t length, SpaceClass space_class) const {

@@ -31,8 +31,11 @@ class DiskSpace {
   uint64_t get_available_bytes(SpaceClass space_class) const;
   // A client write may end inside the reserve, so that a disk is full for all lengths at once.
   bool has_space(uint64_t length, SpaceClass space_class) const;
+  // True if the free space is below the largest shard, and at most a quarter of the reserve.
+  bool is_reserve_exhausted() const;
 
  private:
+  uint64_t get_reserve_bytes() const;
   uint64_t get_free_bytes() const;
 
   const StorageOptions& options_;

@@ -140,6 +140,7 @@ class DiskStorageService final : public StorageService {
       status.used_bytes += space.get_used_bytes();
       status.available_bytes += space.get_available_bytes(SpaceClass::kClient);
       status.fragment_count += space.get_fragment_count();
+      status.is_reserve_exhausted &= space.is_reserve_exhausted();
     }
     status.is_full = status.available_bytes == 0;
     // The value stays odd, and so is never 0.

@@ -23,6 +23,8 @@ struct StorageStatus {
   uint64_t fragment_count = 0;
   // Client writes are refused: every disk is full or has failed.
   bool is_full = false;
+  // DiskSpace::is_reserve_exhausted() holds for every disk.
+  bool is_reserve_exhausted = true;
   uint32_t disk_count = 0;
   uint32_t failed_disk_count = 0;
   // Random, and new after every start or loss of a disk: the node may hold less than it did.

@@ -92,6 +92,11 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, De
         // The shards were retried already; more copies would only add load.
         co_return describe_failure(*copies.back().transfer);
       }
+      if (!copies.empty() && write_class.may_use_reserve &&
+          copies.back().transfer->last_error->code == ErrorCode::kNoSpace) {
+        // More copies would only take the reserve of the other nodes.
+        co_return describe_failure(*copies.back().transfer);
+      }
       segment = pool_.find_segment();
       if (segment == nullptr) {
         QFS_CO_ASSIGN_OR_RETURN(segment, co_await pool_.wait_for_segment(deadline));
