@@ -13,6 +13,7 @@
 
 #include "io/descriptor.h"
 #include "io/local_disk.h"
+#include "io/loop_threads.h"
 #include "io/tcp_network.h"
 
 namespace quorumfs {
@@ -68,6 +69,9 @@ struct EventLoop::State {
   Descriptor interrupter{create_event_descriptor()};
   std::optional<DescriptorWatch> interrupter_watch;
 
+  std::shared_ptr<BlockingCall> offered_call;
+  std::optional<LoopThreads> threads;
+
   std::optional<DescriptorWatch> signal_watch;
   std::unique_ptr<Network> network;
 };
@@ -98,6 +102,7 @@ EventLoop::EventLoop() : Runtime(generate_seed()), state_(std::make_unique<State
                               [this](uint32_t) { state_->timer_due_time = kNoDeadline; });
   state_->interrupter_watch.emplace(*this, state_->interrupter.get_number(), EPOLLIN | EPOLLET,
                                     [this](uint32_t) { run_posted_functions(); });
+  state_->threads.emplace(state_->poller.get_number(), [this] { run_as_follower(); });
   state_->network = create_tcp_network(*this);
 }
 
@@ -113,19 +118,73 @@ EventLoop::~EventLoop() {
   state_->timer_watch.reset();
 }
 
-// Input is read before expired deadlines run, which matters after a pause.
 void EventLoop::run() {
-  const CurrentGuard guard(*this);
-  while (!state_->is_stop_requested.exchange(false)) {
-    const bool may_block = state_->wakeup_time > get_time();
-    if (may_block) arm_timer();
-    dispatch_events(may_block);
-    state_->wakeup_time = kNoDeadline;
-    run_due_work();
+  if (run_as_leader()) run_as_follower();
+  state_->threads->join_threads();
+}
+
+void EventLoop::run_as_follower() {
+  while (state_->threads->wait_for_leadership()) {
+    if (!run_as_leader()) return;
   }
 }
 
-void EventLoop::dispatch_events(bool may_block) {
+// Returns false at stop(), and true once this thread is a follower. Input is read before expired
+// deadlines run, which matters after a pause.
+bool EventLoop::run_as_leader() {
+  const CurrentGuard guard(*this);
+  while (!state_->is_stop_requested.exchange(false)) {
+    const bool is_idle = state_->wakeup_time > get_time();
+    if (is_idle) arm_timer();
+    // A leader that slept here would keep the threads whose calls return from completing them.
+    const bool releases_idle_loop = state_->offered_call || state_->threads->has_running_calls();
+    if (!poll_events(is_idle && !releases_idle_loop) && is_idle && releases_idle_loop) {
+      if (!release_idle_loop()) return true;
+    } else {
+      delegate_offered_call();
+      dispatch_events();
+    }
+    state_->wakeup_time = kNoDeadline;
+    run_due_work();
+  }
+  delegate_offered_call();
+  state_->threads->stop_followers();
+  return false;
+}
+
+// Returns true if this thread is the leader afterwards.
+bool EventLoop::release_idle_loop() {
+  LoopThreads& threads = *state_->threads;
+  if (!state_->offered_call) {
+    threads.release_loop();
+    return false;
+  }
+  if (!threads.reserve_follower()) {
+    delegate_offered_call();
+    return true;
+  }
+  const std::shared_ptr<BlockingCall> call = std::move(state_->offered_call);
+  if (!threads.run_call([&] { call->run_call(); })) {
+    post([call] { call->complete_call(); });
+    return false;
+  }
+  call->complete_call();
+  poll_events(/*may_block=*/false);
+  dispatch_events();
+  return true;
+}
+
+void EventLoop::offer_blocking_call(std::shared_ptr<BlockingCall> call) {
+  delegate_offered_call();
+  state_->offered_call = std::move(call);
+}
+
+void EventLoop::delegate_offered_call() {
+  if (const auto call = std::move(state_->offered_call)) call->delegate_call();
+}
+
+// Returns false if there is no event.
+bool EventLoop::poll_events(bool may_block) {
   int event_count = -1;
   // A wait is interrupted when the process continues after SIGSTOP.
   for (int timeout_ms = may_block ? -1 : 0; event_count < 0; timeout_ms = 0) {
@@ -133,8 +192,12 @@ void EventLoop::dispatch_events(bool may_block) {
                                kMaxEventsPerIteration, timeout_ms);
     QFS_CHECK(event_count >= 0 || errno == EINTR);
   }
+  state_->undispatched_events = std::span(state_->event_buffer).first(event_count);
+  return event_count > 0;
+}
+
+void EventLoop::dispatch_events() {
   std::span<epoll_event>& events = state_->undispatched_events;
-  events = std::span(state_->event_buffer).first(event_count);
   while (!events.empty()) {
     const epoll_event event = events.front();
     events = events.subspan(1);

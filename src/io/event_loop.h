@@ -38,6 +38,20 @@ class DescriptorWatch {
   Handler handler_;
 };
 
+// Blocking work for EventLoop::offer_blocking_call(), which calls either delegate_call(), or
+// run_call() and then complete_call().
+class BlockingCall {
+ public:
+  virtual ~BlockingCall() = default;
+
+  // Runs while the loop continues on another thread, so it must not touch the loop's state.
+  virtual void run_call() = 0;
+  // These run on the loop.
+  virtual void complete_call() = 0;
+  // Passes the work to another thread.
+  virtual void delegate_call() = 0;
+};
+
 // The real Runtime, on epoll. It must outlive everything that uses it. Only post() and stop() are
 // thread-safe.
 class EventLoop final : public Runtime {
@@ -45,11 +59,14 @@ class EventLoop final : public Runtime {
   EventLoop();
   ~EventLoop() override;
 
-  // Runs work on the calling thread until stop().
+  // Runs work until stop(), on the calling thread unless offer_blocking_call() is used.
   void run();
   void stop();
   // Runs `function` on the loop's thread.
   void post(std::function<void()> function);
+  // Runs `call` on the loop's thread if the loop is idle after this iteration, which saves two
+  // wakeups. Another thread then continues the loop when needed, and may keep it afterwards.
+  void offer_blocking_call(std::shared_ptr<BlockingCall> call);
 
   // Runs the loop on the calling thread until `task` finishes.
   template <typename T>
@@ -85,7 +102,12 @@ class EventLoop final : public Runtime {
   struct State;
 
   void request_wakeup(TimePoint due_time) override;
-  void dispatch_events(bool may_block);
+  void run_as_follower();
+  bool run_as_leader();
+  bool release_idle_loop();
+  void delegate_offered_call();
+  bool poll_events(bool may_block);
+  void dispatch_events();
   void arm_timer();
   void run_posted_functions();
   Task<void> stop_after(Task<void> task);

@@ -44,6 +44,32 @@ Result<void> create_directory_path(const fs::path& path, mode_t mode) {
   return sync_directory_path(path.parent_path());
 }
 
+// Runs `function` on the loop's thread or else on `pool`.
+struct DiskCall final : BlockingCall, std::enable_shared_from_this<DiskCall> {
+  DiskCall(EventLoop& owner_loop, asio::thread_pool& owner_pool, std::function<void()> work)
+      : loop(owner_loop), pool(owner_pool), function(std::move(work)) {}
+
+  void run_call() override {
+    if (const std::lock_guard lock(mutex); function) function();
+  }
+  void complete_call() override { finished.set(); }
+  void delegate_call() override {
+    // After a cancellation, `pool` may not exist.
+    if (!function) return;
+    asio::post(pool, [call = shared_from_this()] {
+      call->run_call();
+      call->loop.post([call] { call->complete_call(); });
+    });
+  }
+
+  EventLoop& loop;
+  asio::thread_pool& pool;
+  // Held while `function` runs, so that cancellation waits for it.
+  std::mutex mutex;
+  std::function<void()> function;
+  Event finished;
+};
+
 class LocalDisk final : public Disk {
  public:
   LocalDisk(EventLoop& loop, fs::path root, Descriptor lock)
@@ -102,30 +128,19 @@ class LocalDisk final : public Disk {
   }
 
  private:
-  struct Job {
-    // Held while `function` runs, so that cancellation waits for it.
-    std::mutex mutex;
-    std::function<void()> function;
-    Event finished;
-  };
-
   Task<void> run_on_worker(std::function<void()> function) override {
     return run_on_pool(worker_threads_, std::move(function));
   }
 
   Task<void> run_on_pool(asio::thread_pool& pool, std::function<void()> function) {
     if (get_injected_delay() > 0ns) co_await loop_.sleep_for(get_injected_delay());
-    const auto job = std::make_shared<Job>();
-    job->function = std::move(function);
-    const absl::Cleanup cancel_job = [&] {
-      const std::lock_guard lock(job->mutex);
-      job->function = nullptr;
+    const auto call = std::make_shared<DiskCall>(loop_, pool, std::move(function));
+    const absl::Cleanup cancel_call = [&] {
+      const std::lock_guard lock(call->mutex);
+      call->function = nullptr;
     };
-    asio::post(pool, [this, job] {
-      if (const std::lock_guard lock(job->mutex); job->function) job->function();
-      loop_.post([job] { job->finished.set(); });
-    });
-    co_await job->finished.wait();
+    loop_.offer_blocking_call(call);
+    co_await call->finished.wait();
   }
 
   EventLoop& loop_;
