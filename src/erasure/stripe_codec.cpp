@@ -25,12 +25,15 @@ uint32_t compute_cell_checksum(SegmentId segment_id, int shard_index, uint64_t c
 }  // namespace
 
 std::array<Buffer, kShardCount> encode_stripe(std::string_view data, SegmentId segment_id,
-                                              uint64_t fragment_offset) {
+                                              uint64_t fragment_offset, uint32_t padding_length) {
   QFS_CHECK(!data.empty() && data.size() <= kMaxStripeLength);
   const size_t shard_data_length = get_shard_data_length(data.size());
   const size_t shard_length = get_shard_length(data.size());
   std::array<Buffer, kShardCount> shards;
-  for (Buffer& shard : shards) shard = Buffer::allocate(shard_length);
+  for (Buffer& shard : shards) {
+    shard = Buffer::allocate(shard_length + padding_length);
+    std::memset(shard.get_mutable_data() + shard_length, 0, padding_length);
+  }
 
   // One row of cells at a time, so that checksums and parity read from the processor's cache.
   for (size_t row = 0; row * kCellLength < shard_length; ++row) {

@@ -14,9 +14,10 @@
 namespace quorumfs {
 
 // Returns the 14 shards of the stripe at `fragment_offset`. `data` holds 1 to kMaxStripeLength
-// bytes. Each shard is its own allocation, so a late one retains no other.
+// bytes. Each shard ends with `padding_length` zeros, which are a valid codeword. It is its own
+// allocation, so a late one retains no other.
 std::array<Buffer, kShardCount> encode_stripe(std::string_view data, SegmentId segment_id,
-                                              uint64_t fragment_offset);
+                                              uint64_t fragment_offset, uint32_t padding_length = 0);
 
 // The consecutive whole cells of one data shard that hold a part of a stripe's data.
 struct CellRun {

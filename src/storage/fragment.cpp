@@ -28,6 +28,7 @@ void Fragment::drop_blocks(Range blocks) {
   file_blocks_.remove(blocks);
   dropped_during_checkpoint_.add(blocks);
   queued_write_ = {};
+  last_intent = {};
   release_pending_bytes(RangeSet(blocks));
 }
 

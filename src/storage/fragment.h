@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "io/sync.h"
@@ -21,6 +22,12 @@ struct FragmentSnapshot {
 struct DirectWrite {
   RangeSet blocks;
   std::vector<DataPiece> pieces;
+};
+
+// A journal record that makes a restart look for `blocks` in the file.
+struct DirectWriteIntent {
+  Range blocks;
+  uint64_t sequence = 0;
 };
 
 // The state of one fragment on one disk. Each byte of get_ranges() is in the pending data, in one
@@ -75,6 +82,10 @@ class Fragment {
   bool is_dirty = false;
   bool is_direct_writer_running = false;
   bool is_file_being_removed = false;
+  DirectWriteIntent last_intent;
+  // The end of the file's blocks after the first direct write. Later pages can hold dropped blocks
+  // only if get_drop_count() is not 0.
+  std::optional<uint64_t> initial_file_end;
 
  private:
   struct JournalDependency {

@@ -86,6 +86,14 @@ Result<void> write_fragment_blocks(Disk& disk, FragmentKey key, const RangeSet& 
   return replace_error_code(disk.sync_directory(get_directory_path(key)), ErrorCode::kIoError);
 }
 
+Result<uint64_t> get_fragment_file_end(Disk& disk, FragmentKey key) {
+  Result<std::shared_ptr<File>> file = disk.open_file(get_file_path(key), {});
+  if (has_error(file, ErrorCode::kNotFound)) return 0;
+  QFS_RETURN_IF_ERROR(file);
+  QFS_ASSIGN_OR_RETURN(const uint64_t size, (*file)->get_size());
+  return (size + kPageLength - 1) / kPageLength * kBlockLength;
+}
+
 Result<void> sync_fragment_file(Disk& disk, FragmentKey key) {
   Result<std::shared_ptr<File>> file = disk.open_file(get_file_path(key), {});
   if (has_error(file, ErrorCode::kNotFound)) return {};

@@ -26,6 +26,9 @@ inline bool is_retryable_write_error(const Error& error) {
   return error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kUnavailable;
 }
 
+// Returns the end of the last block that the file has a page for, or 0 if there is no file.
+Result<uint64_t> get_fragment_file_end(Disk& disk, FragmentKey key);
+
 // Makes whatever an earlier process wrote to the file durable. Succeeds if there is no file.
 Result<void> sync_fragment_file(Disk& disk, FragmentKey key);
 

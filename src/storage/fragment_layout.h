@@ -22,6 +22,9 @@ struct FragmentKey {
 inline constexpr uint64_t kPageLength = kDirectIoAlignment;
 inline constexpr uint64_t kBlockLength = kPageLength - sizeof(uint32_t);
 
+// By default, a shard of this length or more bypasses the journal.
+inline constexpr uint64_t kLargeShardBytes = 64 << 10;
+
 constexpr uint64_t round_down_to_block(uint64_t offset) { return offset - offset % kBlockLength; }
 constexpr uint64_t round_up_to_block(uint64_t offset) {
   return round_down_to_block(offset + kBlockLength - 1);

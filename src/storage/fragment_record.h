@@ -13,7 +13,7 @@ struct FragmentRecordHeader {
   enum class Kind : uint8_t {
     // The bytes of the range follow.
     kData = 1,
-    // The blocks are being written to the file. Replay adds those whose checksums match.
+    // The blocks may be written to the file. Replay adds those whose checksums match.
     kDirectWrite = 2,
     // The blocks are corrupt or deleted.
     kDrop = 3,

@@ -92,6 +92,7 @@ class FragmentStore {
   void add_pending_bytes(const FragmentPointer& fragment, uint64_t offset, const Buffer& bytes);
   void store_new_bytes(const FragmentPointer& fragment, uint64_t offset, const Buffer& bytes);
   void journal_bytes(Fragment& fragment, uint64_t offset, std::string_view bytes);
+  uint64_t record_intent(Fragment& fragment, Range blocks);
   Task<void> run_direct_writer(FragmentPointer fragment);
 
   // fragment_store_checkpoint.cpp
@@ -132,6 +133,8 @@ class FragmentStore {
   // one.
   uint64_t checkpoint_start_bytes_ = 0;
   uint64_t checkpointed_bytes_ = 0;
+  // The last journal record that a checkpoint has released or may release.
+  uint64_t checkpoint_sequence_ = 0;
   bool is_checkpoint_requested_ = false;
   // Why the last checkpoint failed. Writes are refused with it until a retry succeeds.
   std::optional<Error> checkpoint_error_;

@@ -60,6 +60,7 @@ Task<Result<void>> FragmentStore::write_checkpoint() {
   QFS_CO_RETURN_IF_ERROR(check_health());
   is_checkpoint_requested_ = false;
   const uint64_t sequence = journal_->get_last_sequence();
+  checkpoint_sequence_ = sequence;
   if (dirty_fragments_.empty()) co_return co_await journal_->release_records(sequence);
 
   const TimePoint start_time = runtime_.get_time();

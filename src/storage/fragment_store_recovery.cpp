@@ -85,13 +85,20 @@ Result<void> FragmentStore::replay_record(const JournalRecord& record,
 Result<void> FragmentStore::replay_direct_write(const FragmentPointer& fragment, Range blocks,
                                                 std::set<FragmentKey>& synced_files) {
   if (fragment->get_file_blocks().contains(blocks)) return {};
+  QFS_ASSIGN_OR_RETURN(const uint64_t file_end, get_fragment_file_end(disk_, fragment->get_key()));
+  const RangeSet new_blocks = RangeSet(blocks)
+                                  .get_intersection({0, file_end})
+                                  .get_difference(fragment->get_file_blocks());
+  if (new_blocks.empty()) return {};
   if (synced_files.insert(fragment->get_key()).second) {
     QFS_RETURN_IF_ERROR(sync_fragment_file(disk_, fragment->get_key()));
   }
   RangeSet damaged_blocks;
   FragmentFileReader reader(disk_, fragment->get_key(), CacheMode::kBypassPageCache);
-  QFS_RETURN_IF_ERROR(reader.read_blocks(blocks, [](Range, const char*) {}, damaged_blocks));
-  const RangeSet intact_blocks = RangeSet(blocks).get_difference(damaged_blocks);
+  for (const Range& range : new_blocks) {
+    QFS_RETURN_IF_ERROR(reader.read_blocks(range, [](Range, const char*) {}, damaged_blocks));
+  }
+  const RangeSet intact_blocks = new_blocks.get_difference(damaged_blocks);
   if (intact_blocks.empty()) return {};
   space_.record_growth(intact_blocks.get_difference(fragment->get_ranges()).get_total_length(),
                        fragment->get_ranges().empty());

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxRangeCount = 1 << 16;
 // Bounds the directly written bytes that a restart has to verify.
 constexpr uint64_t kMaxBytesBetweenCheckpoints = 512 << 20;
+// An intent covers this many further bytes, so that most direct writes need no journal write.
+constexpr uint64_t kIntentLookaheadBytes = round_up_to_block(32 << 20);
 
 Result<void> check_range_count(const Fragment& fragment, Range range) {
   const RangeSet& ranges = fragment.get_ranges();
@@ -118,9 +120,10 @@ void FragmentStore::store_new_bytes(const FragmentPointer& fragment, uint64_t of
   const Range direct{std::max(range.begin, blocks.begin), std::min(range.end, blocks.end)};
   journal_bytes(*fragment, offset, bytes.get_view().substr(0, direct.begin - offset));
   journal_bytes(*fragment, direct.end, bytes.get_view().substr(direct.end - offset));
-  fragment->add_journal_dependency(
-      direct, append_record(RecordKind::kDirectWrite, fragment->get_key(), blocks),
-      journal_->get_durable_sequence());
+  if (record_intent(*fragment, blocks) > journal_->get_durable_sequence()) {
+    fragment->add_journal_dependency(direct, journal_->get_last_sequence(),
+                                     journal_->get_durable_sequence());
+  }
   fragment->queue_direct_write(blocks, direct);
   direct_write_bytes_ += blocks.get_length();
   direct_bytes_counter_.Increment(static_cast<double>(direct.get_length()));
@@ -144,6 +147,23 @@ void FragmentStore::journal_bytes(Fragment& fragment, uint64_t offset, std::stri
   }
 }
 
+// Returns the sequence number of an intent that covers `blocks`, and that no checkpoint releases
+// without storing them.
+uint64_t FragmentStore::record_intent(Fragment& fragment, Range blocks) {
+  DirectWriteIntent& intent = fragment.last_intent;
+  if (intent.sequence > checkpoint_sequence_ && intent.blocks.begin <= blocks.begin &&
+      blocks.end <= intent.blocks.end) {
+    return intent.sequence;
+  }
+  // A restart must not find dropped blocks that are still in the file.
+  if (fragment.get_drop_count() == 0 && fragment.initial_file_end &&
+      blocks.end >= *fragment.initial_file_end) {
+    blocks.end = std::min(blocks.end + kIntentLookaheadBytes, kWholeFragment.end);
+  }
+  intent = {blocks, append_record(RecordKind::kDirectWrite, fragment.get_key(), blocks)};
+  return intent.sequence;
+}
+
 // The shards that arrive during one write share the next write and its sync.
 Task<void> FragmentStore::run_direct_writer(FragmentPointer fragment) {
   const FragmentKey key = fragment->get_key();
@@ -151,8 +171,15 @@ Task<void> FragmentStore::run_direct_writer(FragmentPointer fragment) {
     const DirectWrite write = fragment->take_direct_write();
     const uint64_t drop_count = fragment->get_drop_count();
     const bool is_new_file = fragment->get_file_blocks().empty();
-    const Result<void> result = co_await disk_.run(
-        [&] { return write_fragment_blocks(disk_, key, write.blocks, write.pieces, is_new_file); });
+    std::optional<uint64_t> file_end = fragment->initial_file_end;
+    const Result<void> result = co_await disk_.run([&]() -> Result<void> {
+      QFS_RETURN_IF_ERROR(
+          write_fragment_blocks(disk_, key, write.blocks, write.pieces, is_new_file));
+      if (file_end) return {};
+      if (const Result<uint64_t> end = get_fragment_file_end(disk_, key)) file_end = *end;
+      return {};
+    });
+    fragment->initial_file_end = file_end;
     direct_write_bytes_ -= write.blocks.get_total_length();
     if (result && fragment->get_drop_count() == drop_count) {
       fragment->add_file_blocks(write.blocks);

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "common/time.h"
+#include "storage/fragment_layout.h"
 
 namespace quorumfs {
 
@@ -16,7 +17,7 @@ struct StorageOptions {
   Duration checkpoint_interval = 10s;
   // A shard of this length or more is written once, to its fragment file. 0 journals every shard.
   // See journal/storage-large-shards.md.
-  uint64_t min_direct_write_bytes = 64 << 10;
+  uint64_t min_direct_write_bytes = kLargeShardBytes;
   // Writes are refused with kOverloaded while this many bytes wait for the disk.
   uint64_t max_queued_bytes = 64 << 20;
   // Limits the bytes in fragments. 0 uses the whole file system.

@@ -24,6 +24,8 @@ struct DataPathOptions {
 
   // Stripes of one iteration of the event loop share one request per node, up to this size.
   uint64_t max_coalesced_shard_bytes = 128 << 10;
+  // Extends large shards to a block boundary, by at most 3%, which saves each node a journal write.
+  bool pad_large_shards = true;
   // Small reads of one segment in one iteration of the event loop share one request per node.
   bool use_coalesced_reads = true;
   // A segment is replaced once it holds this much data or has this age.
@@ -43,6 +45,7 @@ struct DataPathOptions {
     visit("use_write_admission", use_write_admission);
     visit("congestion_latency_ms", congestion_latency);
     visit("max_coalesced_shard_bytes", max_coalesced_shard_bytes);
+    visit("pad_large_shards", pad_large_shards);
     visit("use_coalesced_reads", use_coalesced_reads);
     visit("segment_bytes", segment_bytes);
     visit("segment_age_ms", segment_age);

@@ -1,6 +1,7 @@
 #include "client/data/shard_sender.h"
 
 #include "erasure/stripe_codec.h"
+#include "storage/fragment_layout.h"
 #include "storage/methods.h"
 
 namespace quorumfs {
@@ -13,11 +14,22 @@ constexpr Duration kOverloadBackoff = 20ms;
 constexpr uint64_t kRequestOverheadBytes = 2048;
 // One node may fill this fraction of the chase buffer.
 constexpr uint64_t kNodeShareDivisor = 4;
+// Padding adds at most this fraction to a shard.
+constexpr uint32_t kMaxPaddingDivisor = 32;
 // Lets the loop read responses that arrived while this process was not running.
 constexpr Duration kSlownessConfirmationDelay = 1ms;
 
 uint64_t get_late_shard_cost(const StripeTransfer& transfer) {
   return transfer.shard_length + kRequestOverheadBytes;
+}
+
+// A node writes a large shard that ends at a block boundary without a journal record.
+uint32_t get_padding_length(uint64_t fragment_offset, uint32_t shard_length) {
+  const uint64_t end = fragment_offset + shard_length;
+  const uint64_t length = round_up_to_block(end) - end;
+  const bool is_padded = shard_length >= kLargeShardBytes && end + length <= kMaxFragmentLength &&
+                         length <= shard_length / kMaxPaddingDivisor;
+  return is_padded ? length : 0;
 }
 
 Buffer concatenate_shards(const StripeTransfer& transfer, int shard_index) {
@@ -44,8 +56,11 @@ ShardSender::ShardSender(DataPathContext& context, NodeHealthTable& health,
 StripeCopy ShardSender::send_stripe(std::shared_ptr<OpenSegment> segment,
                                     const WriteClass& write_class, std::string_view data,
                                     WaitQueue& writer_queue) {
-  const uint32_t shard_length = get_shard_length(data.size());
   const uint64_t fragment_offset = segment->next_fragment_offset;
+  // Nobody waits for compaction, whose stripes are stored the longest.
+  const uint32_t padding_length = context_.options.pad_large_shards && !write_class.may_use_reserve
+      ? get_padding_length(fragment_offset, get_shard_length(data.size())) : 0;
+  const uint32_t shard_length = get_shard_length(data.size()) + padding_length;
   std::shared_ptr<StripeTransfer> transfer = segment->last_transfer.lock();
   if (!transfer || transfer->unsent_stripes.empty() || transfer->writer_queues.empty() ||
       transfer->shard_length + shard_length >
@@ -54,7 +69,7 @@ StripeCopy ShardSender::send_stripe(std::shared_ptr<OpenSegment> segment,
   }
   segment->next_fragment_offset += shard_length;
   transfer->shard_length += shard_length;
-  transfer->unsent_stripes.push_back(encode_stripe(data, segment->segment_id, fragment_offset));
+  transfer->unsent_stripes.push_back(encode_stripe(data, segment->segment_id, fragment_offset, padding_length));
   transfer->writer_queues.push_back(&writer_queue);
   transfer->start_time = context_.runtime.get_time();
   return {std::move(transfer), fragment_offset};

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/data_path/fake_cluster.h"
+#include "storage/fragment_layout.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -31,6 +32,23 @@ TEST(WriteTest, SmallLargeAndCompactedStripesHaveSeparateSegments) {
                       compacted.front().segment_id()}
                  .size()),
             3);
+}
+
+TEST(WriteTest, LargeShardIsPaddedToABlockBoundaryOnlyIfThatAddsLittle) {
+  const auto get_stored_length = [](size_t length, const DataPathOptions& options, WriteMode mode) {
+    FakeCluster cluster(14, options);
+    const Extents extents = get_value(cluster.write_data(cluster.generate_data(length), mode));
+    cluster.simulator.run_for(1s);
+    return cluster.get_fragment(extents[0].segment_id(), 0).durable_ranges.get_total_length();
+  };
+  EXPECT_EQ(get_stored_length(1 << 20, {}, WriteMode::kQuorum), 26 * kBlockLength);
+  EXPECT_EQ(get_stored_length(1 << 20, {}, WriteMode::kCompaction), get_shard_length(1 << 20));
+  EXPECT_EQ(get_stored_length(1 << 20, {.pad_large_shards = false}, WriteMode::kQuorum),
+            get_shard_length(1 << 20));
+  // A journaled shard that ends just before a boundary, and a large one that ends just after one.
+  for (const size_t length : {10 * (10 * kBlockLength - 100), 10 * 20 * kBlockLength}) {
+    EXPECT_EQ(get_stored_length(length, {}, WriteMode::kQuorum), get_shard_length(length));
+  }
 }
 
 TEST(WriteTest, ConcurrentStripesShareRequestsUpToTheLimit) {
@@ -160,7 +178,7 @@ TEST(WriteTest, PausedNodeGetsNoMoreThanItsShareOfTheChaseBuffer) {
   cluster.simulator.run_for(1s);
   // 10 shards of 105 KB exceed a quarter of the buffer; the first shard is from warm_up().
   EXPECT_EQ(cluster.get_fragment(segment_id, 0).durable_ranges.get_total_length(),
-            11 * get_shard_length(data.size()));
+            11 * round_up_to_block(get_shard_length(data.size())));
   const Extents extents = get_value(cluster.write_data(data));
   cluster.simulator.run_for(1s);
   EXPECT_EQ(cluster.count_durable_shards(extents.front()), 14);

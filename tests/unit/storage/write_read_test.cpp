@@ -84,6 +84,54 @@ TEST_F(WriteReadTest, LargeShardsBypassJournalExceptForTheirLastBlock) {
   EXPECT_TRUE(is_ok(read({0, 10 * kLength})));
 }
 
+TEST_F(WriteReadTest, AlignedLargeShardsNeedNoJournalWriteAndSurvivePowerLoss) {
+  constexpr uint64_t kLength = 26 * kBlockLength;
+  const auto read_journal = [&] { return get_value(get_disk().read_whole_file("storage/journal")); };
+  uint64_t end = 0;
+  const auto write_shards = [&](int shard_count) {
+    for (int i = 0; i < shard_count; ++i, end += kLength) get_value(write({end, end + kLength}));
+  };
+  // The second round needs a new intent, because the checkpoint has released the first.
+  for (int round = 0; round < 2; ++round) {
+    wait_for_checkpoint();
+    write_shards(2);
+    const std::string old_journal = read_journal();
+    write_shards(5);
+    EXPECT_TRUE(read_journal() == old_journal) << "round=" << round;
+  }
+  restart_after_power_loss();
+  EXPECT_EQ(get_durable_ranges(), RangeSet({0, end}));
+  EXPECT_TRUE(is_ok(read({0, end})));
+  EXPECT_EQ(get_status().used_bytes, end);
+}
+
+TEST_F(WriteReadTest, IntentDoesNotReviveDeletedBlocksThatRemainInTheFile) {
+  constexpr uint64_t kLength = 26 * kBlockLength;
+  for (const bool restarts_after_deletion : {false, true}) {
+    const FragmentKey key{kKey.segment_id, restarts_after_deletion};
+    get_value(write({0, 4 * kLength}, key));
+    get_value(write({4 * kLength, 5 * kLength}, key));
+    // A shard that arrives during the deletion keeps the file.
+    get_disk().set_injected_delay(100ms);
+    std::optional<Result<proto::Empty>> deletion_result;
+    TaskScope tasks(client_host);
+    tasks.spawn(detail::store_result(get_client().delete_fragment(key), deletion_result));
+    simulator.run_for(10ms);
+    get_value(write({0, kLength}, key));
+    run(tasks.join());
+    ASSERT_TRUE(is_ok(*deletion_result));
+    get_disk().set_injected_delay(0s);
+    if (restarts_after_deletion) {
+      wait_for_checkpoint();
+      restart_after_power_loss();
+    }
+    get_value(write({kLength, 2 * kLength}, key));
+    get_value(write({2 * kLength, 3 * kLength}, key));
+    restart_after_power_loss();
+    EXPECT_EQ(get_durable_ranges(key), RangeSet({0, 3 * kLength}));
+  }
+}
+
 TEST_F(WriteReadTest, ShardLargerThanJournalIsStoredWithoutDirectWrites) {
   options.min_direct_write_bytes = 0;
   ASSERT_TRUE(is_ok(start_node()));
