@@ -8,6 +8,7 @@ void Fragment::load_stored_ranges(RangeSet ranges) {
   QFS_CHECK(!is_loaded_);
   is_loaded_ = true;
   file_blocks_ = get_complete_blocks(ranges);
+  indexed_partial_blocks_ = get_partial_blocks(ranges);
   ranges_ = std::move(ranges);
 }
 
@@ -76,10 +77,11 @@ DirectWrite Fragment::take_direct_write() {
 
 FragmentSnapshot Fragment::start_checkpoint() {
   dropped_during_checkpoint_ = {};
-  return {key_, ranges_, file_blocks_, pending_data_.get_pieces(kWholeFragment)};
+  return {key_, ranges_, file_blocks_, indexed_partial_blocks_, pending_data_.get_pieces(kWholeFragment)};
 }
 
 void Fragment::finish_checkpoint(const FragmentSnapshot& snapshot) {
+  indexed_partial_blocks_ = get_partial_blocks(snapshot.ranges);
   file_blocks_.add(get_complete_blocks(snapshot.ranges).get_difference(dropped_during_checkpoint_));
   release_pending_bytes(
       get_piece_ranges(snapshot.pending_pieces).get_difference(dropped_during_checkpoint_));

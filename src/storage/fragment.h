@@ -15,6 +15,8 @@ struct FragmentSnapshot {
   FragmentKey key;
   RangeSet ranges;
   RangeSet file_blocks;
+  // The blocks that have a row in the index before this checkpoint.
+  RangeSet indexed_partial_blocks;
   std::vector<DataPiece> pending_pieces;
 };
 
@@ -99,6 +101,7 @@ class Fragment {
   bool is_loaded_ = false;
   RangeSet ranges_;
   RangeSet file_blocks_;
+  RangeSet indexed_partial_blocks_;
   PendingData pending_data_;
   std::vector<JournalDependency> journal_dependencies_;
   DirectWrite queued_write_;

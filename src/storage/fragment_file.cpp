@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <set>
 
 namespace quorumfs {
 namespace {
@@ -36,19 +35,6 @@ Result<void> replace_error_code(Result<void> result, ErrorCode code) {
   return result;
 }
 
-Result<std::shared_ptr<File>> open_for_writing(Disk& disk, FragmentKey key, bool is_new_file) {
-  Result<void> result;
-  if (is_new_file) result = disk.create_directory(get_directory_path(key));
-  Result<std::shared_ptr<File>> file = result.and_then(
-      [&] { return disk.open_file(get_file_path(key), {.create = true, .is_direct = true}); });
-  if (has_error(file, ErrorCode::kNotFound) && !is_new_file) {
-    return open_for_writing(disk, key, true);
-  }
-  // The process may only have run out of descriptors or memory.
-  if (!file && !has_error(file, ErrorCode::kNoSpace)) file.error().code = ErrorCode::kUnavailable;
-  return file;
-}
-
 void encode_pages(FragmentKey key, Range blocks, std::span<const DataPiece> pieces, char* page) {
   for (uint64_t offset = blocks.begin; offset < blocks.end; offset += kBlockLength) {
     copy_from_pieces(pieces, get_block_at(offset), page);
@@ -65,25 +51,47 @@ Result<void> create_storage_directories(Disk& disk) {
   return disk.create_directory(kFragmentsDirectory);
 }
 
-Result<void> write_fragment_blocks(Disk& disk, FragmentKey key, const RangeSet& blocks,
-                                   std::span<const DataPiece> pieces, bool is_new_file) {
+Result<std::shared_ptr<File>> FragmentFileWriter::open_file(FragmentKey key, bool is_new_file) {
+  Result<void> result;
+  if (is_new_file && changed_directories_.insert(get_directory_path(key)).second) {
+    result = disk_.create_directory(get_directory_path(key));
+  }
+  Result<std::shared_ptr<File>> file = result.and_then(
+      [&] { return disk_.open_file(get_file_path(key), {.create = true, .is_direct = true}); });
+  if (has_error(file, ErrorCode::kNotFound) && !is_new_file) return open_file(key, true);
+  // The process may only have run out of descriptors or memory.
+  if (!file && !has_error(file, ErrorCode::kNoSpace)) file.error().code = ErrorCode::kUnavailable;
+  return file;
+}
+
+Result<void> FragmentFileWriter::write_blocks(FragmentKey key, const RangeSet& blocks,
+                                              std::span<const DataPiece> pieces, bool is_new_file) {
   if (blocks.empty()) return {};
   QFS_CHECK(blocks.get_difference(get_piece_ranges(pieces)).empty());
-  QFS_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_for_writing(disk, key, is_new_file));
+  QFS_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_file(key, is_new_file));
+  files_.push_back(file);
   constexpr uint64_t kMaxLength = kMaxWritePageCount * kBlockLength;
-  Buffer pages =
-      Buffer::allocate_aligned(get_page_offset(std::min(blocks.get_total_length(), kMaxLength)));
+  const size_t buffer_size = get_page_offset(std::min(blocks.get_total_length(), kMaxLength));
+  if (pages_.size() < buffer_size) pages_ = Buffer::allocate_aligned(buffer_size);
   for (const Range& range : blocks) {
     for (uint64_t begin = range.begin; begin < range.end; begin += kMaxLength) {
       const Range part{begin, std::min(range.end, begin + kMaxLength)};
-      encode_pages(key, part, pieces, pages.get_mutable_data());
+      encode_pages(key, part, pieces, pages_.get_mutable_data());
       QFS_RETURN_IF_ERROR(
-          file->write(get_page_offset(begin), {pages.data(), get_page_offset(part.get_length())}));
+          file->write(get_page_offset(begin), {pages_.data(), get_page_offset(part.get_length())}));
     }
   }
-  QFS_RETURN_IF_ERROR(replace_error_code(file->sync(), ErrorCode::kIoError));
-  if (!is_new_file) return {};
-  return replace_error_code(disk.sync_directory(get_directory_path(key)), ErrorCode::kIoError);
+  return {};
+}
+
+Result<void> FragmentFileWriter::sync_files() {
+  for (const std::shared_ptr<File>& file : files_) {
+    QFS_RETURN_IF_ERROR(replace_error_code(file->sync(), ErrorCode::kIoError));
+  }
+  for (const std::string& directory : changed_directories_) {
+    QFS_RETURN_IF_ERROR(replace_error_code(disk_.sync_directory(directory), ErrorCode::kIoError));
+  }
+  return {};
 }
 
 Result<uint64_t> get_fragment_file_end(Disk& disk, FragmentKey key) {

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,10 +17,27 @@ namespace quorumfs {
 
 Result<void> create_storage_directories(Disk& disk);
 
-// Writes and syncs `blocks`, which the sorted `pieces` cover, bypassing the page cache.
-// `is_new_file` is true unless an earlier call has made the file's name durable.
-Result<void> write_fragment_blocks(Disk& disk, FragmentKey key, const RangeSet& blocks,
-                                   std::span<const DataPiece> pieces, bool is_new_file);
+// Writes blocks to any number of files, bypassing the page cache. Because all writes precede the
+// syncs, the files share one commit of the file system's journal.
+class FragmentFileWriter {
+ public:
+  explicit FragmentFileWriter(Disk& disk) : disk_(disk) {}
+
+  // Writes `blocks`, which the sorted `pieces` cover. The file stays open until destruction.
+  // `is_new_file` is true unless an earlier sync_files() has made the file's name durable.
+  Result<void> write_blocks(FragmentKey key, const RangeSet& blocks,
+                            std::span<const DataPiece> pieces, bool is_new_file);
+  // Makes all written blocks durable.
+  Result<void> sync_files();
+
+ private:
+  Result<std::shared_ptr<File>> open_file(FragmentKey key, bool is_new_file);
+
+  Disk& disk_;
+  std::vector<std::shared_ptr<File>> files_;
+  std::set<std::string> changed_directories_;
+  Buffer pages_;
+};
 
 // Any other error of a write is a failure of the disk.
 inline bool is_retryable_write_error(const Error& error) {

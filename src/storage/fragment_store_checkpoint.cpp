@@ -7,7 +7,8 @@
 namespace quorumfs {
 namespace {
 
-constexpr size_t kFragmentsPerWorkerCall = 16;
+// The files of one call are open together, and share a commit of the file system's journal.
+constexpr size_t kFragmentsPerWorkerCall = 128;
 // Applies after a failed checkpoint, and to measurements of a full disk.
 constexpr Duration kRetryInterval = 1s;
 
@@ -101,11 +102,12 @@ Task<Result<bool>> FragmentStore::store_snapshots(std::span<const FragmentPointe
   std::vector<RangeSet> damaged_blocks(snapshots.size());
   for (size_t first = 0; first < snapshots.size(); first += kFragmentsPerWorkerCall) {
     QFS_CO_RETURN_IF_ERROR(co_await disk_.run([&]() -> Result<void> {
+      FragmentFileWriter writer(disk_);
       for (size_t i = first; i < std::min(first + kFragmentsPerWorkerCall, snapshots.size()); ++i) {
         QFS_ASSIGN_OR_RETURN(damaged_blocks[i],
-                             store_fragment_snapshot(disk_, index_, snapshots[i], batch));
+                             store_fragment_snapshot(writer, index_, snapshots[i], batch));
       }
-      return {};
+      return writer.sync_files();
     }));
   }
   bool is_stored = true;

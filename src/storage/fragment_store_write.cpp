@@ -173,8 +173,9 @@ Task<void> FragmentStore::run_direct_writer(FragmentPointer fragment) {
     const bool is_new_file = fragment->get_file_blocks().empty();
     std::optional<uint64_t> file_end = fragment->initial_file_end;
     const Result<void> result = co_await disk_.run([&]() -> Result<void> {
-      QFS_RETURN_IF_ERROR(
-          write_fragment_blocks(disk_, key, write.blocks, write.pieces, is_new_file));
+      FragmentFileWriter writer(disk_);
+      QFS_RETURN_IF_ERROR(writer.write_blocks(key, write.blocks, write.pieces, is_new_file));
+      QFS_RETURN_IF_ERROR(writer.sync_files());
       if (file_end) return {};
       if (const Result<uint64_t> end = get_fragment_file_end(disk_, key)) file_end = *end;
       return {};

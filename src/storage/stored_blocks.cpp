@@ -37,11 +37,10 @@ Result<RangeSet> load_partial_blocks(const FragmentIndex& index, FragmentKey key
 
 }  // namespace
 
-Result<RangeSet> store_fragment_snapshot(Disk& disk, const FragmentIndex& index,
+Result<RangeSet> store_fragment_snapshot(FragmentFileWriter& writer, const FragmentIndex& index,
                                          const FragmentSnapshot& snapshot,
                                          FragmentIndex::Batch& batch) {
   const FragmentKey key = snapshot.key;
-  QFS_ASSIGN_OR_RETURN(const RangeSet previous_ranges, index.get_ranges(key));
   std::vector<DataPiece> pieces = snapshot.pending_pieces;
   const RangeSet pending_ranges = get_piece_ranges(pieces);
   const RangeSet changed_blocks = get_overlapping_blocks(pending_ranges);
@@ -52,7 +51,7 @@ Result<RangeSet> store_fragment_snapshot(Disk& disk, const FragmentIndex& index,
   if (!damaged_blocks.empty()) return damaged_blocks;
   sort_pieces(pieces);
 
-  QFS_RETURN_IF_ERROR(write_fragment_blocks(disk, key, get_complete_blocks(changed_ranges), pieces,
+  QFS_RETURN_IF_ERROR(writer.write_blocks(key, get_complete_blocks(changed_ranges), pieces,
                                             snapshot.file_blocks.empty()));
   for (const Range& block : list_blocks(get_partial_blocks(changed_ranges))) {
     const Range prefix{block.begin, changed_ranges.get_intersection(block).get_ranges().back().end};
@@ -60,8 +59,7 @@ Result<RangeSet> store_fragment_snapshot(Disk& disk, const FragmentIndex& index,
     copy_from_pieces(pieces, prefix, bytes.data());
     batch.put_partial_block(key, block.begin, std::move(bytes));
   }
-  for (const Range& block : list_blocks(get_partial_blocks(previous_ranges)
-                                            .get_difference(get_partial_blocks(snapshot.ranges)))) {
+  for (const Range& block : list_blocks(snapshot.indexed_partial_blocks.get_difference(get_partial_blocks(snapshot.ranges)))) {
     batch.erase_partial_block(key, block.begin);
   }
   batch.put_ranges(key, snapshot.ranges);

@@ -10,11 +10,11 @@
 
 namespace quorumfs {
 
-// Writes the blocks that the pending pieces of `snapshot` complete to the file, and adds the index
+// Writes the blocks that the pending pieces of `snapshot` complete with `writer`, and adds the index
 // changes to `batch`. If bytes that an earlier checkpoint stored in a partial block are damaged,
 // returns those blocks and changes nothing.
-// Errors: as for write_fragment_blocks().
-Result<RangeSet> store_fragment_snapshot(Disk& disk, const FragmentIndex& index,
+// Errors: as for FragmentFileWriter::write_blocks().
+Result<RangeSet> store_fragment_snapshot(FragmentFileWriter& writer, const FragmentIndex& index,
                                          const FragmentSnapshot& snapshot,
                                          FragmentIndex::Batch& batch);
 
