@@ -51,6 +51,7 @@ class ClusterCommand : public Command {
   virtual void add_command_options(CLI::App& app) = 0;
   virtual Access get_required_access() const { return Access::kClient; }
   virtual Task<Result<void>> run_on_cluster(ClusterConnection& cluster) = 0;
+  const std::string& get_config_path() const { return config_path_; }
 
  private:
   std::string config_path_;

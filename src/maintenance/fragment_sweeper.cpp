@@ -16,6 +16,9 @@ constexpr Duration kCallTimeout = 10s;
 constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kDeletionWaitTimeout = 1min;
 constexpr Duration kRetryDelay = 1s;
+// An unlink, and its discard, delay a disk's writes. A write quorum masks that on two nodes of a
+// segment, but not on all 14, so one partition's requests to different nodes are this far apart.
+constexpr Duration kDeletionSpacing = 50ms;
 constexpr uint32_t kPageLength = 256;
 constexpr size_t kConcurrentSweepCount = 16;
 }  // namespace
@@ -53,6 +56,8 @@ Task<Result<void>> FragmentSweeper::wait_for_deletions_on_full_nodes() {
   co_await run_concurrently(node_ids.size(), [&](size_t index) -> Task<void> {
     const NodeId node_id = node_ids[index];
     if (!co_await is_node_full(node_id)) co_return;
+    last_deletion_time_ = {};
+    space_needed_.notify_all();
     const auto has_finished = [&] { return !deletion_queues_.contains(node_id); };
     if (co_await deletions_finished_.wait_until(has_finished, deadline)) co_return;
     result = make_error(ErrorCode::kBusy,
@@ -140,6 +145,9 @@ Task<Result<std::vector<proto::FragmentId>>> FragmentSweeper::exclude_referenced
 Task<void> FragmentSweeper::drain_queue(NodeId node_id) {
   std::vector<proto::FragmentId>& queue = deletion_queues_[node_id];
   while (!queue.empty() && context_.is_node_up(node_id)) {
+    last_deletion_time_ =
+        std::max(last_deletion_time_ + kDeletionSpacing, context_.runtime.get_time());
+    co_await space_needed_.wait(last_deletion_time_);
     const auto sent_count = std::ssize(queue);
     if (co_await delete_fragments(node_id, queue)) {
       queue.erase(queue.begin(), queue.begin() + sent_count);

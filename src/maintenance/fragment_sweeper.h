@@ -48,6 +48,9 @@ class FragmentSweeper {
   const LeaderContext& context_;
   std::map<NodeId, std::vector<proto::FragmentId>> deletion_queues_;
   WaitQueue deletions_finished_;
+  // The start of the last scheduled request. `space_needed_` starts them all at once.
+  TimePoint last_deletion_time_;
+  WaitQueue space_needed_;
   std::set<NodeId> requested_nodes_;
   Semaphore adoption_mutex_{1};
   TaskScope tasks_;

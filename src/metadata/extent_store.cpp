@@ -87,12 +87,28 @@ void ExtentStore::scan_extents(ExtentLayer layer, Range range, uint64_t end_limi
               });
 }
 
-void ExtentStore::scan_references(SegmentId segment_id, uint32_t start_fragment_offset,
-                                  absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor,
-                                  absl::FunctionRef<bool(uint32_t)> gap_handler) const {
+void ExtentStore::scan_inode_extents(
+    InodeId first_id, InodeId last_id,
+    absl::FunctionRef<bool(ExtentLayer, const FileExtent&)> visitor,
+    absl::FunctionRef<bool(InodeId)> gap_handler) const {
   store_.scan_interruptibly(
-      keys::FixedKey(keys::kReferenceTag, segment_id, start_fragment_offset),
-      keys::FixedKey(keys::kReferenceTag, segment_id, UINT32_MAX),
+      make_extent_key({first_id, 0}, 0), make_extent_key({last_id, UINT32_MAX}, UINT64_MAX),
+      [&](std::string_view key, std::string_view value) {
+        keys::KeyParser parser(key);
+        return visitor({parser.read_integer<InodeId>(), parser.read_integer<uint32_t>()},
+                       decode_extent(key, value));
+      },
+      [&](std::string_view resume_key) {
+        return gap_handler(keys::KeyParser(resume_key).read_integer<InodeId>());
+      });
+}
+
+void ExtentStore::scan_references(ReferencePosition start, SegmentId last_segment_id,
+                                  absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor,
+                                  absl::FunctionRef<bool(ReferencePosition)> gap_handler) const {
+  store_.scan_interruptibly(
+      keys::FixedKey(keys::kReferenceTag, start.first, start.second),
+      keys::FixedKey(keys::kReferenceTag, last_segment_id, UINT32_MAX),
       [&](std::string_view key, std::string_view value) {
         keys::KeyParser parser(key);
         FileExtent extent;
@@ -105,7 +121,8 @@ void ExtentStore::scan_references(SegmentId segment_id, uint32_t start_fragment_
         return visitor(inode_id, extent);
       },
       [&](std::string_view resume_key) {
-        return gap_handler(decode_key_integer<uint32_t>(resume_key, 1 + sizeof(SegmentId)));
+        keys::KeyParser parser(resume_key);
+        return gap_handler({parser.read_integer<SegmentId>(), parser.read_integer<uint32_t>()});
       });
 }
 

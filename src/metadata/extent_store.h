@@ -14,6 +14,9 @@ struct ExtentLayer {
   uint32_t index = 0;
 };
 
+// A segment and a fragment offset.
+using ReferencePosition = std::pair<SegmentId, uint32_t>;
+
 // Stores every extent twice, by file and by segment, and notes which segments lose extents.
 class ExtentStore {
  public:
@@ -33,12 +36,17 @@ class ExtentStore {
   // None of them may end after `end_limit`; a tight limit avoids a scan over deleted keys.
   void scan_extents(ExtentLayer layer, Range range, uint64_t end_limit,
                     absl::FunctionRef<bool(const FileExtent&)> visitor) const;
-  // Visits the extents that refer to the segment, in the order of their fragment offsets. Within a
-  // long run of deleted ones it calls `gap_handler` with the offset that it has reached, and stops
-  // if that returns false.
-  void scan_references(SegmentId segment_id, uint32_t start_fragment_offset,
+  // Visits the live and dead extents of the inodes `first_id` to `last_id`, in order. Within a long
+  // run of deleted ones it calls `gap_handler` with the inode that it has reached, and stops if
+  // that returns false.
+  void scan_inode_extents(InodeId first_id, InodeId last_id,
+                          absl::FunctionRef<bool(ExtentLayer, const FileExtent&)> visitor,
+                          absl::FunctionRef<bool(InodeId)> gap_handler) const;
+  // Visits the extents that refer to the positions from `start` to the end of `last_segment_id`, in
+  // that order. `gap_handler` is as above.
+  void scan_references(ReferencePosition start, SegmentId last_segment_id,
                        absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor,
-                       absl::FunctionRef<bool(uint32_t)> gap_handler) const;
+                       absl::FunctionRef<bool(ReferencePosition)> gap_handler) const;
 
   void list_segment_hints(Epoch epoch_limit, uint32_t limit, proto::HintList& hints) const;
   // Does nothing if the hint has been renewed.

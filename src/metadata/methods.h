@@ -64,5 +64,7 @@ inline constexpr Method<proto::ListHintsRequest, proto::HintList> kListHints{424
                                                                              Access::kNode};
 inline constexpr Method<proto::HintList, proto::Empty> kClearHints{425, "clear_hints",
                                                                    Access::kNode};
+inline constexpr Method<proto::ReferencePosition, proto::ScanReferencesResponse> kScanReferences{
+    426, "scan_references", Access::kClient};
 
 }  // namespace quorumfs

@@ -132,20 +132,4 @@ Result<proto::ReadExtentsResponse> read_extents(const PartitionTables& tables,
   return response;
 }
 
-Result<proto::ScanInodesResponse> scan_inodes(const PartitionTables& tables,
-                                              const proto::ScanInodesRequest& request,
-                                              TimeSlice& time_slice) {
-  proto::ScanInodesResponse response;
-  const int page_length = get_page_length(request.limit(), kMaxPageLength);
-  tables.inodes.scan_inodes(request.start_inode_id(), time_slice,
-                            [&](const proto::InodeRecord& inode) {
-                              response.set_has_more(response.inodes_size() == page_length);
-                              if (!response.has_more())
-                                *response.add_inodes() = export_attributes(inode);
-                              return !response.has_more();
-                            });
-  if (time_slice.was_interrupted()) response.set_has_more(true);
-  return response;
-}
-
 }  // namespace quorumfs

@@ -14,12 +14,9 @@ Result<proto::ReadExtentsResponse> read_extents(const PartitionTables& tables,
                                                 const proto::ReadExtentsRequest& request,
                                                 const TimeSlice& time_slice = {});
 
-// If these two return an empty page with `has_more`, call them again with `time_slice` renewed.
+// If this returns an empty page with `has_more`, call it again with `time_slice` renewed.
 Result<proto::ReadDirectoryResponse> read_directory(const PartitionTables& tables,
                                                     const proto::ReadDirectoryRequest& request,
                                                     TimeSlice& time_slice);
-Result<proto::ScanInodesResponse> scan_inodes(const PartitionTables& tables,
-                                              const proto::ScanInodesRequest& request,
-                                              TimeSlice& time_slice);
 
 }  // namespace quorumfs

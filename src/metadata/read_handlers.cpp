@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/consistency_queries.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/methods.h"
 #include "metadata/partition_leader.h"
@@ -191,6 +192,7 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
   register_query(group_host, kReadExtents, &read_extents);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);
+  register_query(group_host, kScanReferences, &scan_reverse_index);
   register_query(group_host, kListHints, &list_hints);
   register_query(group_host, kGetPartitionStatistics,
                  [&context](const PartitionTables& tables, const proto::Empty&) {

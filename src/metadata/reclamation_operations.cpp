@@ -25,7 +25,7 @@ std::optional<uint32_t> collect_usage(const PartitionTables& tables, uint32_t st
     return !next_offset;
   };
   tables.extents.scan_references(
-      usage.segment_id(), start_offset,
+      {usage.segment_id(), start_offset}, usage.segment_id(),
       [&](InodeId inode_id, const FileExtent& extent) {
         if (!should_continue(extent.fragment_offset)) return false;
         --budget;
@@ -41,7 +41,7 @@ std::optional<uint32_t> collect_usage(const PartitionTables& tables, uint32_t st
         }
         return true;
       },
-      should_continue);
+      [&](ReferencePosition position) { return should_continue(position.second); });
   *usage.mutable_ranges() = ranges.to_proto();
   return next_offset;
 }

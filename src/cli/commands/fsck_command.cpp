@@ -1,5 +1,8 @@
+#include <thread>
+
 #include "cli/cluster_command.h"
 #include "cli/output.h"
+#include "io/cross_thread.h"
 #include "maintenance/operations/consistency_check.h"
 
 namespace quorumfs {
@@ -35,26 +38,59 @@ void print_text_report(const ConsistencyReport& report) {
 }
 
 class FsckCommand final : public ClusterCommand {
-  void add_command_options(CLI::App& app) override { add_json_flag(app, is_json_); }
+  void add_command_options(CLI::App& app) override {
+    add_json_flag(app, is_json_);
+    app.add_option("--jobs", job_count_, "Partitions to check at once, each on its own thread")
+        ->check(CLI::Range(1, 1024))
+        ->capture_default_str();
+  }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
-    TimePoint next_report_time = cluster.get_deadline(kProgressInterval);
-    const auto report_progress = [&](const ConsistencyReport& progress) {
-      if (cluster.loop.get_time() < next_report_time) return;
-      next_report_time = cluster.get_deadline(kProgressInterval);
-      fmt::print(stderr, "{} directories, {} files, {} extents...\n", progress.directory_count,
-                 progress.file_count, progress.extent_count);
+    TaskScope progress(cluster.loop);
+    progress.spawn(print_progress(cluster.loop));
+    Semaphore job_slots(job_count_);
+    const auto checker = [&](PartitionId partition_id,
+                             const CheckSuspects& suspects) -> Task<Result<PartitionFindings>> {
+      const auto permit = co_await job_slots.acquire();
+      co_return co_await check_on_thread(cluster.loop, partition_id, suspects);
     };
     QFS_CO_ASSIGN_OR_RETURN(const ConsistencyReport report,
                             co_await check_consistency(cluster.rpc_client, cluster.group_client,
-                                                       cluster.view, report_progress));
+                                                       cluster.view, checker));
     is_json_ ? print_json_report(report) : print_text_report(report);
     if (report.problems.empty()) co_return Result<void>();
     co_return make_error(ErrorCode::kCorruption, "fsck found {} problems; the first is {}",
                          report.problems.size(), report.problems.begin()->second.kind);
   }
 
+  Task<void> print_progress(EventLoop& loop) const {
+    while (true) {
+      co_await loop.sleep_for(kProgressInterval);
+      fmt::print(stderr, "{} inodes scanned...\n", scanned_inode_count_.load());
+    }
+  }
+
+  Task<Result<PartitionFindings>> check_on_thread(EventLoop& loop, PartitionId partition_id,
+                                                  const CheckSuspects& suspects) {
+    PartitionFindings findings;
+    const auto run_check = [&](ClusterConnection& cluster) -> Task<Result<void>> {
+      QFS_CO_ASSIGN_OR_RETURN(findings, co_await check_partition(cluster.group_client, partition_id,
+                                                                 suspects, scanned_inode_count_));
+      co_return Result<void>();
+    };
+    std::jthread thread;
+    const auto start_thread = [&](Completion<Result<void>> complete) {
+      thread = std::jthread([&, complete = std::move(complete)] {
+        complete(run_with_connection(get_config_path(), Access::kClient, run_check));
+      });
+    };
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_completion<Result<void>>(loop, start_thread));
+    co_return findings;
+  }
+
   bool is_json_ = false;
+  uint32_t job_count_ = 8;
+  std::atomic<uint64_t> scanned_inode_count_ = 0;
 };
 
 const CommandRegistration<FsckCommand> kRegistration{

@@ -3,49 +3,59 @@
 #include <map>
 #include <vector>
 
-#include "maintenance/fragment_prober.h"
+#include "common/range_set.h"
 #include "maintenance/operations/consistency_report.h"
 #include "proto/metadata.pb.h"
 #include "replication/group_client.h"
 
 namespace quorumfs {
 
-// Compares the files' extents with the reverse indexes, the segment tables and the shards. It
-// keeps one range set per referenced segment in memory.
+using SegmentRanges = std::map<SegmentId, RangeSet>;
+// For each referenced segment, the smallest fragment range that contains all references.
+using SegmentBounds = std::map<SegmentId, Range>;
+
+// Returns true if the stripe of `extent` overlaps `ranges`.
+bool has_overlap(const SegmentRanges& ranges, const proto::Extent& extent);
+
+// Does nothing if `ranges` is empty.
+void add_segment_problem(ConsistencyReport& report, const char* kind, SegmentId segment_id,
+                         const RangeSet& ranges, std::string_view detail);
+
+// Compares the extents of one partition's files with its reverse index. It keeps 16 bytes per
+// extent in memory.
 class ExtentCheck {
  public:
-  using SegmentRanges = std::map<SegmentId, RangeSet>;
+  ExtentCheck(GroupClient& group_client, PartitionId partition_id,
+              const SegmentRanges& suspect_ranges, ConsistencyReport& report)
+      : group_client_(group_client),
+        partition_id_(partition_id),
+        suspect_ranges_(suspect_ranges),
+        report_(report) {}
 
-  // Files that refer to `suspect_ranges`, the unreadable ranges of an earlier pass, are noted.
-  ExtentCheck(RpcClient& rpc_client, GroupClient& group_client, ClusterView& cluster_view,
-              SegmentRanges suspect_ranges, ConsistencyReport& report);
+  // Adds the extents of the page's inodes below `end_id`, and reads those that it omits.
+  Task<Result<void>> add_page(const proto::ScanInodesResponse& page, InodeId end_id);
+  // Call it after all pages were added. Leaks can be checked only if no dead extents awaited
+  // removal before the first page.
+  Task<Result<void>> compare_reverse_index(bool checks_leaks);
 
-  // Reads the extents of the regular files among `inodes`, which belong to one partition.
-  Task<Result<void>> add_files(
-      const google::protobuf::RepeatedPtrField<proto::InodeAttributes>& inodes);
-  // Call it after all files were added. The reverse indexes can be checked for leaks only if no
-  // dead extents awaited removal when the pass began.
-  Task<Result<void>> check_segments(bool checks_leaks);
-
-  const SegmentRanges& get_unreadable_ranges() const { return unreadable_ranges_; }
-  // Returns the bytes of each file that lie in `suspect_ranges` and are still unreadable.
-  std::map<InodeId, uint64_t> get_unreadable_files() const;
+  // Complete after compare_reverse_index().
+  const SegmentBounds& get_segment_bounds() const { return segment_bounds_; }
+  // Returns the extents that overlap `suspect_ranges`.
+  const std::vector<proto::FileExtent>& get_suspect_extents() const { return suspect_extents_; }
 
  private:
-  void add_extent(const proto::InodeAttributes& inode, const proto::Extent& extent);
-  Task<Result<void>> check_partition_segments(PartitionId owner, bool checks_leaks);
-  Task<void> check_shards(proto::SegmentLayout layout);
-  void add_segment_problem(const char* kind, SegmentId segment_id, const RangeSet& ranges,
-                           std::string_view detail);
+  Task<Result<void>> read_file_extents(InodeId inode_id);
+  void add_extent(InodeId inode_id, const proto::Extent& extent);
+  void compare_segment(SegmentId segment_id, const RangeSet& indexed_ranges, bool checks_leaks);
 
   GroupClient& group_client_;
-  ClusterView& cluster_view_;
-  FragmentProber prober_;
-  SegmentRanges suspect_ranges_;
+  PartitionId partition_id_;
+  const SegmentRanges& suspect_ranges_;
   ConsistencyReport& report_;
-  // Segments are removed from it as they are found in a segment table.
-  SegmentRanges referenced_ranges_;
-  SegmentRanges unreadable_ranges_;
+  // Unsorted, because an insertion into the middle of a RangeSet takes linear time. A segment is
+  // removed when it is compared.
+  std::map<SegmentId, std::vector<Range>> stripe_ranges_;
+  SegmentBounds segment_bounds_;
   std::vector<proto::FileExtent> suspect_extents_;
 };
 

@@ -1,53 +1,43 @@
 #include "maintenance/operations/namespace_check.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
-
-#include "maintenance/partition_calls.h"
-#include "metadata/methods.h"
 
 namespace quorumfs {
 
-Task<Result<void>> NamespaceCheck::add_inode(const proto::InodeAttributes& inode) {
-  const InodeId inode_id = inode.inode_id();
-  InodeState& state = inodes_[inode_id];
-  state.has_inode = true;
-  state.file_type = inode.mode() & S_IFMT;
-  state.link_count = inode.link_count();
-  state.recorded_parent_id = inode.parent_id();
-  state.ctime_ns = inode.ctime_ns();
-  forget_if_consistent(inode_id);
-  if (!S_ISDIR(inode.mode())) co_return Result<void>();
+void NamespaceCheck::add_inode(const proto::InodeAttributes& inode) {
+  inodes_[inode.inode_id()].inode =
+      InodeFields{inode.mode() & S_IFMT, inode.link_count(), inode.parent_id(), inode.ctime_ns()};
+}
 
-  proto::ReadDirectoryRequest request;
-  request.set_directory_id(inode_id);
-  while (true) {
-    const auto page = co_await query_partition(group_client_, get_inode_partition(inode_id),
-                                               kReadDirectory, request);
-    // The directory was removed after the scan of its inode.
-    if (has_error(page, ErrorCode::kNotFound)) break;
-    if (!page) co_return Failure(page.error());
-    for (const proto::DirectoryEntry& entry : page->entries()) {
-      InodeState& child = inodes_[entry.inode_id()];
-      ++child.entry_count;
-      child.entry_file_type = entry.file_type();
-      child.directory_id = inode_id;
-      child.name = entry.name();
-      forget_if_consistent(entry.inode_id());
+void NamespaceCheck::add_entry(InodeId directory_id, const proto::DirectoryEntry& entry) {
+  InodeState& state = inodes_[entry.inode_id()];
+  ++state.entry_count;
+  state.last_entry = {entry.file_type(), directory_id, entry.name()};
+}
+
+void NamespaceCheck::merge(NamespaceCheck other, const std::set<InodeId>& kept_inodes) {
+  for (auto& [inode_id, other_state] : other.inodes_) {
+    InodeState& state = inodes_[inode_id];
+    if (other_state.inode) state.inode = other_state.inode;
+    if (other_state.entry_count > 0) state.last_entry = std::move(other_state.last_entry);
+    state.entry_count += other_state.entry_count;
+    if (state.inode && !S_ISDIR(state.inode->file_type) && is_consistent(inode_id, state) &&
+        !kept_inodes.contains(inode_id)) {
+      inodes_.erase(inode_id);
     }
-    if (!page->has_more() || page->entries().empty()) break;
-    request.set_start_after_name(page->entries().rbegin()->name());
   }
-  co_return Result<void>();
 }
 
 void NamespaceCheck::report_problems(ConsistencyReport& report) const {
   for (const auto& [inode_id, state] : inodes_) {
+    const InodeFields inode = state.inode.value_or(InodeFields());
     const auto add_problem = [&](const char* kind, const std::string& detail) {
-      report.add_problem(kind, fmt::format("{} {}", inode_id, state.ctime_ns),
+      report.add_problem(kind, fmt::format("{} {}", inode_id, inode.ctime_ns),
                          fmt::format("{} (inode {}): {}", get_path(inode_id), inode_id, detail));
     };
-    if (!state.has_inode) {
+    if (!state.inode) {
       add_problem("dangling_entry",
                   "the entry names an inode that does not exist, or one with fewer links");
     } else if (!is_consistent(inode_id, state)) {
@@ -55,9 +45,10 @@ void NamespaceCheck::report_problems(ConsistencyReport& report) const {
           state.entry_count == 0 ? "orphan_inode" : "entry_mismatch",
           fmt::format("the inode has type {:#o}, link_count={} and parent_id={}; {} entries name "
                       "it, the last with type {:#o} in directory {}",
-                      state.file_type, state.link_count, state.recorded_parent_id,
-                      state.entry_count, state.entry_file_type, state.directory_id));
-    } else if (S_ISDIR(state.file_type) && is_below_cycle(inode_id)) {
+                      inode.file_type, inode.link_count, inode.recorded_parent_id,
+                      state.entry_count, state.last_entry.file_type,
+                      state.last_entry.directory_id));
+    } else if (S_ISDIR(inode.file_type) && is_below_cycle(inode_id)) {
       add_problem("unreachable_directory", "no path leads from the root to the directory");
     }
   }
@@ -72,34 +63,26 @@ std::string NamespaceCheck::get_path(InodeId inode_id) const {
         !visited.insert(inode_id).second) {
       return "<unreachable>" + path;
     }
-    path.insert(0, "/" + absl::CHexEscape(entry->second.name));
-    inode_id = entry->second.directory_id;
+    path.insert(0, "/" + absl::CHexEscape(entry->second.last_entry.name));
+    inode_id = entry->second.last_entry.directory_id;
   }
   return path.empty() ? "/" : path;
 }
 
 bool NamespaceCheck::is_consistent(InodeId inode_id, const InodeState& state) {
-  if (!state.has_inode || (state.entry_count > 0 && state.entry_file_type != state.file_type)) {
-    return false;
-  }
-  if (!S_ISDIR(state.file_type)) return state.entry_count == state.link_count;
+  if (!state.inode) return false;
+  const InodeFields& inode = *state.inode;
+  if (state.entry_count > 0 && state.last_entry.file_type != inode.file_type) return false;
+  if (!S_ISDIR(inode.file_type)) return state.entry_count == inode.link_count;
   if (inode_id == kRootInodeId) return state.entry_count == 0;
-  return state.entry_count == 1 && state.directory_id == state.recorded_parent_id;
-}
-
-void NamespaceCheck::forget_if_consistent(InodeId inode_id) {
-  const InodeState& state = inodes_.at(inode_id);
-  if (!S_ISDIR(state.file_type) && is_consistent(inode_id, state) &&
-      !named_inodes_.contains(inode_id)) {
-    inodes_.erase(inode_id);
-  }
+  return state.entry_count == 1 && state.last_entry.directory_id == inode.recorded_parent_id;
 }
 
 // Any other break in the chain is reported for the directory where it is.
 bool NamespaceCheck::is_below_cycle(InodeId directory_id) const {
   std::set<InodeId> visited;
   for (auto entry = inodes_.find(directory_id); entry != inodes_.end();
-       entry = inodes_.find(entry->second.directory_id)) {
+       entry = inodes_.find(entry->second.last_entry.directory_id)) {
     if (!visited.insert(entry->first).second) return true;
   }
   return false;

@@ -48,6 +48,23 @@ class ConsistencyCheckTest : public MaintenanceFixture {
   PartitionId get_partition_id() { return get_inode_partition(get_inode_id()); }
 };
 
+TEST_F(ConsistencyCheckTest, EveryFileAndExtentIsCountedOnce) {
+  append_to_file("log", 100, 70);
+  // More inodes than one range of the scan has.
+  constexpr int kEmptyFileCount = 2500;
+  const InodeId directory_id = files_.at("log").directory_id;
+  run_as_writer(run_with_concurrency(kEmptyFileCount, 32, [&](size_t index) -> Task<void> {
+    EXPECT_TRUE(is_ok(co_await writer_->create_file(directory_id, std::to_string(index),
+                                                    CreateMode::kExclusive)));
+  }));
+  const ConsistencyReport report = check_consistency();
+  EXPECT_THAT(report.problems, IsEmpty());
+  EXPECT_EQ(report.directory_count, 3);
+  EXPECT_EQ(report.file_count, kEmptyFileCount + 2);
+  EXPECT_EQ(report.extent_count, 71);
+  EXPECT_EQ(report.extent_bytes, 12'000);
+}
+
 TEST_F(ConsistencyCheckTest, InodeWithoutAnEntryIsFound) {
   erase_records(get_partition_id(), encode_key(keys::kEntryTag, files_.at("file").directory_id));
   EXPECT_THAT(find_problem_kinds(), ElementsAre("orphan_inode"));

@@ -58,14 +58,14 @@ struct ModelledFile {
   std::set<ByteMap::value_type> read_reverse_index() const {
     std::set<ByteMap::value_type> referenced_bytes;
     tables.extents.scan_references(
-        kTestSegmentId, 0,
+        {kTestSegmentId, 0}, kTestSegmentId,
         [&](InodeId, const FileExtent& extent) {
           ByteMap bytes;
           add_bytes(bytes, extent);
           referenced_bytes.insert(bytes.begin(), bytes.end());
           return true;
         },
-        [](uint32_t) { return true; });
+        [](ReferencePosition) { return true; });
     return referenced_bytes;
   }
 

@@ -1,3 +1,4 @@
+#include "metadata/consistency_queries.h"
 #include "test_partition.h"
 
 namespace quorumfs {

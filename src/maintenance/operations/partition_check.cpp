@@ -1,0 +1,144 @@
+#include "maintenance/operations/partition_check.h"
+
+#include <absl/container/btree_map.h>
+#include <sys/stat.h>
+
+#include "maintenance/partition_calls.h"
+#include "metadata/methods.h"
+
+namespace quorumfs {
+
+namespace {
+
+// Any replica answers a scan, so concurrent requests use several nodes.
+constexpr size_t kInodeRangeCount = 64;
+constexpr size_t kConcurrentRangeCount = 6;
+constexpr size_t kConcurrentDirectoryCount = 16;
+
+class PartitionCheck {
+ public:
+  PartitionCheck(GroupClient& group_client, PartitionId partition_id, const CheckSuspects& suspects,
+                 std::atomic<uint64_t>& scanned_inode_count)
+      : group_client_(group_client),
+        partition_id_(partition_id),
+        suspects_(suspects),
+        scanned_inode_count_(scanned_inode_count),
+        extents_(group_client, partition_id, suspects.unreadable_ranges, findings_.report) {}
+
+  Task<Result<PartitionFindings>> run() {
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::PartitionStatistics statistics,
+        co_await query_partition(group_client_, partition_id_, kGetPartitionStatistics));
+    QFS_CO_RETURN_IF_ERROR(co_await scan_all_inodes());
+    std::vector<Task<Result<void>>> tasks;
+    tasks.push_back(extents_.compare_reverse_index(statistics.garbage_range_count() == 0));
+    tasks.push_back(run_until_error(directory_ids_.size(), kConcurrentDirectoryCount,
+                                    [&](size_t i) { return read_entries(directory_ids_[i]); }));
+    for (const Result<void>& result : co_await run_all(std::move(tasks))) {
+      QFS_CO_RETURN_IF_ERROR(result);
+    }
+    for (const auto& [inode_id, file] : unnamed_files_) {
+      proto::InodeAttributes inode;
+      inode.set_inode_id(inode_id);
+      inode.set_mode(S_IFREG);
+      inode.set_link_count(1);
+      inode.set_ctime_ns(file.ctime_ns);
+      findings_.names.add_inode(inode);
+    }
+    findings_.segment_bounds = extents_.get_segment_bounds();
+    findings_.suspect_extents = extents_.get_suspect_extents();
+    co_return std::move(findings_);
+  }
+
+ private:
+  struct UnnamedFile {
+    int64_t ctime_ns = 0;
+  };
+
+  Task<Result<proto::ScanInodesResponse>> read_inode_page(InodeId start_id, uint32_t limit) {
+    proto::ScanInodesRequest request;
+    request.set_start_inode_id(start_id);
+    request.set_limit(limit);
+    return query_partition(group_client_, partition_id_, kScanInodes, request);
+  }
+
+  Task<Result<void>> scan_all_inodes() {
+    QFS_CO_ASSIGN_OR_RETURN(const proto::ScanInodesResponse first_page,
+                            co_await read_inode_page(0, 1));
+    const InodeId id_limit = first_page.inode_id_limit();
+    const InodeId range_length =
+        std::max(id_limit / kInodeRangeCount + 1, make_inode_id(0, kMaxPageLength));
+    co_return co_await run_until_error(
+        id_limit / range_length + 1, kConcurrentRangeCount, [&](size_t index) {
+          return scan_inodes(index * range_length, (index + 1) * range_length);
+        });
+  }
+
+  Task<Result<void>> scan_inodes(InodeId start_id, InodeId end_id) {
+    while (true) {
+      QFS_CO_ASSIGN_OR_RETURN(const proto::ScanInodesResponse page,
+                              co_await read_inode_page(start_id, kMaxPageLength));
+      const auto end =
+          std::ranges::lower_bound(page.inodes(), end_id, {}, &proto::InodeAttributes::inode_id);
+      for (auto inode = page.inodes().begin(); inode != end; ++inode) add_inode(*inode);
+      scanned_inode_count_ += end - page.inodes().begin();
+      QFS_CO_RETURN_IF_ERROR(co_await extents_.add_page(page, end_id));
+      if (!page.has_more() || page.inodes().empty() || end != page.inodes().end()) break;
+      start_id = page.inodes().rbegin()->inode_id() + 1;
+    }
+    co_return Result<void>();
+  }
+
+  void add_inode(const proto::InodeAttributes& inode) {
+    ++(S_ISDIR(inode.mode()) ? findings_.report.directory_count : findings_.report.file_count);
+    if (S_ISDIR(inode.mode())) directory_ids_.push_back(inode.inode_id());
+    if (S_ISREG(inode.mode()) && inode.link_count() == 1 &&
+        !suspects_.inode_ids.contains(inode.inode_id())) {
+      unnamed_files_.try_emplace(inode.inode_id(), UnnamedFile{inode.ctime_ns()});
+    } else {
+      findings_.names.add_inode(inode);
+    }
+  }
+
+  Task<Result<void>> read_entries(InodeId directory_id) {
+    proto::ReadDirectoryRequest request;
+    request.set_directory_id(directory_id);
+    while (true) {
+      const auto page =
+          co_await query_partition(group_client_, partition_id_, kReadDirectory, request);
+      // The directory was removed after the scan of its inode.
+      if (has_error(page, ErrorCode::kNotFound)) break;
+      if (!page) co_return Failure(page.error());
+      for (const proto::DirectoryEntry& entry : page->entries()) {
+        if (entry.file_type() != S_IFREG || unnamed_files_.erase(entry.inode_id()) == 0) {
+          findings_.names.add_entry(directory_id, entry);
+        }
+      }
+      if (!page->has_more() || page->entries().empty()) break;
+      request.set_start_after_name(page->entries().rbegin()->name());
+    }
+    co_return Result<void>();
+  }
+
+  GroupClient& group_client_;
+  PartitionId partition_id_;
+  const CheckSuspects& suspects_;
+  std::atomic<uint64_t>& scanned_inode_count_;
+  PartitionFindings findings_;
+  ExtentCheck extents_;
+  std::vector<InodeId> directory_ids_;
+  // Regular files with one link whose entry has not been seen. Nearly all are matched here, in a
+  // fraction of the memory that NamespaceCheck needs.
+  absl::btree_map<InodeId, UnnamedFile> unnamed_files_;
+};
+
+}  // namespace
+
+Task<Result<PartitionFindings>> check_partition(GroupClient& group_client, PartitionId partition_id,
+                                                const CheckSuspects& suspects,
+                                                std::atomic<uint64_t>& scanned_inode_count) {
+  co_return co_await PartitionCheck(group_client, partition_id, suspects, scanned_inode_count)
+      .run();
+}
+
+}  // namespace quorumfs
