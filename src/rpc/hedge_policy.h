@@ -7,9 +7,13 @@
 namespace quorumfs {
 
 // Decides when a late request is duplicated, and limits the share of duplicates with a token
-// bucket. The margin adapts so that about 2% of requests get a hedge that does not win.
+// bucket. By default the margin adapts so that about 2% of requests get a hedge that does not win.
 class HedgePolicy {
  public:
+  HedgePolicy() = default;
+  // A hedge that does not win raises the margin by `margin_growth_percent`.
+  explicit HedgePolicy(int margin_growth_percent) : margin_growth_percent_(margin_growth_percent) {}
+
   // `peer_latency` is what the same work takes on nodes that are not slow.
   Duration get_delay(Duration peer_latency) const { return 2 * peer_latency + margin_; }
 
@@ -24,7 +28,9 @@ class HedgePolicy {
     margin_ = std::max(margin_ - margin_ / 200, kMinMargin);
   }
 
-  void record_useless_hedge() { margin_ = std::min(margin_ + margin_ / 4, kMaxMargin); }
+  void record_useless_hedge() {
+    margin_ = std::min(margin_ + margin_ * margin_growth_percent_ / 100, kMaxMargin);
+  }
 
  private:
   static constexpr double kTokensPerRequest = 0.1;
@@ -32,6 +38,7 @@ class HedgePolicy {
   static constexpr Duration kMinMargin = 200us;
   static constexpr Duration kMaxMargin = 100ms;
 
+  int margin_growth_percent_ = 25;
   double tokens_ = kMaxTokens;
   Duration margin_ = 2ms;
 };

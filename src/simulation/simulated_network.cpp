@@ -41,7 +41,8 @@ class SimulatedStream final : public Stream {
   void send(std::span<const Buffer> buffers) override {
     host_.count_send();
     if (peer_ == nullptr) return;
-    const TimePoint arrival_time = host_.get_time() + draw_latency(host_);
+    const TimePoint arrival_time =
+        host_.get_time() + draw_latency(host_) + remote_host_.enqueue_transmission();
     for (const Buffer& buffer : buffers) peer_->add_input({arrival_time, buffer});
   }
 
@@ -140,7 +141,8 @@ Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(std::string addr
   Simulator& simulator = host_.get_simulator();
   SimulatedHost* remote_host = simulator.find_host(address.substr(0, colon_index));
   if (remote_host == nullptr) co_return make_error(ErrorCode::kNotSent, "host not found");
-  co_await host_.sleep_for(draw_latency(host_) + draw_latency(*remote_host));
+  co_await host_.sleep_for(draw_latency(host_) + draw_latency(*remote_host) +
+                           remote_host->enqueue_transmission());
   while (simulator.is_link_blocked(host_.get_name(), remote_host->get_name()) ||
          simulator.is_link_blocked(remote_host->get_name(), host_.get_name())) {
     co_await host_.sleep_for(1s);

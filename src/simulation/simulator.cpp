@@ -31,6 +31,11 @@ void SimulatedHost::set_paused(bool is_paused) {
   request_wakeup(TimePoint::min());
 }
 
+Duration SimulatedHost::enqueue_transmission() {
+  receive_queue_end_time_ = std::max(receive_queue_end_time_, get_time()) + receive_duration_;
+  return receive_queue_end_time_ - get_time();
+}
+
 TimePoint SimulatedHost::get_time() const { return simulator_.get_time(); }
 
 int64_t SimulatedHost::get_wall_time_ns() const {

@@ -36,6 +36,10 @@ class SimulatedHost final : public Runtime {
   // Adds `delay` to everything that this host sends.
   void set_network_delay(Duration delay) { network_delay_ = delay; }
   Duration get_network_delay() const { return network_delay_; }
+  // Each transmission to this host takes `duration` in one queue, which limits their rate.
+  void set_receive_duration(Duration duration) { receive_duration_ = duration; }
+  // Adds a transmission that is sent now to that queue, and returns its time there.
+  Duration enqueue_transmission();
 
   // Counts the calls of Stream::send(), each of which would be a system call.
   void count_send() { ++send_count_; }
@@ -55,6 +59,8 @@ class SimulatedHost final : public Runtime {
   TimePoint next_wakeup_time_ = kNoDeadline;
   Duration wall_clock_offset_{0};
   Duration network_delay_{0};
+  Duration receive_duration_{0};
+  TimePoint receive_queue_end_time_;
   std::unique_ptr<SimulatedNetwork> network_;
   std::map<int, std::unique_ptr<SimulatedDisk>> disks_;
 };

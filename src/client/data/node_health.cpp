@@ -10,6 +10,13 @@ namespace {
 
 constexpr Duration kMinSlowThreshold = 30ms;
 constexpr int kSlowLatencyFactor = 5;
+constexpr int kTypicalLatencyFactor = 15;
+// Slowness that ends within kTransientPeriod was only a queue, and adds a margin to the threshold.
+constexpr Duration kTransientPeriod = 1s;
+constexpr Duration kSlowMarginStep = 20ms;
+constexpr Duration kMaxSlowMargin = 300ms;
+// A margin lasts for this multiple of itself.
+constexpr int kSlowMarginLifetimeFactor = 100;
 // At most one node in this many is excluded as slow, but always up to kParityShardCount.
 constexpr size_t kSlowShareDivisor = 4;
 // Below the time after which RpcClient closes an idle connection.
@@ -45,8 +52,11 @@ NodeHealth& NodeHealthTable::get_node(NodeId node_id) {
   return node;
 }
 
-Duration NodeHealthTable::get_slow_threshold(Duration peer_latency) {
-  return std::max(kMinSlowThreshold, kSlowLatencyFactor * peer_latency);
+Duration NodeHealthTable::get_slow_threshold(Duration peer_latency) const {
+  const Duration margin = std::max(margin_end_time_ - context_.runtime.get_time(), Duration(0)) /
+                          kSlowMarginLifetimeFactor;
+  return margin + std::max({kMinSlowThreshold, kSlowLatencyFactor * peer_latency,
+                            kTypicalLatencyFactor * typical_latency_});
 }
 
 bool NodeHealthTable::has_open_connection(const NodeHealth& node, Lane lane) const {
@@ -87,7 +97,8 @@ void NodeHealthTable::record_slowness(NodeHealth& node) {
 }
 
 void NodeHealthTable::record_peer_latency(Duration latency) {
-  typical_latency_ += (latency - typical_latency_) / 8;
+  // The limit keeps one pause of this process from hiding slow nodes.
+  typical_latency_ += (std::min(latency, get_slow_threshold(0s)) - typical_latency_) / 8;
 }
 
 void NodeHealthTable::start_probing(NodeHealth& node, Lane lane) {
@@ -123,6 +134,13 @@ void NodeHealthTable::set_condition(NodeHealth& node, NodeCondition condition) {
   if (condition != NodeCondition::kHealthy) start_probing(node);
 }
 
+void NodeHealthTable::raise_slow_margin() {
+  const TimePoint now = context_.runtime.get_time();
+  margin_end_time_ =
+      std::min(std::max(margin_end_time_, now) + kSlowMarginLifetimeFactor * kSlowMarginStep,
+               now + kSlowMarginLifetimeFactor * kMaxSlowMargin);
+}
+
 void NodeHealthTable::copy_map_record(NodeHealth& node) {
   const proto::NodeRecord* record = context_.cluster_view.find_node(node.peer.node_id);
   node.peer.address = record != nullptr ? record->address() : "";
@@ -141,6 +159,7 @@ Task<void> NodeHealthTable::probe_until_healthy(NodeHealth& node, Lane lane) {
   Runtime& runtime = context_.runtime;
   Duration interval = kMinProbeInterval;
   int timely_count = 0;
+  const TimePoint start_time = runtime.get_time();
   while (runtime.get_time() < node.last_use_time + kProbingPeriod) {
     timely_count = co_await probe_node(node, lane) ? timely_count + 1 : 0;
     if (node.condition == NodeCondition::kHealthy) break;
@@ -148,6 +167,10 @@ Task<void> NodeHealthTable::probe_until_healthy(NodeHealth& node, Lane lane) {
     if (timely_count > 0) interval = kMinProbeInterval;
     co_await probe_requested_.wait(runtime.get_time() + runtime.add_jitter(interval));
     interval = std::min(2 * interval, kMaxProbeInterval);
+  }
+  if (node.condition == NodeCondition::kSlow &&
+      runtime.get_time() < start_time + kTransientPeriod) {
+    raise_slow_margin();
   }
   set_condition(node, NodeCondition::kHealthy);
   node.is_being_probed = false;

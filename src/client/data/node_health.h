@@ -42,8 +42,9 @@ class NodeHealthTable {
   // The reference is valid for the table's lifetime.
   NodeHealth& get_node(NodeId node_id);
 
-  // Returns the latency above which a node is slow, if its peers answered in `peer_latency`.
-  static Duration get_slow_threshold(Duration peer_latency);
+  // Returns the latency above which a node is slow, if its peers answered in `peer_latency`. It
+  // rises with the load of the cluster, in which avoidance only moves the queues to other nodes.
+  Duration get_slow_threshold(Duration peer_latency) const;
   // A node is slow after this time without a response even if its connection is new.
   static constexpr Duration kConnectionAllowance = 300ms;
   bool has_open_connection(const NodeHealth& node, Lane lane) const;
@@ -52,7 +53,7 @@ class NodeHealthTable {
   void record_failure(NodeHealth& node, const Error& error);
   // Does nothing if avoidance is off or the share of slow nodes is at its limit.
   void record_slowness(NodeHealth& node);
-  // Updates the latency that probes are compared with.
+  // Updates the typical latency.
   void record_peer_latency(Duration latency);
 
   // Probes `node` in the background, which also opens its connection.
@@ -68,6 +69,7 @@ class NodeHealthTable {
 
  private:
   void set_condition(NodeHealth& node, NodeCondition condition);
+  void raise_slow_margin();
   void copy_map_record(NodeHealth& node);
   Task<void> follow_cluster_map();
   Task<void> probe_until_healthy(NodeHealth& node, Lane lane);
@@ -77,7 +79,10 @@ class NodeHealthTable {
   DataPathContext& context_;
   std::map<NodeId, NodeHealth> nodes_;
   size_t slow_node_count_ = 0;
+  // The mean over the median shard latencies of recent small stripes.
   Duration typical_latency_{0};
+  // The margin of the slow threshold falls linearly, and is 0 from this time.
+  TimePoint margin_end_time_;
   WaitQueue changed_;
   WaitQueue probe_requested_;
   prometheus::Counter& slow_mark_counter_;

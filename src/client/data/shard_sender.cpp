@@ -114,7 +114,7 @@ Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
     co_await transfer.sender_queue.wait();
   }
   if (!transfer.median_latency) co_return;
-  const Duration threshold = NodeHealthTable::get_slow_threshold(*transfer.median_latency);
+  const Duration threshold = health_.get_slow_threshold(*transfer.median_latency);
   for (const bool includes_new_connections : {false, true}) {
     const Duration allowance =
         includes_new_connections ? NodeHealthTable::kConnectionAllowance : Duration(0);

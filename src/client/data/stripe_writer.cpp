@@ -12,6 +12,12 @@ namespace {
 constexpr size_t kMaxTransferCount = 5;
 // Applies while fewer than half of the nodes have answered, so that there are no peers to compare.
 constexpr Duration kMinHedgeDelayWithoutPeers = 300ms;
+constexpr Duration kMinLatencyLimit = 10ms;
+// Aims at 1.2% of useless hedges, which is half of what the credit allows.
+constexpr int kHedgeMarginGrowthPercent = 50;
+// Hedges that do not win are limited to this many in a burst, and per kHedgeCreditStripeCount.
+constexpr double kSteadyHedgeCredit = 8;
+constexpr double kHedgeCreditStripeCount = 300;
 constexpr Duration kHedgeRecheckInterval = 5ms;
 // A deadline that passes sooner than this after a send says nothing about the nodes.
 constexpr Duration kMinUnreachableTimeout = 500ms;
@@ -44,6 +50,8 @@ StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, La
     : context_(context),
       health_(health),
       sender_(sender),
+      hedge_policy_(kHedgeMarginGrowthPercent),
+      hedge_credit_(kSteadyHedgeCredit / 2),
       stripe_counter_(context.runtime.get_metrics().get_counter("client_stripes_total",
                                                                 "Stripes that became durable")),
       hedge_counter_(context.runtime.get_metrics().get_counter(
@@ -65,15 +73,7 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, De
   while (true) {
     const auto winner = std::ranges::find_if(copies, &StripeCopy::has_succeeded);
     if (winner != copies.end()) {
-      stripe_counter_.Increment();
-      mean_latency_ += (*winner->transfer->median_latency - mean_latency_) / 4;
-      if (!is_hedged) {
-        hedge_policy_.record_unhedged_request();
-      } else if (winner == copies.begin()) {
-        hedge_policy_.record_useless_hedge();
-      } else {
-        winning_hedge_counter_.Increment();
-      }
+      record_success(copies, *winner, is_hedged);
       co_return make_extent(*winner, data.size());
     }
 
@@ -116,15 +116,34 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, De
   }
 }
 
+void StripeWriter::record_success(std::span<const StripeCopy> copies, const StripeCopy& winner,
+                                  bool is_hedged) {
+  stripe_counter_.Increment();
+  // The limit keeps one pause of this process from delaying later hedges.
+  const Duration latency =
+      std::min(*winner.transfer->median_latency, std::max(kMinLatencyLimit, 4 * mean_latency_));
+  mean_latency_ += (latency - mean_latency_) / 4;
+  hedge_credit_ += (kSteadyHedgeCredit - hedge_credit_) / kHedgeCreditStripeCount;
+  if (!is_hedged) {
+    hedge_policy_.record_unhedged_request();
+  } else if (&winner == &copies.front()) {
+    hedge_policy_.record_useless_hedge();
+  } else {
+    winning_hedge_counter_.Increment();
+    hedge_credit_ += static_cast<double>(copies.size());
+  }
+}
+
 TimePoint StripeWriter::get_hedge_time(const StripeTransfer& transfer) const {
   return transfer.start_time +
          (transfer.median_latency
-              ? hedge_policy_.get_delay(*transfer.median_latency)
+              ? hedge_policy_.get_delay(std::max(*transfer.median_latency, mean_latency_))
               : std::max(kMinHedgeDelayWithoutPeers, hedge_policy_.get_delay(mean_latency_)));
 }
 
 std::shared_ptr<OpenSegment> StripeWriter::choose_hedge_segment(
     std::span<const StripeCopy> copies) {
+  if (hedge_credit_ < 1) return nullptr;
   absl::InlinedVector<const NodeHealth*, kShardCount> late_nodes;
   for (const StripeCopy& copy : copies) {
     for (int i = 0; i < kShardCount; ++i) {
@@ -143,18 +162,23 @@ std::shared_ptr<OpenSegment> StripeWriter::choose_hedge_segment(
                                                    transfer.write_class.get_tolerated_loss_count());
   if (!is_quorum_impaired && !hedge_policy_.try_acquire_token()) return nullptr;
   hedge_counter_.Increment();
+  --hedge_credit_;
   return segment;
 }
 
 void StripeWriter::record_timeout(const StripeTransfer& transfer) {
-  if (context_.runtime.get_time() - transfer.start_time < kMinUnreachableTimeout) return;
+  // If most nodes are late, other nodes are unlikely to be better. The circuit breaker covers that.
+  if (!transfer.median_latency) return;
+  const Duration timeout =
+      std::max(kMinUnreachableTimeout, health_.get_slow_threshold(*transfer.median_latency));
+  if (context_.runtime.get_time() - transfer.start_time < timeout) return;
   for (int i = 0; i < kShardCount; ++i) {
     NodeHealth& node = *transfer.segment->members[i];
     const TimePoint last_response_time =
         node.last_response_times[static_cast<int>(transfer.write_class.lane)];
     // A node that still answers earlier shards is overloaded, not unreachable.
     if (transfer.get_pending_shards()[i] &&
-        context_.runtime.get_time() - last_response_time >= kMinUnreachableTimeout) {
+        context_.runtime.get_time() - last_response_time >= timeout) {
       health_.record_failure(node,
                              {ErrorCode::kNoResponse, "no response before a write's deadline"});
     }

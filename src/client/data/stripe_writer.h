@@ -22,6 +22,7 @@ class StripeWriter {
   SegmentPool& get_pool() { return pool_; }
 
  private:
+  void record_success(std::span<const StripeCopy> copies, const StripeCopy& winner, bool is_hedged);
   TimePoint get_hedge_time(const StripeTransfer& transfer) const;
   // Returns the segment for a further copy, or null if none is better or affordable.
   std::shared_ptr<OpenSegment> choose_hedge_segment(std::span<const StripeCopy> copies);
@@ -32,7 +33,10 @@ class StripeWriter {
   NodeHealthTable& health_;
   ShardSender& sender_;
   HedgePolicy hedge_policy_;
-  // Over the median shard latencies of recent stripes. It is high when every node is slow.
+  // A hedge takes 1, and gets 2 back if it wins, so hedges stop where they do not help. Each stripe
+  // moves the credit towards a fixed level.
+  double hedge_credit_;
+  // Over the median shard latencies of recent stripes. It is high when most nodes are slow.
   Duration mean_latency_{0};
   prometheus::Counter& stripe_counter_;
   prometheus::Counter& hedge_counter_;

@@ -44,5 +44,43 @@ TEST_F(PartitionOverloadTest, ExcessWritesAreRefusedBeforeTheirShardsAreSent) {
   EXPECT_LT(measure_useful_share("fourth", 0s), 0.6);
 }
 
+// Storage nodes whose rate of requests is limited and varies, as on shared hosts.
+TEST(LoadedClusterTest, DefencesAgainstSlowNodesAddLittleLoad) {
+  constexpr int kStorageNodeCount = 28;
+  constexpr int kClientCount = 100;
+  constexpr double kWritesPerSecond = 1300;
+  Simulator simulator(1);
+  SimulatedCluster cluster(simulator, {.node_count = kVoterCount + kStorageNodeCount,
+                                       .metadata_node_count = kVoterCount,
+                                       .partition_count = 1});
+  SimulatedHost& host = simulator.get_host("clients");
+  std::vector<std::unique_ptr<Client>> clients(kClientCount);
+  for (auto& client : clients) client = cluster.connect_client(host.get_name());
+  const FileHandle file =
+      get_value(simulator.run_task(
+                    host, clients[0]->create_file(kRootInodeId, "file", CreateMode::kExclusive)))
+          .handle;
+  OpenLoopLoad load(host, [&]() -> Task<Result<void>> {
+    Client& client = *clients[host.get_random_below(kClientCount)];
+    QFS_CO_RETURN_IF_ERROR(co_await client.write_file(file, 0, Buffer::copy_from("data")));
+    co_return Result<void>{};
+  });
+  // Each node receives 650 shards per second, and can take about 1,000.
+  const auto run_load = [&](Duration duration) {
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 50ms) {
+      for (int i = kVoterCount; i < cluster.get_node_count(); ++i) {
+        cluster.get_host(i).set_receive_duration(host.add_jitter(1ms));
+      }
+      ASSERT_EQ(load.run_for(kWritesPerSecond, 50ms).get_error_count(), 0);
+    }
+  };
+  run_load(3s);
+  const uint64_t initial_send_count = host.get_send_count();
+  run_load(3s);
+  const double sends_per_write =
+      (host.get_send_count() - initial_send_count) / (3 * kWritesPerSecond);
+  EXPECT_LT(sends_per_write, 1.1 * (kShardCount + 1));
+}
+
 }  // namespace
 }  // namespace quorumfs

@@ -87,7 +87,59 @@ TEST(StragglerTest, HedgesStopWhenEveryNodeIsSlowerThanTheHedgeDelay) {
   cluster.warm_up();
   for (const auto& node : cluster.nodes) node->disk_delay = 400ms;
   for (int i = 0; i < 100; ++i) measure_write(cluster);
-  EXPECT_LE(cluster.get_metric("client_hedged_writes_total"), 3);
+  EXPECT_LE(cluster.get_metric("client_hedged_writes_total"), 4);
+}
+
+TEST(StragglerTest, HedgesThatDoNotWinAreLimited) {
+  FakeCluster cluster(40, {.use_avoidance = false});
+  const SegmentId segment_id = slow_down_members(cluster, 3);
+  for (const auto& [other_id, layout] : cluster.directory.layouts) {
+    if (other_id == segment_id) continue;
+    for (int i = 0; i < kShardCount; ++i) cluster.get_holder(other_id, i).disk_delay = kSlowDelay;
+  }
+  for (int i = 0; i < 300; ++i) measure_write(cluster);
+  EXPECT_THAT(cluster.get_metric("client_hedged_writes_total"),
+              testing::AllOf(testing::Gt(4), testing::Le(4 + 8)));
+}
+
+TEST(StragglerTest, ManyConcurrentWritesAreAllHedgedAroundSlowNodes) {
+  FakeCluster cluster(40, {.max_coalesced_shard_bytes = 0});
+  slow_down_members(cluster, 3);
+  std::vector<Task<Result<Extents>>> writes;
+  const TimePoint start_time = cluster.simulator.get_time();
+  std::ranges::generate_n(std::back_inserter(writes), 500,
+                          [&] { return cluster.data_path->write_data("data", start_time + 1s); });
+  for (const auto& result :
+       cluster.simulator.run_task(cluster.client_host, run_all(std::move(writes)))) {
+    ASSERT_TRUE(is_ok(result));
+  }
+  EXPECT_LT(cluster.simulator.get_time() - start_time, 70ms);
+}
+
+TEST(StragglerTest, TimeoutOfMostNodesMakesNoneUnreachable) {
+  FakeCluster cluster(40);
+  cluster.warm_up();
+  for (const auto& node : cluster.nodes) node->disk_delay = 1500ms;
+  EXPECT_TRUE(is_error(cluster.write_data("data"), ErrorCode::kUnavailable));
+  EXPECT_EQ(cluster.get_metric("client_unreachable_nodes_total"), 0);
+}
+
+TEST(StragglerTest, RepeatedTransientSlownessRaisesTheThresholdForAWhile) {
+  FakeCluster cluster(40, {.use_hedged_writes = false});
+  FakeStorageNode& node = cluster.get_holder(cluster.warm_up().segment_id(), 0);
+  const auto delay_one_write = [&] {
+    node.disk_delay = 60ms;
+    measure_write(cluster);
+    cluster.simulator.run_for(10ms);
+    node.disk_delay = 100us;
+    cluster.simulator.run_for(200ms);
+    return cluster.get_metric("client_slow_nodes_total");
+  };
+  for (int i = 0; i < 20; ++i) delay_one_write();
+  const double slow_count = cluster.get_metric("client_slow_nodes_total");
+  EXPECT_LE(slow_count, 4);
+  cluster.simulator.run_for(10s);
+  EXPECT_EQ(delay_one_write(), slow_count + 1);
 }
 
 TEST(StragglerTest, ReplacementsForSlownessAreLimitedButNotThoseForFailures) {
