@@ -5,6 +5,7 @@ from __future__ import annotations
 import errno
 import io
 import os
+import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
@@ -14,7 +15,10 @@ from quorumfs._native import MAX_TRANSFER_BYTES, FileStatus
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
 
-_WRITE_BLOCK_BYTES = 4 << 20
+_BLOCK_BYTES = 4 << 20
+_MAX_WRITE_BLOCK_BYTES = 16 << 20
+# Far below the deadline of a write, also after the block size has doubled.
+_FAST_WRITE_SECONDS = 0.05
 _LINE_BLOCK_BYTES = 8 << 10
 _ITERATION_BLOCK_BYTES = 1 << 20
 
@@ -77,14 +81,15 @@ class File(io.RawIOBase):
     def read(self, size: int | None = -1, /) -> bytes:
         """Returns fewer than `size` bytes only at the end of the file."""
         remaining_bytes = 1 << 63 if size is None or size < 0 else size
-        blocks = []
-        while True:
-            block = self.pread(min(remaining_bytes, MAX_TRANSFER_BYTES), self._position)
-            blocks.append(block)
-            self._position += len(block)
-            remaining_bytes -= len(block)
-            if len(block) < MAX_TRANSFER_BYTES or remaining_bytes == 0:
-                return b"".join(blocks)
+        block = self._read_block(min(remaining_bytes, MAX_TRANSFER_BYTES))
+        if len(block) < MAX_TRANSFER_BYTES:
+            return block
+        # It grows in place, and small blocks are copied while read-ahead fetches the next ones.
+        contents = io.BytesIO()
+        while block:
+            remaining_bytes -= contents.write(block)
+            block = self._read_block(min(remaining_bytes, _BLOCK_BYTES)) if remaining_bytes else b""
+        return contents.getvalue()
 
     def readall(self) -> bytes:
         return self.read()
@@ -110,15 +115,23 @@ class File(io.RawIOBase):
         handle = self._get_writable_handle()
         with memoryview(data) as view:
             byte_count = view.nbytes
-        # Each block has its own deadline, which a small one meets on a slow network too.
-        block_bytes = MAX_TRANSFER_BYTES if byte_count <= MAX_TRANSFER_BYTES else _WRITE_BLOCK_BYTES
-        for start in range(0, byte_count, block_bytes):
+        # Each block has its own deadline, which a small one meets on a slow network too. The
+        # stripes of a large one travel in parallel, so blocks grow while they are written quickly.
+        block_bytes = MAX_TRANSFER_BYTES if byte_count <= MAX_TRANSFER_BYTES else _BLOCK_BYTES
+        start = 0
+        while start < byte_count:
             block = memoryview(data).cast("B")[start:start + block_bytes]
+            start_time = time.monotonic()
             if self._is_appending:
                 self._position = handle.append(block)
             else:
                 handle.write(self._position, block)
             self._position += len(block)
+            start += len(block)
+            if time.monotonic() - start_time < _FAST_WRITE_SECONDS:
+                block_bytes = min(block_bytes * 2, _MAX_WRITE_BLOCK_BYTES)
+            else:
+                block_bytes = max(block_bytes // 2, _BLOCK_BYTES)
         return byte_count
 
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
@@ -136,6 +149,11 @@ class File(io.RawIOBase):
         size = self._position if size is None else _check_not_negative("size", size)
         self._get_writable_handle().truncate(size)
         return size
+
+    def _read_block(self, length: int) -> bytes:
+        block = self.pread(length, self._position)
+        self._position += len(block)
+        return block
 
     def _iterate_lines(self, block_bytes: int) -> Iterator[bytes]:
         while True:

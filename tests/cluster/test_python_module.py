@@ -78,13 +78,17 @@ def test_long_lines_and_typed_buffers(client, path):
 
 
 def test_data_above_the_atomic_limit(client, other_client, path):
-    data = random.randbytes(quorumfs.MAX_TRANSFER_BYTES + 1)
+    data = random.randbytes(quorumfs.MAX_TRANSFER_BYTES + (5 << 20) + 1)
     with client.open(path, "wb") as file:
         with pytest.raises(OSError) as error:
             file.append(data)
         assert error.value.errno == errno.EFBIG
         assert file.write(data) == len(data)
     assert other_client.open(path, "rb").read() == data
+    for length in (quorumfs.MAX_TRANSFER_BYTES, len(data) - 1):
+        with other_client.open(path, "rb") as file:
+            assert file.read(length) == data[:length]
+            assert file.tell() == length
 
 
 def test_threads_append_at_the_returned_offsets(client, other_client, path):
