@@ -5,8 +5,6 @@
 namespace quorumfs {
 namespace {
 
-// Read-ahead is split at multiples of this, so that a read waits only for the part it needs.
-constexpr uint64_t kReadAheadChunkBytes = kMaxStripeLength;
 constexpr Duration kRestartDelay = 2ms;
 
 // Read-ahead in progress and its result must fit the cache together.
@@ -26,7 +24,7 @@ FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& dat
       read_bytes_counter_(
           runtime.get_metrics().get_counter("client_read_bytes_total", "Bytes returned by reads")),
       batcher_(runtime, session, options.validate_on_followers),
-      planner_(std::min(options.max_read_ahead_bytes, get_read_ahead_budget(options))),
+      planner_(options.max_read_ahead_bytes, get_read_ahead_budget(options)),
       read_ahead_bytes_(get_read_ahead_budget(options)),
       scope_(runtime) {}
 
@@ -39,6 +37,7 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
   const Range range{offset, std::min(offset + length, kMaxFileSize)};
   const TimePoint start_time = runtime_.get_time();
   const Deadline deadline = start_time + options_.operation_timeout;
+  start_hinted_fetch(handle, range, deadline);
   for (int restart_count = 0;; ++restart_count) {
     Result<Buffer> data = co_await read_one_version(handle, range, deadline);
     if (data) {
@@ -95,6 +94,17 @@ Task<Result<Buffer>> FileReader::read_one_version(FileHandle handle, Range range
                                           mapped.range.get_length(), deadline);
 }
 
+// The read then finds the data in the cache, or waits for it, if its own extents are the same.
+void FileReader::start_hinted_fetch(FileHandle handle, Range range, Deadline deadline) {
+  std::vector<proto::Extent> extents = hints_.take_extents(handle);
+  if (extents.empty()) return;
+  range.end = std::min(range.end, extents.back().file_offset() + extents.back().length());
+  if (range.begin >= range.end) return;
+  if (std::optional<Semaphore::Permit> permit = read_ahead_bytes_.try_acquire(range.get_length())) {
+    scope_.spawn(fetch_extents_into_cache(std::move(extents), range, deadline, std::move(*permit)));
+  }
+}
+
 void FileReader::start_read_ahead(FileHandle handle, const MappedRange& mapped) {
   const Range planned = planner_.plan_read_ahead(handle, mapped.range, mapped.file_size);
   for (Range chunk{planned.begin, planned.begin}; chunk.end < planned.end;) {
@@ -106,13 +116,19 @@ void FileReader::start_read_ahead(FileHandle handle, const MappedRange& mapped) 
   }
 }
 
-// Errors are dropped: the read that needs the range fetches it again and reports them.
 Task<void> FileReader::fetch_into_cache(FileHandle handle, Range range, Semaphore::Permit permit) {
   const Deadline deadline = runtime_.get_time() + options_.operation_timeout;
   Result<MappedRange> mapped = co_await map_range(handle, range, deadline);
   if (!mapped || mapped->extents.empty()) co_return;
-  (void)co_await data_path_.read_data(std::move(mapped->extents), mapped->range.begin,
-                                      mapped->range.get_length(), deadline);
+  co_await fetch_extents_into_cache(std::move(mapped->extents), mapped->range, deadline,
+                                    std::move(permit));
+}
+
+// Errors are dropped: the read that needs the range fetches it again and reports them.
+Task<void> FileReader::fetch_extents_into_cache(std::vector<proto::Extent> extents, Range range,
+                                                Deadline deadline, Semaphore::Permit permit) {
+  (void)co_await data_path_.read_data(std::move(extents), range.begin, range.get_length(),
+                                      deadline);
 }
 
 }  // namespace quorumfs

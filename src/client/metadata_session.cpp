@@ -11,9 +11,10 @@ constexpr Duration kAbortRetryDelay = 20ms;
 }  // namespace
 
 MetadataSession::MetadataSession(Runtime& runtime, GroupClient& group_client,
-                                 ClusterView& cluster_view)
+                                 WitnessedReader& witnessed_reader, ClusterView& cluster_view)
     : runtime_(runtime),
       group_client_(group_client),
+      witnessed_reader_(witnessed_reader),
       cluster_view_(cluster_view),
       client_id_(runtime.get_random() | 1),
       scope_(runtime) {}

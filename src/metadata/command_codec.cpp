@@ -25,17 +25,6 @@ std::string encode_fence_command(Epoch epoch) {
   return encode_partition_command(command);
 }
 
-proto::ErrorRecord make_error_record(const Error& error) {
-  proto::ErrorRecord record;
-  record.set_code(static_cast<uint32_t>(error.code));
-  record.set_message(error.message);
-  return record;
-}
-
-Error parse_error_record(const proto::ErrorRecord& record) {
-  return {static_cast<ErrorCode>(record.code()), record.message()};
-}
-
 std::string encode_success(const google::protobuf::MessageLite& response) {
   return serialize_with_tag(kSuccessResultTag, response);
 }

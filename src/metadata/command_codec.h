@@ -7,6 +7,7 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "proto/partition.pb.h"
+#include "rpc/error_record.h"
 
 namespace quorumfs {
 
@@ -23,9 +24,6 @@ std::string encode_segment_command(std::string_view command);
 // Returns the first command after a partition has lost the end of its log or was restored from a
 // backup. It skips the ids, and refuses the sessions and segments, of all epochs below `epoch`.
 std::string encode_fence_command(Epoch epoch);
-
-proto::ErrorRecord make_error_record(const Error& error);
-Error parse_error_record(const proto::ErrorRecord& record);
 
 std::string encode_success(const google::protobuf::MessageLite& response);
 std::string encode_failure(const Error& error);

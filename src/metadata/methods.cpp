@@ -1,6 +1,13 @@
 #include "metadata/methods.h"
 
+#include <sys/stat.h>
+
 namespace quorumfs {
+
+bool has_lookup_extents(const proto::InodeAttributes& attributes) {
+  constexpr uint64_t kMaxFileBytes = 1 << 20;
+  return S_ISREG(attributes.mode()) && attributes.size() > 0 && attributes.size() <= kMaxFileBytes;
+}
 namespace {
 
 InodeId get_routing_inode(const proto::MutationRequest& request) {

@@ -30,6 +30,9 @@ PartitionId get_mutation_partition(const proto::MutationRequest& request);
 
 // Every error but kUnavailable, kOverloaded, kOutcomeUnknown and kSessionExpired is the final
 // result of the sequence.
+// Returns whether a lookup with `includes_extents` returns extents of this inode.
+bool has_lookup_extents(const proto::InodeAttributes& attributes);
+
 inline constexpr Method<proto::MutationRequest, proto::MutationResponse> kMutate{400, "mutate",
                                                                                  Access::kClient};
 

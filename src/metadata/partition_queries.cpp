@@ -12,6 +12,7 @@ namespace {
 
 // A page of extents may end with the time slice only once it is this long.
 constexpr int kMinExtentPageLength = 256;
+constexpr int kMaxLookupExtentCount = 16;
 
 int get_page_length(uint32_t requested_length, uint32_t limit) {
   return requested_length == 0 ? limit : std::min(requested_length, limit);
@@ -73,6 +74,14 @@ Result<proto::LookupResponse> look_up_entry(const PartitionTables& tables,
   }
   entry.set_name(request.name());
   add_local_attributes(tables, entry);
+  if (request.includes_extents() && has_lookup_extents(entry.attributes())) {
+    proto::InodeRecord buffer;
+    tables.extent_map.scan_range(*tables.inodes.find_inode(entry.inode_id(), buffer),
+                                 {0, entry.attributes().size()}, [&](const FileExtent& extent) {
+                                   extent.copy_to_proto(*response.add_extents());
+                                   return response.extents_size() < kMaxLookupExtentCount;
+                                 });
+  }
   return response;
 }
 

@@ -61,10 +61,8 @@ uint32_t try_grant_lease(ServiceContext& context, const PartitionTables& tables,
          1ms;
 }
 
-Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Replica& replica,
-                                                  Partition& partition,
+Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Partition& partition,
                                                   proto::LookupRequest request, Deadline deadline) {
-  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   const std::string key = keys::make_entry_key(request.directory_id(), request.name());
   if (partition.get_tables().key_locks.find_lock(key) != nullptr) {
     QFS_CO_RETURN_IF_ERROR(
@@ -81,9 +79,7 @@ Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Repli
 }
 
 Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
-    ServiceContext& context, Replica& replica, Partition& partition,
-    proto::GetAttributesRequest request, Deadline deadline) {
-  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+    ServiceContext& context, Partition& partition, proto::GetAttributesRequest request, Deadline) {
   const PartitionTables& tables = partition.get_tables();
   QFS_CO_ASSIGN_OR_RETURN(proto::GetAttributesResponse response, get_attributes(tables, request));
   for (const proto::InodeAttributes& attributes : response.attributes()) {
@@ -163,14 +159,24 @@ void register_handler(GroupHost& group_host, ServiceContext& context,
       });
 }
 
+// Registers handler(context, partition, request, deadline), which runs after a read barrier.
+template <typename Request, typename Response, typename Handler>
+void register_read_handler(GroupHost& group_host, ServiceContext& context,
+                           Method<Request, Response> method, Handler handler) {
+  group_host.register_read_handler<Partition>(
+      method, [&context, handler](Replica&, Partition& partition, Request request,
+                                  const RequestContext& request_context) {
+        return handler(context, partition, std::move(request), request_context.deadline);
+      });
+}
+
 // Answers with query(tables, request[, time_slice]) after a read barrier, on any replica.
 template <typename Request, typename Response, typename Query>
 void register_query(GroupHost& group_host, Method<Request, Response> method, Query query) {
-  group_host.register_handler<Partition>(
-      method, Routing::kAnyReplica,
+  group_host.register_read_handler<Partition>(
+      method,
       [query](Replica& replica, Partition& partition, Request request,
-              RequestContext request_context) -> Task<Result<Response>> {
-        QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(request_context.deadline));
+              RequestContext) -> Task<Result<Response>> {
         if constexpr (std::is_invocable_v<Query, const PartitionTables&, Request, TimeSlice>) {
           co_return query(partition.get_tables(), request, TimeSlice(replica.get_runtime()));
         } else {
@@ -183,8 +189,8 @@ void register_query(GroupHost& group_host, Method<Request, Response> method, Que
 
 void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
   constexpr Routing kAnyReplica = Routing::kAnyReplica;
-  register_handler(group_host, context, kLookup, kAnyReplica, &handle_lookup);
-  register_handler(group_host, context, kGetAttributes, kAnyReplica, &handle_get_attributes);
+  register_read_handler(group_host, context, kLookup, &handle_lookup);
+  register_read_handler(group_host, context, kGetAttributes, &handle_get_attributes);
   register_handler(group_host, context, kReadDirectory, kAnyReplica, &handle_read_directory);
   register_handler(group_host, context, kScanInodes, kAnyReplica, &handle_scan_inodes);
   register_handler(group_host, context, kTestFileLock, kAnyReplica, &handle_test_file_lock);

@@ -1,9 +1,11 @@
 #include "replication/group_host.h"
 
 #include "replication/methods.h"
+#include "replication/read_scheduler.h"
 #include "replication/replica_set.h"
 #include "replication/snapshot_server.h"
 #include "replication/voter_replacement.h"
+#include "rpc/error_record.h"
 
 namespace quorumfs {
 namespace {
@@ -22,6 +24,7 @@ class GroupHost::State {
                     batcher, node_id,    options,      std::move(state_machine_factory)},
         replicas(environment),
         snapshot_server(runtime, storage),
+        read_scheduler(runtime, options.max_read_replies_per_iteration),
         tasks(runtime) {}
 
   void register_handlers(RpcServer& rpc_server);
@@ -35,6 +38,9 @@ class GroupHost::State {
   ReplicaEnvironment environment;
   ReplicaSet replicas;
   SnapshotServer snapshot_server;
+  ReadScheduler read_scheduler;
+  prometheus::Counter& witnessed_read_counter = environment.runtime.get_metrics().get_counter(
+      "raft_witnessed_reads_total", "Reads that this node answered without a read barrier");
   TaskScope tasks;
 
  private:
@@ -68,6 +74,11 @@ void GroupHost::State::register_handlers(RpcServer& rpc_server) {
         proto::GetReplicaStatusesResponse response;
         for (auto& status : get_statuses()) *response.add_replicas() = std::move(status);
         co_return response;
+      });
+  rpc_server.register_handler(
+      kGetTerm, [this](auto request, RequestContext) -> Task<Result<proto::ReplicaTerm>> {
+        QFS_CO_ASSIGN_OR_RETURN(const auto replica, replicas.get_replica(request.group_id()));
+        co_return replica->get_witnessed_term();
       });
   rpc_server.register_handler(
       kReadSnapshot,
@@ -222,6 +233,41 @@ std::vector<proto::ReplicaStatus> GroupHost::get_statuses() const { return state
 
 const std::optional<Error>& GroupHost::get_disk_error() const {
   return state_->storage.get_failure();
+}
+
+Task<Result<GroupHost::PreparedRead>> GroupHost::prepare_read(const RequestContext& context) {
+  QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(context.payload));
+  QFS_CO_ASSIGN_OR_RETURN(const auto replica, state_->replicas.get_replica(header.group_id));
+  PreparedRead read{replica};
+  const bool is_leader = replica->can_serve_witnessed_reads();
+  const bool skips_barrier = is_leader && header.read_proof == ReadProof::kWitnessed;
+  if (header.read_proof != ReadProof::kBarrier) {
+    proto::ReadCertificate& certificate = read.certificate.emplace();
+    certificate.set_has_passed_barrier(!skips_barrier);
+    certificate.set_is_admitted(
+        is_leader && state_->read_scheduler.try_admit_witnessed_reader(context.connection_id));
+  }
+  if (skips_barrier) {
+    state_->witnessed_read_counter.Increment();
+    QFS_CO_ASSIGN_OR_RETURN(*read.certificate->mutable_term(), replica->get_witnessed_term());
+    *read.certificate->mutable_membership() = replica->get_consensus().get_log().get_membership();
+    QFS_CO_RETURN_IF_ERROR(co_await replica->wait_for_local_commits(context.deadline));
+  } else {
+    QFS_CO_RETURN_IF_ERROR(co_await replica->wait_for_read_barrier(context.deadline));
+  }
+  co_await state_->read_scheduler.wait_for_reply_slot(context.connection_id);
+  co_return read;
+}
+
+Result<Buffer> GroupHost::finish_read(PreparedRead& read, const Error* error) {
+  QFS_ASSIGN_OR_RETURN(Buffer leader_hint, finish_request(*read.replica));
+  // After kUnavailable the client tries again, so that error needs no proof.
+  if (error != nullptr && (!read.certificate || error->code == ErrorCode::kUnavailable)) {
+    return Failure(*error);
+  }
+  if (!read.certificate) return leader_hint;
+  if (error != nullptr) *read.certificate->mutable_error() = make_error_record(*error);
+  return Buffer::copy_from(read.certificate->SerializeAsString());
 }
 
 Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& context,

@@ -63,16 +63,33 @@ class GroupHost {
             if (*forwarded) (*forwarded)->payload = encode_leader_hint(route.leader->node_id);
             co_return std::move(*forwarded);
           }
-          auto* machine = dynamic_cast<Machine*>(&route.replica->get_state_machine());
-          if (machine == nullptr) {
-            co_return make_error(ErrorCode::kInvalidArgument, "group_id={} does not serve {}",
-                                 route.replica->get_group_id(), method.name);
-          }
+          QFS_CO_ASSIGN_OR_RETURN(Machine * machine,
+                                  get_machine<Machine>(*route.replica, method.name));
           Result<Response> response =
               co_await handler(*route.replica, *machine, std::move(request), std::move(context));
           QFS_CO_ASSIGN_OR_RETURN(Buffer leader_hint, finish_request(*route.replica));
           if (!response) co_return Failure(std::move(response.error()));
           co_return Envelope<Response>{std::move(*response), std::move(leader_hint)};
+        });
+  }
+
+  // Like register_handler(), for a request that changes nothing. `handler` runs on any replica,
+  // after a read barrier or its equivalent. Callers use GroupClient or WitnessedReader.
+  template <typename Machine, typename Request, typename Response, typename Handler>
+  void register_read_handler(Method<Request, Response> method, Handler handler) {
+    rpc_server_.register_handler(
+        method,
+        [this, method, handler = std::move(handler)](
+            Request request, RequestContext context) -> Task<Result<Envelope<Response>>> {
+          QFS_CO_ASSIGN_OR_RETURN(PreparedRead read, co_await prepare_read(context));
+          QFS_CO_ASSIGN_OR_RETURN(Machine * machine,
+                                  get_machine<Machine>(*read.replica, method.name));
+          Result<Response> response =
+              co_await handler(*read.replica, *machine, std::move(request), std::move(context));
+          QFS_CO_ASSIGN_OR_RETURN(Buffer payload,
+                                  finish_read(read, response ? nullptr : &response.error()));
+          co_return Envelope<Response>{std::move(response).value_or(Response()),
+                                       std::move(payload)};
         });
   }
 
@@ -106,6 +123,22 @@ class GroupHost {
     Buffer forwarded_header;
   };
 
+  struct PreparedRead {
+    std::shared_ptr<Replica> replica;
+    // Present for a WitnessedReader.
+    std::optional<proto::ReadCertificate> certificate;
+  };
+
+  template <typename Machine>
+  static Result<Machine*> get_machine(Replica& replica, const char* method_name) {
+    if (auto* machine = dynamic_cast<Machine*>(&replica.get_state_machine())) return machine;
+    return make_error(ErrorCode::kInvalidArgument, "group_id={} does not serve {}",
+                      replica.get_group_id(), method_name);
+  }
+
+  Task<Result<PreparedRead>> prepare_read(const RequestContext& context);
+  // Returns the response's payload. `error` is the handler's, or null.
+  Result<Buffer> finish_read(PreparedRead& read, const Error* error);
   Task<Result<Route>> route_request(const RequestContext& context, Routing routing);
   static Task<void> run_until_leader_changes(Replica& replica, Task<void> call);
   // Returns the leader hint, or kOutcomeUnknown if `replica` stopped while the handler ran.

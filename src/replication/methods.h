@@ -10,6 +10,8 @@ namespace quorumfs {
 // Addressed to a node.
 inline constexpr Method<proto::GetReplicaStatusesRequest, proto::GetReplicaStatusesResponse>
     kGetReplicaStatuses{300, "get_replica_statuses", Access::kClient};
+inline constexpr Method<proto::GetTermRequest, proto::ReplicaTerm> kGetTerm{306, "get_term",
+                                                                            Access::kClient};
 
 // Addressed to a group through GroupClient. The added node must be in the group's
 // GroupRecord::member_ids before the first call, and the removed node must stay there until the

@@ -21,6 +21,8 @@ struct ReplicationOptions : raft::Options {
   uint32_t max_pending_proposals = 8192;
   // Per replica: background proposals beyond this many unapplied ones wait.
   uint32_t max_background_proposals = 2;
+  // Replies to reads between two polls for input, which may be a write. 0 is unlimited.
+  uint32_t max_read_replies_per_iteration = 4;
   bool is_leader_balancing_enabled = true;
 
   template <typename Visitor>
@@ -32,6 +34,7 @@ struct ReplicationOptions : raft::Options {
     visit("retained_log_bytes", retained_log_bytes);
     visit("max_pending_proposals", max_pending_proposals);
     visit("max_background_proposals", max_background_proposals);
+    visit("max_read_replies_per_iteration", max_read_replies_per_iteration);
     visit("leader_balancing", is_leader_balancing_enabled);
   }
 };

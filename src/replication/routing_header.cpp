@@ -5,7 +5,8 @@
 namespace quorumfs {
 
 Buffer encode_routing_header(RoutingHeader header) {
-  return Buffer::copy_from(encode_key(header.group_id, static_cast<uint8_t>(header.is_forwarded)));
+  const uint8_t flags = static_cast<uint8_t>(header.read_proof) << 1 | header.is_forwarded;
+  return Buffer::copy_from(encode_key(header.group_id, flags));
 }
 
 Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
@@ -14,8 +15,13 @@ Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
     return make_error(ErrorCode::kProtocolError, "routing header: expected {} bytes, actual {}",
                       kHeaderBytes, payload.size());
   }
-  return RoutingHeader{decode_key_integer<GroupId>(payload.get_view(), 0),
-                       payload.get_view().back() != 0};
+  const uint8_t flags = payload.get_view().back();
+  const auto read_proof = static_cast<ReadProof>(flags >> 1);
+  if (read_proof > ReadProof::kWitnessed) {
+    return make_error(ErrorCode::kProtocolError, "routing header: unknown flags {:#x}", flags);
+  }
+  return RoutingHeader{decode_key_integer<GroupId>(payload.get_view(), 0), (flags & 1) != 0,
+                       read_proof};
 }
 
 Buffer encode_leader_hint(NodeId leader_id) {

@@ -1,6 +1,6 @@
 #include "rpc/frame_connection.h"
 
-#include "proto/common.pb.h"
+#include "rpc/error_record.h"
 
 namespace quorumfs {
 
@@ -19,10 +19,8 @@ void FrameConnection::send_frame(const FrameHeader& header, std::string_view mes
 }
 
 void FrameConnection::send_error(uint64_t request_id, const Error& error) {
-  proto::ErrorRecord record;
-  record.set_code(static_cast<uint32_t>(error.code));
-  record.set_message(error.message);
-  send_frame({.kind = FrameKind::kError, .request_id = request_id}, record.SerializeAsString(), {});
+  send_frame({.kind = FrameKind::kError, .request_id = request_id},
+             make_error_record(error).SerializeAsString(), {});
 }
 
 size_t FrameConnection::get_queued_bytes() const {
@@ -83,7 +81,7 @@ Error decode_error_frame(const Frame& frame) {
   if (!record.ParseFromArray(frame.message.data(), static_cast<int>(frame.message.size()))) {
     return {ErrorCode::kNoResponse, "malformed error frame"};
   }
-  return {static_cast<ErrorCode>(record.code()), record.message()};
+  return parse_error_record(record);
 }
 
 }  // namespace quorumfs

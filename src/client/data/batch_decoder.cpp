@@ -1,11 +1,14 @@
 #include "client/data/batch_decoder.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 namespace quorumfs {
 
-BatchDecoder::BatchDecoder(std::span<const StripeSlice> slices, char* output)
-    : segment_id_(slices.front().segment_id) {
+BatchDecoder::BatchDecoder(ComputePool& compute_pool, std::span<const StripeSlice> slices,
+                           char* output)
+    : compute_pool_(compute_pool), segment_id_(slices.front().segment_id) {
   for (const StripeSlice& slice : slices) {
     char* position = output + slice.output_offset;
     for (const CellRun& run :
@@ -25,7 +28,8 @@ bool BatchDecoder::is_complete() const {
   return std::ranges::all_of(pending_parts_, &std::vector<Part>::empty);
 }
 
-bool BatchDecoder::add_shard(int shard_index, const RangeSet& ranges, std::string_view bytes) {
+std::vector<BatchDecoder::Part> BatchDecoder::extract_parts(int shard_index, const RangeSet& ranges,
+                                                            std::string_view bytes) const {
   auto range = ranges.begin();
   size_t range_offset = 0;
   std::vector<Part> failed_parts;
@@ -39,17 +43,34 @@ bool BatchDecoder::add_shard(int shard_index, const RangeSet& ranges, std::strin
       failed_parts.push_back(part);
     }
   }
-  pending_parts_[shard_index] = std::move(failed_parts);
-  return !is_shard_pending(shard_index);
+  return failed_parts;
 }
 
-bool BatchDecoder::decode_from(std::span<const ShardView> sources) {
+Task<bool> BatchDecoder::add_shard(int shard_index, const RangeSet& ranges,
+                                   std::string_view bytes) {
+  while (is_extracting_[shard_index]) co_await extraction_ended_.wait();
+  if (!is_shard_pending(shard_index)) co_return true;
+  is_extracting_[shard_index] = true;
+  const absl::Cleanup end_extraction = [&] {
+    is_extracting_[shard_index] = false;
+    extraction_ended_.notify_all();
+  };
+  std::vector<Part> failed_parts;
+  co_await compute_pool_.run_computation(
+      bytes.size(), [&] { failed_parts = extract_parts(shard_index, ranges, bytes); });
+  pending_parts_[shard_index] = std::move(failed_parts);
+  co_return !is_shard_pending(shard_index);
+}
+
+Task<bool> BatchDecoder::decode_from(std::span<const ShardView> sources) {
   for (int shard_index = 0; shard_index < kDataShardCount; ++shard_index) {
-    if (is_shard_pending(shard_index)) {
-      add_shard(shard_index, all_ranges_, rebuild_shard(sources, shard_index).get_view());
-    }
+    if (!is_shard_pending(shard_index)) continue;
+    Buffer shard;
+    co_await compute_pool_.run_computation(kDataShardCount * all_ranges_.get_total_length(),
+                                           [&] { shard = rebuild_shard(sources, shard_index); });
+    co_await add_shard(shard_index, all_ranges_, shard.get_view());
   }
-  return is_complete();
+  co_return is_complete();
 }
 
 }  // namespace quorumfs

@@ -8,15 +8,17 @@
 #include "client/data/read_plan.h"
 #include "erasure/reed_solomon.h"
 #include "erasure/stripe_codec.h"
+#include "io/compute_pool.h"
+#include "io/sync.h"
 
 namespace quorumfs {
 
 // Assembles slices of one segment from fragment bytes, without I/O. No byte counts as read before
-// its cell's checksum has been verified.
+// its cell's checksum has been verified. Calls may be concurrent.
 class BatchDecoder {
  public:
   // `slices` is not empty, and is sorted by fragment offset. `output` must outlive the decoder.
-  BatchDecoder(std::span<const StripeSlice> slices, char* output);
+  BatchDecoder(ComputePool& compute_pool, std::span<const StripeSlice> slices, char* output);
 
   // The ranges of a shard's fragment that hold the slices; empty for a parity shard.
   const RangeSet& get_direct_ranges(int shard_index) const { return direct_ranges_[shard_index]; }
@@ -28,9 +30,9 @@ class BatchDecoder {
 
   // `bytes` is the concatenation of `ranges` of the shard's fragment, a superset of its direct
   // ranges. Returns false if a checksum does not match.
-  bool add_shard(int shard_index, const RangeSet& ranges, std::string_view bytes);
+  Task<bool> add_shard(int shard_index, const RangeSet& ranges, std::string_view bytes);
   // Rebuilds the pending shards from 10 `sources` of get_all_ranges(). Returns is_complete().
-  bool decode_from(std::span<const ShardView> sources);
+  Task<bool> decode_from(std::span<const ShardView> sources);
 
  private:
   struct Part {
@@ -38,7 +40,15 @@ class BatchDecoder {
     char* output;
   };
 
+  // Copies the pending parts that pass their checksums, and returns the others.
+  std::vector<Part> extract_parts(int shard_index, const RangeSet& ranges,
+                                  std::string_view bytes) const;
+
+  ComputePool& compute_pool_;
   SegmentId segment_id_;
+  // While a shard is being extracted, nothing else may write its output or its pending parts.
+  std::bitset<kShardCount> is_extracting_;
+  WaitQueue extraction_ended_;
   std::array<std::vector<Part>, kShardCount> pending_parts_;
   std::array<RangeSet, kShardCount> direct_ranges_;
   RangeSet all_ranges_;

@@ -23,15 +23,15 @@ ReadStatistics::ReadStatistics(Metrics& metrics)
       checksum_mismatch_counter(metrics.get_counter(
           "client_checksum_mismatches_total", "Reads that received bytes with a wrong checksum")) {}
 
-BatchRead::BatchRead(DataPathContext& context, NodeHealthTable& health, ReadStatistics& statistics,
-                     SharedLocations locations, std::span<const StripeSlice> slices, char* output,
-                     Lane lane)
+BatchRead::BatchRead(DataPathContext& context, NodeHealthTable& health, ComputePool& compute_pool,
+                     ReadStatistics& statistics, SharedLocations locations,
+                     std::span<const StripeSlice> slices, char* output, Lane lane)
     : context_(context),
       health_(health),
       statistics_(statistics),
       segment_id_(slices.front().segment_id),
       lane_(lane),
-      decoder_(slices, output),
+      decoder_(compute_pool, slices, output),
       requests_(context.runtime) {
   for (int i = 0; i < kShardCount; ++i) {
     Shard& shard = shards_[i];
@@ -135,7 +135,7 @@ Task<void> BatchRead::fetch_shard(int shard_index, bool is_source) {
     Result<Buffer> bytes = co_await fetch_from_node(**node, shard_index, ranges);
     if (!bytes) {
       last_error_ = std::move(bytes.error());
-    } else if (!decoder_.add_shard(shard_index, ranges, bytes->get_view())) {
+    } else if (!co_await decoder_.add_shard(shard_index, ranges, bytes->get_view())) {
       has_checksum_mismatch_ = has_damaged_shard_ = true;
     } else {
       has_succeeded = true;
@@ -249,7 +249,7 @@ Task<void> BatchRead::decode_new_combinations() {
       if ((subset >> i & 1) != 0) views.push_back({i, shards_[i].source_bytes.get_view()});
     }
     has_decoded_ = true;
-    if (decoder_.decode_from(views)) co_return;
+    if (co_await decoder_.decode_from(views)) co_return;
     has_checksum_mismatch_ = has_damaged_shard_ = true;
     co_await context_.runtime.yield();
   }

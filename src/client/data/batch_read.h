@@ -26,9 +26,9 @@ struct ReadStatistics {
 // fragments and decodes; if the result fails its checksum, it tries every other set of 10.
 class BatchRead {
  public:
-  BatchRead(DataPathContext& context, NodeHealthTable& health, ReadStatistics& statistics,
-            SharedLocations locations, std::span<const StripeSlice> slices, char* output,
-            Lane lane);
+  BatchRead(DataPathContext& context, NodeHealthTable& health, ComputePool& compute_pool,
+            ReadStatistics& statistics, SharedLocations locations,
+            std::span<const StripeSlice> slices, char* output, Lane lane);
 
   // Call once. Errors: kUnavailable, kCorruption.
   Task<Result<void>> run(Deadline deadline);

@@ -35,6 +35,8 @@ struct DataPathOptions {
   uint64_t write_buffer_bytes = 256 << 20;
   uint64_t chase_buffer_bytes = 64 << 20;
   uint64_t read_cache_bytes = 256 << 20;
+  // Threads that verify and decode the shards of large reads. 0 leaves that to the event loop.
+  uint32_t decoding_thread_count = 4;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
@@ -52,6 +54,7 @@ struct DataPathOptions {
     visit("write_buffer_bytes", write_buffer_bytes);
     visit("chase_buffer_bytes", chase_buffer_bytes);
     visit("read_cache_bytes", read_cache_bytes);
+    visit("decoding_thread_count", decoding_thread_count);
   }
 };
 

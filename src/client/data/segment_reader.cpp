@@ -51,6 +51,7 @@ SegmentReader::SegmentReader(DataPathContext& context, NodeHealthTable& health,
     : context_(context),
       health_(health),
       layouts_(layouts),
+      compute_pool_(context.runtime, context.options.decoding_thread_count),
       statistics_{ReadStatistics(context.runtime.get_metrics()),
                   ReadStatistics(context.runtime.get_metrics())},
       buffer_bytes_{Semaphore(kBufferBytes), Semaphore(kBufferBytes)} {}
@@ -110,8 +111,8 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
   Duration attempt_timeout = kFirstAttemptTimeout;
   for (Duration retry_delay = kFirstRetryDelay;;
        retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
-    BatchRead read(context_, health_, statistics_[static_cast<int>(lane)], batch.locations,
-                   batch.slices, batch.output, lane);
+    BatchRead read(context_, health_, compute_pool_, statistics_[static_cast<int>(lane)],
+                   batch.locations, batch.slices, batch.output, lane);
     // An attempt ends early, because an old layout may name nodes that will never answer.
     Result<void> result =
         co_await read.run(std::min(deadline, runtime.get_time() + attempt_timeout));

@@ -34,6 +34,7 @@ class SegmentReader {
   DataPathContext& context_;
   NodeHealthTable& health_;
   LayoutCache& layouts_;
+  ComputePool compute_pool_;
   // Per Lane.
   std::array<ReadStatistics, 2> statistics_;
   std::array<Semaphore, 2> buffer_bytes_;

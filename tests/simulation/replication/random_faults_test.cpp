@@ -14,12 +14,17 @@ class RandomFaultRun {
   void run() {
     TaskScope clients(cluster_.client_host);
     for (int index = 0; index < 4; ++index) clients.spawn(run_client(index % kGroupCount));
+    ReadingClient reader(cluster_, "reader");
+    TaskScope reads(reader.host);
+    reads.spawn(read_latest_keys(reader));
     for (int step = 0; step < 60; ++step) {
       inject_fault(1 + draw_below(kVoterCount));
       cluster_.simulator.run_for(1ms * draw_below(300));
     }
     remove_faults();
     clients.cancel_all();
+    reads.cancel_all();
+    EXPECT_GT(reader.get_metric("client_witnessed_reads_total"), 0);
     cluster_.simulator.run_for(3s);
     ASSERT_TRUE(cluster_.wait_until_converged());
     for (GroupId group_id = 0; group_id < kGroupCount; ++group_id) check_records(group_id);
@@ -35,6 +40,7 @@ class RandomFaultRun {
           co_await cluster_.insert_async(key, group_id, draw_below(4000));
       if (number) {
         acknowledged_[group_id]["key/" + key] = *number;
+        if (group_id == 0) latest_key_ = key;
         const Result<std::string> read_number = co_await cluster_.look_up_async(key, group_id);
         EXPECT_TRUE(read_number.value_or("") == *number ||
                     has_error(read_number, ErrorCode::kUnavailable));
@@ -42,6 +48,15 @@ class RandomFaultRun {
         refused_[group_id].push_back("key/" + key);
       }
       co_await cluster_.client_host.sleep_for(1ms * draw_below(30));
+    }
+  }
+
+  Task<void> read_latest_keys(ReadingClient& reader) {
+    while (true) {
+      co_await reader.host.sleep_for(2ms);
+      const std::string key = latest_key_;
+      const Result<std::string> number = co_await reader.look_up_async(key);
+      EXPECT_TRUE(number || has_error(number, ErrorCode::kUnavailable)) << key;
     }
   }
 
@@ -112,6 +127,8 @@ class RandomFaultRun {
 
   ReplicatedCluster cluster_;
   uint64_t key_count_ = 0;
+  // The key of group 0 that was acknowledged last.
+  std::string latest_key_ = "initial";
   std::map<GroupId, Records> acknowledged_;
   std::map<GroupId, std::vector<std::string>> refused_;
   std::set<NodeId> disk_fault_node_ids_;

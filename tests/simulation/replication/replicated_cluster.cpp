@@ -50,8 +50,7 @@ Task<Result<Record>> handle_insert(Replica& replica, InsertionTable&, Record req
 }
 
 Task<Result<Record>> handle_look_up(Replica& replica, InsertionTable&, Record request,
-                                    RequestContext context) {
-  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(context.deadline));
+                                    RequestContext) {
   const std::optional<std::string> number = replica.get_store().get("key/" + request.key());
   if (!number) co_return make_error(ErrorCode::kNotFound, "key={}", request.key());
   co_return make_record({}, *number);
@@ -67,7 +66,7 @@ ReplicatedCluster::Process::Process(SimulatedHost& host, NodeId node_id,
           host, host.get_disk(), rpc_client, rpc_server, cluster_view, node_id, options,
           [](Replica& replica) { return std::make_unique<InsertionTable>(replica.get_store()); }) {
   group_host.register_handler<InsertionTable>(kInsert, Routing::kAnyReplica, handle_insert);
-  group_host.register_handler<InsertionTable>(kLookUp, Routing::kAnyReplica, handle_look_up);
+  group_host.register_read_handler<InsertionTable>(kLookUp, handle_look_up);
   group_host.register_handler<InsertionTable>(
       kGetLeader, Routing::kLeader,
       [node_id](Replica&, InsertionTable&, Record, RequestContext) -> Task<Result<Record>> {
@@ -238,6 +237,19 @@ bool ReplicatedCluster::replace_voter(NodeId added_id, NodeId removed_id) {
     if (response && response->is_complete()) return true;
   }
   return false;
+}
+
+ReadingClient::ReadingClient(ReplicatedCluster& cluster, const std::string& host_name)
+    : host(cluster.simulator.get_host(host_name)) {
+  cluster_view.update_map(cluster.cluster_map);
+}
+
+Task<Result<std::string>> ReadingClient::look_up_async(std::string key, GroupId group_id) {
+  QFS_CO_ASSIGN_OR_RETURN(
+      const Record response,
+      co_await reader.call(group_id, kLookUp, make_record(key), host.get_time() + 2s,
+                           {.is_read_only = true, .prefers_any_replica = true}));
+  co_return response.value();
 }
 
 }  // namespace quorumfs
