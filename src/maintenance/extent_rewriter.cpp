@@ -11,9 +11,6 @@ namespace quorumfs {
 
 namespace {
 
-// A batch becomes one stripe. Coding it blocks the event loop of a partition's leader, so it grows
-// beyond this only with consecutive bytes of one file, which read faster from a larger stripe.
-constexpr uint64_t kMixedBatchBytes = 1 << 20;
 constexpr size_t kMaxBatchExtentCount = 16384;
 // Applying a swap blocks the partition's commits, so it stays well below kMaxSwapExtentCount.
 constexpr size_t kMaxExtentsPerSwap = 256;
@@ -50,9 +47,11 @@ void append_merged(const FileExtent& extent,
 
 }  // namespace
 
-ExtentRewriter::ExtentRewriter(const LeaderContext& context, DataPath& data_path, Throttle throttle)
+ExtentRewriter::ExtentRewriter(const LeaderContext& context, DataPath& data_path,
+                               uint64_t mixed_batch_bytes, Throttle throttle)
     : context_(context),
       data_path_(data_path),
+      mixed_batch_bytes_(mixed_batch_bytes),
       throttle_(std::move(throttle)),
       written_bytes_counter_(context.runtime.get_metrics().get_counter(
           "compaction_written_bytes_total", "File bytes that compaction and merging rewrote")) {}
@@ -60,7 +59,7 @@ ExtentRewriter::ExtentRewriter(const LeaderContext& context, DataPath& data_path
 Task<Result<void>> ExtentRewriter::add_extent(InodeId inode_id, FileExtent extent) {
   const bool is_consecutive = !batch_.empty() && batch_.back().inode_id == inode_id &&
                               batch_.back().extent.get_end() == extent.file_offset;
-  if (batch_bytes_ + extent.length > (is_consecutive ? kMaxStripeLength : kMixedBatchBytes) ||
+  if (batch_bytes_ + extent.length > (is_consecutive ? kMaxStripeLength : mixed_batch_bytes_) ||
       batch_.size() == kMaxBatchExtentCount) {
     QFS_CO_RETURN_IF_ERROR(co_await flush_batch());
   }
@@ -82,6 +81,7 @@ Task<Result<void>> ExtentRewriter::flush_batch() {
   // segment of whichever is dropped here stays a candidate.
   std::vector<Item> kept_items;
   std::string data;
+  data.reserve(cost_bytes);
   for (Item& item : items) {
     const bool has_overlap = !kept_items.empty() && kept_items.back().inode_id == item.inode_id &&
                              kept_items.back().extent.get_end() > item.extent.file_offset;
@@ -92,6 +92,8 @@ Task<Result<void>> ExtentRewriter::flush_batch() {
   items.clear();
   if (data.empty()) co_return Result<void>();
 
+  // Commits that arrived during the decoding run before the encoding.
+  co_await context_.runtime.yield();
   Result<void> result = co_await write_and_swap(kept_items, data);
   // The epoch ended between the write and the swap. Bytes that were swapped are not swapped again.
   if (has_error(result, ErrorCode::kSegmentClosed))

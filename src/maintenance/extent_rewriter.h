@@ -18,7 +18,11 @@ class ExtentRewriter {
   // Awaited after each batch with the batch's cost in bytes.
   using Throttle = std::function<Task<void>(uint64_t cost_bytes)>;
 
-  ExtentRewriter(const LeaderContext& context, DataPath& data_path, Throttle throttle);
+  // A batch becomes one stripe. Coding and sending it blocks the event loop of a partition's
+  // leader, so it grows beyond `mixed_batch_bytes` only with consecutive bytes of one file, which
+  // read faster from a larger stripe.
+  ExtentRewriter(const LeaderContext& context, DataPath& data_path, uint64_t mixed_batch_bytes,
+                 Throttle throttle);
 
   // Adds `extent` to the batch, and first rewrites the batch if it has no room. Add extents in
   // fragment order where possible. Errors: those of writing and swapping.
@@ -46,6 +50,7 @@ class ExtentRewriter {
 
   const LeaderContext& context_;
   DataPath& data_path_;
+  uint64_t mixed_batch_bytes_;
   Throttle throttle_;
   prometheus::Counter& written_bytes_counter_;
   std::vector<Item> batch_;

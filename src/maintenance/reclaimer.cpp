@@ -17,6 +17,8 @@ constexpr Duration kSealTimeout = 30s;
 constexpr Duration kPollInterval = 50ms;
 // Automatic rewrites pause while backfill is this far behind.
 constexpr Duration kPauseDebtAge = 45s;
+constexpr uint64_t kBackgroundBatchBytes = 256 << 10;
+constexpr uint64_t kUrgentBatchBytes = 1 << 20;
 constexpr uint32_t kLowSpaceUsedPercent = 85;
 }  // namespace
 
@@ -77,7 +79,7 @@ Task<void> Reclaimer::rewrite_periodically() {
     // Merging goes first: it also empties the segments that compaction would copy unmerged. Its
     // time is limited, so that a backlog of files does not stop the reclamation of space.
     if (context_.options.is_compaction_enabled && has_enough_nodes(/*may_use_reserve=*/false)) {
-      ExtentRewriter rewriter(context_, data_path_, throttle);
+      ExtentRewriter rewriter(context_, data_path_, kBackgroundBatchBytes, throttle);
       const auto result = co_await run_with_deadline(
           merge_fragmented_files(context_, rewriter, /*is_urgent=*/false),
           context_.runtime.get_time() +
@@ -86,7 +88,7 @@ Task<void> Reclaimer::rewrite_periodically() {
     }
     Scope scope = is_space_low() ? Scope::kAllSegments : Scope::kIdleSegments;
     if (!context_.options.is_compaction_enabled) scope = Scope::kRequiredOnly;
-    ExtentRewriter rewriter(context_, data_path_, throttle);
+    ExtentRewriter rewriter(context_, data_path_, kBackgroundBatchBytes, throttle);
     log_failure("compaction",
                 co_await compactor_.compact_segments(scope, epochs_.get_closed_epoch(), rewriter));
     log_failure("a read for compaction", rewriter.get_read_result());
@@ -127,7 +129,7 @@ bool Reclaimer::is_space_low() const {
 Task<void> Reclaimer::run_step(Request request, proto::RunReclamationResponse& response) {
   const auto permit = co_await step_mutex_.acquire();
   rewrite_tasks_.cancel_all();
-  ExtentRewriter rewriter(context_, data_path_, [&](uint64_t) -> Task<void> {
+  ExtentRewriter rewriter(context_, data_path_, kUrgentBatchBytes, [&](uint64_t) -> Task<void> {
     response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
     co_return;
   });

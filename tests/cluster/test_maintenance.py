@@ -6,6 +6,8 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from local_cluster import wait_until
 
 MEBIBYTE = 1 << 20
@@ -183,6 +185,18 @@ def test_full_cluster_accepts_writes_again_after_deletes(start_cluster):
                 error_number = error.errno
     assert error_number == errno.ENOSPC
 
+    def get_free_bytes():
+        usage = os.statvfs(cluster.mounts[0])
+        return usage.f_bavail * usage.f_frsize
+
+    wait_until(lambda: get_free_bytes() < MEBIBYTE)
+    usage = os.statvfs(cluster.mounts[0])
+    assert usage.f_blocks * usage.f_frsize == pytest.approx(
+        sum(map(len, blocks.values())) * MEBIBYTE // 2, rel=0.06)
+    cluster.stop()
+    cluster.start()
+    assert paths[0].read_bytes() == b"".join(blocks[paths[0]])
+
     # Every segment stays half full, so only compaction from the reserve can free space.
     paths[0].unlink()
     cluster.run_command("gc", "run")
@@ -195,4 +209,6 @@ def test_full_cluster_accepts_writes_again_after_deletes(start_cluster):
             assert error.errno == errno.ENOSPC
             return False
 
+    wait_until(lambda: get_free_bytes() == pytest.approx(
+        len(blocks[paths[0]]) * MEBIBYTE // 2, rel=0.1))
     wait_until(is_writable)

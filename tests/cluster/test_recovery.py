@@ -10,18 +10,18 @@ import pytest
 
 from administration import (
     assert_files_equal, is_healthy, read_node_config, run_in_threads, run_node,
-    run_verified_writers, write_tree,
+    run_verified_writers, write_file, write_tree,
 )
 from local_cluster import wait_until
 
 
-def start_cluster_with_metadata_nodes(start_cluster):
-    """Nodes 0 to 13 only store data, and nodes 14 to 22 hold every replica."""
+def start_cluster_with_metadata_nodes(start_cluster, node_count=23):
+    """Nodes 0 to 13 only store data, and the others hold every replica."""
     cluster = start_cluster(
-        node_count=23, mount_count=0, settings={"controller.dead_timeout_ms": 1000}
+        node_count=node_count, mount_count=0, settings={"controller.dead_timeout_ms": 1000}
     )
     cluster.stop()
-    for index in range(23):
+    for index in range(node_count):
         shutil.rmtree(cluster.directory / f"node.{index}")
         path = cluster.directory / "config" / f"node.{index}.toml"
         role = "storage" if index < 14 else "metadata"
@@ -193,6 +193,47 @@ def test_groups_recover_from_their_surviving_replicas(start_cluster):
     replace_dead_nodes(cluster)
     cluster.kill_nodes([19, 20, 21, 22])
     assert_files_equal(cluster, files)
+
+
+def test_recovery_from_a_lagging_replica_keeps_the_files_of_other_partitions(start_cluster):
+    cluster = start_cluster_with_metadata_nodes(start_cluster, node_count=24)
+    files = write_tree(cluster, "/tree", directory_count=16)
+    status = cluster.get_report("status")
+    members = {group["id"]: {int(name.removeprefix("node.")) for name in group["members"]}
+               for group in [*status["partitions"], status["controller"]]}
+    # One metadata node is a member of every group but `lost_partition`.
+    lost_partition = next(
+        partition for partition in (1, 2, 3)
+        if sum(indexes == members[partition] for indexes in members.values()) == 1)
+    lagging_index, *lost_indexes = members[lost_partition]
+
+    cluster.kill_nodes([lagging_index])
+    lost_paths = []
+    adopted_segment_ids = set()
+    while not (lost_paths and adopted_segment_ids):
+        path = f"/tree/{len(files) % 16}/later.{len(files)}"
+        files[path] = write_file(cluster, path)
+        segment_id = int(cluster.get_report("inspect", path)["extents"][0]["segment_id"], 16)
+        if cluster.get_report("stat", path)["inode"] % 4096 == lost_partition:
+            lost_paths.append(path)
+        elif segment_id >> 52 == lost_partition:
+            adopted_segment_ids.add(segment_id)
+    erase_nodes(cluster, lost_indexes)
+
+    with run_node(cluster.directory / f"config/node.{lagging_index}.toml"):
+        for group in ["controller", 0, 1, 2, 3]:
+            wait_until(lambda: cluster.run_command(
+                "admin", "recover", group, "--yes", check=False).returncode == 0)
+        problems = cluster.get_report("fsck", check=False)["problems"]
+        assert {problem["kind"] for problem in problems} <= {"missing_segment", "unreadable_file"}
+        cluster.run_command("gc", "run")
+        cluster.run_command("fsck")
+        for path in lost_paths:
+            del files[path]
+            assert cluster.run_command("stat", path, check=False).returncode == 1
+        files |= write_tree(cluster, "/later")
+        cluster.run_command("gc", "run")
+        assert_files_equal(cluster, files)
 
 
 def test_backup_is_restored_after_every_metadata_node_is_lost(start_cluster, tmp_path):

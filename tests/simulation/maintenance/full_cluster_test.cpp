@@ -54,6 +54,23 @@ TEST_P(FullClusterTest, CompactionFromTheReserveLetsWritesResumeWithoutAnOperato
   expect_writes_to_resume(2min);
 }
 
+TEST_P(FullClusterTest, BackfillCompletesOnAFullCluster) {
+  options_.node.storage.capacity_bytes = 6 << 20;
+  start_cluster(14);
+  create_file("file");
+  // The cluster becomes full while one node misses less than its reserve.
+  const uint64_t available_bytes = 14 * options_.node.storage.capacity_bytes * 95 / 100;
+  while (get_stored_bytes() + (2 << 20) < available_bytes) append_to_file("file", 4 * kBlockBytes);
+  crash_nodes({kMetadataNodeCount});
+  while (append_block("file")) {
+  }
+  start_nodes({kMetadataNodeCount});
+  EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
+  EXPECT_TRUE(is_error(append_block("file"), ErrorCode::kNoSpace));
+  crash_nodes({10, 11, 12, 13});
+  EXPECT_TRUE(are_files_intact());
+}
+
 TEST_P(FullClusterTest, CompactionWaitsForNodesThatDeleteSlowly) {
   options_.partition_count = 4;
   start_cluster(14, /*separate_roles=*/false);
