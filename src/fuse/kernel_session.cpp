@@ -27,15 +27,13 @@ constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
 // The limit of kernels before 6.13, and the default of later ones.
 constexpr size_t kDefaultMaxPageCount = 256;
 
-// Returns the largest length of a write request: one stripe, unless the kernel's limit is lower.
-size_t get_max_write_bytes() {
+}  // namespace
+
+size_t KernelSession::read_max_page_count() {
   size_t page_count = 0;
   std::ifstream("/proc/sys/fs/fuse/max_pages_limit") >> page_count;
-  return std::min<size_t>(std::max(page_count, kDefaultMaxPageCount) * getpagesize(),
-                          kMaxStripeLength);
+  return std::max(page_count, kDefaultMaxPageCount);
 }
-
-}  // namespace
 
 KernelSession::~KernelSession() {
   stop_receiving();
@@ -46,7 +44,7 @@ KernelSession::~KernelSession() {
 }
 
 Result<void> KernelSession::mount(const std::string& mount_point, const MountOptions& options,
-                                  const fuse_lowlevel_ops& operations,
+                                  size_t max_page_count, const fuse_lowlevel_ops& operations,
                                   std::function<void()> unmount_handler) {
   std::vector<std::string> kernel_options{"fsname=quorumfs", "subtype=quorumfs",
                                           "default_permissions"};
@@ -78,7 +76,7 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   reply_writer_.emplace(loop_, descriptor);
   uses_readdirplus_ = options.attribute_timeout > 0s;
   unmount_handler_ = std::move(unmount_handler);
-  max_write_bytes_ = get_max_write_bytes();
+  max_write_bytes_ = std::min<size_t>(max_page_count * getpagesize(), kMaxStripeLength);
   receive_buffer_ = Buffer::allocate(max_write_bytes_ + kRequestHeaderBytes);
   watch_ = loop_.watch_descriptor(descriptor, [this] { receive_requests(); });
   return {};

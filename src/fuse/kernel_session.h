@@ -25,10 +25,14 @@ class KernelSession {
   KernelSession(const KernelSession&) = delete;
   ~KernelSession();
 
-  // Calls `unmount_handler` when the kernel ends the session.
+  // Returns the kernel's limit on the pages of one request.
+  static size_t read_max_page_count();
+  // Calls `unmount_handler` when the kernel ends the session. A write request holds up to
+  // `max_page_count` pages, and at most one stripe.
   // Errors: kNotSupported if the kernel refuses the mount.
   Result<void> mount(const std::string& mount_point, const MountOptions& options,
-                     const fuse_lowlevel_ops& operations, std::function<void()> unmount_handler);
+                     size_t max_page_count, const fuse_lowlevel_ops& operations,
+                     std::function<void()> unmount_handler);
   // Leaves further requests in the kernel's queue.
   void stop_receiving() { watch_.reset(); }
 

@@ -39,7 +39,8 @@ Result<void> Mount::start(const std::string& mount_point) {
   register_io_operations(operations);
   register_lock_operations(operations);
   register_open_operations(operations);
-  return context_->session.mount(mount_point, context_->options, operations,
+  return context_->session.mount(mount_point, context_->options,
+                                 KernelSession::read_max_page_count(), operations,
                                  [this] { request_stop(); });
 }
 

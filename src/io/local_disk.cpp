@@ -1,6 +1,5 @@
 #include "io/local_disk.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -10,8 +9,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <filesystem>
-#include <mutex>
 
+#include "io/cancellable_job.h"
 #include "io/descriptor.h"
 #include "io/rocksdb_store.h"
 
@@ -43,32 +42,6 @@ Result<void> create_directory_path(const fs::path& path, mode_t mode) {
   }
   return sync_directory_path(path.parent_path());
 }
-
-// Runs `function` on the loop's thread or else on `pool`.
-struct DiskCall final : BlockingCall, std::enable_shared_from_this<DiskCall> {
-  DiskCall(EventLoop& owner_loop, asio::thread_pool& owner_pool, std::function<void()> work)
-      : loop(owner_loop), pool(owner_pool), function(std::move(work)) {}
-
-  void run_call() override {
-    if (const std::lock_guard lock(mutex); function) function();
-  }
-  void complete_call() override { finished.set(); }
-  void delegate_call() override {
-    // After a cancellation, `pool` may not exist.
-    if (!function) return;
-    asio::post(pool, [call = shared_from_this()] {
-      call->run_call();
-      call->loop.post([call] { call->complete_call(); });
-    });
-  }
-
-  EventLoop& loop;
-  asio::thread_pool& pool;
-  // Held while `function` runs, so that cancellation waits for it.
-  std::mutex mutex;
-  std::function<void()> function;
-  Event finished;
-};
 
 class LocalDisk final : public Disk {
  public:
@@ -134,13 +107,9 @@ class LocalDisk final : public Disk {
 
   Task<void> run_on_pool(asio::thread_pool& pool, std::function<void()> function) {
     if (get_injected_delay() > 0ns) co_await loop_.sleep_for(get_injected_delay());
-    const auto call = std::make_shared<DiskCall>(loop_, pool, std::move(function));
-    const absl::Cleanup cancel_call = [&] {
-      const std::lock_guard lock(call->mutex);
-      call->function = nullptr;
-    };
-    loop_.offer_blocking_call(call);
-    co_await call->finished.wait();
+    co_await run_cancellable_job(
+        loop_, [&pool](auto job) { asio::post(pool, std::move(job)); }, std::move(function),
+        JobThread::kLoopThreadIfIdle);
   }
 
   EventLoop& loop_;

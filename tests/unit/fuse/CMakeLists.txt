@@ -1,1 +1,1 @@
-add_quorumfs_test(fuse quorumfs_fuse)
+add_quorumfs_test(fuse quorumfs_fuse quorumfs_simulation)
