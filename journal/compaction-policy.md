@@ -103,5 +103,24 @@ clusters running at once, 19 of 30 runs failed. The first guess, oversized segme
 1.5 MiB of live data. The record of a compacted segment was deleted before the next group started, but its fragments
 were deleted in the background, so the copies filled the reserve. The likely reason why it never recovered is that
 a compaction write needs all 14 nodes, and its failed attempts took the space that each node freed. Urgent
-compaction now waits for the nodes' answers before each group, for 10 s at most, and 16 of 16 runs passed. A node
-that deletes more slowly than that can still cause the failure.
+compaction then waited for the nodes' answers before each group, for 10 s at most, and 16 of 16 runs passed.
+
+That fix depended on timing, and had no test. Three simulation tests in `full_cluster_test.cpp` failed with it:
+
+| Scenario | Result with the 10 s wait | Fix |
+|---|---|---|
+| One node, or all 14, cannot unlink for 50 s | `no_space`; no byte could be written 30 s after `gc run` | Wait for the confirmation on nodes that say that they are full, and repeat the deletion |
+| 32 partitions compact at once on 16 MiB nodes | The same, in one seed of two. 16 partitions passed | The fragment limit is 4% of a node, divided by the partitions that write to it |
+| Four of 14 nodes have no reserve left | 1,160 refused shards; stored bytes rose from 2.9 to 307 MB in one `gc run` | The map marks such nodes, and a refused stripe is not repeated |
+
+The third confirms the guess above: each refused stripe was sent five times, and stayed on the nodes that had room.
+
+| Option not chosen | Why |
+|---|---|
+| Wait for every node, full or not | One hung disk would stop all compaction of a cluster that has space |
+| Take `is_full` from the map | It lags by a heartbeat, in which compaction can fill a small reserve |
+| Probe for space before each stripe | Partitions race for the last bytes, and each lost race leaks a stripe |
+| Reservations on the nodes, or a cluster-wide lock | Leases, and so timing again |
+
+Still possible: a new leader does not know its predecessor's unconfirmed deletions, so each change of leader can put
+one more group into the reserve. The third rule then stops compaction until the deletions have finished.

@@ -93,6 +93,21 @@ TEST_F(ReclamationTest, AllKindsOfGarbageAreReclaimedWithoutAnOperator) {
       [&] { return get_stored_bytes() == 0 && get_status().segment_count() == 0; }, 90s));
 }
 
+TEST_F(ReclamationTest, NodesOfASegmentDeleteItsFragmentsAtDifferentTimes) {
+  shorten_reclamation_delays();
+  start_cluster(14);
+  append_to_file("file", 100'000);
+  const uint64_t fragment_bytes = get_stored_bytes() / kShardCount;
+  remove_file("file");
+  const Deadline deadline = simulator_.get_time() + 1min;
+  for (uint64_t count = kShardCount; count > 0;) {
+    ASSERT_LT(simulator_.get_time(), deadline);
+    simulator_.run_for(10ms);
+    const uint64_t earlier_count = std::exchange(count, get_stored_bytes() / fragment_bytes);
+    ASSERT_LE(earlier_count - count, kShardCount - kWriteQuorum);
+  }
+}
+
 TEST_F(ReclamationTest, IdleDataIsNotRewrittenAgain) {
   shorten_reclamation_delays();
   start_cluster(14);
