@@ -24,38 +24,43 @@ uint32_t compute_cell_checksum(SegmentId segment_id, int shard_index, uint64_t c
 
 }  // namespace
 
-std::array<Buffer, kShardCount> encode_stripe(std::string_view data, SegmentId segment_id,
-                                              uint64_t fragment_offset, uint32_t padding_length) {
+DataShards encode_data_shards(std::string_view data, SegmentId segment_id, uint64_t fragment_offset,
+                              uint32_t padding_length) {
   QFS_CHECK(!data.empty() && data.size() <= kMaxStripeLength);
-  const size_t shard_data_length = get_shard_data_length(data.size());
   const size_t shard_length = get_shard_length(data.size());
-  std::array<Buffer, kShardCount> shards;
-  for (Buffer& shard : shards) {
-    shard = Buffer::allocate(shard_length + padding_length);
-    std::memset(shard.get_mutable_data() + shard_length, 0, padding_length);
-  }
-
-  // One row of cells at a time, so that checksums and parity read from the processor's cache.
-  for (size_t row = 0; row * kCellLength < shard_length; ++row) {
-    const size_t cell_data_length =
-        std::min<size_t>(kCellDataLength, shard_data_length - row * kCellDataLength);
-    std::array<char*, kShardCount> cells;
-    for (int i = 0; i < kShardCount; ++i) {
-      cells[i] = shards[i].get_mutable_data() + row * kCellLength;
-    }
-    for (int i = 0; i < kDataShardCount; ++i) {
-      const size_t data_offset =
-          std::min(data.size(), i * shard_data_length + row * kCellDataLength);
-      const size_t copied_length = data.copy(cells[i], cell_data_length, data_offset);
-      std::memset(cells[i] + copied_length, 0, cell_data_length - copied_length);
+  DataShards shards;
+  for (int i = 0; i < kDataShardCount; ++i) {
+    shards[i] = Buffer::allocate(shard_length + padding_length);
+    for (size_t offset = 0; offset < shard_length; offset += kCellLength) {
+      char* cell = shards[i].get_mutable_data() + offset;
+      const size_t data_length =
+          std::min<size_t>(kCellLength, shard_length - offset) - kCellChecksumLength;
+      const size_t copied_length = data.copy(cell, data_length);
+      data.remove_prefix(copied_length);
+      std::memset(cell + copied_length, 0, data_length - copied_length);
       boost::endian::store_little_u32(
-          reinterpret_cast<unsigned char*>(cells[i] + cell_data_length),
-          compute_cell_checksum(segment_id, i, fragment_offset + row * kCellLength,
-                                {cells[i], cell_data_length}));
+          reinterpret_cast<unsigned char*>(cell + data_length),
+          compute_cell_checksum(segment_id, i, fragment_offset + offset, {cell, data_length}));
     }
-    encode_parity(cells, cell_data_length + kCellChecksumLength);
+    std::memset(shards[i].get_mutable_data() + shard_length, 0, padding_length);
   }
   return shards;
+}
+
+std::array<Buffer, kParityShardCount> encode_parity_shards(const DataShards& data_shards) {
+  const size_t length = data_shards[0].size();
+  std::array<char*, kShardCount> areas;
+  for (int i = 0; i < kDataShardCount; ++i) {
+    QFS_CHECK(data_shards[i].size() == length);
+    areas[i] = const_cast<char*>(data_shards[i].data());
+  }
+  std::array<Buffer, kParityShardCount> parity_shards;
+  for (int i = 0; i < kParityShardCount; ++i) {
+    parity_shards[i] = Buffer::allocate(length);
+    areas[kDataShardCount + i] = parity_shards[i].get_mutable_data();
+  }
+  encode_parity(areas, length);
+  return parity_shards;
 }
 
 absl::InlinedVector<CellRun, kDataShardCount> locate_cells(uint64_t fragment_offset,

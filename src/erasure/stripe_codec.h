@@ -13,11 +13,15 @@
 
 namespace quorumfs {
 
-// Returns the 14 shards of the stripe at `fragment_offset`. `data` holds 1 to kMaxStripeLength
-// bytes. Each shard ends with `padding_length` zeros, which are a valid codeword. It is its own
-// allocation, so a late one retains no other.
-std::array<Buffer, kShardCount> encode_stripe(std::string_view data, SegmentId segment_id,
-                                              uint64_t fragment_offset, uint32_t padding_length = 0);
+using DataShards = std::array<Buffer, kDataShardCount>;
+
+// Returns the data shards of the stripe at `fragment_offset`. `data` holds 1 to kMaxStripeLength
+// bytes. Each shard ends with `padding_length` zeros. It is its own allocation, so a late one
+// retains no other.
+DataShards encode_data_shards(std::string_view data, SegmentId segment_id, uint64_t fragment_offset,
+                              uint32_t padding_length = 0);
+// `data_shards` are the same range of their fragments, which may span several stripes.
+std::array<Buffer, kParityShardCount> encode_parity_shards(const DataShards& data_shards);
 
 // The consecutive whole cells of one data shard that hold a part of a stripe's data.
 struct CellRun {

@@ -77,7 +77,8 @@ DirectWrite Fragment::take_direct_write() {
 
 FragmentSnapshot Fragment::start_checkpoint() {
   dropped_during_checkpoint_ = {};
-  return {key_, ranges_, file_blocks_, indexed_partial_blocks_, pending_data_.get_pieces(kWholeFragment)};
+  return {key_, ranges_, file_blocks_, indexed_partial_blocks_,
+          pending_data_.get_pieces(kWholeFragment)};
 }
 
 void Fragment::finish_checkpoint(const FragmentSnapshot& snapshot) {

@@ -86,9 +86,8 @@ Result<void> FragmentStore::replay_direct_write(const FragmentPointer& fragment,
                                                 std::set<FragmentKey>& synced_files) {
   if (fragment->get_file_blocks().contains(blocks)) return {};
   QFS_ASSIGN_OR_RETURN(const uint64_t file_end, get_fragment_file_end(disk_, fragment->get_key()));
-  const RangeSet new_blocks = RangeSet(blocks)
-                                  .get_intersection({0, file_end})
-                                  .get_difference(fragment->get_file_blocks());
+  const RangeSet new_blocks =
+      RangeSet(blocks).get_intersection({0, file_end}).get_difference(fragment->get_file_blocks());
   if (new_blocks.empty()) return {};
   if (synced_files.insert(fragment->get_key()).second) {
     QFS_RETURN_IF_ERROR(sync_fragment_file(disk_, fragment->get_key()));

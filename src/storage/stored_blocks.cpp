@@ -52,14 +52,15 @@ Result<RangeSet> store_fragment_snapshot(FragmentFileWriter& writer, const Fragm
   sort_pieces(pieces);
 
   QFS_RETURN_IF_ERROR(writer.write_blocks(key, get_complete_blocks(changed_ranges), pieces,
-                                            snapshot.file_blocks.empty()));
+                                          snapshot.file_blocks.empty()));
   for (const Range& block : list_blocks(get_partial_blocks(changed_ranges))) {
     const Range prefix{block.begin, changed_ranges.get_intersection(block).get_ranges().back().end};
     std::string bytes(prefix.get_length(), '\0');
     copy_from_pieces(pieces, prefix, bytes.data());
     batch.put_partial_block(key, block.begin, std::move(bytes));
   }
-  for (const Range& block : list_blocks(snapshot.indexed_partial_blocks.get_difference(get_partial_blocks(snapshot.ranges)))) {
+  for (const Range& block : list_blocks(
+           snapshot.indexed_partial_blocks.get_difference(get_partial_blocks(snapshot.ranges)))) {
     batch.erase_partial_block(key, block.begin);
   }
   batch.put_ranges(key, snapshot.ranges);

@@ -1,6 +1,5 @@
 #include "client/data/shard_sender.h"
 
-#include "erasure/stripe_codec.h"
 #include "storage/fragment_layout.h"
 #include "storage/methods.h"
 
@@ -58,8 +57,10 @@ StripeCopy ShardSender::send_stripe(std::shared_ptr<OpenSegment> segment,
                                     WaitQueue& writer_queue) {
   const uint64_t fragment_offset = segment->next_fragment_offset;
   // Nobody waits for compaction, whose stripes are stored the longest.
-  const uint32_t padding_length = context_.options.pad_large_shards && !write_class.may_use_reserve
-      ? get_padding_length(fragment_offset, get_shard_length(data.size())) : 0;
+  const uint32_t padding_length =
+      context_.options.pad_large_shards && !write_class.may_use_reserve
+          ? get_padding_length(fragment_offset, get_shard_length(data.size()))
+          : 0;
   const uint32_t shard_length = get_shard_length(data.size()) + padding_length;
   std::shared_ptr<StripeTransfer> transfer = segment->last_transfer.lock();
   if (!transfer || transfer->unsent_stripes.empty() || transfer->writer_queues.empty() ||
@@ -69,7 +70,8 @@ StripeCopy ShardSender::send_stripe(std::shared_ptr<OpenSegment> segment,
   }
   segment->next_fragment_offset += shard_length;
   transfer->shard_length += shard_length;
-  transfer->unsent_stripes.push_back(encode_stripe(data, segment->segment_id, fragment_offset, padding_length));
+  transfer->unsent_stripes.push_back(
+      encode_data_shards(data, segment->segment_id, fragment_offset, padding_length));
   transfer->writer_queues.push_back(&writer_queue);
   transfer->start_time = context_.runtime.get_time();
   return {std::move(transfer), fragment_offset};
@@ -101,10 +103,18 @@ Task<void> ShardSender::run_transfer(std::shared_ptr<StripeTransfer> transfer) {
   context_.runtime.schedule_when_idle(notify_loop_idle_);
   co_await loop_idle_.wait();
   TaskScope sends(context_.runtime);
-  for (int i = 0; i < kShardCount; ++i) {
-    sends.spawn(send_shard(*transfer, i, concatenate_shards(*transfer, i)));
+  DataShards data_shards;
+  for (int i = 0; i < kDataShardCount; ++i) {
+    data_shards[i] = concatenate_shards(*transfer, i);
+    sends.spawn(send_shard(*transfer, i, data_shards[i]));
   }
   transfer->unsent_stripes.clear();
+  // The network threads encrypt and send the data shards while the loop computes the parity.
+  if (transfer->write_class.lane == Lane::kBulk) co_await context_.runtime.yield();
+  int shard_index = kDataShardCount;
+  for (Buffer& shard : encode_parity_shards(std::exchange(data_shards, {}))) {
+    sends.spawn(send_shard(*transfer, shard_index++, std::move(shard)));
+  }
   if (context_.options.use_avoidance) co_await detect_slow_nodes(*transfer);
   if (sends.get_task_count() > 0) co_await sends.join();
 }

@@ -9,6 +9,7 @@
 
 #include "client/data/open_segment.h"
 #include "client/data/write_admission.h"
+#include "erasure/stripe_codec.h"
 
 namespace quorumfs {
 
@@ -19,8 +20,8 @@ struct StripeTransfer {
   uint64_t fragment_offset = 0;
   // The sum over the stripes.
   uint32_t shard_length = 0;
-  // The shards of each stripe, until they are sent.
-  std::vector<std::array<Buffer, kShardCount>> unsent_stripes;
+  // The data shards of each stripe, until they are sent.
+  std::vector<DataShards> unsent_stripes;
   TimePoint start_time;
   // The members are distinct nodes, and each answers for its own shard index only.
   ShardSet durable_shards;

@@ -32,6 +32,13 @@ std::string generate_stripe_data() {
   return data;
 }
 
+std::vector<Buffer> encode_stripe(std::string_view data, SegmentId segment_id, uint64_t offset) {
+  const DataShards data_shards = encode_data_shards(data, segment_id, offset);
+  std::vector<Buffer> shards(data_shards.begin(), data_shards.end());
+  std::ranges::move(encode_parity_shards(data_shards), std::back_inserter(shards));
+  return shards;
+}
+
 // Returns the stripe's fragment offset.
 uint64_t append_stripe(Fragments& fragments, std::string_view data) {
   const uint64_t offset = fragments[0].size();

@@ -17,7 +17,8 @@ class BlockingCallTest : public testing::Test {
  protected:
   ~BlockingCallTest() override { std::filesystem::remove_all(directory); }
 
-  const std::string directory = fmt::format("{}blocking-call-test-{}", testing::TempDir(), getpid());
+  const std::string directory =
+      fmt::format("{}blocking-call-test-{}", testing::TempDir(), getpid());
   EventLoop loop;
   std::unique_ptr<Disk> disk = get_value(loop.open_disk(directory));
 };
@@ -98,7 +99,8 @@ TEST_F(BlockingCallTest, CancellationWaitsForTheRunningCall) {
       has_started = true;
       std::this_thread::sleep_for(50ms);
       return has_finished = true;
-    }), result));
+    }),
+                                     result));
     while (!has_started) co_await loop.sleep_for(1ms);
     tasks.cancel_all();
     EXPECT_TRUE(has_finished);

@@ -86,7 +86,9 @@ TEST_F(WriteReadTest, LargeShardsBypassJournalExceptForTheirLastBlock) {
 
 TEST_F(WriteReadTest, AlignedLargeShardsNeedNoJournalWriteAndSurvivePowerLoss) {
   constexpr uint64_t kLength = 26 * kBlockLength;
-  const auto read_journal = [&] { return get_value(get_disk().read_whole_file("storage/journal")); };
+  const auto read_journal = [&] {
+    return get_value(get_disk().read_whole_file("storage/journal"));
+  };
   uint64_t end = 0;
   const auto write_shards = [&](int shard_count) {
     for (int i = 0; i < shard_count; ++i, end += kLength) get_value(write({end, end + kLength}));
