@@ -34,8 +34,9 @@ struct ClientOptions {
   bool use_directory_leases = true;
   // Spreads the validation of reads over a partition's replicas. Off, the leader serves it.
   bool validate_on_followers = true;
-  // A client that reads serially confirms the leader's term itself, which saves a round trip.
-  bool use_witnessed_reads = true;
+  // After this many metadata reads in a series, the client confirms the leader's term itself, which
+  // saves one or two round trips. A shorter series would not repay the connections. 0 never does.
+  uint32_t witnessed_read_threshold = 32;
   // Lookups return a small file's extents, so that its data is fetched during the validation.
   bool use_extent_hints = true;
   DataPathOptions data_path;
@@ -54,7 +55,7 @@ struct ClientOptions {
     visit("refuse_unreachable_targets", refuse_unreachable_targets);
     visit("use_directory_leases", use_directory_leases);
     visit("validate_on_followers", validate_on_followers);
-    visit("use_witnessed_reads", use_witnessed_reads);
+    visit("witnessed_read_threshold", witnessed_read_threshold);
     visit("use_extent_hints", use_extent_hints);
     data_path.visit_fields(visit);
     group_client.visit_fields(visit);

@@ -11,8 +11,6 @@
 namespace quorumfs {
 namespace {
 
-// Witnesses need connections, which pay off only for a series of reads.
-constexpr uint64_t kMinSerialReadCount = 8;
 constexpr Duration kMaxSerialReadGap = 20ms;
 // Leaves room for the query of a read-ahead.
 constexpr int kMaxSerialConcurrency = 2;
@@ -48,12 +46,12 @@ WitnessedReader::RunningRead::~RunningRead() {
 }
 
 WitnessedReader::WitnessedReader(RpcClient& rpc_client, ClusterView& cluster_view,
-                                 GroupClient& group_client, bool is_enabled)
+                                 GroupClient& group_client, uint32_t min_serial_read_count)
     : rpc_client_(rpc_client),
       runtime_(rpc_client.get_runtime()),
       cluster_view_(cluster_view),
       group_client_(group_client),
-      is_enabled_(is_enabled),
+      min_serial_read_count_(min_serial_read_count),
       member_offset_(runtime_.get_random() >> 1),
       confirmed_counter_(runtime_.get_metrics().get_counter(
           "client_witnessed_reads_total", "Metadata reads that witnesses confirmed")),
@@ -63,7 +61,7 @@ WitnessedReader::WitnessedReader(RpcClient& rpc_client, ClusterView& cluster_vie
 }
 
 std::optional<Peer> WitnessedReader::select_leader(GroupId group_id) {
-  if (!is_enabled_ || serial_read_count_ < kMinSerialReadCount ||
+  if (min_serial_read_count_ == 0 || serial_read_count_ < min_serial_read_count_ ||
       runtime_.get_time() < groups_[group_id].resume_time) {
     return std::nullopt;
   }

@@ -19,8 +19,9 @@ namespace quorumfs {
 // GroupClient, as do those that a witness does not confirm in time. It must outlive its calls.
 class WitnessedReader {
  public:
+  // Witnesses are used after `min_serial_read_count` reads in a series; with 0, never.
   WitnessedReader(RpcClient& rpc_client, ClusterView& cluster_view, GroupClient& group_client,
-                  bool is_enabled);
+                  uint32_t min_serial_read_count);
 
   // The contract is that of GroupClient::call(). `options.is_read_only` must be set.
   template <typename Request, typename Response>
@@ -83,7 +84,7 @@ class WitnessedReader {
   Runtime& runtime_;
   ClusterView& cluster_view_;
   GroupClient& group_client_;
-  const bool is_enabled_;
+  const uint32_t min_serial_read_count_;
   // Spreads clients over the witnesses.
   const uint64_t member_offset_;
   prometheus::Counter& confirmed_counter_;

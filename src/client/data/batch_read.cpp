@@ -10,6 +10,9 @@ namespace {
 
 // After this time a read turns to parity even without hedging or tokens.
 constexpr Duration kStallTimeout = 400ms;
+// A spare source adds a tenth to the bytes. Larger reads are mostly read-ahead, which hides delays.
+constexpr uint64_t kMaxSpareSourceBytes = 128 << 10;
+constexpr Duration kSpareSourcePeriod = 30s;
 constexpr int kAvoidedRank = 1;
 constexpr int kUnreachableRank = 2;
 
@@ -111,8 +114,12 @@ void BatchRead::start_direct_requests() {
       start_request(i, is_source);
     }
   }
-  // For whole small stripes, one more request hides a slow node without any delay.
-  if (context_.options.use_hedged_reads && lane_ == Lane::kLatency &&
+  // For whole stripes, one more request hides a slow node without any delay.
+  const bool is_spare_source_useful =
+      lane_ == Lane::kLatency ||
+      (context_.runtime.get_time() < statistics_.spare_source_end_time &&
+       decoder_.get_all_ranges().get_total_length() <= kMaxSpareSourceBytes);
+  if (context_.options.use_hedged_reads && is_spare_source_useful &&
       source_count == kDataShardCount) {
     request_sources(kDataShardCount + 1);
   }
@@ -270,7 +277,8 @@ void BatchRead::record_success(bool is_hedged, Duration latency) {
     // The request is cancelled now, so a probe finds out whether the node is slow.
     if (context_.options.use_avoidance) health_.start_probing(*shard.nodes.back(), lane_);
   }
-  if (late_count == 0) statistics_.hedge_policy.record_useless_hedge();
+  if (late_count == 0) return statistics_.hedge_policy.record_useless_hedge();
+  statistics_.spare_source_end_time = context_.runtime.get_time() + kSpareSourcePeriod;
 }
 
 Failure BatchRead::describe_failure() const {

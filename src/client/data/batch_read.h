@@ -16,6 +16,8 @@ struct ReadStatistics {
   HedgePolicy hedge_policy;
   // A moving average over reads that needed no hedge.
   Duration typical_latency = 2ms;
+  // Until then nodes are expected to be slow, because a hedge has won.
+  TimePoint spare_source_end_time;
   prometheus::Counter& hedge_counter;
   prometheus::Counter& decode_counter;
   prometheus::Counter& checksum_mismatch_counter;

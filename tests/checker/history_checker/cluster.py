@@ -25,6 +25,8 @@ _SETTINGS = {
     "storage.capacity_bytes": 4 << 30,
     "storage.checkpoint_interval_ms": 3000,
     "replication.journal_bytes": 4 << 20,
+    # Serial reads then use witnesses at once, and concurrent ones a read barrier.
+    "client.witnessed_read_threshold": 1,
     "controller.epoch_interval_ms": 6000,
     "maintenance.check_interval_ms": 1000,
     "maintenance.commit_grace_period_ms": 1500,

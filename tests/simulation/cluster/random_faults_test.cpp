@@ -33,6 +33,7 @@ INSTANTIATE_TEST_SUITE_P(Seed, ClusterSimulationTest, testing::ValuesIn(get_test
 TEST_P(ClusterSimulationTest, TransientFaultsBreakNoPromise) {
   scenario.simulator.run_for(1s);
   scenario.run_transient_faults(4);
+  EXPECT_GT(scenario.cluster.sum_metric("raft_witnessed_reads_total"), 0);
   scenario.verify_final_state();
 }
 

@@ -20,7 +20,8 @@ struct Scenario {
 
   Simulator simulator;
   SimulatedCluster cluster;
-  Workload workload{simulator, cluster, {}};
+  // Serial reads use witnesses at once, and the first of each burst a read barrier.
+  Workload workload{simulator, cluster, {.witnessed_read_threshold = 1}};
   FaultInjector faults{simulator, cluster, workload};
 
  private:

@@ -116,6 +116,27 @@ TEST(StragglerTest, ManyConcurrentWritesAreAllHedgedAroundSlowNodes) {
   EXPECT_LT(cluster.simulator.get_time() - start_time, 70ms);
 }
 
+TEST(StragglerTest, AfterAWinningHedgeMediumReadsFetchASpareShardForAWhile) {
+  FakeCluster cluster(kShardCount, {.use_avoidance = false});
+  const std::string data = cluster.generate_data(300'000);
+  const Extents extents = get_value(cluster.write_data(data));
+  const auto count_read_requests = [&] {
+    const uint64_t previous_count = cluster.sum_over_nodes(&FakeStorageNode::read_request_count);
+    EXPECT_EQ(get_value(cluster.read_data(extents)), data);
+    cluster.simulator.run_for(1s);
+    return cluster.sum_over_nodes(&FakeStorageNode::read_request_count) - previous_count;
+  };
+  EXPECT_EQ(count_read_requests(), kDataShardCount);
+  FakeStorageNode& node = cluster.get_holder(extents[0].segment_id(), 0);
+  const Duration usual_delay = std::exchange(node.disk_delay, kSlowDelay);
+  EXPECT_EQ(count_read_requests(), kShardCount);
+  EXPECT_EQ(count_read_requests(), kDataShardCount + 1);
+  EXPECT_EQ(cluster.get_metric("client_hedged_reads_total"), 1);
+  node.disk_delay = usual_delay;
+  cluster.simulator.run_for(1min);
+  EXPECT_EQ(count_read_requests(), kDataShardCount);
+}
+
 TEST(StragglerTest, TimeoutOfMostNodesMakesNoneUnreachable) {
   FakeCluster cluster(40);
   cluster.warm_up();

@@ -111,7 +111,7 @@ struct ReadingClient {
   ClusterView cluster_view;
   RpcClient rpc_client{host, host.get_network()};
   GroupClient group_client{rpc_client, cluster_view};
-  WitnessedReader reader{rpc_client, cluster_view, group_client, /*is_enabled=*/true};
+  WitnessedReader reader{rpc_client, cluster_view, group_client, /*min_serial_read_count=*/8};
 };
 
 }  // namespace quorumfs
