@@ -1,5 +1,7 @@
 #include "replication/buffered_group_store.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include "common/key_encoding.h"
 
 namespace quorumfs {
@@ -10,22 +12,22 @@ constexpr uint64_t kChangeOverheadBytes = sizeof(std::string) + sizeof(std::opti
 // Iterates over both sets of changes in key order. The newer set wins.
 class BufferedGroupStore::ChangeCursor {
  public:
-  ChangeCursor(const Changes& newer, const Changes& older, std::string_view begin)
+  ChangeCursor(const Changes& newer, const Changes& older, const SearchKey& begin)
       : newer_(newer.lower_bound(begin)),
         newer_end_(newer.end()),
         older_(older.lower_bound(begin)),
         older_end_(older.end()) {}
 
   // Returns null after the last change.
-  const Changes::value_type* get_change() const {
-    if (newer_ == newer_end_) return older_ == older_end_ ? nullptr : &*older_;
-    return older_ != older_end_ && older_->first < newer_->first ? &*older_ : &*newer_;
+  const Change* get_change() const {
+    if (newer_ == newer_end_) return older_ == older_end_ ? nullptr : older_->change.get();
+    return (older_ != older_end_ && SlotOrder()(*older_, *newer_) ? older_ : newer_)->change.get();
   }
 
   void advance() {
-    const std::string& key = get_change()->first;
-    if (newer_ != newer_end_ && newer_->first == key) ++newer_;
-    if (older_ != older_end_ && older_->first == key) ++older_;
+    const std::string& key = get_change()->key;
+    if (newer_ != newer_end_ && newer_->get_key() == key) ++newer_;
+    if (older_ != older_end_ && older_->get_key() == key) ++older_;
   }
 
  private:
@@ -38,17 +40,20 @@ class BufferedGroupStore::ChangeCursor {
 BufferedGroupStore::BufferedGroupStore(ReplicaStorage& storage, uint64_t data_id)
     : storage_(storage), prefix_(get_data_prefix(data_id)) {}
 
-std::string_view BufferedGroupStore::add_prefix(std::string_view key) const {
-  return key_buffer_.assign(prefix_).append(key);
+BufferedGroupStore::SearchKey BufferedGroupStore::make_search_key(std::string_view key) const {
+  KeyHead head{};
+  key.copy(reinterpret_cast<char*>(head.data()), sizeof head);
+  for (uint64_t& word : head) boost::endian::big_to_native_inplace(word);
+  return {head, key_buffer_.assign(prefix_).append(key)};
 }
 
 std::optional<std::string_view> BufferedGroupStore::get_view(std::string_view key) const {
-  const std::string_view stored_key = add_prefix(key);
+  const SearchKey search_key = make_search_key(key);
   for (const Changes* changes : {&changes_, &flushing_changes_}) {
-    const auto found = changes->find(stored_key);
-    if (found != changes->end()) return found->second;
+    const auto found = changes->find(search_key);
+    if (found != changes->end()) return found->change->value;
   }
-  Result<std::optional<std::string>> value = storage_.get_store().get(stored_key);
+  Result<std::optional<std::string>> value = storage_.get_store().get(search_key.key);
   if (!value) {
     std::ignore = storage_.check_result(Failure(std::move(value.error())));
     return std::nullopt;
@@ -68,20 +73,20 @@ void BufferedGroupStore::scan_interruptibly(std::string_view begin, std::string_
   const std::string stored_begin = encode_key(prefix_, begin);
   const std::string stored_end = end.empty() ? get_prefix_end(prefix_) : encode_key(prefix_, end);
   if (stored_begin >= stored_end) return;
-  ChangeCursor cursor(changes_, flushing_changes_, stored_begin);
+  ChangeCursor cursor(changes_, flushing_changes_, make_search_key(begin));
   bool is_running = true;
   const auto visit_changes_before = [&](std::string_view limit) {
     for (const auto* change = cursor.get_change();
-         is_running && change != nullptr && change->first < limit; change = cursor.get_change()) {
-      const std::string_view key = std::string_view(change->first).substr(prefix_.size());
-      if (change->second) is_running = visitor(key, *change->second);
+         is_running && change != nullptr && change->key < limit; change = cursor.get_change()) {
+      const std::string_view key = std::string_view(change->key).substr(prefix_.size());
+      if (change->value) is_running = visitor(key, *change->value);
       cursor.advance();
     }
   };
   const auto visit_stored_record = [&](std::string_view key, std::string_view value) {
     visit_changes_before(key);
     const auto* change = cursor.get_change();
-    if (is_running && (change == nullptr || change->first != key)) {
+    if (is_running && (change == nullptr || change->key != key)) {
       is_running = visitor(key.substr(prefix_.size()), value);
     }
     return is_running;
@@ -102,11 +107,17 @@ void BufferedGroupStore::put(std::string_view key, std::string value) {
 void BufferedGroupStore::erase(std::string_view key) { set_value(key, std::nullopt); }
 
 void BufferedGroupStore::set_value(std::string_view key, std::optional<std::string> value) {
-  const auto [change, is_new] = changes_.try_emplace(add_prefix(key));
-  if (is_new) buffered_bytes_ += kChangeOverheadBytes + change->first.size();
-  if (change->second) buffered_bytes_ -= change->second->size();
+  const SearchKey search_key = make_search_key(key);
+  auto slot = changes_.lower_bound(search_key);
+  if (slot == changes_.end() || SlotOrder()(search_key, *slot)) {
+    slot = changes_.insert(
+        slot, {search_key.head, std::make_unique<Change>(std::string(search_key.key))});
+    buffered_bytes_ += kChangeOverheadBytes + search_key.key.size();
+  }
+  Change& change = *slot->change;
+  if (change.value) buffered_bytes_ -= change.value->size();
   if (value) buffered_bytes_ += value->size();
-  change->second = std::move(value);
+  change.value = std::move(value);
 }
 
 std::vector<KeyValueUpdate> BufferedGroupStore::begin_flush() {
@@ -115,7 +126,8 @@ std::vector<KeyValueUpdate> BufferedGroupStore::begin_flush() {
   buffered_bytes_ = 0;
   std::vector<KeyValueUpdate> updates;
   updates.reserve(flushing_changes_.size() + 2);
-  for (const auto& [key, value] : flushing_changes_) {
+  for (const Slot& slot : flushing_changes_) {
+    const auto& [key, value] = *slot.change;
     updates.push_back(value ? KeyValueUpdate{KeyValueUpdate::Kind::kPut, key, *value}
                             : KeyValueUpdate{KeyValueUpdate::Kind::kErase, key});
   }

@@ -1,7 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
+#include <array>
+#include <memory>
 #include <vector>
 
 #include "replication/group_store.h"
@@ -32,12 +34,39 @@ class BufferedGroupStore final : public GroupStore {
   void reset(uint64_t data_id);
 
  private:
-  // Keyed with the prefix. A value of nullopt is an erasure.
-  using Changes = absl::btree_map<std::string, std::optional<std::string>, std::less<>>;
+  struct Change {
+    // With the prefix.
+    std::string key;
+    // nullopt is an erasure.
+    std::optional<std::string> value;
+  };
+  // The first bytes of a key after the prefix, as big-endian integers padded with zeros. They
+  // decide most comparisons without a cache miss.
+  using KeyHead = std::array<uint64_t, 3>;
+  struct SearchKey {
+    KeyHead head;
+    std::string_view key;
+
+    std::string_view get_key() const { return key; }
+  };
+  struct Slot {
+    KeyHead head;
+    std::unique_ptr<Change> change;
+
+    std::string_view get_key() const { return change->key; }
+  };
+  struct SlotOrder {
+    using is_transparent = void;
+    bool operator()(const auto& left, const auto& right) const {
+      const auto order = left.head <=> right.head;
+      return order != 0 ? order < 0 : left.get_key() < right.get_key();
+    }
+  };
+  using Changes = absl::btree_set<Slot, SlotOrder>;
   class ChangeCursor;
 
   // The result is valid until the next call.
-  std::string_view add_prefix(std::string_view key) const;
+  SearchKey make_search_key(std::string_view key) const;
   void set_value(std::string_view key, std::optional<std::string> value);
 
   ReplicaStorage& storage_;

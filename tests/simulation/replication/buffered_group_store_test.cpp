@@ -34,7 +34,8 @@ TEST(BufferedGroupStoreTest, MatchesMemoryStoreBeforeDuringAndAfterFlushes) {
   MemoryGroupStore expected;
   std::optional<std::vector<KeyValueUpdate>> flushing_updates;
   const auto draw_key = [&] {
-    std::string key;
+    // Some keys differ only beyond the 24 bytes that the index compares first.
+    std::string key(host.get_random_below(2) * 22, 'a');
     for (uint64_t i = host.get_random_below(4); i > 0; --i)
       key += "a\0\xff"[host.get_random_below(3)];
     return key;
