@@ -26,6 +26,9 @@ struct DataPathOptions {
   uint64_t max_coalesced_shard_bytes = 128 << 10;
   // Extends large shards to a block boundary, by at most 3%, which saves each node a journal write.
   bool pad_large_shards = true;
+  // The longest that a small stripe waits for others while earlier ones are in flight. 0 sends each
+  // in the iteration in which it arrives.
+  Duration max_batch_delay = 4ms;
   // Small reads of one segment in one iteration of the event loop share one request per node.
   bool use_coalesced_reads = true;
   // A segment is replaced once it holds this much data or has this age.
@@ -48,6 +51,7 @@ struct DataPathOptions {
     visit("congestion_latency_ms", congestion_latency);
     visit("max_coalesced_shard_bytes", max_coalesced_shard_bytes);
     visit("pad_large_shards", pad_large_shards);
+    visit("max_batch_delay_ms", max_batch_delay);
     visit("use_coalesced_reads", use_coalesced_reads);
     visit("segment_bytes", segment_bytes);
     visit("segment_age_ms", segment_age);

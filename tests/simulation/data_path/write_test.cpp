@@ -74,6 +74,30 @@ TEST(WriteTest, ConcurrentStripesShareRequestsUpToTheLimit) {
   }
 }
 
+TEST(WriteTest, StripesThatArriveWhileOthersAreInFlightShareRequests) {
+  constexpr int kWriteCount = 200;
+  const auto count_requests = [](const DataPathOptions& options) {
+    FakeCluster cluster(14, options);
+    cluster.warm_up();
+    for (const auto& node : cluster.nodes) node->disk_delay = 2ms;
+    cluster.nodes[1]->host.set_paused(true);
+    const uint64_t old_request_count = cluster.nodes[0]->write_request_count;
+    const auto write_after = [&](Duration delay) -> Task<bool> {
+      co_await cluster.client_host.sleep_for(delay);
+      const Deadline deadline = cluster.simulator.get_time() + 7ms;
+      co_return (co_await cluster.data_path->write_data("data", deadline)).has_value();
+    };
+    std::vector<Task<bool>> writes;
+    writes.reserve(kWriteCount);
+    for (int i = 0; i < kWriteCount; ++i) writes.push_back(write_after(i * 100us));
+    EXPECT_THAT(cluster.simulator.run_task(cluster.client_host, run_all(std::move(writes))),
+                testing::Each(true));
+    return cluster.nodes[0]->write_request_count - old_request_count;
+  };
+  EXPECT_EQ(count_requests({.max_batch_delay = 0s}), kWriteCount);
+  EXPECT_LT(count_requests({}), kWriteCount / 8);
+}
+
 TEST(WriteTest, TwoPausedNodesDelayNothingAndReceiveTheirShardsLater) {
   FakeCluster cluster(14);
   cluster.warm_up();

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstddef>
+
+#include "io/sync.h"
+
+namespace quorumfs {
+
+// Makes concurrent requests start in the same iteration of the event loop, so that they share
+// packets and journal writes.
+//
+// Nothing waits while only a few requests are in flight. Otherwise new requests wait until they
+// are as many as those in flight, which both arrivals and completions bring about. A request stops
+// counting as in flight after `max_delay`, so a slow one delays others by at most that long.
+// See journal/mount-throughput.md.
+class RequestBatcher {
+ public:
+  // A request, from before it is sent until its response. It must not outlive the batcher.
+  class Request : public ListHook {
+   public:
+    explicit Request(RequestBatcher& batcher) : batcher_(batcher) {}
+    Request(const Request&) = delete;
+    ~Request();
+
+    // Call it once. Requests resume in the order of their calls.
+    Task<void> wait_until_sendable();
+
+   private:
+    friend class RequestBatcher;
+
+    RequestBatcher& batcher_;
+    // kNoDeadline while the request waits.
+    TimePoint expiry_time_ = kNoDeadline;
+  };
+
+  // With a `max_delay` of 0, no request waits.
+  RequestBatcher(Runtime& runtime, Duration max_delay) : runtime_(runtime), max_delay_(max_delay) {}
+
+ private:
+  void start_batch_if_due();
+
+  Runtime& runtime_;
+  const Duration max_delay_;
+  // Both are in order of arrival.
+  IntrusiveList<Request> waiting_requests_;
+  IntrusiveList<Request> in_flight_requests_;
+  size_t waiting_count_ = 0;
+  size_t in_flight_count_ = 0;
+  WaitQueue batch_started_;
+  Callback idle_callback_{[this] { start_batch_if_due(); }};
+  Callback expiry_timer_{[this] { runtime_.schedule_when_idle(idle_callback_); }};
+};
+
+}  // namespace quorumfs
