@@ -244,12 +244,14 @@ Task<Result<GroupHost::PreparedRead>> GroupHost::prepare_read(const RequestConte
   if (header.read_proof != ReadProof::kBarrier) {
     proto::ReadCertificate& certificate = read.certificate.emplace();
     certificate.set_has_passed_barrier(!skips_barrier);
-    certificate.set_is_admitted(
-        is_leader && state_->read_scheduler.try_admit_witnessed_reader(context.connection_id));
+    if (is_leader) {
+      QFS_CO_ASSIGN_OR_RETURN(*certificate.mutable_term(), replica->get_witnessed_term());
+      certificate.set_is_admitted(
+          state_->read_scheduler.try_admit_witnessed_reader(context.connection_id));
+    }
   }
   if (skips_barrier) {
     state_->witnessed_read_counter.Increment();
-    QFS_CO_ASSIGN_OR_RETURN(*read.certificate->mutable_term(), replica->get_witnessed_term());
     *read.certificate->mutable_membership() = replica->get_consensus().get_log().get_membership();
     QFS_CO_RETURN_IF_ERROR(co_await replica->wait_for_local_commits(context.deadline));
   } else {

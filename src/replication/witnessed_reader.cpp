@@ -18,9 +18,9 @@ constexpr int kMaxSerialConcurrency = 2;
 constexpr int kTimeoutLatencyFactor = 3;
 constexpr Duration kTimeoutMargin = 1ms;
 constexpr Duration kMaxTimeout = 50ms;
-constexpr Duration kMinFailureBackoff = 2ms;
-constexpr Duration kMinRefusalBackoff = 200ms;
-constexpr Duration kMaxBackoff = 8s;
+// A failure is soon over. A refusal means many readers, whose requests for admission must be rare.
+constexpr std::pair<Duration, Duration> kFailureBackoffRange{2ms, 500ms};
+constexpr std::pair<Duration, Duration> kRefusalBackoffRange{200ms, 8s};
 
 std::optional<proto::ReadCertificate> parse_certificate(
     const std::optional<Result<Buffer>>& payload) {
@@ -117,12 +117,12 @@ Task<std::optional<Result<void>>> WitnessedReader::try_read(GroupId group_id, No
   if (!certificate ||
       (!certificate->has_passed_barrier() && !check_witnesses(*certificate, witnesses))) {
     unconfirmed_counter_.Increment();
-    extend_backoff(group, group.is_admitted ? kMinFailureBackoff : kMinRefusalBackoff);
+    extend_backoff(group, kFailureBackoffRange);
     co_return std::nullopt;
   }
   if (!certificate->has_passed_barrier()) confirmed_counter_.Increment();
   if (!group.is_admitted) {
-    extend_backoff(group, kMinRefusalBackoff);
+    extend_backoff(group, certificate->has_term() ? kRefusalBackoffRange : kFailureBackoffRange);
   } else if (proof == ReadProof::kWitnessed) {
     group.backoff = 0s;
   }
@@ -147,8 +147,8 @@ bool WitnessedReader::check_witnesses(const proto::ReadCertificate& certificate,
          confirmation_count >= raft::get_quorum_size(certificate.membership());
 }
 
-void WitnessedReader::extend_backoff(GroupState& group, Duration min_backoff) {
-  group.backoff = std::clamp(2 * group.backoff, min_backoff, kMaxBackoff);
+void WitnessedReader::extend_backoff(GroupState& group, std::pair<Duration, Duration> range) {
+  group.backoff = std::clamp(2 * group.backoff, range.first, range.second);
   group.resume_time = runtime_.get_time() + runtime_.add_jitter(group.backoff);
 }
 

@@ -78,7 +78,7 @@ class WitnessedReader {
                                              const SendRequest& send_request, Deadline deadline);
   // Returns whether `witnesses` complete a quorum. Those that did not help are selected last.
   bool check_witnesses(const proto::ReadCertificate& certificate, const WitnessList& witnesses);
-  void extend_backoff(GroupState& group, Duration min_backoff);
+  void extend_backoff(GroupState& group, std::pair<Duration, Duration> range);
 
   RpcClient& rpc_client_;
   Runtime& runtime_;

@@ -62,7 +62,7 @@ class RandomFaultRun {
 
   void inject_fault(NodeId node_id) {
     SimulatedHost& host = cluster_.get_host(node_id);
-    switch (draw_below(12)) {
+    switch (draw_below(14)) {
       case 0:
         return cluster_.crash_node(node_id);
       case 1:
@@ -86,8 +86,23 @@ class RandomFaultRun {
         if (draw_below(3) > 0) return;
         for (NodeId id = 1; id <= kVoterCount; ++id) cluster_.crash_node(id);
         return remove_faults();
+      case 9:
+      case 10:
+        return separate_leader_from_followers();
       default:
         return remove_faults();
+    }
+  }
+
+  // Clients still reach the leader, which may answer them after another has been elected.
+  void separate_leader_from_followers() {
+    const NodeId leader_id = cluster_.find_leader();
+    if (leader_id == 0) return;
+    for (const NodeId follower_id : cluster_.get_followers()) {
+      const std::string& leader = cluster_.get_host(leader_id).get_name();
+      const std::string& follower = cluster_.get_host(follower_id).get_name();
+      cluster_.simulator.block_link(leader, follower);
+      cluster_.simulator.block_link(follower, leader);
     }
   }
 
