@@ -1,5 +1,7 @@
 #include "bench/tracked_file.h"
 
+#include "client/overload_retry.h"
+
 namespace quorumfs::bench {
 namespace {
 
@@ -25,13 +27,18 @@ Task<Result<void>> TrackedFile::create(Target& client, TimePoint intended_start)
   co_return Result<void>{};
 }
 
-Task<Result<void>> TrackedFile::write_next_record(TimePoint intended_start) {
+Task<Result<void>> TrackedFile::write_next_record(TimePoint intended_start,
+                                                  OverloadAction overload_action) {
   const uint32_t sequence = expected_.write_count;
   const bool must_fail = has_delete_fencing_ && expected_.existence == Existence::kAbsent;
   const Buffer record = expected_.content.generate_record(sequence);
   expected_.begin_write(sequence);
-  const Result<void> result =
-      co_await (expected_.is_log ? file_->append(record) : file_->write(size_, record));
+  const auto write_record = [&] {
+    return expected_.is_log ? file_->append(record) : file_->write(size_, record);
+  };
+  const Result<void> result = co_await (overload_action == OverloadAction::kRetry
+                                            ? retry_while_overloaded(worker_.loop, write_record)
+                                            : write_record());
   expected_.end_write(sequence, result);
 
   Recorder& recorder = worker_.recorder;

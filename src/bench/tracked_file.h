@@ -8,6 +8,9 @@
 
 namespace quorumfs::bench {
 
+// A scenario retries only in its set-up, which is not measured.
+enum class OverloadAction { kFail, kRetry };
+
 // A file under test. Its methods record their latency and update what the file is expected to
 // contain, also if they are cancelled. Destruction queues the file for verification.
 class TrackedFile {
@@ -20,7 +23,8 @@ class TrackedFile {
   Task<Result<void>> create(Target& client, TimePoint intended_start);
   // Writes the next record. Calls may overlap for a log; another file's writes are sequential, and
   // must stop at the first error.
-  Task<Result<void>> write_next_record(TimePoint intended_start);
+  Task<Result<void>> write_next_record(TimePoint intended_start,
+                                       OverloadAction overload_action = OverloadAction::kFail);
   Task<Result<void>> remove(Target& client);
 
   const ExpectedFile& get_expected() const { return expected_; }

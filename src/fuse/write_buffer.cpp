@@ -1,5 +1,6 @@
 #include "fuse/write_buffer.h"
 
+#include "client/overload_retry.h"
 #include "common/stripe_geometry.h"
 
 namespace quorumfs {
@@ -57,9 +58,10 @@ Task<void> WriteBuffer::commit_runs() {
   while (!queued_runs_.empty()) {
     Run run = std::move(queued_runs_.front());
     queued_runs_.pop_front();
-    Buffer data = Buffer::copy_from(std::exchange(run.data, {}));
-    const Result<WriteResult> result =
-        co_await client_.write_file(handle_, run.offset, std::move(data), run.set_id_bits);
+    const Buffer data = Buffer::copy_from(std::exchange(run.data, {}));
+    const Result<WriteResult> result = co_await retry_while_overloaded(client_.get_runtime(), [&] {
+      return client_.write_file(handle_, run.offset, data, run.set_id_bits);
+    });
     if (!result) {
       error_ = result.error();
       queued_runs_.clear();

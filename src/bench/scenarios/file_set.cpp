@@ -21,7 +21,7 @@ Task<Result<void>> create_file_set(Benchmark& benchmark, FileSetOptions options,
         Result<void> result =
             co_await file.create(use_auditors ? *worker.auditor : client, loop.get_time());
         for (uint32_t i = 0; result && i < options.writes_per_file; ++i) {
-          result = co_await file.write_next_record(loop.get_time());
+          result = co_await file.write_next_record(loop.get_time(), OverloadAction::kRetry);
         }
         if (!result && !has_failed.exchange(true)) first_error = result;
       });

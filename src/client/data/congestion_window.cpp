@@ -8,10 +8,16 @@ namespace {
 
 // Limits the pause between two writes to seven times the latency.
 constexpr double kMinSize = 1.0 / 8;
-// The latency target is this multiple of the minimum at most.
-constexpr double kMaxTargetFactor = 4;
+// The latency target is the minimum times 1 + kTargetScale / sqrt(size), up to kMaxTargetFactor.
+constexpr double kTargetScale = 0.6;
+constexpr double kMaxTargetFactor = 1.8;
+// A write stops waiting when this multiple of the latency target is left until its deadline.
+constexpr double kReserveFactor = 1.6;
+// It is then admitted beyond the window if no latency during its wait, nor the last one before,
+// reached this multiple of the target.
+constexpr double kCongestedLatencyRatio = 0.75;
 // A timeout or a refusal counts as this multiple of the latency target.
-constexpr double kFailureLatencyRatio = 50;
+constexpr double kFailureLatencyRatio = 20;
 // This many consecutive late writes show a queue, not a few slow nodes. Only then does a window
 // lose its unused part.
 constexpr uint64_t kStandingQueueWriteCount = 3;
@@ -19,11 +25,11 @@ constexpr uint64_t kStandingQueueWriteCount = 3;
 // effect of a change one round trip late, so a gain of 1 would oscillate.
 constexpr double kGain = 0.5;
 
-}  // namespace
+Duration scale_duration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
 
-CongestionWindow::Permit::Permit(CongestionWindow& window)
-    : window_(&window),
-      initial_size_(std::min(window.size_, static_cast<double>(++window.write_count_))) {}
+}  // namespace
 
 CongestionWindow::Permit::~Permit() {
   if (window_ == nullptr) return;
@@ -44,11 +50,14 @@ Task<Result<CongestionWindow::Permit>> CongestionWindow::acquire_permit(Deadline
   delayed_write_counter_.Increment();
   const TimePoint now = runtime_.get_time();
   const Duration timeout =
-      std::max(deadline - now - 2 * get_latency_target(size_), (deadline - now) / 4);
+      std::max(deadline - now - scale_duration(get_latency_target(size_), kReserveFactor),
+               (deadline - now) / 4);
   Waiter waiter;
   waiters_.push_back(waiter);
   co_await waiter.granted.wait(now + timeout);
   if (waiter.permit) co_return std::move(*waiter.permit);
+  // A duty cycle has too few samples for this: all clients would resume together.
+  if (size_ >= 1 && congestion_end_time_ <= now) co_return Permit(*this);
   co_return make_error(ErrorCode::kOverloaded,
                        "the queue for {} did not admit the write in {} ms; its window is {:.1f}",
                        resource_name_, timeout / 1ms, size_);
@@ -59,8 +68,8 @@ bool CongestionWindow::has_capacity() const {
 }
 
 Duration CongestionWindow::get_latency_target(double size) const {
-  const double factor = std::min(1 + 2 / std::sqrt(size), kMaxTargetFactor);
-  return std::chrono::duration_cast<Duration>(factor * min_latency_target_);
+  const double factor = std::min(1 + kTargetScale / std::sqrt(size), kMaxTargetFactor);
+  return scale_duration(min_latency_target_, factor);
 }
 
 void CongestionWindow::grant_permits() {
@@ -72,31 +81,36 @@ void CongestionWindow::grant_permits() {
   }
 }
 
-void CongestionWindow::adjust_size(double initial_size, Duration latency,
+void CongestionWindow::adjust_size(InitialState initial, Duration latency,
                                    std::optional<ErrorCode> error) {
   if (min_latency_target_ == 0s) return;
+  const double initial_size = std::min(initial.size, static_cast<double>(initial.write_count));
   // The part of the window that is in use. Responses arrive in batches, so the current count alone
   // would understate it.
   const double used_size =
       std::min(size_, std::max(initial_size, static_cast<double>(write_count_)));
   double ratio = to_seconds(latency) / to_seconds(get_latency_target(used_size));
   if (error == ErrorCode::kOverloaded || (error && ratio > 1)) ratio = kFailureLatencyRatio;
+  congestion_end_time_ = ratio >= kCongestedLatencyRatio
+                             ? kNoDeadline
+                             : std::min(congestion_end_time_, runtime_.get_time());
   // Linear in the latency, so that the mean reaches the target whatever the distribution.
   const double change = kGain * (1 - ratio) * std::min(used_size, 1.0);
   late_write_count_ = change < 0 ? late_write_count_ + 1 : 0;
   if (change < 0) {
     const bool is_queue_standing = error || late_write_count_ >= kStandingQueueWriteCount;
-    // One round trip at most halves the window. One late write can be a failover or a pause of
-    // this process, so it starts no duty cycle.
-    const double min_size = std::max(initial_size / 2, size_ > 1 ? 1 : kMinSize);
+    // One round trip at most halves the window. One late round trip can be a failover or a pause
+    // of this process, so it starts no duty cycle. A duty cycle has few samples, and falls faster.
+    const double min_size =
+        initial.size > 1 ? std::max(initial_size / 2, 1.0) : std::max(initial_size / 4, kMinSize);
     size_ = std::min(size_, std::max((is_queue_standing ? used_size : size_) + change, min_size));
   } else if (!error) {
     size_ += change;
   }
   if (size_ >= 1) return pause_timer_.cancel();
   const Duration busy_time = std::min(latency, get_latency_target(size_));
-  runtime_.schedule_at(pause_timer_, runtime_.get_time() + std::chrono::duration_cast<Duration>(
-                                                               busy_time * (1 / size_ - 1)));
+  runtime_.schedule_at(pause_timer_,
+                       runtime_.get_time() + scale_duration(busy_time, 1 / size_ - 1));
 }
 
 }  // namespace quorumfs

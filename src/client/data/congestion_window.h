@@ -19,32 +19,38 @@ namespace quorumfs {
 // write. See journal/overload.md.
 class CongestionWindow {
  public:
+  // The window when a write started.
+  struct InitialState {
+    double size;
+    uint64_t write_count;
+  };
+
   // Counts as one write in flight until it is destroyed. Must not outlive the window.
   class Permit {
    public:
-    explicit Permit(CongestionWindow& window);
+    explicit Permit(CongestionWindow& window)
+        : window_(&window), initial_state_{window.size_, ++window.write_count_} {}
     Permit(Permit&& other) noexcept
-        : window_(std::exchange(other.window_, nullptr)), initial_size_(other.initial_size_) {}
+        : window_(std::exchange(other.window_, nullptr)), initial_state_(other.initial_state_) {}
     ~Permit();
 
     // Adjusts the window to the `latency` with which the resource produced `result`.
     template <typename T>
     void record_result(const Result<T>& result, Duration latency) const {
-      window_->adjust_size(initial_size_, latency,
+      window_->adjust_size(initial_state_, latency,
                            result ? std::nullopt : std::optional(result.error().code));
     }
 
    private:
     CongestionWindow* window_;
-    // The used part of the window when the write started.
-    double initial_size_;
+    InitialState initial_state_;
   };
 
   // `latency_target` applies to a large window; 0 admits every write.
   CongestionWindow(Runtime& runtime, std::string resource_name, Duration latency_target);
 
   // Waits for as long as the write can still be expected to end by `deadline`.
-  // Errors: kOverloaded.
+  // Errors: kOverloaded, only while recent latencies are near the target or above it.
   Task<Result<Permit>> acquire_permit(Deadline deadline);
 
  private:
@@ -56,7 +62,7 @@ class CongestionWindow {
   bool has_capacity() const;
   Duration get_latency_target(double size) const;
   void grant_permits();
-  void adjust_size(double initial_size, Duration latency, std::optional<ErrorCode> error);
+  void adjust_size(InitialState initial, Duration latency, std::optional<ErrorCode> error);
 
   Runtime& runtime_;
   const std::string resource_name_;
@@ -65,6 +71,8 @@ class CongestionWindow {
   uint64_t write_count_ = 0;
   // Consecutive writes whose latency exceeded the target.
   uint64_t late_write_count_ = 0;
+  // Since when all latencies have been well below the target; kNoDeadline if the last was not.
+  TimePoint congestion_end_time_;
   IntrusiveList<Waiter> waiters_;
   // Scheduled during the pause that follows a write while `size_` is below 1.
   Callback pause_timer_{[this] { grant_permits(); }};

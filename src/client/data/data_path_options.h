@@ -20,7 +20,7 @@ struct DataPathOptions {
   bool use_write_admission = true;
   // Defence: while the shards or the commits of writes take longer than this, fewer are sent at
   // once, and those that cannot meet their deadline are refused unsent. 0 turns that off.
-  Duration congestion_latency = 150ms;
+  Duration congestion_latency = 350ms;
 
   // Stripes of one iteration of the event loop share one request per node, up to this size.
   uint64_t max_coalesced_shard_bytes = 128 << 10;

@@ -1,3 +1,4 @@
+#include "client/overload_retry.h"
 #include "client_fixture.h"
 #include "support/open_loop_load.h"
 
@@ -42,6 +43,34 @@ class PartitionOverloadTest : public ClientFixture {
 TEST_F(PartitionOverloadTest, ExcessWritesAreRefusedBeforeTheirShardsAreSent) {
   EXPECT_GT(measure_useful_share("third", DataPathOptions().congestion_latency), 0.9);
   EXPECT_LT(measure_useful_share("fourth", 0s), 0.6);
+}
+
+using ClientOverloadTest = ClientFixture;
+
+TEST_F(ClientOverloadTest, UniformlySlowStorageNodesCauseNoRefusal) {
+  for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
+    cluster.get_host(i).set_network_delay(300ms);
+  }
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  OpenLoopLoad load(simulator.get_host("first"), [&]() -> Task<Result<void>> {
+    QFS_CO_RETURN_IF_ERROR(co_await first->write_file(file, 0, Buffer::copy_from("data")));
+    co_return Result<void>{};
+  });
+  const WriteCounts counts = load.run_for(200, 10s);
+  EXPECT_EQ(counts.get_error_count(), 0);
+  EXPECT_GT(counts.success_count, 180 * 10);
+}
+
+TEST_F(ClientOverloadTest, RetriedAppendsApplyOnce) {
+  const auto client = cluster.connect_client("third", {.max_pending_write_count = 1});
+  const auto append = [&] {
+    return client->write_file(file, kAppendOffset, Buffer::copy_from("a"));
+  };
+  std::vector<Task<Result<WriteResult>>> writes;
+  std::ranges::generate_n(std::back_inserter(writes), 5,
+                          [&] { return retry_while_overloaded(client->get_runtime(), append); });
+  for (const auto& result : run(*client, run_all(std::move(writes)))) EXPECT_TRUE(is_ok(result));
+  EXPECT_EQ(read_text(*second), "aaaaa");
 }
 
 // Storage nodes whose rate of requests is limited and varies, as on shared hosts.

@@ -5,13 +5,14 @@
 
 #include <deque>
 
+#include "client/data/data_path_options.h"
 #include "io/concurrent_loop.h"
 #include "support/open_loop_load.h"
 
 namespace quorumfs {
 namespace {
 
-constexpr Duration kLatencyTarget = 150ms;
+constexpr Duration kLatencyTarget = DataPathOptions().congestion_latency;
 constexpr Duration kWriteTimeout = 1s;
 
 class QueueModel {
@@ -91,8 +92,10 @@ TEST(CongestionWindowTest, LoadBelowTheCapacityIsNotRefused) {
   for (const int client_count : {1, 40, 3000}) {
     QueueModel model(client_count, 2000);
     EXPECT_EQ(model.offer_load(1900, 10s).get_error_count(), 0);
-    model.network_delay = 120ms;
-    EXPECT_EQ(model.offer_load(1900, 10s).get_error_count(), 0);
+    model.network_delay = 300ms;
+    const WriteCounts counts = model.offer_load(1900, 10s);
+    EXPECT_EQ(counts.get_error_count(), 0);
+    EXPECT_GT(counts.success_count, 1800 * 10);
   }
 }
 
@@ -107,6 +110,15 @@ TEST(CongestionWindowTest, LateResponsesToSomeWritesCauseNoRefusal) {
 TEST(CongestionWindowTest, BurstsThatFitInTheDeadlineAreNotRefused) {
   QueueModel model(1, 2000);
   for (int i = 0; i < 5; ++i) EXPECT_EQ(model.run_writers(1500, 1).get_error_count(), 0);
+}
+
+TEST(CongestionWindowTest, SmallWindowFromAnEarlierOverloadRefusesNoBurst) {
+  QueueModel model(1, 20'000);
+  model.network_delay = 900ms;
+  model.run_writers(1, 2);
+  model.network_delay = 100ms;
+  model.run_writers(1, 1);
+  EXPECT_EQ(model.run_writers(500, 1).get_error_count(), 0);
 }
 
 TEST(CongestionWindowTest, WritersThatWaitForEachWriteAreNotRefused) {
