@@ -12,8 +12,8 @@ namespace quorumfs {
 
 // Writes the blocks that the pending pieces of `snapshot` complete with `writer`, and adds the
 // index changes to `batch`. If bytes that an earlier checkpoint stored in a partial block are
-// damaged, returns those blocks and changes nothing. Errors: as for
-// FragmentFileWriter::write_blocks().
+// damaged, returns those blocks and changes nothing.
+// Errors: as for FragmentFileWriter::write_blocks().
 Result<RangeSet> store_fragment_snapshot(FragmentFileWriter& writer, const FragmentIndex& index,
                                          const FragmentSnapshot& snapshot,
                                          FragmentIndex::Batch& batch);
