@@ -11,6 +11,7 @@
 #include <rocksdb/write_buffer_manager.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 namespace quorumfs {
@@ -30,6 +31,10 @@ constexpr size_t kTotalMemtableBytes = 1 << 30;
 // compacted at once. Merging or deleting a file of many extents leaves such runs.
 constexpr size_t kDeletionWindowLength = 16384;
 constexpr size_t kDeletionTriggerCount = 15000;
+// The memtable of an idle store would keep such a run for ever. It is flushed once scans have
+// skipped this many keys and as many as it has entries, which bounds the flushes' share of the
+// cost.
+constexpr uint64_t kMinSkippedKeysPerFlush = 32768;
 
 Result<void> convert_status(const rocksdb::Status& status, const std::string& directory) {
   if (status.ok()) return {};
@@ -167,6 +172,7 @@ class RocksDbStore final : public KeyValueStore {
           !iterator->GetProperty("rocksdb.iterator.internal-key", &skipped_key).ok()) {
         return convert_status(iterator->status(), database_->GetName());
       }
+      record_skipped_keys(kMaxSkippedKeyCount);
       resume_key = std::max(resume_key, skipped_key);
       if (resume_key == seek_key) return scan(resume_key, end, visitor);
       if (!gap_handler(resume_key)) return {};
@@ -193,6 +199,22 @@ class RocksDbStore final : public KeyValueStore {
   }
 
  private:
+  void record_skipped_keys(uint64_t count) const {
+    if ((skipped_key_count_ += count) < kMinSkippedKeysPerFlush) return;
+    uint64_t entry_count = 0;
+    uint64_t deletion_count = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kNumEntriesActiveMemTable, &entry_count);
+    database_->GetIntProperty(rocksdb::DB::Properties::kNumDeletesActiveMemTable, &deletion_count);
+    if (skipped_key_count_ < entry_count) return;
+    skipped_key_count_ = 0;
+    if (deletion_count < kDeletionTriggerCount) return;
+    rocksdb::FlushOptions options;
+    options.wait = false;
+    options.allow_write_stall = true;
+    // The next write or flush reports a failure.
+    database_->Flush(options).PermitUncheckedError();
+  }
+
   static rocksdb::Status add_update(rocksdb::WriteBatch& batch, const KeyValueUpdate& update) {
     if (update.kind == KeyValueUpdate::Kind::kPut) return batch.Put(update.key, update.value);
     if (update.kind == KeyValueUpdate::Kind::kErase) return batch.Delete(update.key);
@@ -200,6 +222,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::unique_ptr<rocksdb::DB> database_;
+  mutable std::atomic<uint64_t> skipped_key_count_ = 0;
 };
 
 }  // namespace

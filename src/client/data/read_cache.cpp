@@ -36,7 +36,7 @@ Task<Result<Buffer>> ReadCache::read_slices(std::vector<StripeSlice> slices, uin
   for (const StripeSlice& miss : misses)
     read_bytes_counter_.Increment(miss.data_range.get_length());
 
-  const bool is_single_hit = hits.size() == 1 && hits[0].slice.data_range.get_length() == length;
+  const bool is_single_hit = is_one_block_range(hits, length);
   Buffer output;
   const auto allocate_output = [&] {
     output = Buffer::allocate(length);
@@ -59,7 +59,7 @@ Task<Result<Buffer>> ReadCache::read_slices(std::vector<StripeSlice> slices, uin
       failed_hits.push_back(hit.slice);
       continue;
     }
-    const uint64_t hit_length = hit.slice.data_range.get_length();
+    const uint64_t hit_length = is_single_hit ? length : hit.slice.data_range.get_length();
     hit_bytes_counter_.Increment(hit_length);
     if (is_single_hit) co_return block.bytes.get_slice(hit.block_offset, length);
     std::memcpy(output.get_mutable_data() + hit.slice.output_offset,
@@ -71,6 +71,17 @@ Task<Result<Buffer>> ReadCache::read_slices(std::vector<StripeSlice> slices, uin
         co_await reader_.read_slices(std::move(failed_hits), output.get_mutable_data(), deadline));
   }
   co_return output;
+}
+
+bool ReadCache::is_one_block_range(const std::vector<Hit>& hits, uint64_t length) {
+  uint64_t covered_length = 0;
+  for (const Hit& hit : hits) {
+    if (hit.block != hits[0].block || hit.block_offset != hits[0].block_offset + covered_length) {
+      return false;
+    }
+    covered_length += hit.slice.data_range.get_length();
+  }
+  return !hits.empty() && covered_length == length;
 }
 
 void ReadCache::look_up_slice(StripeSlice slice, std::vector<Hit>& hits,

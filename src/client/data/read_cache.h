@@ -46,6 +46,8 @@ class ReadCache {
     uint64_t block_offset = 0;
   };
 
+  // True if `hits` are the whole read and consecutive in one block, so that it needs no copy.
+  static bool is_one_block_range(const std::vector<Hit>& hits, uint64_t length);
   void look_up_slice(StripeSlice slice, std::vector<Hit>& hits, std::vector<StripeSlice>& misses);
   Task<Result<void>> fetch_and_insert(std::vector<StripeSlice> misses, Buffer output,
                                       Deadline deadline);

@@ -196,6 +196,26 @@ TEST_F(ReadTest, CacheServesRepeatedReadsAndEvictsTheLeastRecentlyUsed) {
   EXPECT_FALSE(is_cached(1));
 }
 
+TEST_F(ReadTest, CachedRangeOfSeveralExtentsIsReturnedWithoutACopy) {
+  for (int i = 0; i < 3; ++i) append_data(1000);
+  const auto read_range = [&](uint64_t offset, uint64_t length) {
+    return get_value(cluster.simulator.run_task(
+        cluster.client_host,
+        cluster.data_path->read_data(extents, offset, length, kNoDeadline, ReadMode::kCached)));
+  };
+  const Buffer whole_file = read_range(0, 3000);
+  const Buffer part = read_range(500, 2000);
+  EXPECT_EQ(static_cast<const void*>(part.data()), whole_file.data() + 500);
+  EXPECT_TRUE(part.get_view() == contents.substr(500, 2000));
+
+  // The same block, in another order.
+  std::swap(extents[0], extents[1]);
+  extents[0].set_file_offset(0);
+  extents[1].set_file_offset(1000);
+  EXPECT_TRUE(read_range(0, 2000).get_view() ==
+              contents.substr(1000, 1000) + contents.substr(0, 1000));
+}
+
 TEST_F(ReadTest, ReadJoinsReadAheadAndSurvivesItsCancellation) {
   append_data(2 << 20);
   for (const auto& node : cluster.nodes) node->disk_delay = 10ms;

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <random>
+#include <thread>
 
 #include "common/key_encoding.h"
 #include "support/result_assertions.h"
@@ -50,6 +51,32 @@ TEST(RocksDbStoreTest, GetsDoNotRereadAFilterThatExceedsACacheShard) {
   const uint64_t read_bytes = rocksdb::get_perf_context()->block_read_byte;
   EXPECT_GT(read_bytes, 0);
   EXPECT_LT(read_bytes, 20'000'000);
+}
+
+TEST(RocksDbStoreTest, RepeatedScansRemoveARunOfDeletedKeysFromTheMemtable) {
+  const std::string directory = fmt::format("rocksdb-deletion-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  const auto store = get_value(open_rocksdb_store(directory));
+  constexpr uint64_t kKeyCount = 50'000;
+  for (const auto kind : {KeyValueUpdate::Kind::kPut, KeyValueUpdate::Kind::kErase}) {
+    for (uint64_t i = 0; i < kKeyCount; ++i) {
+      const std::string key = encode_key(i);
+      get_value(store->write(std::array{KeyValueUpdate{kind, key, ""}}));
+    }
+    if (kind == KeyValueUpdate::Kind::kPut) get_value(store->flush());
+  }
+  const auto count_gaps = [&] {
+    int gap_count = 0;
+    get_value(store->scan_interruptibly(
+        encode_key(uint64_t{0}), encode_key(kKeyCount), [](auto, auto) { return true; },
+        [&](std::string_view) { return ++gap_count > 0; }));
+    return gap_count;
+  };
+  EXPECT_GT(count_gaps(), 0);
+  for (int i = 0; i < 600 && count_gaps() > 0; ++i) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  EXPECT_EQ(count_gaps(), 0);
 }
 
 // Writes `key_count` incompressible values of 4 KiB into a new table file, and reads them.
