@@ -25,6 +25,10 @@ struct ClientOptions {
   uint64_t max_read_ahead_bytes = uint64_t{32} << 20;
   // Threads that encrypt, send and receive large transfers. 0 leaves that to the event loop.
   uint32_t network_thread_count = 4;
+  // Moves all other connections to those threads too. That gains 10 to 30% where the event loop is
+  // the limit, but costs a single writer 7% and the client more CPU. Turn it on for a mount with
+  // dozens of concurrent writers. See journal/mount-throughput.md.
+  bool use_threads_for_small_requests = false;
   // Defence: writes to a generation that is known to have ended fail without a request.
   bool remember_file_gone = true;
   // Defence: after a write missed its deadline, writes to the same target are refused at once
@@ -51,6 +55,7 @@ struct ClientOptions {
     visit("max_pending_write_count", max_pending_write_count);
     visit("max_read_ahead_bytes", max_read_ahead_bytes);
     visit("network_thread_count", network_thread_count);
+    visit("use_threads_for_small_requests", use_threads_for_small_requests);
     visit("remember_file_gone", remember_file_gone);
     visit("refuse_unreachable_targets", refuse_unreachable_targets);
     visit("use_directory_leases", use_directory_leases);

@@ -19,9 +19,12 @@ Result<std::unique_ptr<Network>> create_configured_network(EventLoop& loop,
   }
   QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
   return create_threaded_network(
-      loop, thread_count, [key, encrypt = config.encrypt](EventLoop& network_loop) {
+      loop, thread_count,
+      [key, encrypt = config.encrypt](EventLoop& network_loop) {
         return create_secure_network(network_loop, network_loop.get_network(), key, encrypt);
-      });
+      },
+      config.options.use_threads_for_small_requests ? ThreadedStreams::kAll
+                                                    : ThreadedStreams::kBulk);
 }
 
 }  // namespace quorumfs

@@ -192,18 +192,21 @@ class ThreadedStream final : public Stream {
 
 class ThreadedNetwork final : public Network {
  public:
-  ThreadedNetwork(EventLoop& loop, size_t thread_count, NetworkFactory create_network)
+  ThreadedNetwork(EventLoop& loop, size_t thread_count, NetworkFactory create_network,
+                  ThreadedStreams threaded_streams)
       : loop_(loop),
+        threaded_streams_(threaded_streams),
         create_network_(std::move(create_network)),
         network_(create_network_(loop)),
         workers_(thread_count) {}
 
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
+    if (threaded_streams_ == ThreadedStreams::kAll) return connect_for_bulk(std::move(address));
     return network_->connect(std::move(address));
   }
 
   Task<Result<std::unique_ptr<Stream>>> connect_for_bulk(std::string address) override {
-    if (workers_.empty()) co_return co_await connect(std::move(address));
+    if (workers_.empty()) co_return co_await network_->connect(std::move(address));
     std::unique_ptr<NetworkWorker>& worker = workers_[stream_count_++ % workers_.size()];
     if (!worker) worker = std::make_unique<NetworkWorker>(create_network_);
     auto stream = std::make_unique<ThreadedStream>(loop_, *worker, std::move(address));
@@ -218,6 +221,7 @@ class ThreadedNetwork final : public Network {
 
  private:
   EventLoop& loop_;
+  ThreadedStreams threaded_streams_;
   NetworkFactory create_network_;
   std::unique_ptr<Network> network_;
   std::vector<std::unique_ptr<NetworkWorker>> workers_;
@@ -227,8 +231,10 @@ class ThreadedNetwork final : public Network {
 }  // namespace
 
 std::unique_ptr<Network> create_threaded_network(EventLoop& loop, size_t thread_count,
-                                                 NetworkFactory create_network) {
-  return std::make_unique<ThreadedNetwork>(loop, thread_count, std::move(create_network));
+                                                 NetworkFactory create_network,
+                                                 ThreadedStreams threaded_streams) {
+  return std::make_unique<ThreadedNetwork>(loop, thread_count, std::move(create_network),
+                                           threaded_streams);
 }
 
 }  // namespace quorumfs

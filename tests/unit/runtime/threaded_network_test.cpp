@@ -82,6 +82,24 @@ TEST_F(ThreadedNetworkTest, ThreadsStartOnDemandUpToTheLimit) {
   EXPECT_EQ(network_count, 3);
 }
 
+TEST_F(ThreadedNetworkTest, OrdinaryStreamUsesAThreadOnlyIfAllStreamsAreThreaded) {
+  const auto count_threads = [this](size_t thread_count, ThreadedStreams threaded_streams) {
+    int worker_count = 0;
+    const std::unique_ptr<Network> other_network = create_threaded_network(
+        loop, thread_count,
+        [&](EventLoop& network_loop) {
+          worker_count += &network_loop != &loop;
+          return std::make_unique<PlainNetwork>(network_loop);
+        },
+        threaded_streams);
+    EXPECT_TRUE(is_ok(loop.run_task(other_network->connect(listener->get_address()))));
+    return worker_count;
+  };
+  EXPECT_EQ(count_threads(2, ThreadedStreams::kBulk), 0);
+  EXPECT_EQ(count_threads(2, ThreadedStreams::kAll), 1);
+  EXPECT_EQ(count_threads(0, ThreadedStreams::kAll), 0);
+}
+
 TEST_F(ThreadedNetworkTest, InputArrivesInOrderBeforeTheClose) {
   connect_client();
   const std::string text = generate_text(3'000'000);
