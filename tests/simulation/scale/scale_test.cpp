@@ -1,6 +1,7 @@
 // Checks that a node's connections and control traffic do not grow with the cluster.
 // QUORUMFS_SCALE multiplies the larger cluster's size: 17 gives 1,020 storage nodes and 3,060
 // clients.
+#include "common/stripe_geometry.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"
@@ -132,6 +133,19 @@ struct FleetLoad {
   ClusterLoad busy;
 };
 
+// Each fragment of an open segment costs its node a connection from the client, and at most one
+// from the leader of the segment's owner. The result is bounded at any `scale`.
+double get_max_storage_connection_count(int scale, double idle_connection_count) {
+  // The active segment and the standby.
+  constexpr int kOpenSegmentsPerClient = 2;
+  // Covers replaced segments and leaders, whose connections stay open for a while.
+  constexpr double kMarginFactor = 1.1;
+  constexpr int kFragmentsPerNode =
+      kClientsPerUnit * kOpenSegmentsPerClient * kShardCount / kStorageNodesPerUnit;
+  const int leader_count = std::min(kFragmentsPerNode, scale * kPartitionsPerUnit);
+  return kMarginFactor * (idle_connection_count + kFragmentsPerNode + leader_count);
+}
+
 FleetLoad run_fleet(int scale) {
   Fleet fleet(scale);
   const ClusterLoad idle = fleet.measure_load("idle");
@@ -140,6 +154,8 @@ FleetLoad run_fleet(int scale) {
              to_seconds(fleet.wait_until_all_write()));
   const ClusterLoad busy = fleet.measure_load("busy");
   EXPECT_EQ(fleet.get_failed_write_count(), 0);
+  EXPECT_LT(busy.storage.mean_connection_count,
+            get_max_storage_connection_count(scale, idle.storage.mean_connection_count));
   fleet.restart_all_nodes();
   fmt::print("all clients write {:.1f} s after a cold start\n",
              to_seconds(fleet.wait_until_all_write()));
@@ -151,10 +167,10 @@ TEST(ScaleSimulationTest, LoadPerNodeStaysFlatAndColdStartRecovers) {
   const FleetLoad large = run_fleet(read_test_variable("QUORUMFS_SCALE", 3));
   EXPECT_LT(large.idle.storage.mean_sends_per_second,
             1.5 * small.idle.storage.mean_sends_per_second);
+  EXPECT_LT(large.idle.storage.mean_connection_count,
+            1.5 * small.idle.storage.mean_connection_count);
   EXPECT_LT(large.busy.storage.mean_sends_per_second,
             1.5 * small.busy.storage.mean_sends_per_second);
-  // Each open segment costs a connection from its client and at most one from its owner.
-  EXPECT_LT(large.busy.storage.mean_connection_count, 2 * small.busy.storage.mean_connection_count);
   // A node's groups share messages only where they share peers, which all do in the small cluster.
   EXPECT_LT(large.busy.metadata.max_sends_per_second, 4 * small.busy.metadata.max_sends_per_second);
 }
