@@ -61,7 +61,7 @@ Task<Result<Buffer>> ReadCache::read_slices(std::vector<StripeSlice> slices, uin
     }
     const uint64_t hit_length = is_single_hit ? length : hit.slice.data_range.get_length();
     hit_bytes_counter_.Increment(hit_length);
-    if (is_single_hit) co_return block.bytes.get_slice(hit.block_offset, length);
+    if (is_single_hit) co_return block.bytes.get_slice(hits[0].block_offset, length);
     std::memcpy(output.get_mutable_data() + hit.slice.output_offset,
                 block.bytes.data() + hit.block_offset, hit_length);
   }

@@ -216,6 +216,28 @@ TEST_F(ReadTest, CachedRangeOfSeveralExtentsIsReturnedWithoutACopy) {
               contents.substr(1000, 1000) + contents.substr(0, 1000));
 }
 
+TEST_F(ReadTest, ReadAheadThatEndsJustAfterTheDeadlineOfAReadCausesNoWrongBytes) {
+  for (int i = 0; i < 100; ++i) append_data(1000);
+  for (const auto& node : cluster.nodes) node->disk_delay = 10ms;
+  std::optional<Result<Buffer>> read_ahead_result;
+  std::optional<Result<Buffer>> result;
+  TaskScope reads(cluster.client_host);
+  reads.spawn(detail::store_result(
+      cluster.data_path->read_data(extents, 0, contents.size(), kNoDeadline), read_ahead_result));
+  const Deadline deadline = cluster.simulator.get_time() + 6ms;
+  reads.spawn(
+      detail::store_result(cluster.data_path->read_data(extents, 0, 50'000, deadline), result));
+  // After the pause, the client finds the expired deadline and the responses together.
+  cluster.simulator.run_for(5ms);
+  cluster.client_host.set_paused(true);
+  cluster.simulator.run_for(20ms);
+  cluster.client_host.set_paused(false);
+  cluster.simulator.run_for(1s);
+  ASSERT_TRUE(result);
+  EXPECT_TRUE(is_error(*result, ErrorCode::kUnavailable) ||
+              get_value(*result).get_view() == contents.substr(0, 50'000));
+}
+
 TEST_F(ReadTest, ReadJoinsReadAheadAndSurvivesItsCancellation) {
   append_data(2 << 20);
   for (const auto& node : cluster.nodes) node->disk_delay = 10ms;
