@@ -6,6 +6,8 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kAdmissionPeriod = 100ms;
+// Waiting reads get one slot for each such period. A reply takes less than half of it.
+constexpr Duration kMaxSlotInterval = 50us;
 
 }  // namespace
 
@@ -30,23 +32,26 @@ Task<void> ReadScheduler::wait_for_reply_slot(uint64_t connection_id) {
   co_await waiter.released.wait();
 }
 
-// The count is reset only after it has reached the limit, so a single client sets no timer.
+// The slots are renewed only after the last is taken, so a single client sets no timer.
 bool ReadScheduler::try_take_reply_slot(uint64_t connection_id) {
   if (connection_id == last_connection_id_) return true;
-  if (reply_count_ == max_replies_per_iteration_) return false;
+  if (free_slot_count_ == 0) return false;
   last_connection_id_ = connection_id;
-  if (++reply_count_ == max_replies_per_iteration_) {
-    runtime_.schedule_at(iteration_callback_, runtime_.get_time());
+  if (--free_slot_count_ == 0) {
+    exhaustion_time_ = runtime_.get_time();
+    runtime_.schedule_at(iteration_callback_, exhaustion_time_);
   }
   return true;
 }
 
 void ReadScheduler::start_iteration() {
-  reply_count_ = 0;
+  free_slot_count_ = std::max<uint64_t>(
+      max_replies_per_iteration_, (runtime_.get_time() - exhaustion_time_) / kMaxSlotInterval);
   while (!waiters_.empty() && try_take_reply_slot(waiters_.front().connection_id)) {
     waiters_.front().released.notify_one();
     waiters_.pop_front();
   }
+  free_slot_count_ = std::min<uint64_t>(free_slot_count_, max_replies_per_iteration_);
 }
 
 }  // namespace quorumfs

@@ -18,7 +18,8 @@ class ReadScheduler {
 
   // One barrier can release hundreds of reads, and each reply costs a system call. This passes
   // them in arrival order, a few per iteration of the event loop, so that input is handled in
-  // between. Consecutive replies on one connection count as one.
+  // between. Consecutive replies on one connection count as one. After a long iteration it passes
+  // proportionally more, so that reads do not starve on a saturated node.
   Task<void> wait_for_reply_slot(uint64_t connection_id);
 
  private:
@@ -35,7 +36,8 @@ class ReadScheduler {
   const uint32_t max_replies_per_iteration_;
   absl::InlinedVector<uint64_t, kMaxWitnessedReaderCount> witnessed_connection_ids_;
   TimePoint admission_end_time_;
-  uint32_t reply_count_ = 0;
+  uint64_t free_slot_count_ = max_replies_per_iteration_;
+  TimePoint exhaustion_time_;
   uint64_t last_connection_id_ = 0;
   IntrusiveList<Waiter> waiters_;
   Callback iteration_callback_{[this] { start_iteration(); }};

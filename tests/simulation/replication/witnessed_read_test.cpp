@@ -150,5 +150,22 @@ TEST(ReadSchedulerTest, RepliesBeyondTheLimitFollowInOrderAfterOtherDueWork) {
   EXPECT_EQ(order, "aab|cde");
 }
 
+TEST(ReadSchedulerTest, LongIterationsDoNotStarveReads) {
+  Simulator simulator(1);
+  SimulatedHost& host = simulator.get_host("node");
+  ReadScheduler scheduler(host, /*max_replies_per_iteration=*/2);
+  constexpr size_t kReadCount = 100;
+  TaskScope reads(host);
+  // Each pause stands for 5 ms of commits between two iterations.
+  for (uint64_t id = 1; id <= kReadCount; ++id) reads.spawn(scheduler.wait_for_reply_slot(id));
+  Callback pause_host([&] { host.set_paused(true); });
+  for (int iteration = 0; iteration < 2; ++iteration) {
+    host.schedule(pause_host);
+    host.set_paused(false);
+    simulator.run_for(5ms);
+    EXPECT_EQ(reads.get_task_count(), iteration == 0 ? kReadCount - 2 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace quorumfs
