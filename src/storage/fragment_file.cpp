@@ -53,15 +53,18 @@ Result<void> create_storage_directories(Disk& disk) {
 
 Result<std::shared_ptr<File>> FragmentFileWriter::open_file(FragmentKey key, bool is_new_file) {
   Result<void> result;
-  if (is_new_file && changed_directories_.insert(get_directory_path(key)).second) {
+  if (is_new_file && !changed_directories_.contains(get_directory_path(key))) {
     result = disk_.create_directory(get_directory_path(key));
+    if (result) changed_directories_.insert(get_directory_path(key));
   }
   Result<std::shared_ptr<File>> file = result.and_then(
       [&] { return disk_.open_file(get_file_path(key), {.create = true, .is_direct = true}); });
   if (has_error(file, ErrorCode::kNotFound) && !is_new_file) return open_file(key, true);
+  if (file || has_error(file, ErrorCode::kNoSpace)) return file;
   // The process may only have run out of descriptors or memory.
-  if (!file && !has_error(file, ErrorCode::kNoSpace)) file.error().code = ErrorCode::kUnavailable;
-  return file;
+  if (files_.empty()) return make_error(ErrorCode::kUnavailable, "{}", file.error().message);
+  QFS_RETURN_IF_ERROR(sync_and_close_files());
+  return open_file(key, is_new_file);
 }
 
 Result<void> FragmentFileWriter::write_blocks(FragmentKey key, const RangeSet& blocks,
@@ -84,10 +87,15 @@ Result<void> FragmentFileWriter::write_blocks(FragmentKey key, const RangeSet& b
   return {};
 }
 
-Result<void> FragmentFileWriter::sync_files() {
-  for (const std::shared_ptr<File>& file : files_) {
+Result<void> FragmentFileWriter::sync_and_close_files() {
+  for (const std::shared_ptr<File>& file : std::exchange(files_, {})) {
     QFS_RETURN_IF_ERROR(replace_error_code(file->sync(), ErrorCode::kIoError));
   }
+  return {};
+}
+
+Result<void> FragmentFileWriter::sync_files() {
+  QFS_RETURN_IF_ERROR(sync_and_close_files());
   for (const std::string& directory : changed_directories_) {
     QFS_RETURN_IF_ERROR(replace_error_code(disk_.sync_directory(directory), ErrorCode::kIoError));
   }

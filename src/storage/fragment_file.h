@@ -23,7 +23,7 @@ class FragmentFileWriter {
  public:
   explicit FragmentFileWriter(Disk& disk) : disk_(disk) {}
 
-  // Writes `blocks`, which the sorted `pieces` cover. The file stays open until destruction.
+  // Writes `blocks`, which the sorted `pieces` cover. One free descriptor suffices.
   // `is_new_file` is true unless an earlier sync_files() has made the file's name durable.
   Result<void> write_blocks(FragmentKey key, const RangeSet& blocks,
                             std::span<const DataPiece> pieces, bool is_new_file);
@@ -32,6 +32,7 @@ class FragmentFileWriter {
 
  private:
   Result<std::shared_ptr<File>> open_file(FragmentKey key, bool is_new_file);
+  Result<void> sync_and_close_files();
 
   Disk& disk_;
   std::vector<std::shared_ptr<File>> files_;
