@@ -7,6 +7,8 @@ namespace quorumfs {
 namespace {
 
 constexpr uint64_t kWriteBufferBytes = 128 << 20;
+// Covers a validation, and the caller's next request after a reply.
+constexpr Duration kPollingPeriod = 300us;
 constexpr Duration kShutdownTimeout = 3s;
 constexpr Duration kShutdownPollInterval = 5ms;
 constexpr Duration kLateShardTimeout = 200ms;
@@ -19,6 +21,7 @@ MountContext::MountContext(EventLoop& loop, Client& mount_client, MountOptions m
       request_counter(loop.get_metrics().get_counter("mount_requests_total",
                                                      "Kernel requests that ran a handler")),
       write_buffer_memory(kWriteBufferBytes),
+      poller(loop, options.is_polling_enabled ? kPollingPeriod : 0s),
       session(loop, *this) {}
 
 Mount::Mount(EventLoop& loop, Client& client, MountOptions options)

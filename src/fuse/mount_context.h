@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/client.h"
+#include "fuse/busy_poller.h"
 #include "fuse/kernel_request.h"
 #include "fuse/kernel_session.h"
 #include "fuse/mount_options.h"
@@ -34,6 +35,7 @@ struct MountContext {
   prometheus::Counter& request_counter;
   // One unit per byte in the WriteBuffers.
   Semaphore write_buffer_memory;
+  BusyPoller poller;
   NodeTable nodes;
   // Keyed by the handle in fuse_file_info::fh.
   uint64_t next_open_handle = 1;

@@ -29,6 +29,8 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
   for (const std::string& item : items) {
     if (item == "writeback") {
       options.is_writeback = true;
+    } else if (item == "nopoll") {
+      options.is_polling_enabled = false;
     } else if (item.starts_with("attribute_timeout_ms=")) {
       uint32_t timeout_ms = 0;
       if (!absl::SimpleAtoi(item.substr(item.find('=') + 1), &timeout_ms) ||

@@ -19,6 +19,8 @@ struct MountOptions {
   // saves a metadata request per stat or open. 0, because other mounts' changes stay invisible
   // for this long. Raise it for trees that are only read. See journal/mount-round-trips.md.
   Duration attribute_timeout{0};
+  // Polls for input around reads, lookups and opens while cores are idle, instead of sleeping.
+  bool is_polling_enabled = true;
   // Options that libfuse and the kernel interpret, such as ro.
   std::vector<std::string> kernel_options;
 };

@@ -46,8 +46,9 @@ class MountCommand final : public Command {
   void add_options(CLI::App& app) override {
     add_config_option(app, config_path_);
     app.add_option("MOUNTPOINT", mount_point_, "An existing directory")->required();
-    app.add_option("-o,--options", option_lists_,
-                   "Comma-separated: writeback, attribute_timeout_ms=N, ro, allow_other, ...")
+    app.add_option(
+           "-o,--options", option_lists_,
+           "Comma-separated: writeback, attribute_timeout_ms=N, nopoll, ro, allow_other, ...")
         ->allow_extra_args(false);
     app.add_flag("-f,--foreground", is_foreground_, "Run until unmounted, instead of returning");
     app.add_option("--pid-file", pid_path_, "Holds the mount's process id while it runs");
