@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "client/data/data_path_context.h"
 #include "common/stripe_geometry.h"
 
 namespace quorumfs {
@@ -100,8 +99,6 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   }
   QFS_CO_ASSIGN_OR_RETURN(const CongestionWindow::Permit permit,
                           co_await partition.window.acquire_permit(write.data_deadline));
-  RequestBatcher::Request request(batcher_);
-  if (write.data.size() < kLargeTransferBytes) co_await request.wait_until_sendable();
   while (true) {
     QFS_CO_ASSIGN_OR_RETURN(std::vector<proto::Extent> extents, co_await store_data(write));
     const SegmentId oldest_segment_id =
@@ -122,7 +119,6 @@ Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& wri
   const TimePoint start_time = runtime_.get_time();
   Result<std::vector<proto::Extent>> extents =
       co_await data_path_.write_data(write.data.get_view(), write.data_deadline);
-  g_trace.add("store", runtime_.get_time() - start_time);
   record_outcome(storage_breaker_, extents, start_time, write.data_deadline);
   co_return extents;
 }

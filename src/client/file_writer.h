@@ -12,8 +12,7 @@
 #include "client/file_types.h"
 #include "client/lock_manager.h"
 #include "client/metadata_session.h"
-#include "common/knob.h"
-#include "io/request_batcher.h"
+
 namespace quorumfs {
 
 // Implements Client::write_file(): stripes, then one commit, under one deadline.
@@ -69,7 +68,6 @@ class FileWriter {
   absl::flat_hash_set<FileHandle> gone_handles_;
   std::deque<FileHandle> gone_handles_by_age_;
   CircuitBreaker storage_breaker_;
-  RequestBatcher batcher_{runtime_, knob("BW", 0) * 1ms, "bw"};
   std::map<PartitionId, Partition> partitions_;
 };
 

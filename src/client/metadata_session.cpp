@@ -23,11 +23,6 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_mutation(proto::Muta
                                                                      Deadline deadline,
                                                                      GroupCallOptions options) {
   const PartitionId partition_id = get_mutation_partition(request);
-  static const bool PP = knob("PP", 0);
-  RequestBatcher::Request batched(
-      PP ? partition_batchers_.try_emplace(partition_id, runtime_, 4ms, "bp").first->second
-         : mutation_batcher_);
-  co_await batched.wait_until_sendable();
   while (true) {
     QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
     const Epoch epoch = cluster_view_.get_map()->epoch();

@@ -5,8 +5,6 @@
 #include <map>
 
 #include "client/transient_error.h"
-#include "common/knob.h"
-#include "io/request_batcher.h"
 #include "io/task_scope.h"
 #include "metadata/methods.h"
 #include "replication/group_client.h"
@@ -41,8 +39,6 @@ class MetadataSession {
                                     GroupCallOptions options = {}) {
     QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
     options.is_read_only = true;
-    RequestBatcher::Request batched(query_batcher_);
-    co_await batched.wait_until_sendable();
     co_return co_await group_client_.call(partition_id, method, std::move(request), deadline,
                                           options);
   }
@@ -89,9 +85,6 @@ class MetadataSession {
   const uint64_t client_id_;
   uint64_t next_sequence_ = 1;
   std::map<PartitionId, PartitionState> partitions_;
-  RequestBatcher query_batcher_{runtime_, knob("BQ", 0) * 1ms, "bq"};
-  RequestBatcher mutation_batcher_{runtime_, knob("BM", 0) * 1ms, "bm"};
-  std::map<PartitionId, RequestBatcher> partition_batchers_;
   TaskScope scope_;
 };
 

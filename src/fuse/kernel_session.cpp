@@ -10,7 +10,6 @@
 #include <cstring>
 #include <fstream>
 
-#include "common/knob.h"
 #include "common/log.h"
 #include "common/stripe_geometry.h"
 
@@ -20,8 +19,9 @@ namespace {
 constexpr size_t kRequestHeaderBytes = 4096;
 // Writes below this fraction of a receive buffer are copied, so that they do not retain all of it.
 constexpr size_t kSharedWriteDivisor = 4;
-// Network input gets its turn after this many requests.
-const int kMaxRequestsPerWakeup = knob("RQ", 64);
+// Network input gets its turn after this many requests, which take about a third of a shard round.
+// With a larger count, all writers end up in one batch, and its stages no longer overlap.
+constexpr int kMaxRequestsPerWakeup = 24;
 constexpr unsigned kMaxBackgroundRequestCount = 256;
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. Linux 6.6 added it; older kernels ignore it.
 constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);

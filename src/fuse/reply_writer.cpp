@@ -2,14 +2,12 @@
 
 #include <array>
 
-#include "common/knob.h"
-
 namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxThreadCount = 4;
 // A call on a worker thread writes at most this many replies.
-const size_t kMaxRepliesPerCall = knob("RC", 8);
+constexpr size_t kMaxRepliesPerCall = 8;
 // The kernel's copy of this many bytes takes longer than the hand-off to a thread.
 constexpr size_t kLargePayloadBytes = 256 << 10;
 
@@ -42,8 +40,7 @@ void ReplyWriter::write_replies(int descriptor, std::span<const Reply> replies) 
 }
 
 void ReplyWriter::dispatch_replies() {
-  static const size_t RI = knob("RI", 1);
-  if (queued_replies_.size() <= RI) {
+  if (queued_replies_.size() <= 1) {
     write_replies(descriptor_, queued_replies_);
   } else {
     for (std::span<Reply> remaining = queued_replies_; !remaining.empty();) {

@@ -1,11 +1,10 @@
 #include "io/request_batcher.h"
 
-#include "common/knob.h"
-
 namespace quorumfs {
 namespace {
 
-const size_t kMinInFlightCount = knob("FL", 4);
+// With fewer requests in flight, a batch would save too little to be worth any latency.
+constexpr size_t kMinInFlightCount = 4;
 
 }  // namespace
 
@@ -29,12 +28,10 @@ void RequestBatcher::start_batch_if_due() {
        --in_flight_count_) {
     in_flight_requests_.pop_front();
   }
-  static const size_t K = knob("K", 10);
-  if (in_flight_count_ >= kMinInFlightCount && waiting_count_ * K < in_flight_count_ * 10) {
+  if (in_flight_count_ >= kMinInFlightCount && waiting_count_ < in_flight_count_) {
     return runtime_.schedule_at(expiry_timer_, in_flight_requests_.front().expiry_time_);
   }
   expiry_timer_.cancel();
-  g_trace.add(name_, waiting_count_);
   for (Request& request : waiting_requests_) request.expiry_time_ = now + max_delay_;
   in_flight_requests_.splice(in_flight_requests_.end(), waiting_requests_);
   in_flight_count_ += std::exchange(waiting_count_, 0);

@@ -7,7 +7,7 @@
 namespace quorumfs {
 
 // Makes concurrent requests start in the same iteration of the event loop, so that they share
-// packets, journal writes and Raft rounds.
+// packets and journal writes.
 //
 // Nothing waits while only a few requests are in flight. Otherwise new requests wait until they
 // are as many as those in flight, which both arrivals and completions bring about. A request stops
@@ -34,15 +34,13 @@ class RequestBatcher {
   };
 
   // With a `max_delay` of 0, no request waits.
-  RequestBatcher(Runtime& runtime, Duration max_delay, const char* name)
-      : runtime_(runtime), max_delay_(max_delay), name_(name) {}
+  RequestBatcher(Runtime& runtime, Duration max_delay) : runtime_(runtime), max_delay_(max_delay) {}
 
  private:
   void start_batch_if_due();
 
   Runtime& runtime_;
   const Duration max_delay_;
-  const char* name_;
   // Both are in order of arrival.
   IntrusiveList<Request> waiting_requests_;
   IntrusiveList<Request> in_flight_requests_;

@@ -6,8 +6,6 @@
 #include <thread>
 #include <vector>
 
-#include "common/knob.h"
-
 namespace quorumfs {
 namespace {
 
@@ -204,7 +202,6 @@ class ThreadedNetwork final : public Network {
 
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
     if (threaded_streams_ == ThreadedStreams::kAll) return connect_for_bulk(std::move(address));
-    if (knob("LT", 0)) return connect_for_bulk(std::move(address));
     return network_->connect(std::move(address));
   }
 

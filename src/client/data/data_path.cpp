@@ -6,7 +6,6 @@
 #include "client/data/congestion_window.h"
 #include "client/data/read_cache.h"
 #include "client/data/stripe_writer.h"
-#include "common/knob.h"
 #include "io/request_batcher.h"
 
 namespace quorumfs {
@@ -44,7 +43,7 @@ struct DataPath::Components {
                                 context.options.congestion_latency};
   CongestionWindow large_window{context.runtime, "large stripes",
                                 context.options.congestion_latency};
-  RequestBatcher small_stripe_batcher{context.runtime, knob("BS", 4) * 1ms, "bs"};
+  RequestBatcher small_stripe_batcher{context.runtime, context.options.max_batch_delay};
   ShardSender sender{context, health, admission};
   // Each buffer admits at least one stripe.
   Semaphore small_buffer_bytes{std::max(context.options.write_buffer_bytes / kSmallBufferDivisor,
