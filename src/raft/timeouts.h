@@ -26,7 +26,8 @@ class Timeouts {
   }
 
   Duration get_active_election_timeout() const {
-    return scale_duration(options_.active_election_timeout);
+    return std::min(scale_duration(options_.active_election_timeout),
+                    kMaxElectionScale * options_.active_election_timeout);
   }
   Duration get_election_timeout() const {
     return std::max(options_.election_timeout, get_active_election_timeout());
@@ -39,8 +40,9 @@ class Timeouts {
  private:
   // The configured values apply up to this round trip.
   static constexpr Duration kBaseRoundTrip = 5ms;
-  // Keeps the default failover below 1 s.
   static constexpr int kMaxScale = 8;
+  // A longer election timeout would push failover past the commit reserve of a write.
+  static constexpr int kMaxElectionScale = 4;
   static constexpr Duration kAveragingPeriod = 4s;
   static constexpr Duration kMaxSample = 50ms;
   static constexpr Duration kMaxSampleInterval = 200ms;

@@ -81,6 +81,15 @@ TEST(AvailabilityTest, LeaderRequestIsForwardedAndClientLearnsLeader) {
   EXPECT_EQ(cluster.group_client.get_presumed_leader(0), leader_id);
 }
 
+// Kills or pauses the leader and three followers.
+void fail_four_voters(ReplicatedCluster& cluster, bool kills_voters) {
+  std::vector<NodeId> node_ids = cluster.get_followers();
+  std::ranges::shuffle(node_ids, cluster.simulator.get_random_engine());
+  for (const NodeId node_id : {cluster.find_leader(), node_ids[0], node_ids[1], node_ids[2]}) {
+    kills_voters ? cluster.crash_node(node_id) : cluster.get_host(node_id).set_paused(true);
+  }
+}
+
 TEST(AvailabilityTest, WriteSucceedsWithinOneSecondWithFourVotersKilledOrPaused) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     SCOPED_TRACE(seed);
@@ -88,15 +97,33 @@ TEST(AvailabilityTest, WriteSucceedsWithinOneSecondWithFourVotersKilledOrPaused)
     cluster.simulator.get_network_options().latency = 700us;
     cluster.insert_keys(3);
     if (seed % 3 == 0) cluster.simulator.run_for(1s);
-    std::vector<NodeId> node_ids = cluster.get_followers();
-    std::ranges::shuffle(node_ids, cluster.simulator.get_random_engine());
-    for (const NodeId node_id : {cluster.find_leader(), node_ids[0], node_ids[1], node_ids[2]}) {
-      seed % 2 == 0 ? cluster.crash_node(node_id) : cluster.get_host(node_id).set_paused(true);
-    }
+    fail_four_voters(cluster, /*kills_voters=*/seed % 2 == 0);
     const TimePoint start_time = cluster.simulator.get_time();
     EXPECT_EQ(cluster.insert("a").value_or("failed"), "5");
     EXPECT_LT(cluster.simulator.get_time() - start_time, 1s);
   }
+}
+
+// A client sends a commit until 900 ms before its deadline, so a longer failover would end in
+// kOutcomeUnknown. At this round trip, about 1 failover in 200 does so with unscaled timeouts too.
+TEST(AvailabilityTest, FailoverWithScaledTimeoutsRarelyExceedsTheCommitReserve) {
+  constexpr int kSeedCount = 200;
+  int late_failover_count = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    ReplicatedCluster cluster(seed);
+    cluster.simulator.get_network_options().latency = 20ms;
+    for (const TimePoint end_time = cluster.simulator.get_time() + 15s;
+         cluster.simulator.get_time() < end_time; cluster.simulator.run_for(20ms)) {
+      cluster.insert_keys(1);
+    }
+    cluster.insert_keys(1);
+    fail_four_voters(cluster, /*kills_voters=*/seed % 2 == 0);
+    const TimePoint start_time = cluster.simulator.get_time();
+    EXPECT_TRUE(is_ok(cluster.insert("a")));
+    late_failover_count += cluster.simulator.get_time() - start_time >= 900ms;
+  }
+  EXPECT_LE(late_failover_count, kSeedCount / 50);
 }
 
 TEST(AvailabilityTest, WriteWithoutMajorityIsRefusedDefinitely) {
