@@ -69,8 +69,5 @@ intents ahead would remove the storage journal's third of that. It was not built
 on separate disks that write is in parallel with the shard's.
 
 1,000 clients that read one file in a closed loop raise other clients' write p99 by 2.8 times, against a
-target of 1.25. This was not profiled. Every read is validated by one of the partition's nine replicas, and
-in a local cluster those share their event loops with half of the storage nodes.
-
-Cell verification and the copy into the cache still run on the loop, where they delay the validation of the
-reader that they work for. Moving them needs an output buffer that outlives a cancelled read.
+target of 1.25. That, and the cell verification on the loop, are the subject of
+[read-validation.md](read-validation.md).

@@ -54,9 +54,10 @@ def measure_system(system: str, seconds: int) -> dict[str, Metrics]:
         first, second = parent_directory / "first", parent_directory / "second"
         for directory in (first, second):
             binary = stack.enter_context(start_cluster(system, Path(), directory, "--mounts=0"))
-        return {"alone": measure_writes(binary, first, seconds),
-                "same cluster": measure_beside_readers(binary, first, first, seconds),
-                "second cluster": measure_beside_readers(binary, first, second, seconds)}
+        cases = {"alone": measure_writes(binary, first, seconds),
+                 "same cluster": measure_beside_readers(binary, first, first, seconds),
+                 "second cluster": measure_beside_readers(binary, first, second, seconds)}
+    return cases
 
 
 def main() -> None:

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Times small and large files through the Python module and `get` and `put`; prints a table.
 
-A SYSTEM is NAME=BINARY[,ARGUMENT...] as in compare_peers.py. The module must be on PYTHONPATH. Every
-read uses a new client and is compared. Local files are in /dev/shm. Cells are
-`median (minimum-maximum)`.
+A SYSTEM is NAME=BINARY[,ARGUMENT...] as in compare_peers.py. The module must be on PYTHONPATH.
+Files are read by another client than their writer, and compared. Local files are in /dev/shm. Cells
+are `median (minimum-maximum)`.
 """
 
 import argparse

@@ -1,0 +1,107 @@
+# The cost of validating every read
+
+## Problem
+
+Every read asks the file's partition, which took 515 µs. That capped 128 KiB calls at CephFS's rate, small
+files at 1.1 times it, and 1,000 readers of one file raised write p99 2.8 times. Eight large readers reached
+0.7 times CephFS. Caching the answer needs a lease, and so a clock or writers that wait, which P4 rules out.
+
+## Where the time went
+
+In a profile of repeated reads of one cached file, a validation cost the nodes about 1.3 ms of CPU time for
+14 messages. 39% of the samples were in `sendmsg`, and 36% in waking or being woken, which on a virtual machine
+means an interrupt to a halted core. The handler was not among the top 20 symbols. So the cost is hops and
+messages, at 50 to 100 µs per hop.
+
+| Program | Kernel requests | Validations | Shard reads |
+|---|---|---|---|
+| `open`, `read`, `close` of 13 KiB | LOOKUP, GETATTR, OPEN, READ, FLUSH, RELEASE | 2, and the data after them | 11 |
+| Python's `read_bytes` | The same, 2 GETATTR, IOCTL, and a READ at the end of the file | 5 | 0 if cached |
+
+Layouts are cached per segment, so a file needs no fetch. None of the validations can go: each `fstat` and
+each `read`, also that at the end, may start after a write's acknowledgement. Nor can fewer than ten shards
+supply a whole stripe. `FOPEN_NOFLUSH` would lose the notice that ends `fcntl` locks.
+
+## Changes, each by itself
+
+An otherwise idle 32-vCPU machine, 18 local nodes, commit f08a412, with one switch changed. Small files: median
+and range of three alternating runs. Transfers: one run, in which the last column also wrote much more slowly,
+so the host was probably disturbed.
+
+| Setting | Cold small files/s, 1 process | 32 processes | `stat`, µs | Cached read, µs | `read_bytes`, µs |
+|---|---|---|---|---|---|
+| All | 484 (428-513) | 3,847 (3,601-4,182) | 383 (352-411) | 386 (366-388) | 2,342 (2,294-2,400) |
+| No witnesses | 457 (446-469) | 3,981 (3,881-3,991) | 567 (492-571) | 730 (729-743) | 3,272 (3,210-3,441) |
+| No extent hints | 462 (426-504) | 3,870 (3,618-3,952) | 380 (378-425) | 384 (348-402) | 2,230 (2,043-2,299) |
+
+| Cold read, MB/s | All | `decoding_thread_count=0` | No witnesses |
+|---|---|---|---|
+| 1 x 4 MiB | 587 | 357 | 451 |
+| 8 x 4 MiB | 1,698 | 677 | 732 |
+| 1 x 128 KiB | 245 | 237 | 157 |
+
+- **Witnessed reads** halve a validation. A smaller quorum is not possible: it must intersect every election,
+  and elections must succeed with five of nine. Witnesses are not shared between clients, so they are only for
+  serial readers, and a leader admits four.
+- **Extent hints** overlap a small file's shard reads with its validation. HINTS
+- **Decoding threads.** Checksums and the copy into the cache, with its page faults, were 34% of the mount's
+  loop. Cancellation waits for a running job, so the output buffer needs no other owner.
+- **Shared read-ahead windows.** Eight windows of 32 MiB were the whole cache, and the first two took the whole
+  budget for requests in flight. This has no switch and was not measured by itself.
+- **Polling.** A serial reader wakes the mount for each kernel request and each response. In two alternating
+  runs on a busy machine, polling for 200 µs after every event gave cached reads of 211 to 281 µs against 272 to
+  458, `stat` 245 to 257 against 390 to 529, and 275 to 408 MB/s against 228 to 234 with 128 KiB calls. The
+  loop then used 0.7 to 1.0 cores instead of 0.5 to 0.6. On a machine without idle cores that would slow the
+  render jobs, so the mount checks the number of runnable threads first.
+
+## One hot file
+
+Under 1,000 readers the busiest node used 62% of a core, so the delay was not saturation. One barrier releases
+every read that arrived during the previous round, and their replies, one `sendmsg` each and a quarter of the
+nodes' samples, ran before the next input. A write passes through node loops about eight times.
+
+Readers of a second cluster on the same machine take the same cores but share no loop. One run, write p99 in ms:
+
+| Replies per iteration | Alone | Readers on a second cluster | On the same cluster | Reads/s |
+|---|---|---|---|---|
+| Unlimited | 7.2 | 10.0 | 44.3 | 56,900 |
+| 4 | 8.1 | 11.2 | 14.1 | 75,500 |
+
+Limits of 1, 2 and 4 could not be told apart on a busy machine.
+
+**A fixed limit was a bug.** On a leader that is saturated with commits, an iteration takes milliseconds, so
+four replies per iteration starved lookups: at twice the sustainable load, creates took 2.5 to 5 s. The limit
+now grows with the iteration's duration.
+
+## Slow nodes
+
+[stragglers.md](stragglers.md) blamed slow followers for a read p99 of 1.6 to 2.4 times the healthy one. A
+temporary driver in the simulator attributed each read to the hedge that it needed: 100 production nodes, 4
+readers of the night's record sizes, 25 sets of 5 slow nodes, about 10,300 reads for each of three seeds.
+
+| Version | Healthy p99, ms | p99 at 5% slow | Hedged on a follower | Hedged shards, 256 KiB or more | Late witness |
+|---|---|---|---|---|---|
+| Witnesses after 8 reads | 1.10-1.12 | 1.84-2.47 | 17-27 | 46-74 | 40-43 |
+| After 32 reads, and a spare shard | 1.09-1.11 | 1.33-1.45 | 17-31 | 8-11 | 0 |
+| The same, validation on leaders | 0.91-0.93 | 1.18-1.21 | 0-3 | 8-11 | 0 |
+
+So followers were the smallest of three causes, and one of the others was new. Reads of 256 KiB or more asked
+for exactly ten shards, of which one is slow 40% of the time. They now ask for an eleventh while hedges win.
+
+## Interfaces
+
+Python's `read()` and `write()` of 384 MiB in one call ran at 399 and 334 MB/s on a busy machine, while 4 MiB
+reads reached 1,253 and `put` 768. `read()` joined 64 MiB blocks, which faults in every byte three times, and
+`write()` waited for one stripe at a time. They now use 4 MiB blocks in a growing buffer, and blocks that grow to
+16 MiB. A small `get` or `put` is mostly process start: `quorumfs --version` takes 35 ms on that machine, half of
+its samples in the dynamic loader. That was left alone.
+
+## Checking the proof
+
+With the witnesses' answers ignored, `DeposedLeaderThatStillAnswersIsNotBelieved` failed, but 12 seeds of the
+cluster simulation, the replication simulation and 70 s of partitions under the history checker all passed.
+The stale window is only about 200 ms, and needs a client that reaches the old leader and has not yet seen the
+new one. The replication simulation now cuts leaders from their followers only, and fails for 9 of 10 seeds.
+
+Its new assertion that some read is witnessed then failed for seed 8: early faults had raised the client's
+backoff to 8 s. Only a refusal by the leader now backs off that far.
