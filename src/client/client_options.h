@@ -25,9 +25,9 @@ struct ClientOptions {
   uint64_t max_read_ahead_bytes = uint64_t{32} << 20;
   // Threads that encrypt, send and receive large transfers. 0 leaves that to the event loop.
   uint32_t network_thread_count = 4;
-  // Moves all other connections to those threads too. That gains 10 to 30% where the event loop is
-  // the limit, but costs a single writer 7% and the client more CPU. Turn it on for a mount with
-  // dozens of concurrent writers. See journal/mount-throughput.md.
+  // Moves all other connections to those threads too. That gains 8 to 100% where the event loop is
+  // the limit, but costs a single writer 5 to 13%. Turn it on for a mount with dozens of concurrent
+  // writers. See journal/mount-throughput.md.
   bool use_threads_for_small_requests = false;
   // Defence: writes to a generation that is known to have ended fail without a request.
   bool remember_file_gone = true;
