@@ -43,7 +43,8 @@ so the host was probably disturbed.
 - **Witnessed reads** halve a validation. A smaller quorum is not possible: it must intersect every election,
   and elections must succeed with five of nine. Witnesses are not shared between clients, so they are only for
   serial readers, and a leader admits four.
-- **Extent hints** overlap a small file's shard reads with its validation. HINTS
+- **Extent hints** overlap a small file's shard reads with its validation. The table cannot show it. Alternating
+  between two mounts file by file, on a busy machine, the median was 2.34 to 2.44 ms against 2.70 to 2.80.
 - **Decoding threads.** Checksums and the copy into the cache, with its page faults, were 34% of the mount's
   loop. Cancellation waits for a running job, so the output buffer needs no other owner.
 - **Shared read-ahead windows.** Eight windows of 32 MiB were the whole cache, and the first two took the whole
