@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kMinConflictDelay = 1ms;
 constexpr Duration kMaxConflictDelay = 64ms;
-// Per partition. Bounds the work of a bulk delete that can precede a commit in the log.
-constexpr uint64_t kMaxConcurrentRemovalCount = 16;
 // Bounds a request whose caller set no deadline.
 constexpr Duration kMaxHandlingTime = 1min;
 
@@ -66,6 +64,9 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
     if (leader != nullptr) leader->renew_file_locks(request.session().client_id());
   }
 
+  if (request.has_commit_write()) get_removal_throttle(partition_id).record_commit();
+  if (request.has_create_inode()) get_removal_throttle(partition_id).record_creation();
+
   deadline = std::min(deadline, runtime.get_time() + kMaxHandlingTime);
   const bool is_throttled =
       request.has_remove_entry() && context_.options.is_commit_priority_enabled;
@@ -114,15 +115,20 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
 
 Task<Result<std::string>> MutationHandler::propose_removal(Replica& replica, std::string command,
                                                            Deadline deadline) {
-  Semaphore& slots =
-      removal_slots_.try_emplace(replica.get_group_id(), kMaxConcurrentRemovalCount).first->second;
   // The margin lets the refusal reach the client before its deadline.
-  const auto slot = co_await slots.acquire(1, deadline - kMaxConflictDelay);
+  const auto slot = co_await get_removal_throttle(replica.get_group_id())
+                        .admit_removal(deadline - kMaxConflictDelay);
   if (!slot) {
     co_return make_error(ErrorCode::kOverloaded, "partition {} has too many removals queued",
                          replica.get_group_id());
   }
   co_return co_await replica.propose(std::move(command), deadline);
+}
+
+RemovalThrottle& MutationHandler::get_removal_throttle(PartitionId partition_id) {
+  return removal_throttles_
+      .try_emplace(partition_id, context_.runtime, context_.options.bulk_removal_rate)
+      .first->second;
 }
 
 // A replica that has applied the generation's end has also applied any commit before it, so the

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "metadata/partition.h"
+#include "metadata/removal_throttle.h"
 #include "metadata/service_context.h"
 #include "replication/replica.h"
 
@@ -20,9 +21,10 @@ class MutationHandler {
                                                         Deadline deadline);
 
  private:
-  // Like Replica::propose(), with a limit on concurrent calls.
+  // Like Replica::propose(), behind the partition's RemovalThrottle.
   Task<Result<std::string>> propose_removal(Replica& replica, std::string command,
                                             Deadline deadline);
+  RemovalThrottle& get_removal_throttle(PartitionId partition_id);
   // Returns an error if this replica alone proves that to be the result of the commit.
   Result<void> refuse_dead_commit(const Partition& partition,
                                   const proto::MutationRequest& request) const;
@@ -32,7 +34,7 @@ class MutationHandler {
                     const Result<proto::MutationResponse>& result);
 
   ServiceContext& context_;
-  std::map<PartitionId, Semaphore> removal_slots_;
+  std::map<PartitionId, RemovalThrottle> removal_throttles_;
   uint64_t next_directory_index_;
   prometheus::Counter& commit_counter_;
   prometheus::Counter& other_mutation_counter_;

@@ -20,6 +20,9 @@ struct MetadataOptions {
   bool is_early_file_gone_enabled = true;
   // Off: unlink competes with commits on equal terms.
   bool is_commit_priority_enabled = true;
+  // With commit priority, a partition that has commits removes at most this many more entries per
+  // second than it creates. 0 is unlimited.
+  uint64_t bulk_removal_rate = 1000;
   // Above this many commits per second, a partition creates the inodes of new files in less loaded
   // partitions. 0 never does.
   uint64_t spill_commit_rate = 2000;
@@ -32,6 +35,7 @@ struct MetadataOptions {
     visit("session_retention_ms", session_retention);
     visit("early_file_gone", is_early_file_gone_enabled);
     visit("commit_priority", is_commit_priority_enabled);
+    visit("bulk_removal_rate", bulk_removal_rate);
     visit("spill_commit_rate", spill_commit_rate);
   }
 };

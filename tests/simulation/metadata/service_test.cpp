@@ -37,6 +37,44 @@ class ServiceTest : public testing::Test, public MetadataCluster {
   const proto::InodeAttributes file = mutate_inode(make_create(kRootInodeId, "file"));
 };
 
+class BulkRemovalTest : public ServiceTest {
+ protected:
+  static constexpr int kFileCount = 700;
+
+  BulkRemovalTest() : ServiceTest({.bulk_removal_rate = 50}), writer(get_client(1).host) {}
+
+  Task<void> append_forever() {
+    while (true) {
+      get_value(co_await get_client(1).mutate(make_append(file, make_extent(10))));
+      co_await get_client(1).host.sleep_for(10ms);
+    }
+  }
+
+  // Creates and removes kFileCount files, `batch_size` at a time. Returns the time of the removals.
+  Duration measure_removals(int batch_size) {
+    Duration duration{0};
+    for (int count = 0; count < kFileCount; count += batch_size) {
+      for (int i = 0; i < batch_size; ++i)
+        mutate_inode(make_create(kRootInodeId, std::to_string(i)));
+      const TimePoint start_time = simulator.get_time();
+      for (int i = 0; i < batch_size; ++i)
+        mutate_inode(make_remove(kRootInodeId, std::to_string(i)));
+      duration += simulator.get_time() - start_time;
+    }
+    return duration;
+  }
+
+  TaskScope writer;
+};
+
+TEST_F(BulkRemovalTest, RateIsLimitedOnlyBesideCommitsAndBeyondCreations) {
+  EXPECT_LT(measure_removals(kFileCount), 2s);
+  writer.spawn(append_forever());
+  EXPECT_LT(measure_removals(1), 2s);
+  // 200 removals are beyond the burst.
+  EXPECT_NEAR(to_seconds(measure_removals(kFileCount)), 200.0 / 50, 0.1);
+}
+
 TEST_F(ServiceTest, WriteToADeletedFileIsRefusedWithoutALogEntry) {
   get_value(mutate(make_remove(kRootInodeId, "file")));
   const uint64_t session_count = get_statistics().session_count();

@@ -1,0 +1,35 @@
+#include "metadata/removal_throttle.h"
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+// Bounds the work of a bulk delete that can precede a commit in the log.
+constexpr uint64_t kMaxConcurrentRemovalCount = 16;
+// Removals are not delayed until this many have exceeded the rate.
+constexpr int kBurstRemovalCount = 500;
+// The rate applies for this long after a commit.
+constexpr Duration kCommitActivityPeriod = 20ms;
+
+}  // namespace
+
+RemovalThrottle::RemovalThrottle(Runtime& runtime, uint64_t removals_per_second)
+    : runtime_(runtime),
+      interval_(removals_per_second == 0
+                    ? Duration(0)
+                    : from_seconds(1 / static_cast<double>(removals_per_second))),
+      slots_(kMaxConcurrentRemovalCount) {}
+
+Task<std::optional<Semaphore::Permit>> RemovalThrottle::admit_removal(Deadline deadline) {
+  std::optional<Semaphore::Permit> slot = co_await slots_.acquire(1, deadline);
+  const TimePoint now = runtime_.get_time();
+  if (!slot || now > last_commit_time_ + kCommitActivityPeriod) co_return slot;
+  const TimePoint start_time = std::max(next_removal_time_, now - kBurstRemovalCount * interval_);
+  if (start_time > std::max(now, deadline)) co_return std::nullopt;
+  next_removal_time_ = start_time + interval_;
+  if (start_time > now) co_await runtime_.sleep_until(start_time);
+  co_return slot;
+}
+
+}  // namespace quorumfs

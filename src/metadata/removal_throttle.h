@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "io/sync.h"
+
+namespace quorumfs {
+
+// Keeps the bulk removals of one partition from delaying its commits. Applying a removal reads
+// several cold records on the event loop of every replica. See journal/overload.md.
+class RemovalThrottle {
+ public:
+  // `removals_per_second` applies while the partition has commits; 0 is unlimited.
+  RemovalThrottle(Runtime& runtime, uint64_t removals_per_second);
+
+  void record_commit() { last_commit_time_ = runtime_.get_time(); }
+  // Each creation allows one more removal, so that short-lived files never accumulate.
+  void record_creation() { next_removal_time_ -= interval_; }
+  // Waits until a removal may be proposed. Returns nullopt if `deadline` passed first.
+  Task<std::optional<Semaphore::Permit>> admit_removal(Deadline deadline);
+
+ private:
+  Runtime& runtime_;
+  const Duration interval_;
+  Semaphore slots_;
+  TimePoint last_commit_time_;
+  TimePoint next_removal_time_;
+};
+
+}  // namespace quorumfs
