@@ -17,7 +17,7 @@ import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import quorumfs
@@ -25,11 +25,14 @@ import quorumfs
 FILE_PATHS = ["/files/truncated", "/files/deleted", "/files/compacted"]
 PROBE_PATH = "/files/probe"
 REFERENCE_PATH = "/files/reference"
+FRESH_PATH = "/files/fresh"
 LARGE_BLOCK_BYTES = 4 << 20
 THREAD_COUNT = 32
 INTERVAL_COUNT = 10
 PROBE_SECONDS = 15
 READ_COUNT = 9
+COST_SECONDS = 3
+COST_ROUND_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -115,6 +118,20 @@ def measure_writes(directory: Path, workload: Workload) -> None:
                   f"{format_latencies(latencies)}, load average {os.getloadavg()[0]:.0f}")
 
 
+def compare_write_costs(directory: Path, workload: Workload, path: str) -> None:
+    """Writes alternately to the fragmented file `path` and to a new file."""
+    workload = replace(
+        workload, write_count=workload.writes_per_second * COST_SECONDS * INTERVAL_COUNT)
+    write_large_blocks(FRESH_PATH, workload.initial_bytes)
+    for written_path in [path, FRESH_PATH] * COST_ROUND_COUNT:
+        cpu_seconds = get_node_cpu_seconds(directory)
+        latencies = write_interval(written_path, workload)
+        cpu_seconds = get_node_cpu_seconds(directory) - cpu_seconds
+        print(f"{written_path}: {cpu_seconds / len(latencies) * 1e6:.0f} us of node CPU per write, "
+              f"{format_latencies(latencies)}")
+    quorumfs.FileSystem().unlink(FRESH_PATH)
+
+
 def measure_interference(name: str, operation: Callable[[], object]) -> None:
     """Runs `operation` one second into a closed loop of appends by another client."""
     latencies = []
@@ -168,6 +185,7 @@ def run_workload(directory: Path, workload: Workload) -> None:
                              lambda: file.truncate(0))
     measure_interference(f"delete of {count_extents(deleted_path)} extents",
                          lambda: file_system.unlink(deleted_path))
+    compare_write_costs(directory, workload, compacted_path)
     measure_reads(compacted_path, file_system.stat(compacted_path).size)
 
 

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Runs `quorumfs bench soak` on a local cluster that it starts in DIRECTORY, then leaves it idle.
 
-Prints the peaks of the sums over all nodes for each 3 minutes of the soak, and then the raw usage of
-each idle minute relative to the files that the soak left. Other options go to the benchmark.
+Prints the peaks of the sums over all nodes for each 3 minutes of the soak, and then the raw usage
+of each idle minute relative to the files that the soak left. Other options go to the benchmark.
 """
 
 import argparse

@@ -200,7 +200,8 @@ class RocksDbStore final : public KeyValueStore {
 
  private:
   void record_skipped_keys(uint64_t count) const {
-    if ((skipped_key_count_ += count) < kMinSkippedKeysPerFlush) return;
+    skipped_key_count_ += count;
+    if (skipped_key_count_ < kMinSkippedKeysPerFlush) return;
     uint64_t entry_count = 0;
     uint64_t deletion_count = 0;
     database_->GetIntProperty(rocksdb::DB::Properties::kNumEntriesActiveMemTable, &entry_count);

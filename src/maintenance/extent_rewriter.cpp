@@ -12,6 +12,8 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxBatchExtentCount = 16384;
+// Planning and decoding a read blocks the event loop for about 1 us per extent.
+constexpr size_t kMaxExtentsPerRead = 1024;
 // Applying a swap blocks the partition's commits, so it stays well below kMaxSwapExtentCount.
 constexpr size_t kMaxExtentsPerSwap = 256;
 constexpr size_t kConcurrentSwapCount = 8;
@@ -158,7 +160,12 @@ Task<void> ExtentRewriter::read_batch(std::vector<Item>& items) {
   const auto segments =
       split_into_groups(items, [](const Item& item) { return item.extent.segment_id; });
   const auto read_segment = [&](size_t index) -> Task<void> {
-    const Result<void> result = co_await read_items(segments[index]);
+    Result<void> result;
+    for (std::span<Item> unread = segments[index]; result && !unread.empty();) {
+      const size_t count = std::min(unread.size(), kMaxExtentsPerRead);
+      result = co_await read_items(unread.first(count));
+      unread = unread.subspan(count);
+    }
     if (!result) unreadable_segments_.insert(segments[index].front().extent.segment_id);
     // No file refers to a reclaimed segment any more, so nothing is left to move.
     if (read_result_ && !has_error(result, ErrorCode::kSegmentReclaimed)) read_result_ = result;

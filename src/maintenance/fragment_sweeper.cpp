@@ -51,6 +51,7 @@ void FragmentSweeper::delete_orphan(SegmentId segment_id, const proto::FragmentL
 Task<Result<void>> FragmentSweeper::wait_for_deletions_on_full_nodes() {
   const Deadline deadline = context_.runtime.get_time() + kDeletionWaitTimeout;
   std::vector<NodeId> node_ids;
+  node_ids.reserve(deletion_queues_.size());
   for (const auto& [node_id, queue] : deletion_queues_) node_ids.push_back(node_id);
   Result<void> result;
   co_await run_concurrently(node_ids.size(), [&](size_t index) -> Task<void> {

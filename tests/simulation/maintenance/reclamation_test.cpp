@@ -134,6 +134,26 @@ TEST_F(ReclamationTest, MergingKeepsContentsAndTimestamps) {
   EXPECT_TRUE(is_usage_near_live_bytes());
 }
 
+TEST_F(ReclamationTest, BatchOfMoreExtentsThanOneReadHasIsMerged) {
+  start_cluster(14);
+  append_to_file("log", 100, 1100);
+  get_value(run_reclamation());
+  EXPECT_EQ(get_inspection("log").extents.size(), 1);
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_F(ReclamationTest, BackgroundCompactionOfSmallFilesWritesSmallStripes) {
+  shorten_reclamation_delays();
+  start_cluster(14);
+  for (int i = 0; i < 16; ++i) append_to_file(i % 2 == 0 ? std::to_string(i) : "removed", 100'000);
+  remove_file("removed");
+  ASSERT_TRUE(wait_until([&] { return bool(is_usage_near_live_bytes()); }, 2min));
+  for (const auto& [name, file] : files_) {
+    EXPECT_EQ(get_inspection(name).extents.at(0).stripe_length(), 200'000);
+  }
+  EXPECT_TRUE(are_files_intact());
+}
+
 TEST_F(ReclamationTest, FileIsMergedOnlyOnceItsWriterPauses) {
   shorten_reclamation_delays();
   options_.node.controller.epoch_interval = 1h;
