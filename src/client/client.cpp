@@ -9,13 +9,22 @@ namespace {
 
 constexpr Duration kUsageLifetime = 1s;
 
+// A longer write timeout is meant for a slower network, whose latency is no sign of overload.
+ClientOptions scale_congestion_latency(ClientOptions options) {
+  const double factor =
+      to_seconds(options.write_timeout) / to_seconds(ClientOptions().write_timeout);
+  Duration& latency = options.data_path.congestion_latency;
+  latency = from_seconds(to_seconds(latency) * std::max(factor, 1.0));
+  return options;
+}
+
 }  // namespace
 
 Client::Components::Components(Runtime& runtime, Network& network,
                                std::vector<std::string> seed_addresses,
                                const ClientOptions& client_options)
     : runtime(runtime),
-      options(client_options),
+      options(scale_congestion_latency(client_options)),
       rpc_client(runtime, network),
       map_subscriber(rpc_client, cluster_view, std::move(seed_addresses)),
       group_client(rpc_client, cluster_view, options.group_client),

@@ -19,7 +19,8 @@ struct DataPathOptions {
   // Delays or refuses writes when the backfill of this client's missed shards falls behind.
   bool use_write_admission = true;
   // Defence: while the shards or the commits of writes take longer than this, fewer are sent at
-  // once, and those that cannot meet their deadline are refused unsent. 0 turns that off.
+  // once, and those that cannot meet their deadline are refused unsent. 0 turns that off. A Client
+  // scales it with a write timeout above the default.
   Duration congestion_latency = 350ms;
 
   // Stripes of one iteration of the event loop share one request per node, up to this size.

@@ -61,6 +61,18 @@ TEST_F(ClientOverloadTest, UniformlySlowStorageNodesCauseNoRefusal) {
   EXPECT_GT(counts.success_count, 180 * 10);
 }
 
+TEST_F(ClientOverloadTest, LongerWriteTimeoutRaisesTheLatencyTarget) {
+  const auto client = cluster.connect_client("third", {.write_timeout = 8s});
+  ASSERT_TRUE(is_ok(append_text(*client, "a")));
+  for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
+    cluster.get_host(i).set_network_delay(900ms);
+  }
+  for (int i = 0; i < 5; ++i) {
+    ASSERT_TRUE(is_ok(append_text(*client, "a")));
+    EXPECT_LT(elapsed, 1s);
+  }
+}
+
 TEST_F(ClientOverloadTest, RetriedAppendsApplyOnce) {
   const auto client = cluster.connect_client("third", {.max_pending_write_count = 1});
   const auto append = [&] {

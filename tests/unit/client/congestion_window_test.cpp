@@ -83,8 +83,8 @@ TEST(CongestionWindowTest, GoodputStaysAtTheCapacityAndRefusalsEndWithTheOverloa
     EXPECT_GT(counts.success_count, 0.98 * capacity * 10);
     EXPECT_LT(counts.other_error_count, 0.01 * capacity * 10);
 
-    model.offer_load(capacity / 2, 5s);
-    EXPECT_EQ(model.offer_load(capacity / 2, 5s).get_error_count(), 0);
+    model.offer_load(0.5 * capacity, 5s);
+    EXPECT_EQ(model.offer_load(0.5 * capacity, 5s).get_error_count(), 0);
   }
 }
 

@@ -1,0 +1,108 @@
+# Overload, bulk deletes and the client's CPU
+
+Local figures come from one 32-vCPU VM whose host took up to 15% of its time. Unless a range is given, each is one run.
+"The local load" is `bench night --clients 40` against 18 nodes confined to 8 cores, with the generator on 12 others.
+
+## Problem
+
+At twice the sustainable load, goodput fell to 71% in writes and 55% in bytes. The guess was that nodes store the shards
+of failed writes. That was one of three causes.
+
+| Cause | Evidence, at 50,000 writes/s offered | Change |
+|---|---|---|
+| Every write was sent, and waited in the nodes until its deadline | 166,000 `unavailable` and 6,000 `outcome_unknown` beside 82,000 successes | Congestion windows |
+| A checkpoint synced its fragments one at a time, about 12 ms each. The journal filled and all writes stalled | Checkpoints took 1.3 to 1.5 s, back to back, with the disk at 200 MB/s. A 128 MiB journal only postponed the stall | Write all files, then sync them |
+| Stalled nodes were marked slow or unreachable, so clients hedged, probed and opened segments. More fragments made checkpoints longer | 1,955 segments for 40 clients in 10 s, and 13% of stripes hedged | Limits on those defences |
+
+| Build | Acknowledged writes/s | MB/s | Timeouts per success |
+|---|---|---|---|
+| Before | 11,691 | 89 | 2.1 |
+| Windows alone, four runs | 9,809 to 13,468 | 48 to 187 | 0.2 to 0.9 |
+| Windows, and a 128 MiB journal | 24,272 | 261 | 0.17 |
+| All three | 28,008 | 386 | 0.001 |
+
+So on this machine the windows alone gained nothing in writes; they matter once the stalls are gone. In the queue model of
+`congestion_window_test.cpp`, whose server never stalls, goodput at twice the capacity is 0 without them and 100% with them.
+
+## Where to refuse
+
+A node cannot refuse usefully. Its 13 peers have stored their shards by then, a refusal costs it the same two packets as a
+write, and on the fleet's machines the queue is in the network, where the node does not see it. A late shard is also still
+needed, so nodes keep serving requests for 5 s. Only the client sees every queue, as latency.
+
+A window was preferred to a refusal probability. It is clocked by responses, so it cannot overshoot, and it delays before it
+refuses: a writer that waits for each write sees no error.
+
+## The window's rule
+
+| Attempt | Failure | Fix |
+|---|---|---|
+| Change by target / latency per write | A partition that refuses and is retried has fast successes and slow failures. The successes outvoted the failures, and 55% of the stored stripes were wasted | A change that is linear in the latency, with a failure as 20 targets |
+| Cut to the writes in flight at each late write | With 5% of the responses 900 ms late at half the capacity, late writes filled the window and up to 9% were refused | Only three consecutive late writes, or a failure, remove the unused part |
+| A minimum of one write | Not run: 3,000 clients at 1,500 writes/s would queue for 2 s | A pause after each write |
+| A target of 150 ms | 150 storage machines whose normal p99 was 300 ms refused 217 of 3.7 million writes at half their peak | 350 ms, and a write that has waited is sent anyway if latencies are low |
+| That exception, judged by a mean latency | The partition wasted 30% of the stripes again | No high latency during the whole wait |
+| That exception, for windows below one write | 3,000 clients resumed together, and goodput swung between 11% and 100% | It needs a window of one write |
+
+The higher target has a price: in the local load, timeouts were 7.6% of successes against 0.6%, in runs that also differed in
+the spilling of inodes.
+
+Left as it is: a step to twice the capacity with 3,000 clients of about one write in flight each. In the model, goodput is near
+zero for 2 s at 5 writes/s per client and for 10 s at one write in 3 s, while the server works off requests that have timed out.
+
+## Defences that fed the overload
+
+On 30 storage machines just below their packet rate, 30% of stripes were hedged and 11 to 17% of writes failed. The simulator
+reproduced that once hosts had a rate limit (`set_receive_duration`): 30 nodes of varying speed, 150 clients, at 72% of the
+nominal capacity unless stated otherwise. Cells are the last 4 of 12 s.
+
+| Defences | p50 ms | p99 ms | Hedges | Slow marks | Segments opened |
+|---|---|---|---|---|---|
+| Before (300 clients at 75%; 3.6% of the capacity refused) | 289 | 723 | 18% | 2,192 | 442 |
+| A credit for hedges, and a threshold of 5 typical latencies | 107 | 275 | 3% | 2,696 | 549 |
+| A threshold of 15 instead | 98 | 166 | 5% | 140 | 1 |
+| Final, with the margin after transient slowness | 113 | 213 | 4% | 449 | 32 |
+| No hedging and no avoidance | 63 | 175 | 0 | 0 | 0 |
+
+Avoidance sustains itself: all clients leave the same nodes, which makes others slow. At half the capacity it raised p99 from 25
+to 100 ms. There the threshold alone gave 48 ms, the margin alone 56 ms, and both 38 ms. Excluding a tenth of the nodes instead
+of a quarter gained less (47 ms, with 2,193 marks against 5), and was not kept.
+
+With 5 of 100 simulated nodes slow for 3 s at a time, the limits changed neither p99 nor p99.9 (0.88 and 0.89 ms at 50 writes/s),
+and no write failed. At 1,000 writes/s, p99.99 was 12.9 ms against 1.4, on different random faults.
+
+## Bulk deletes
+
+`bench cleanup` raised other writers' p99 by 1.47, 2.11 and 1.50 times. Wrong guess: the 2,000 retry loops. They take seven
+cores of the generator, but after the deletes, with all of them running, p50 is 0.8 to 1.0 times the baseline.
+
+A profile of the two phases showed the nodes' event loops spending 1.6 cores more in applying commands at 4,500 deletes/s: 40 us
+per delete on each of nine replicas, about four times a commit. Most of it is cold RocksDB reads of the entry, the inode and the
+extents. Those are needed, so the fix limits their rate while a partition has commits. Three alternating runs on an idle machine:
+
+| `bulk_removal_rate` | p50 ratio | p99 ratio | Deletes/s |
+|---|---|---|---|
+| No limit | 1.66, 1.64, 1.70 | 1.79, 1.78, 1.27 | 3,846, 5,000, 5,000 |
+| 1,000 | 1.49, 1.37, 1.36 | 1.43, 1.22, 1.39 | 2,778, 2,381, 2,632 |
+
+A limit of 500 took 49 s for the deletes, in a run whose latencies were unusable because of other load. Each creation allows one more
+removal, so a workload of short-lived files is not limited.
+
+## The client's CPU per write
+
+`bench night --clients 25 --rate 1250`, where a client has one write in flight, costs 553 us per write, from `perf record -g`:
+
+| Part | Share |
+|---|---|
+| `sendmsg`, 14.4 calls per write | 59%. Delivery over loopback is 47%, and waking the receiving node alone 35% |
+| `recv` (14.3 calls) and `epoll_wait` (4.1) | 13% |
+| OpenSSL | 10% |
+| quorumfs and the generator | 9%; no function has 1% by itself |
+| libc, allocator, ISA-L | 7% |
+
+The calls are the protocol's minimum, so the library can gain 16% at most, and nothing was changed. Clients also send empty TCP
+acknowledgements: 25% more packets at 50 writes/s per client, and 64% more at 16.
+
+At 512 writes in flight, coalesced stripes are encoded and then copied into their request. Encoding them in place removed ten
+allocations and that copy. User time relative to encryption was 5.0 to 5.5 against 5.3 to 5.5 in three alternating runs, so it was
+not kept.
