@@ -69,9 +69,12 @@ A shared VM while its host was quiet, on tmpfs, which stands in for one disk per
   small reply stays on the loop, so a lone writer is unchanged: 420 (395-432) writes/s with W, and 428 (387-443) before.
 - **Stripe batches** have no timer in the normal case, and no effect below four stripes in flight. I chose them over W for
   their throughput, and because W also delays a write behind another file's commit. The price is server CPU: it is
-  about 20% above 0.1.0, whose saturated thread had made larger batches by accident.
+  about 20% above 0.1.0, whose single batch reached the 64 KiB per shard from which nodes write it only once.
 - **24 requests per iteration.** With 64, the writers merged into one batch of about 58, and the disk idled while the mount
   worked. With the disk, the gain is 13% for W and within the noise for the kept variant. Counts of 8 and 16 were no different.
+- **Checkpoints at a random third to half of the journal.** Smaller batches go through the journal, and fio's latency log showed a
+  stall of 50 ms every 0.7 s: the 14 nodes of the segment each wrote 8 MiB in the same instant. With random thresholds, p99 fell from
+  45-54 to 15-18 ms at the same rate (shared VM, three runs each). Writing shards directly from 16 KiB on lost a fifth of the rate.
 - **Socket threads** became `client.use_threads_for_small_requests`. One run with fio on tmpfs gave 21,394 appends/s at 210 us of server CPU,
   against 10,808 without. It is off because it cost a lone writer 5% and 13% in two series, and gains little with the shared disk.
   Moving only the shards' sockets made no difference that five noisy runs could show.

@@ -59,6 +59,7 @@ Journal::Journal(Runtime& runtime, std::shared_ptr<File> file, RecoveredJournal 
     last_sequence_ = std::max(last_sequence_, written_batches_.back().last_sequence);
   }
   durable_sequence_ = last_sequence_;
+  choose_checkpoint_threshold();
   tasks_.spawn(write_batches());
 }
 
@@ -176,7 +177,14 @@ Task<Result<void>> Journal::wait_until_durable(uint64_t sequence, Deadline deadl
 }
 
 bool Journal::is_checkpoint_needed() const {
-  return !failure_ && end_position_ - superblock_.start_position >= superblock_.ring_bytes / 2;
+  return !failure_ && end_position_ - superblock_.start_position >= checkpoint_threshold_bytes_;
+}
+
+// The nodes of a segment receive the same number of bytes. With one threshold they would all
+// checkpoint together, which no quorum hides.
+void Journal::choose_checkpoint_threshold() {
+  const uint64_t ring_bytes = superblock_.ring_bytes;
+  checkpoint_threshold_bytes_ = ring_bytes / 2 - runtime_.get_random_below(ring_bytes / 6);
 }
 
 Task<bool> Journal::wait_until_checkpoint_needed(Deadline deadline) {
@@ -205,6 +213,7 @@ Task<Result<void>> Journal::release_records(uint64_t sequence) {
     }
   }
   superblock_ = superblock;
+  choose_checkpoint_threshold();
   while (!written_batches_.empty() &&
          written_batches_.front().end_position <= superblock_.start_position) {
     written_batches_.pop_front();

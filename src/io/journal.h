@@ -48,7 +48,7 @@ class Journal {
   // Errors: kDeadlineExceeded (the write is not cancelled); the error of the failed write.
   Task<Result<void>> wait_until_durable(uint64_t sequence, Deadline deadline = kNoDeadline);
 
-  // Returns true while half of the ring is in use.
+  // Returns true while a random third to half of the ring, or more, is in use.
   bool is_checkpoint_needed() const;
   // Returns false if `deadline` passed first.
   Task<bool> wait_until_checkpoint_needed(Deadline deadline = kNoDeadline);
@@ -81,6 +81,7 @@ class Journal {
   QueuedBatch& reserve_batch_space(size_t length);
   Task<void> write_batches();
   Task<Result<void>> write_batch(QueuedBatch& batch);
+  void choose_checkpoint_threshold();
   void record_failure(Error error);
 
   Runtime& runtime_;
@@ -94,6 +95,7 @@ class Journal {
   uint64_t last_sequence_;
   uint64_t durable_sequence_;
   uint64_t queued_bytes_ = 0;
+  uint64_t checkpoint_threshold_bytes_ = 0;
   std::optional<Error> failure_;
   WaitQueue writer_wakeup_;
   WaitQueue space_freed_;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "simulation/simulator.h"
 #include "support/disk_faults.h"
 #include "support/seeds.h"
@@ -100,6 +102,20 @@ TEST_F(JournalTest, FullRingDelaysRecordsUntilRelease) {
   EXPECT_TRUE(journal->is_checkpoint_needed());
   release_records(journal->get_durable_sequence());
   EXPECT_TRUE(is_ok(wait_until_durable(6)));
+}
+
+TEST_F(JournalTest, CheckpointThresholdVariesBetweenAThirdAndHalfOfTheRing) {
+  constexpr int kRingBlockCount = (kMinJournalBytes - kJournalRingOffset) / kJournalBlockBytes;
+  std::set<int> block_counts;
+  for (int i = 0; i < 30; ++i) {
+    int block_count = 0;
+    for (; !journal->is_checkpoint_needed(); ++block_count) write_record("one block");
+    block_counts.insert(block_count);
+    release_records(journal->get_last_sequence());
+  }
+  EXPECT_GT(block_counts.size(), 1);
+  EXPECT_GE(*block_counts.begin(), kRingBlockCount / 3);
+  EXPECT_LE(*block_counts.rbegin(), kRingBlockCount / 2);
 }
 
 TEST_F(JournalTest, NoRecordBecomesDurableAfterFailedWrite) {
