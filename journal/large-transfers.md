@@ -49,7 +49,8 @@ The second row was repeated in a later run: 165, 532, 378 and 610. Read rates va
   while the library reached 1,118 MB/s. The mount encoded every queued write before it sent any shard.
   The gain is not shown. In the same overloaded runs, where the disk was the limit, the rate was 256, 200 and
   189 MB/s before, and 244, 174 and 175 after; smaller batches on the nodes may explain that. Compare
-  commit 8656ba1 with its parent on an idle machine, and revert it if it loses there too.
+  commit 8656ba1 with its parent on an idle machine, and revert it if it loses there too. It did not; see
+  `write-timeline.md`.
 
 ## What did not help
 
@@ -66,7 +67,7 @@ A 1 MiB write makes 130 device requests on the shared disk, against 14 shards an
 14 shards, 29 journal blocks, 43 inode and extent blocks, and 43 flushes. ext4 without a journal writes the
 inode even for most overwrites of the prewritten journals. Padding large shards to whole blocks and recording
 intents ahead would remove the storage journal's third of that. It was not built: it changes recovery, and
-on separate disks that write is in parallel with the shard's.
+on separate disks that write is in parallel with the shard's. It was built later; see `write-timeline.md`.
 
 1,000 clients that read one file in a closed loop raise other clients' write p99 by 2.8 times, against a
 target of 1.25. That, and the cell verification on the loop, are the subject of

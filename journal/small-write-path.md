@@ -94,7 +94,7 @@ should follow the metadata machines. One batch in flight is not distinguishable 
 - Asio's io_uring backend crashed at start, probably because only some files were compiled with it. Receives through
   io_uring were therefore not measured.
 - A sweep of 12 variants on the shared VM was useless: one variant's median ranged from 1.5 to 52 ms.
-- A lone writer's p99 is 4.0 ms against the baseline's 3.65 ms, outside its range. The cause is unknown.
+- A lone writer's p99 is 4.0 ms against the baseline's 3.65 ms, outside its range. It did not reproduce; see `write-timeline.md`.
 - Goodput collapses at twice the sustainable load. Shards have a timeout of 5 s and their writer waits 1.1 s, so nodes probably store
   shards that nobody commits. A client window that shrinks with the queueing delay is the next thing to build.
 - Not built: LTO (our own code is about a fifth of a node's samples), jemalloc, and a faster write-back buffer
