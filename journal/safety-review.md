@@ -91,3 +91,72 @@ rewrite, and seeds without compaction, which can hide errors of repair by rewrit
   Both were fixed later, with tests in `test_recovery.py`.
 - Read errors, a stale cluster map and clock jumps could discard data. All three were
   [reproduced and fixed](proof-before-deletion.md) later.
+
+# Second review: the optimizations since `4535d2c`
+
+Also a model review, by a model that wrote none of the reviewed code. It read every change to `src/`,
+`proto/` and `python/`, and every change to an existing test. It did not review the measurement tools.
+
+## Findings
+
+**A cached read could return shifted bytes.** A read of several extents that lay consecutively in one pending
+block of the cache waited once per extent, and returned a slice from whichever extent saw the block ready.
+If its deadline ended the first wait and the read-ahead finished during a later one, that was the wrong
+offset. Pausing the client across both events reproduces it:
+`ReadAheadThatEndsJustAfterTheDeadlineOfAReadCausesNoWrongBytes`. The slice now starts at the first extent.
+The bug was never released.
+
+**Scaled election timeouts made failover outlast the commit reserve.** A commit is sent until 900 ms before
+its deadline, so a longer failover ends in `outcome_unknown`. The existing test of a slow network did not
+time its failover. In the simulator, at a round trip of 40 ms, the leader and three followers were killed or
+paused; 400 seeds:
+
+| Largest factor of the election timeout | Next write, median | Over 900 ms |
+|---|---|---|
+| 1, as released | 408 ms | 2 |
+| 3 | 532 ms | 1 |
+| 4, chosen | 606 ms | 4 |
+| 8, as reviewed | 727 ms | 23 |
+
+Wrong guess: that some factor keeps every failover below 900 ms. The first 40 seeds suggested so for 4, and
+400 showed a tail at every factor. `FailoverWithScaledTimeoutsRarelyExceedsTheCommitReserve` therefore
+allows 4 of 200; a factor of 8 has 6. Four was preferred to three because needless elections on loaded
+machines were the reason for scaling. At a round trip of 80 ms, the median failover takes about 0.9 s, with
+or without scaling: the promise of 1 s does not hold on such a network.
+
+Two more were found by reading, and their authors fixed them with tests:
+
+- Read pacing passed four connections per iteration of the event loop, however long the iteration was. A
+  leader that commits saturate would have answered a few hundred reads a second.
+- A checkpoint held 128 descriptors per disk. Near the process's limit it would have failed, and refused all
+  writes, where one free descriptor had sufficed.
+
+Not fixed, and not reproduced: a scan over many deleted keys now calls RocksDB's `Flush()` without waiting, on
+the event loop of a metadata node. That call may still queue behind a write that RocksDB has stalled.
+
+## What was checked without a finding
+
+| Area | Check |
+|---|---|
+| Intents, padding, batched syncs | Read against checkpoints, drops, cache eviction, a full disk and failed syncs. 1,500 new seeds of each simulated crash and corruption test of `storage_test` |
+| Stored formats | A cluster of 14 processes alternated four times between the released binary and the new one, with 1 MiB, 700 KB and 13 KB writes and a kill of all nodes before a checkpoint was due. Every file was intact and `fsck` found no missing shard. A downgrade works, so it need not be refused |
+| Witnessed reads | They accept a voter exactly when a read barrier would: same lineage and term, in the leader's latest membership, not recovering. Leases count from before the request. Extent hints only fill the cache of immutable stripes |
+| Threads | With ThreadSanitizer: `runtime_test`, `fuse_test`, the real-disk storage test and 57 tests of mounts and file commands. With AddressSanitizer: seven C++ test programs and 31 cluster tests. No report |
+| `fsck` | Every kind of problem is still reported. A range that is both missing from the reverse index and unavailable now shows only the former. An orphaned inode far above its partition's id counter is not scanned |
+
+## Existing tests that changed
+
+| Test | Change | Verdict |
+|---|---|---|
+| `PausedNodeGetsNoMoreThanItsShareOfTheChaseBuffer` | Expects padded shards | As strict: still exactly 11 shards |
+| Replication's `random_faults_test.cpp` | A reader and a new fault, so seeds map to other schedules and each old fault is drawn 12/14 as often | Stricter: all assertions remain |
+| Cluster simulation, history checker | `witnessed_read_threshold = 1` | As strict: concurrent reads still use the barrier |
+| `BufferedGroupStoreTest` | Half of the keys are longer | Stricter |
+| `test_data_above_the_atomic_limit`, `test_full_cluster_accepts_writes_again_after_deletes` | More data, more assertions | Stricter |
+| `FullClusterTest`, the codec, planner, extent map and mount option tests, the fuzzers | Helpers and signatures | Unchanged limits |
+| `scale_test.cpp`, before the release | Connection bound from 1.5 to 2 times the small cluster's | The reason holds, but the bound was loose; replaced |
+
+A storage node of the scale test holds 84 fragments of open segments. Each costs a connection from its client and
+at most one from its owner's leader, and there are only 8 leaders per unit of scale. The test now allows that
+sum, with the idle connections and 10%: about 105, 122 and 188 at scales 1, 3 and 17, where 96, 112 and earlier
+151 were measured. Twice the small cluster's count allowed 192 at every scale, and left the small cluster unchecked.
