@@ -4,8 +4,8 @@
 
 64 writers on one mount reached 7,642 appends/s and 3,431 new files/s, against targets of 13,400 and 7,600. The mount's
 thread and the shared disk were both near their limits, and relieving either alone had gained nothing
-([small-write-path.md](small-write-path.md)). This work combined the two remedies. Appends gained 23 to 40% and new
-files up to 16%, and both still miss their targets.
+([small-write-path.md](small-write-path.md)). This work combined the two remedies. Appends gained 23 to 40% and still miss
+their target. New files gained 16% on one machine and nothing on two others.
 
 ## Roofline
 
@@ -82,6 +82,9 @@ A shared VM while its host was quiet, on tmpfs, which stands in for one disk per
 - **Reader threads** were not built. Reading `/dev/fuse` is 8% of the thread, and a hand-off would add a wake-up to every lone request.
 
 ## What a new file needs
+
+With all changes, on the shared VM and the same nodes, four runs gave 3,180 to 3,446 files/s against 2,701 to 3,327 for the
+mount of 0.1.0. The thread went from 92% to 78% busy, and the smaller batches took the disk from 39,000 to 45,000 requests/s.
 
 I looked for requests, barriers and rounds to remove, and found none that the promises allow.
 
