@@ -45,7 +45,10 @@ refuses: a writer that waits for each write sees no error.
 | That exception, for windows below one write | 3,000 clients resumed together, and goodput swung between 11% and 100% | It needs a window of one write |
 
 The higher target has a price: in the local load, timeouts were 7.6% of successes against 0.6%, in runs that also differed in
-the spilling of inodes.
+the spilling of inodes. Four of seven runs at twice the capacity had `outcome_unknown`, up to 1.7% of the writes, and none of two
+with 150 ms. A lower target for partitions alone was not tried.
+
+With the final code the windows by themselves give 21,566 writes/s against 16,674, and 255 MB/s against 197 (one run without them).
 
 Left as it is: a step to twice the capacity with 3,000 clients of about one write in flight each. In the model, goodput is near
 zero for 2 s at 5 writes/s per client and for 10 s at one write in 3 s, while the server works off requests that have timed out.
