@@ -37,13 +37,19 @@ def create_parser() -> argparse.ArgumentParser:
 
     record = commands.add_parser("record", help="run one client's workload until SIGTERM")
     record.add_argument("--interval", type=float, default=0.02, help="seconds between calls")
+    record.add_argument(
+        "--stream-interval", type=float, default=1, help="seconds between large writes"
+    )
     audit = commands.add_parser("audit", help="read the recent files of all clients")
     audit.add_argument("--age", type=float, required=True, help="of the oldest file, in seconds")
     for client in (record, audit):
         client.add_argument("--output", type=Path, required=True, help="a new history file")
         client.add_argument("--root", required=True, help="a directory that no other run uses")
-        client.add_argument("--client", type=int, required=True, help="a unique index, from 0")
-        client.add_argument("--client-count", type=int, required=True, help="without audits")
+        client.add_argument(
+            "--client", type=int, required=True,
+            help="a unique index, from 0; from --client-count on, the client only reads",
+        )
+        client.add_argument("--client-count", type=int, required=True, help="of those that write")
         client.add_argument("--config", type=Path, default=os.environ.get("QUORUMFS_CONFIG"))
         client.add_argument("--mount", type=Path, help="use this mount instead of the library")
         client.add_argument("--mount-pid", type=int, help="record the stalls of this process")
@@ -64,7 +70,8 @@ def get_fields(options_class: type, arguments: argparse.Namespace) -> dict[str, 
 def main() -> int:
     arguments = create_parser().parse_args()
     if arguments.command == "record":
-        run_workload(ClientOptions(**get_fields(ClientOptions, arguments)), arguments.interval)
+        options = ClientOptions(**get_fields(ClientOptions, arguments))
+        run_workload(options, arguments.interval, arguments.stream_interval)
     if arguments.command == "audit":
         run_audit(ClientOptions(**get_fields(ClientOptions, arguments)), arguments.age)
     if arguments.command == "clock":

@@ -13,12 +13,13 @@ from pathlib import Path
 from typing import NoReturn
 
 from .file_workload import (
-    audit_files, get_client_directory, run_file_thread, run_private_log_thread,
+    audit_files, get_client_directory, run_file_thread, run_private_log_thread, run_stream_thread,
 )
 from .history import HistoryWriter
 from .interfaces import FileSystem, Library, Mount
 from .path_workload import PathWorkload
 from .recorder import Recorder, start_thread
+from .serial_workload import run_serial_reader
 
 # Several times the longest documented timeout of a request.
 HANG_TIMEOUT_SECONDS = 60
@@ -37,8 +38,12 @@ class ClientOptions:
     clock_address: tuple[str, int] | None
 
 
-def run_workload(options: ClientOptions, interval: float) -> NoReturn:
-    """Runs until SIGTERM. Each thread waits for a mean of `interval` seconds between calls."""
+def run_workload(options: ClientOptions, interval: float, stream_interval: float) -> NoReturn:
+    """Runs until SIGTERM. A client whose index is `client_count` or more is a serial reader.
+
+    The other clients' threads wait for a mean of `interval` seconds between calls, or of
+    `stream_interval` between large writes.
+    """
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
     file_system, writer, recorder = _connect_client(options)
@@ -52,11 +57,18 @@ def run_workload(options: ClientOptions, interval: float) -> NoReturn:
         time.sleep(0.2)
 
     paths = PathWorkload(file_system, recorder, root, client, stop_event)
+    if client >= options.client_count:
+        _run_threads(writer, stop_event, {"serial_reader": lambda: run_serial_reader(
+            file_system, recorder, paths, root, options.client_count, stop_event
+        )})
     functions: dict[str, Callable[[], None]] = {
         "reader": lambda: paths.run_reader(interval),
         "publisher": lambda: paths.run_publisher(5 * interval),
         "private_log": lambda: run_private_log_thread(
             file_system, recorder, root, client, interval, stop_event
+        ),
+        "stream": lambda: run_stream_thread(
+            file_system, recorder, root, client, stream_interval, stop_event
         ),
     }
     if client == 0:
@@ -67,6 +79,12 @@ def run_workload(options: ClientOptions, interval: float) -> NoReturn:
             run_file_thread, file_system, recorder, root, (client + index) % options.client_count,
             index == 0, interval, stop_event,
         )
+    _run_threads(writer, stop_event, functions)
+
+
+def _run_threads(
+    writer: HistoryWriter, stop_event: threading.Event, functions: dict[str, Callable[[], None]]
+) -> NoReturn:
     threads = [start_thread(name, function) for name, function in functions.items()]
     stop_event.wait()
     deadline = time.monotonic() + HANG_TIMEOUT_SECONDS

@@ -58,10 +58,15 @@ class Cluster:
         self, build_directory: Path, directory: Path, node_count: int, interfaces: list[str],
         has_network_namespace: bool,
     ) -> None:
-        """`interfaces` has "library" or "mount" for each client."""
+        """`interfaces` has "library" or "mount" for each client that writes.
+
+        One serial reader is added for each interface that occurs.
+        """
         self.directory = directory
         self.node_count = node_count
-        self.interfaces = interfaces
+        self.interfaces = interfaces + sorted(set(interfaces))
+        self.serial_readers = list(range(len(interfaces), len(self.interfaces)))
+        self._writer_count = len(interfaces)
         self.has_network_namespace = has_network_namespace
         self.history_directory = directory / "history"
         self._binary = build_directory / "quorumfs"
@@ -150,6 +155,10 @@ class Cluster:
     def kill_nodes(self, nodes: Iterable[int]) -> None:
         self._kill_processes([f"node.{node}" for node in nodes])
 
+    def stop_node(self, node: int) -> None:
+        self._processes[f"node.{node}"].terminate()
+        self._wait_for_success(f"node.{node}")
+
     def signal_nodes(self, nodes: Iterable[int], signal_number: int) -> None:
         for node in nodes:
             self._processes[f"node.{node}"].send_signal(signal_number)
@@ -210,7 +219,7 @@ class Cluster:
         output_path = self.history_directory / f"{name}.{next(self._history_ids)}.jsonl"
         self._start_process(name, [
             sys.executable, "-m", "history_checker", subcommand, "--root", ROOT,
-            "--client-count", len(self.interfaces), "--output", output_path, *arguments,
+            "--client-count", self._writer_count, "--output", output_path, *arguments,
         ], group)
 
     def _start_process(

@@ -12,14 +12,16 @@ from concurrent.futures import ThreadPoolExecutor
 from .cluster import Cluster, find_faketime_library
 from .history import HistoryWriter
 from .network import Network, get_client_group, get_node_group
-from .promises import WRITE_QUORUM
+from .promises import MAX_DEFINITE_NODE_COUNT, WRITE_QUORUM
 
 # Time for the clients' probes to notice a recovered cluster.
 RECOVERY_SECONDS = 1.5
 # After packets were dropped, TCP's retransmission timer adds up to the length of the fault.
 NETWORK_RECOVERY_SECONDS = 6
 AUDIT_AGE_SECONDS = 60
+DEPOSITION_COUNT = 5
 MAX_FLIPPED_BITS_PER_FILE = 30
+_FaultScope = contextlib.AbstractContextManager[None]
 
 
 class FaultInjector:
@@ -42,6 +44,8 @@ class FaultInjector:
             "pause_2": lambda: self._pause_nodes(2),
             "pause_4": lambda: self._pause_nodes(4),
             "pause_half": lambda: self._pause_nodes(len(self._nodes) // 2),
+            "pause_leaders": lambda: self._depose_leaders("pause", self._suspend_nodes),
+            "rolling_restart": self._restart_leaders_in_turn,
             "slow_disk": lambda: self._slow_nodes("--disk-delay-ms"),
             "slow_network": lambda: self._slow_nodes("--network-delay-ms"),
             "wipe_2": self._wipe_nodes_at_minimum_quorum,
@@ -51,6 +55,8 @@ class FaultInjector:
             "client_pause": self._pause_clients,
             "client_kill": self._kill_client,
             "gc": self._run_reclamation,
+            "backup": self._back_up_metadata,
+            "drain": self._drain_node,
         }
         if find_faketime_library():
             scenarios["clock_jump"] = self._jump_clocks
@@ -58,6 +64,8 @@ class FaultInjector:
             scenarios |= {
                 "partition": lambda: self._partition_network(is_one_way=False),
                 "one_way_partition": lambda: self._partition_network(is_one_way=True),
+                "isolate_leaders": lambda: self._depose_leaders("partition", self._isolate_nodes),
+                "stale_leaders": lambda: self._depose_leaders("partition", self._keep_old_terms),
                 "client_partition": self._partition_client,
                 "packet_loss": self._lose_packets,
             }
@@ -73,10 +81,22 @@ class FaultInjector:
 
     def _pause_nodes(self, count: int) -> None:
         nodes = self._choose_nodes(count)
-        with self._record_fault("pause", nodes):
-            self._cluster.signal_nodes(nodes, signal.SIGSTOP)
+        with self._record_fault("pause", nodes), self._suspend_nodes(nodes):
             self._hold_fault()
-            self._cluster.signal_nodes(nodes, signal.SIGCONT)
+
+    def _depose_leaders(self, kind: str, inject_fault: Callable[[list[int]], _FaultScope]) -> None:
+        """Short faults, so that former leaders answer clients just after their replacement."""
+        for _ in range(DEPOSITION_COUNT):
+            leaders = self._cluster.get_leaders()
+            nodes = self._random.sample(leaders, min(len(leaders), MAX_DEFINITE_NODE_COUNT))
+            with self._record_fault(kind, nodes), inject_fault(nodes):
+                time.sleep(self._random.uniform(0.2, 0.8))
+
+    def _restart_leaders_in_turn(self) -> None:
+        for node in self._cluster.get_leaders()[:3]:
+            with self._record_fault("kill", [node]):
+                self._cluster.stop_node(node)
+                self._cluster.start_nodes([node])
 
     def _slow_nodes(self, option: str) -> None:
         nodes = self._choose_nodes(self._random.choice([1, 2, 2, 4]))
@@ -165,6 +185,20 @@ class FaultInjector:
     def _run_reclamation(self) -> None:
         with self._record_fault("gc", [], recovery_seconds=0):
             self._cluster.run_command("gc", "run")
+
+    def _back_up_metadata(self) -> None:
+        path = self._cluster.directory / "backup"
+        with self._record_fault("backup", [], recovery_seconds=0):
+            self._cluster.run_command("admin", "backup", path, "--retain-hours", 1)
+            self._cluster.run_command("admin", "backup", "--release")
+        path.unlink()
+
+    def _drain_node(self) -> None:
+        """Changes the voters of some groups, and moves fragments, while no node has failed."""
+        name = f"node.{self._choose_nodes(1)[0]}"
+        with self._record_fault("drain", []):
+            self._cluster.run_command("admin", "drain", name)
+            self._cluster.run_command("admin", "drain", name, "--cancel")
 
     def _jump_clocks(self) -> None:
         """Moves wall clocks forward, by less than the retention of replaced files, and back.
@@ -270,6 +304,28 @@ class FaultInjector:
             with self._delay_nodes(self._nodes, "--network-delay-ms", 60):
                 time.sleep(self._random.uniform(0.5, 1.5))
                 yield
+
+    @contextlib.contextmanager
+    def _suspend_nodes(self, nodes: list[int]) -> Iterator[None]:
+        self._cluster.signal_nodes(nodes, signal.SIGSTOP)
+        yield
+        self._cluster.signal_nodes(nodes, signal.SIGCONT)
+
+    def _isolate_nodes(self, nodes: list[int]) -> _FaultScope:
+        """Every client still reaches every node."""
+        assert self._network
+        side = [*map(get_node_group, nodes)]
+        others = [get_node_group(node) for node in self._nodes if node not in nodes]
+        return self._network.drop_packets([(side, others), (others, side)], 100)
+
+    @contextlib.contextmanager
+    def _keep_old_terms(self, leaders: list[int]) -> Iterator[None]:
+        """Pauses `leaders` and the serial readers, and resumes them unaware of the new leaders."""
+        with contextlib.ExitStack() as stack:
+            with self._suspend_clients(self._cluster.serial_readers), self._suspend_nodes(leaders):
+                stack.enter_context(self._isolate_nodes(leaders))
+                yield
+            time.sleep(0.3)
 
     @contextlib.contextmanager
     def _suspend_clients(self, clients: list[int]) -> Iterator[None]:

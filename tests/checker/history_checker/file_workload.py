@@ -3,7 +3,8 @@
 Reference time is divided into rounds. In each round every client creates one file, whose path is
 never used again, and one thread of each of several clients works on it. Clients therefore need no
 channel other than the file system. Each client also appends to a private log without ever reading,
-so that it attempts writes while the other threads are blocked in calls with longer timeouts.
+so that it attempts writes while the other threads are blocked in calls with longer timeouts, and to
+a stream of large writes, whose shards bypass the storage journal.
 """
 
 import contextlib
@@ -28,6 +29,11 @@ MAX_WRITE_CELLS = 7
 AUDIT_TIMEOUT_SECONDS = 40
 _PRIVATE_SUFFIX = ".private"
 _PRIVATE_LOG_WRITE_COUNT = 200
+_STREAM_SUFFIX = ".stream"
+# The shards of the first end near a block boundary and are padded; those of the second are not.
+_STREAM_CELL_BYTES = (MAX_ATOMIC_BYTES, 700_001)
+# Beyond 4 MiB, a write has several stripes.
+_LIBRARY_STREAM_CELL_COUNTS = (1, 1, 1, 2, 2, 7)
 # Seven of the largest cells give shards that bypass the storage journal.
 _CELL_BYTES = {100: 4, 1301: 8, 4096: 3, 13_000: 4, 100_003: 1}
 _LOG_ACTIONS: dict[str, float] = {"append": 10, "read": 7, "size": 1, "stat": 1, "list": 0.3}
@@ -59,6 +65,8 @@ class RecordedFile:
         self._cell_bytes = generator.choices([*_CELL_BYTES], [*_CELL_BYTES.values()])[0]
         if path.endswith(_PRIVATE_SUFFIX):
             self._cell_bytes = min(self._cell_bytes, 4096)
+        elif path.endswith(_STREAM_SUFFIX):
+            self._cell_bytes = generator.choice(_STREAM_CELL_BYTES)
         is_log = self._cell_bytes < 10_000 and generator.random() < 0.6
         self._actions = _LOG_ACTIONS if is_log else _MIXED_ACTIONS
 
@@ -77,9 +85,11 @@ class RecordedFile:
             self._file.close()
             self._file = None
 
-    def run_random_action(self) -> None:
+    def run_random_action(self, actions: dict[str, float] | None = None) -> None:
+        """`actions` has the weight of each action, by default those of this file."""
         file = self._get_file()
-        action = random.choices([*self._actions], [*self._actions.values()])[0]
+        actions = actions or self._actions
+        action = random.choices([*actions], [*actions.values()])[0]
         tokens = create_tokens(random.choice([1, 1, 2, 3, MAX_WRITE_CELLS]))
         offset = random.randrange(6)
         if action == "write":
@@ -228,6 +238,29 @@ def run_private_log_thread(
         file.close_file()
 
 
+def run_stream_thread(
+    file_system: FileSystem, recorder: Recorder, root: str, client: int, interval: float,
+    stop_event: threading.Event,
+) -> None:
+    """Deletes a third of its files, so that compaction moves the others."""
+    cell_counts = _LIBRARY_STREAM_CELL_COUNTS if isinstance(file_system, Library) else (1,)
+    # The wait makes each path new, also after a restart of this client.
+    stop_event.wait(ROUND_SECONDS)
+    while not stop_event.is_set():
+        round_index = int(recorder.get_reference_time() / ROUND_SECONDS)
+        path = get_file_path(root, client, round_index, _STREAM_SUFFIX)
+        file = RecordedFile(file_system, recorder, root, path)
+        file.open_file("x+b")
+        while not stop_event.wait(random.uniform(0, 2 * interval)):
+            if file.is_open():
+                file.append_cells(create_tokens(random.choice(cell_counts)))
+            if recorder.get_reference_time() > (round_index + 1) * ROUND_SECONDS:
+                break
+        if file.is_open() and random.random() < 1 / 3:
+            file.end_generation()
+        file.close_file()
+
+
 def audit_files(
     file_system: FileSystem, recorder: Recorder, root: str, client_count: int, age: float
 ) -> bool:
@@ -238,7 +271,7 @@ def audit_files(
         RecordedFile(file_system, recorder, root, get_file_path(root, owner, round_index, suffix))
         for round_index in range(int((now - age) / ROUND_SECONDS), int(now / ROUND_SECONDS) + 1)
         for owner in range(client_count)
-        for suffix in ("", _PRIVATE_SUFFIX)
+        for suffix in ("", _PRIVATE_SUFFIX, _STREAM_SUFFIX)
     ]
     with ThreadPoolExecutor(16) as executor:
         results = executor.map(RecordedFile.audit_contents, files[::-1], itertools.repeat(deadline))

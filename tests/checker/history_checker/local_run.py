@@ -43,7 +43,7 @@ def run_and_check(options: RunOptions) -> Report:
     )
     network = None
     if options.has_network_namespace:
-        network = Network(FIRST_PORT, options.node_count, len(interfaces))
+        network = Network(FIRST_PORT, options.node_count, len(cluster.interfaces))
     stop_event = threading.Event()
     cluster_error = None
     try:

@@ -32,8 +32,11 @@ class PathWorkload:
 
     def run_reader(self, interval: float) -> None:
         while not self._stop_event.wait(random.uniform(0, 2 * interval)):
-            path = random.choice([self._published_path, self._swapped_path])
-            self._recorder.record_call(path, "get", lambda: self._read_token(path))
+            self.read_random_path()
+
+    def read_random_path(self) -> None:
+        path = random.choice([self._published_path, self._swapped_path])
+        self._recorder.record_call(path, "get", lambda: self._read_token(path))
 
     def run_publisher(self, interval: float) -> None:
         while not self._stop_event.wait(random.uniform(0, 2 * interval)):
