@@ -214,6 +214,16 @@ Task<Result<void>> FragmentStore::delete_fragments(std::vector<FragmentKey> keys
     }
     QFS_CO_RETURN_IF_ERROR(co_await remove_unused_files(std::move(fragments)));
   }
+  // Until a checkpoint, bytes that were written directly count twice against the file system's free
+  // space. Compaction continues after this reply, and needs the whole reserve. The first checkpoint
+  // to finish may have started earlier.
+  const uint64_t added_bytes = space_.get_added_bytes();
+  for (int i = 0; i < 2 && checkpointed_bytes_ < added_bytes && !checkpoint_error_ &&
+                  !get_failure() && space_.get_available_bytes(SpaceClass::kClient) == 0;
+       ++i) {
+    request_checkpoint();
+    co_await checkpoint_finished_.wait();
+  }
   co_await measure_free_space();
   co_return check_health();
 }

@@ -14,8 +14,8 @@ from local_cluster import run_quorumfs
 FRAME_MAGIC = 0x31534651
 HEADER_FORMAT = struct.Struct("<IBBHQQIIII")
 CLIENT_METHOD_IDS = {
-    100, 101, 110, 111, 200, 201, 202, 300, *range(400, 409), 420, 421, *range(500, 505),
-    550, 551, 552, 604,
+    100, 101, 110, 111, 200, 201, 202, 300, 306, *range(400, 409), 420, 421, 426,
+    *range(500, 505), 550, 551, 552, 604,
 }
 
 
