@@ -15,10 +15,11 @@ from administration import (
 from local_cluster import wait_until
 
 
-def start_cluster_with_metadata_nodes(start_cluster, node_count=23):
+def start_cluster_with_metadata_nodes(start_cluster, node_count=23, dead_timeout_ms=1000):
     """Nodes 0 to 13 only store data, and the others hold every replica."""
     cluster = start_cluster(
-        node_count=node_count, mount_count=0, settings={"controller.dead_timeout_ms": 1000}
+        node_count=node_count, mount_count=0,
+        settings={"controller.dead_timeout_ms": dead_timeout_ms},
     )
     cluster.stop()
     for index in range(node_count):
@@ -196,7 +197,8 @@ def test_groups_recover_from_their_surviving_replicas(start_cluster):
 
 
 def test_recovery_from_a_lagging_replica_keeps_the_files_of_other_partitions(start_cluster):
-    cluster = start_cluster_with_metadata_nodes(start_cluster, node_count=24)
+    # The tenth metadata node must not replace the lagging one, or it would have all changes.
+    cluster = start_cluster_with_metadata_nodes(start_cluster, 24, dead_timeout_ms=3_600_000)
     files = write_tree(cluster, "/tree", directory_count=16)
     status = cluster.get_report("status")
     members = {group["id"]: {int(name.removeprefix("node.")) for name in group["members"]}
