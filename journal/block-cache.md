@@ -20,3 +20,7 @@ The factor leaves room for decompression. It was not tuned. None of the other op
 | Block cache after (peak of 3 minutes) | 84 | 105 | 101 | 102 | 89 |
 | Resident memory before | 1,224 | 1,328 | 1,451 | 1,570 | 1,699 |
 | Resident memory after (peak of 3 minutes) | 1,117 | 1,204 | 1,202 | 1,225 | 1,228 |
+
+A second soak, after unrelated changes to the write and read paths and to the nodes' threads, had the same block cache.
+Its resident memory was higher and took longer to level off: 1,294, 1,390, 1,478, 1,510 and 1,523 MB. That difference
+was not profiled.

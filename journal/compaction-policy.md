@@ -29,7 +29,7 @@ fixed capacity, so nothing was changed. No run was long enough to fill it.
 Write p99 with and without reclamation, alternately: 22, 42 and 82 ms against 13, 127 and 77 ms. The machine's
 load moved between 37 and 138 meanwhile, so this shows nothing and needs a quiet machine. A second try at a load of 60 to
 194 was no better: 66, 1,196 and 717 ms against 307, 34 and 332 ms. On an idle machine the medians were 10.2 against
-8.0 ms, or 1.27 times, with a target of 1.25. The cause of the increase was not profiled.
+8.0 ms, or 1.27 times, with a target of 1.25. [Reclamation and write latency](reclamation-latency.md) has the profile.
 
 ## A full cluster
 
@@ -69,6 +69,21 @@ therefore timed synchronous writes to a plain file on the same disk as a control
 | A truncate of a million extents | 169 ms | 113 ms |
 
 The truncate does not stand out. The shared disk is the likely cause of the failures, but they had no control.
+
+## Reading merged files
+
+With quiet cores, the merged files read at 71% (log) and 75% (overwrites) of the speed of large blocks. On the busy
+machine the ratios had been 88% and 101%, and meant nothing.
+
+| Change | Log | Overwrites |
+|---|---|---|
+| A read of several extents that lie together in one cached block takes a slice instead of a copy | 60% | 97% |
+| Scans that skip many deleted keys flush the memtable | 86% and 83% | Not repeated |
+
+The first made both logs faster, and so exposed the second: the last two of 25 reads took 29 and 27 ms instead of 2.
+The deleted keys of the last merged extents were in the memtable, where an idle store keeps them for ever. Flushing
+after every mass deletion was not tried, since each such flush starts a compaction. A file written in blocks of
+1.6 MB, the size of a merged log's stripes, read at 83% and 92%, which explains the rest.
 
 ## Stripe size
 
@@ -121,6 +136,11 @@ The third confirms the guess above: each refused stripe was sent five times, and
 | Take `is_full` from the map | It lags by a heartbeat, in which compaction can fill a small reserve |
 | Probe for space before each stripe | Partitions race for the last bytes, and each lost race leaks a stripe |
 | Reservations on the nodes, or a cluster-wide lock | Leases, and so timing again |
+
+The first test failed again an hour later, after unrelated changes to the write path. A node's capacity shrank while
+compaction ran: until a checkpoint, a directly written shard counted both in the file system's usage and as pending.
+Compaction that was faster than the checkpoints thus lost its reserve. A full disk now writes a checkpoint before it
+confirms a deletion, and 16 seeds pass.
 
 Still possible: a new leader does not know its predecessor's unconfirmed deletions, so each change of leader can put
 one more group into the reserve. The third rule then stops compaction until the deletions have finished.
