@@ -142,6 +142,7 @@ the event loop of a metadata node. That call may still queue behind a write that
 | Stored formats | A cluster of 14 processes alternated four times between the released binary and the new one, with 1 MiB, 700 KB and 13 KB writes and a kill of all nodes before a checkpoint was due. Every file was intact and `fsck` found no missing shard. A downgrade works, so it need not be refused |
 | Witnessed reads | They accept a voter exactly when a read barrier would: same lineage and term, in the leader's latest membership, not recovering. Leases count from before the request. Extent hints only fill the cache of immutable stripes |
 | Threads | With ThreadSanitizer: `runtime_test`, `fuse_test`, the real-disk storage test and 57 tests of mounts and file commands. With AddressSanitizer: seven C++ test programs and 31 cluster tests. No report |
+| Whole cluster | 60 new seeds of every scenario of the cluster simulation |
 | `fsck` | Every kind of problem is still reported. A range that is both missing from the reverse index and unavailable now shows only the former. An orphaned inode far above its partition's id counter is not scanned |
 
 ## Existing tests that changed
@@ -151,6 +152,8 @@ the event loop of a metadata node. That call may still queue behind a write that
 | `PausedNodeGetsNoMoreThanItsShareOfTheChaseBuffer` | Expects padded shards | As strict: still exactly 11 shards |
 | Replication's `random_faults_test.cpp` | A reader and a new fault, so seeds map to other schedules and each old fault is drawn 12/14 as often | Stricter: all assertions remain |
 | Cluster simulation, history checker | `witnessed_read_threshold = 1` | As strict: concurrent reads still use the barrier |
+| History checker | More workloads and faults; backups and drains must affect no write | Stricter |
+| `test_bad_input.py` | Clients may call `get_term` and `scan_references` | Sound: both only read, and the set is still exact |
 | `BufferedGroupStoreTest` | Half of the keys are longer | Stricter |
 | `test_data_above_the_atomic_limit`, `test_full_cluster_accepts_writes_again_after_deletes` | More data, more assertions | Stricter |
 | `FullClusterTest`, the codec, planner, extent map and mount option tests, the fuzzers | Helpers and signatures | Unchanged limits |
