@@ -16,7 +16,7 @@ from .file_workload import (
     audit_files, get_client_directory, run_file_thread, run_private_log_thread, run_stream_thread,
 )
 from .history import HistoryWriter
-from .interfaces import FileSystem, Library, Mount
+from .interfaces import FileSystem, Library, Mount, WritebackMount
 from .path_workload import PathWorkload
 from .recorder import Recorder, start_thread
 from .serial_workload import run_serial_reader
@@ -35,6 +35,7 @@ class ClientOptions:
     config: Path | None
     mount: Path | None
     mount_pid: int | None
+    is_writeback: bool
     clock_address: tuple[str, int] | None
 
 
@@ -102,7 +103,7 @@ def run_audit(options: ClientOptions, age: float) -> NoReturn:
 def _connect_client(options: ClientOptions) -> tuple[FileSystem, HistoryWriter, Recorder]:
     file_system: FileSystem
     if options.mount:
-        file_system = Mount(options.mount)
+        file_system = (WritebackMount if options.is_writeback else Mount)(options.mount)
     elif options.config:
         file_system = Library(options.config)
     else:

@@ -58,13 +58,13 @@ class Cluster:
         self, build_directory: Path, directory: Path, node_count: int, interfaces: list[str],
         has_network_namespace: bool,
     ) -> None:
-        """`interfaces` has "library" or "mount" for each client that writes.
+        """`interfaces` has "library", "mount" or "writeback" for each client that writes.
 
-        One serial reader is added for each interface that occurs.
+        One serial reader is added for each of the first two that occurs.
         """
         self.directory = directory
         self.node_count = node_count
-        self.interfaces = interfaces + sorted(set(interfaces))
+        self.interfaces = interfaces + sorted(set(interfaces) - {"writeback"})
         self.serial_readers = list(range(len(interfaces), len(self.interfaces)))
         self._writer_count = len(interfaces)
         self.has_network_namespace = has_network_namespace
@@ -165,10 +165,13 @@ class Cluster:
 
     def start_client(self, client: int) -> None:
         arguments: list[Any] = ["--client", client]
-        if self.interfaces[client] == "mount":
+        if self.interfaces[client] != "library":
             mount_point = self.directory / f"mnt{client}"
             mount_point.mkdir(exist_ok=True)
             command = [self._binary, "mount", "--foreground", mount_point]
+            if self.interfaces[client] == "writeback":
+                command += ["-o", "writeback"]
+                arguments.append("--writeback")
             mount = self._start_process(f"mount.{client}", command, get_client_group(client))
             wait_until(mount_point.is_mount, f"mount {client}", timeout=30)
             arguments += ["--mount", mount_point, "--mount-pid", mount.pid]
@@ -180,7 +183,7 @@ class Cluster:
 
     def signal_client(self, client: int, signal_number: int) -> None:
         """Signals the process that talks to the nodes. The users of a mount keep running."""
-        role = "mount" if self.interfaces[client] == "mount" else "recorder"
+        role = "recorder" if self.interfaces[client] == "library" else "mount"
         self._processes[f"{role}.{client}"].send_signal(signal_number)
 
     def stop_recorders(self) -> None:
@@ -257,6 +260,6 @@ class Cluster:
             process.wait()
 
     def _detach_mount(self, client: int) -> None:
-        if self.interfaces[client] == "mount":
+        if self.interfaces[client] != "library":
             # It fails harmlessly if the mount never started.
             subprocess.run(["fusermount3", "-uzq", self.directory / f"mnt{client}"])

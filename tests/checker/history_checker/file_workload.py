@@ -29,6 +29,8 @@ MAX_WRITE_CELLS = 7
 AUDIT_TIMEOUT_SECONDS = 40
 _PRIVATE_SUFFIX = ".private"
 _PRIVATE_LOG_WRITE_COUNT = 200
+# With -o writeback, a descriptor fails for ever after its first failure.
+_PRIVATE_LOG_FAILURE_COUNT = 500
 _STREAM_SUFFIX = ".stream"
 # The shards of the first end near a block boundary and are padded; those of the second are not.
 _STREAM_CELL_BYTES = (MAX_ATOMIC_BYTES, 700_001)
@@ -229,10 +231,13 @@ def run_private_log_thread(
         path = get_file_path(root, client, round_index, _PRIVATE_SUFFIX)
         file = RecordedFile(file_system, recorder, root, path)
         file.open_file("x+b")
-        acknowledged_count = 0
+        acknowledged_count = failure_count = 0
         while not stop_event.wait(random.uniform(0, 2 * interval)):
-            if file.is_open() and acknowledged_count < _PRIVATE_LOG_WRITE_COUNT:
-                acknowledged_count += file.append_cells(create_tokens(1)) == Result.OK
+            is_usable = file.is_open() and failure_count < _PRIVATE_LOG_FAILURE_COUNT
+            if is_usable and acknowledged_count < _PRIVATE_LOG_WRITE_COUNT:
+                is_acknowledged = file.append_cells(create_tokens(1)) == Result.OK
+                acknowledged_count += is_acknowledged
+                failure_count += not is_acknowledged
             elif recorder.get_reference_time() > (round_index + 1) * ROUND_SECONDS:
                 break
         file.close_file()

@@ -94,6 +94,7 @@ class History:
     faults: list[Fault] = field(default_factory=list)
     stalls: list[Stall] = field(default_factory=list)
     storage_node_count: int = 18
+    writeback_clients: set[int] = field(default_factory=set)
 
 
 class HistoryWriter:
@@ -127,6 +128,9 @@ def _merge_file(path: Path, history: History) -> None:
 
     clock = ClockMapping([ClockSample(**record) for record in records["clock"]])
     client = records["process"][0]["client"] if records["process"] else None
+    history.writeback_clients |= {
+        record["client"] for record in records["process"] if record["interface"] == "writeback"
+    }
     history.faults += [Fault(**record) for record in records["fault"]]
     for record in records["cluster"]:
         history.storage_node_count = record["storage_node_count"]

@@ -1,8 +1,10 @@
 """The library and the mount behind one interface. Paths are relative to the root."""
 
 import contextlib
+import errno
 import fcntl
 import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal, Protocol
 
@@ -79,6 +81,26 @@ class MountFile:
             raise OSError(f"short write: {written_length} of {len(data)} bytes")
 
 
+class WritebackFile(MountFile):
+    """Each write includes the fsync that acknowledges it."""
+
+    def write(self, data: bytes, offset: int) -> None:
+        with self._sync_write():
+            super().write(data, offset)
+
+    def append(self, data: bytes) -> int | None:
+        with self._sync_write():
+            return super().append(data)
+
+    @contextlib.contextmanager
+    def _sync_write(self) -> Iterator[None]:
+        try:
+            yield
+        except TimeoutError as error:
+            raise OSError(errno.EIO, f"not buffered, after an earlier write's {error}") from error
+        os.fsync(self._descriptor)
+
+
 class Library:
     name = "library"
 
@@ -111,6 +133,7 @@ class Library:
 
 class Mount:
     name = "mount"
+    _file_class = MountFile
     _OPEN_FLAGS = {"rb": os.O_RDONLY, "r+b": os.O_RDWR, "x+b": os.O_RDWR | os.O_CREAT | os.O_EXCL}
 
     def __init__(self, mount_point: Path) -> None:
@@ -121,7 +144,7 @@ class Mount:
             raise ValueError(f"mount_point={mount_point} is not mounted")
 
     def open_file(self, path: str, mode: OpenMode) -> File:
-        return MountFile(os.open(path, self._OPEN_FLAGS[mode], 0o644, dir_fd=self._root))
+        return self._file_class(os.open(path, self._OPEN_FLAGS[mode], 0o644, dir_fd=self._root))
 
     def get_size(self, path: str) -> int:
         return os.stat(path, dir_fd=self._root).st_size
@@ -143,6 +166,11 @@ class Mount:
 
     def unlink_file(self, path: str) -> None:
         os.unlink(path, dir_fd=self._root)
+
+
+class WritebackMount(Mount):
+    name = "writeback"
+    _file_class = WritebackFile
 
 
 FileSystem = Library | Mount

@@ -37,6 +37,8 @@ class RunOptions:
 def run_and_check(options: RunOptions) -> Report:
     """Keeps the history and logs in `options.directory`, and the nodes' data after a violation."""
     interfaces = ["mount"] * options.mount_count + ["library"] * options.library_count
+    if options.mount_count > 0:
+        interfaces.append("writeback")
     cluster = Cluster(
         options.build_directory.resolve(), options.directory.resolve(), options.node_count,
         interfaces, options.has_network_namespace,
