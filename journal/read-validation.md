@@ -22,11 +22,17 @@ Layouts are cached per segment, so a file needs no fetch. None of the validation
 each `read`, also that at the end, may start after a write's acknowledgement. Nor can fewer than ten shards
 supply a whole stripe. `FOPEN_NOFLUSH` would lose the notice that ends `fcntl` locks.
 
+Profiles of the mount's loop after the changes, without polling, on a busy machine:
+
+| Workload | `sendmsg` | Waking others, being woken | Copy to the caller |
+|---|---|---|---|
+| Cold small files, one process | 39% | 33%, 13% | Under 1% |
+| Sequential 128 KiB calls | 38% | 30%, 11% | 10% |
+
 ## Changes, each by itself
 
 An otherwise idle 32-vCPU machine, 18 local nodes, commit f08a412, with one switch changed. Small files: median
-and range of three alternating runs. Transfers: one run, in which the last column also wrote much more slowly,
-so the host was probably disturbed.
+and range of three alternating runs. Transfers: one run, which proves little; see below.
 
 | Setting | Cold small files/s, 1 process | 32 processes | `stat`, µs | Cached read, µs | `read_bytes`, µs |
 |---|---|---|---|---|---|
@@ -47,6 +53,10 @@ so the host was probably disturbed.
   between two mounts file by file, on a busy machine, the median was 2.34 to 2.44 ms against 2.70 to 2.80.
 - **Decoding threads.** Checksums and the copy into the cache, with its page faults, were 34% of the mount's
   loop. Cancellation waits for a running job, so the output buffer needs no other owner.
+  I took the table's 1,698 against 677 MB/s for their gain. The later comparison with CephFS gave 724 with them
+  and 757 for version 0.1.0, so that row has two levels whatever the code, probably from the host's cache of the
+  disk. What is shown: the loop fell from 0.7 to 0.4 cores at a higher rate, and together with the other changes,
+  Python's 4 MiB reads rose from 966 to 1,517 MB/s and `get` from 910 to 1,271.
 - **Shared read-ahead windows.** Eight windows of 32 MiB were the whole cache, and the first two took the whole
   budget for requests in flight. This has no switch and was not measured by itself.
 - **Polling.** A serial reader wakes the mount for each kernel request and each response. In two alternating
@@ -73,6 +83,20 @@ Limits of 1, 2 and 4 could not be told apart on a busy machine.
 **A fixed limit was a bug.** On a leader that is saturated with commits, an iteration takes milliseconds, so
 four replies per iteration starved lookups: at twice the sustainable load, creates took 2.5 to 5 s. The limit
 now grows with the iteration's duration.
+
+**With that fix, the gain is not shown.** Three alternating runs gave a p99 of 40.7 ms (16.6-54.8), against 37.4
+(32.0-52.2) for version 0.1.0. Either the 14.1 ms above was luck, or the reads' own time lengthens the iteration
+and so raises the limit. On 20 cores of a shared machine, two runs each:
+
+| Slots per iteration | p99 beside the readers, as a multiple of that alone | p50 |
+|---|---|---|
+| One per 50 µs (kept) | 5.0, 1.9; later 3.1, 1.9 | 1.7, 1.2; later 2.6, 2.1 |
+| One per 250 µs | 1.4, 1.7 | 1.3, 1.4 |
+| One per 50 µs beyond the first 1 ms | 3.4, 2.2 | 1.3, 2.0 |
+
+One per 250 µs is the next thing to try, on an idle machine and together with the overload benchmark, because it
+guarantees only 4,000 replies a second. `perf sched` also showed run queue delays of up to 15 ms with 14 of 20
+cores busy.
 
 ## Slow nodes
 
