@@ -36,8 +36,11 @@ struct SegmentHealth {
   uint64_t recoverable_bytes = 0;
   uint64_t unavailable_bytes = 0;
   int lowest_shard_count = kShardCount;
-  // The ranges with any shard at the last check. Empty once the segment is closed.
+  // The ranges with any shard at `observation_time`, and at the observation before, which was at
+  // least half a check interval earlier. Both are empty once the segment is closed.
   RangeSet observed_ranges;
+  RangeSet settled_ranges;
+  TimePoint observation_time;
   // The undecided ranges of the last check, and those of them that no file referred to.
   RangeSet undecided_ranges;
   RangeSet unreferenced_ranges;

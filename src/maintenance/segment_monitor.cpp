@@ -29,20 +29,31 @@ bool is_complete(const SegmentAssessment& assessment) {
          std::ranges::all_of(assessment.missing_ranges, &RangeSet::empty);
 }
 
-// Returns the fewest shards of a recoverable range, and updates `health.observed_ranges`. In an
-// open segment, a range that the previous check did not see may be a stripe in flight. It counts as
-// having at least the write quorum, if that many nodes answered.
+// Ranges become settled once `min_age` has passed since a check saw them. Two checks can follow
+// each other sooner than a stripe is acknowledged.
+void update_observed_ranges(const SegmentSnapshot& snapshot, bool is_closed, TimePoint now,
+                            Duration min_age, SegmentHealth& health) {
+  if (is_closed) {
+    health.settled_ranges = health.observed_ranges = {};
+  } else if (now >= health.observation_time + min_age) {
+    health.settled_ranges =
+        std::exchange(health.observed_ranges, snapshot.get_ranges_with_shards(1));
+    health.observation_time = now;
+  }
+}
+
+// Returns the fewest shards of a recoverable range. In an open segment, a range outside
+// `settled_ranges` may be a stripe in flight. It counts as having at least the write quorum, if
+// that many nodes answered.
 int count_lowest_redundancy(const SegmentAssessment& assessment, bool is_closed,
-                            SegmentHealth& health) {
+                            const RangeSet& settled_ranges) {
   const SegmentSnapshot& snapshot = *assessment.snapshot;
-  const RangeSet previous_ranges = std::exchange(
-      health.observed_ranges, is_closed ? RangeSet() : snapshot.get_ranges_with_shards(1));
   const int shard_count = snapshot.get_lowest_shard_count(assessment.recoverable_ranges);
   if (is_closed) return shard_count;
   const int in_flight_count = std::min(kWriteQuorum, snapshot.count_answered_shards());
   return std::min(std::max(shard_count, in_flight_count),
                   snapshot.get_lowest_shard_count(
-                      assessment.recoverable_ranges.get_intersection(previous_ranges)));
+                      assessment.recoverable_ranges.get_intersection(settled_ranges)));
 }
 }  // namespace
 
@@ -262,7 +273,9 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   const bool has_changed =
       std::exchange(health.recoverable_bytes, recoverable_bytes) != recoverable_bytes;
   health.is_sealed = record->is_sealed();
-  health.lowest_shard_count = count_lowest_redundancy(assessment, is_closed, health);
+  update_observed_ranges(*assessment.snapshot, is_closed, context_.runtime.get_time(),
+                         context_.options.check_interval / 2, health);
+  health.lowest_shard_count = count_lowest_redundancy(assessment, is_closed, health.settled_ranges);
   const bool is_awaited = waits_.is_segment_awaited(segment_id);
   auto updates = planner_.plan_rebuilds(*record, assessment, is_awaited, health);
   health.has_been_checked = true;
