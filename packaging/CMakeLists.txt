@@ -15,7 +15,8 @@ install(TARGETS quorumfs_shared EXPORT quorumfs LIBRARY DESTINATION ${library_di
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/quorumfs DESTINATION include)
 install(EXPORT quorumfs NAMESPACE quorumfs:: FILE quorumfsConfig.cmake
         DESTINATION ${cmake_config_directory})
-write_basic_package_version_file(quorumfsConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+# As for SOVERSION, the API of every 0.x release includes that of the earlier ones.
+write_basic_package_version_file(quorumfsConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/quorumfsConfigVersion.cmake
         DESTINATION ${cmake_config_directory})
 
