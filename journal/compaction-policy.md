@@ -137,7 +137,7 @@ The third confirms the guess above: each refused stripe was sent five times, and
 | Probe for space before each stripe | Partitions race for the last bytes, and each lost race leaks a stripe |
 | Reservations on the nodes, or a cluster-wide lock | Leases, and so timing again |
 
-The first test failed again an hour later, after unrelated changes to the write path. A node's capacity shrank while
+The first test failed again after unrelated changes to the write path. A node's capacity shrank while
 compaction ran: until a checkpoint, a directly written shard counted both in the file system's usage and as pending.
 Compaction that was faster than the checkpoints thus lost its reserve. A full disk now writes a checkpoint before it
 confirms a deletion, and 16 seeds pass.

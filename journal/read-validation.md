@@ -123,7 +123,7 @@ its samples in the dynamic loader. That was left alone.
 
 ## Checking the proof
 
-With the witnesses' answers ignored, `DeposedLeaderThatStillAnswersIsNotBelieved` failed, but 12 seeds of the
+With the witnesses' answers ignored, `ResponseFromADeposedLeaderIsDiscarded` failed, but 12 seeds of the
 cluster simulation, the replication simulation and 70 s of partitions under the history checker all passed.
 The stale window is only about 200 ms, and needs a client that reaches the old leader and has not yet seen the
 new one. The replication simulation now cuts leaders from their followers only, and fails for 9 of 10 seeds.

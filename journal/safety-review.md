@@ -129,7 +129,7 @@ fail during this work. A trace showed two checks of one segment 200 ms apart, so
 check saw" was still unacknowledged, and was reported with 10 shards. That rule is in the release too; the test's
 schedule had not met it. A range now counts only half a check interval after it was seen. The test is unchanged.
 
-Two more were found by reading, and their authors fixed them with tests:
+Two more were found by reading, and fixed with tests:
 
 - Read pacing passed four connections per iteration of the event loop, however long the iteration was. A
   leader that commits saturate would have answered a few hundred reads a second.

@@ -20,6 +20,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 Metrics = dict[str, float]
+# The samples by row name and system name.
+SampleTable = dict[str, dict[str, list[float]]]
 
 
 @dataclass(frozen=True)
@@ -145,6 +147,13 @@ def format_cell(values: list[float]) -> str:
     return f"{median} ({minimum}-{maximum})" if len(values) > 1 else median
 
 
+def print_samples(heading: str, systems: list[str], rows: SampleTable) -> None:
+    """Prints a Markdown table with one column per system; `heading` is that of the row names."""
+    print("|".join(["", heading, *systems, ""]), "|---" * (len(systems) + 1) + "|", sep="\n")
+    for name, samples in rows.items():
+        print("|".join(["", name, *(format_cell(samples[system]) for system in systems), ""]))
+
+
 def print_table(results_path: Path, workload_names: list[str], extra_metrics: list[str]) -> None:
     results = [json.loads(line) for line in results_path.read_text().splitlines()]
     values = defaultdict(list)
@@ -152,14 +161,14 @@ def print_table(results_path: Path, workload_names: list[str], extra_metrics: li
         for metric, value in result["metrics"].items():
             values[result["workload"], metric, result["system"]].append(value)
     systems = list(dict.fromkeys(result["system"] for result in results))
-    print("|".join(["", "workload", *systems, ""]), "|---" * (len(systems) + 1) + "|", sep="\n")
+    rows: SampleTable = {}
     for name in workload_names:
         metrics = WORKLOADS[name].reported_metrics.split() + extra_metrics
         if any(any(values[name, "errors", system]) for system in systems):
             metrics.append("errors")
-        for metric in dict.fromkeys(metrics):
-            cells = [format_cell(values[name, metric, system]) for system in systems]
-            print("|".join(["", f"{name} {metric}", *cells, ""]))
+        for metric in metrics:
+            rows[f"{name} {metric}"] = {system: values[name, metric, system] for system in systems}
+    print_samples("workload", systems, rows)
 
 
 def main() -> None:

@@ -20,7 +20,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from compare_peers import Metrics, format_cell, run_command, start_cluster
+from compare_peers import Metrics, SampleTable, print_samples, run_command, start_cluster
 
 SMALL_FILE_BYTES = 13_312
 PROCESS_COUNT = 32
@@ -145,7 +145,7 @@ WORKLOADS = {"transfers": measure_transfers, "small_files": measure_small_files}
 
 
 def measure_round(cluster_directories: dict[str, Path], workload_names: list[str],
-                  values: dict[str, dict[str, list[float]]]) -> None:
+                  values: SampleTable) -> None:
     """Appends to values[metric][system]."""
     name = f"round{time.time_ns()}"
     for directory in cluster_directories.values():
@@ -170,7 +170,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     arguments = parser.parse_args()
 
-    values: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    values: SampleTable = defaultdict(lambda: defaultdict(list))
     with contextlib.ExitStack() as stack:
         parent_directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="compare-reads-"))
         directories = {}
@@ -181,10 +181,7 @@ def main() -> None:
                 start_cluster(system, arguments.peers_directory, directories[name], "--mounts=2"))
         for _ in range(arguments.rounds):
             measure_round(directories, arguments.workloads, values)
-    print("|".join(["", "workload", *directories, ""]))
-    print("|---" * (len(directories) + 1) + "|")
-    for metric, by_system in values.items():
-        print("|".join(["", metric, *(format_cell(by_system[name]) for name in directories), ""]))
+    print_samples("workload", list(directories), values)
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from compare_peers import Metrics, format_cell, run_command, start_cluster
+from compare_peers import Metrics, SampleTable, print_samples, run_command, start_cluster
 
 # The readers connect during this time, and the writers prepare their files.
 START_SECONDS = 4
@@ -67,17 +67,13 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=5)
     arguments = parser.parse_args()
 
-    values: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    values: SampleTable = defaultdict(lambda: defaultdict(list))
     for _ in range(arguments.rounds):
         for system in arguments.systems:
             for case, metrics in measure_system(system, arguments.seconds).items():
                 for metric, value in metrics.items():
                     values[f"{case}: {metric}"][system.partition("=")[0]].append(value)
-    names = [system.partition("=")[0] for system in arguments.systems]
-    print("|".join(["", "readers", *names, ""]))
-    print("|---" * (len(names) + 1) + "|")
-    for metric, by_system in values.items():
-        print("|".join(["", metric, *(format_cell(by_system[name]) for name in names), ""]))
+    print_samples("readers", [system.partition("=")[0] for system in arguments.systems], values)
 
 
 if __name__ == "__main__":

@@ -39,7 +39,7 @@ struct ClientOptions {
   // Spreads the validation of reads over a partition's replicas. Off, the leader serves it.
   bool validate_on_followers = true;
   // After this many metadata reads in a series, the client confirms the leader's term itself, which
-  // saves one or two round trips. A shorter series would not repay the connections. 0 never does.
+  // saves one or two round trips. For fewer reads, the new connections cost more. 0 never does.
   uint32_t witnessed_read_threshold = 32;
   // Lookups return a small file's extents, so that its data is fetched during the validation.
   bool use_extent_hints = true;

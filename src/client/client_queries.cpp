@@ -27,7 +27,8 @@ Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::st
   request.set_name(name);
   request.set_lease_client_id(components_->get_lease_client_id());
   ExtentHints& hints = components_->reader.get_extent_hints();
-  request.set_includes_extents(components_->options.use_extent_hints && hints.is_useful());
+  request.set_includes_extents(components_->options.use_extent_hints &&
+                               hints.should_request_extents());
   const Deadline deadline = components_->get_operation_deadline();
   for (int attempt = 0; attempt < kMaxLookupAttemptCount; ++attempt) {
     const DirectoryCache::Ticket ticket = cache.get_ticket();

@@ -12,8 +12,8 @@ namespace quorumfs {
 // only tell the first read which data to fetch while it waits for its own extents.
 class ExtentHints {
  public:
-  // False while lookups are not followed by reads, as in `ls -l`, to spare the partition the scans.
-  bool is_useful() const { return unread_lookup_count_ < kMaxHintCount; }
+  // False while lookups are not followed by reads, as in `ls -l`, which avoids extent scans.
+  bool should_request_extents() const { return unread_lookup_count_ < kMaxHintCount; }
 
   void record_lookup(const proto::LookupResponse& response);
   // Removes and returns the file's extents, or none.

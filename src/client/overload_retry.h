@@ -15,8 +15,9 @@ auto retry_while_overloaded(Runtime& runtime, Write write) -> decltype(write()) 
   const Deadline deadline = runtime.get_time() + kRetryTimeout;
   while (true) {
     auto result = co_await write();
-    if (!has_error(result, ErrorCode::kOverloaded) || runtime.get_time() >= deadline)
+    if (!has_error(result, ErrorCode::kOverloaded) || runtime.get_time() >= deadline) {
       co_return result;
+    }
     co_await runtime.sleep_for(runtime.add_jitter(kRetryDelay));
   }
 }

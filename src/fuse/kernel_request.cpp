@@ -36,8 +36,8 @@ bool may_hold_inode_lock(uint32_t opcode) {
                              static_cast<fuse_opcode>(opcode));
 }
 
-// These take little more than the wake-ups on their path. Mutations wait for disks.
-bool is_worth_polling(uint32_t opcode) {
+// Thread wakeups dominate the latency of these requests. Disk writes dominate that of mutations.
+bool should_poll(uint32_t opcode) {
   return std::ranges::count(std::array{FUSE_LOOKUP, FUSE_GETATTR, FUSE_OPEN, FUSE_READ},
                             static_cast<fuse_opcode>(opcode)) > 0;
 }
@@ -109,9 +109,9 @@ void KernelRequest::record_failure(const Error& error, TimePoint start_time) {
 
 Task<void> KernelRequest::run_handler(Handler handler) {
   const TimePoint start_time = runtime_.get_time();
-  if (is_worth_polling(opcode_)) context_.poller.start_polling();
+  if (should_poll(opcode_)) context_.poller.start_polling();
   const Result<void> result = co_await handler;
-  if (is_worth_polling(opcode_)) context_.poller.start_polling();
+  if (should_poll(opcode_)) context_.poller.start_polling();
   if (!result) {
     record_failure(result.error(), start_time);
     fuse_reply_err(raw_request_, get_errno(result.error().code));

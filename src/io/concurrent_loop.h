@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "common/result.h"
 #include "io/task_scope.h"
 
 namespace quorumfs {
@@ -22,6 +23,18 @@ Task<void> run_with_concurrency(size_t count, size_t concurrency, Body body) {
   co_await run_concurrently(std::min(count, concurrency), [&](size_t) -> Task<void> {
     while (next_index < count) co_await body(next_index++);
   });
+}
+
+// As run_with_concurrency(), for a `body` that returns Task<Result<void>>. Starts no task after an
+// error, and returns the last error.
+template <typename Body>
+Task<Result<void>> run_until_error(size_t count, size_t concurrency, Body body) {
+  Result<void> outcome;
+  co_await run_with_concurrency(count, concurrency, [&](size_t index) -> Task<void> {
+    if (!outcome) co_return;
+    if (Result<void> result = co_await body(index); !result) outcome = std::move(result);
+  });
+  co_return outcome;
 }
 
 }  // namespace quorumfs

@@ -31,9 +31,8 @@ constexpr size_t kTotalMemtableBytes = 1 << 30;
 // compacted at once. Merging or deleting a file of many extents leaves such runs.
 constexpr size_t kDeletionWindowLength = 16384;
 constexpr size_t kDeletionTriggerCount = 15000;
-// The memtable of an idle store would keep such a run for ever. It is flushed once scans have
-// skipped this many keys and as many as it has entries, which bounds the flushes' share of the
-// cost.
+// An idle store never flushes such a run from its memtable. So it is flushed once scans have
+// skipped this many keys, and as many as it has entries, which amortizes the cost of the flush.
 constexpr uint64_t kMinSkippedKeysPerFlush = 32768;
 
 Result<void> convert_status(const rocksdb::Status& status, const std::string& directory) {

@@ -120,15 +120,13 @@ Task<Result<void>> ExtentRewriter::write_and_swap(std::vector<Item>& items, std:
     replacements.push_back(next_replacement);
     for (const Item& item : file) next_replacement.stripe_data_offset += item.extent.length;
   }
-  Result<void> result;
-  co_await run_with_concurrency(
-      files.size(), kConcurrentSwapCount, [&](size_t index) -> Task<void> {
-        if (!result) co_return;
-        const Result<void> swap_result = co_await swap_file(files[index], replacements[index]);
-        if (!swap_result) result = swap_result;
-      });
-  if (has_error(result, ErrorCode::kSegmentClosed))
+  const auto swap_extents = [&](size_t index) {
+    return swap_file(files[index], replacements[index]);
+  };
+  Result<void> result = co_await run_until_error(files.size(), kConcurrentSwapCount, swap_extents);
+  if (has_error(result, ErrorCode::kSegmentClosed)) {
     data_path_.abandon_segments(next_replacement.segment_id);
+  }
   co_return result;
 }
 

@@ -48,7 +48,7 @@ class FragmentSweeper {
   const LeaderContext& context_;
   std::map<NodeId, std::vector<proto::FragmentId>> deletion_queues_;
   WaitQueue deletions_finished_;
-  // The start of the last scheduled request. `space_needed_` starts them all at once.
+  // When the last scheduled deletion request is sent. `space_needed_` sends all of them at once.
   TimePoint last_deletion_time_;
   WaitQueue space_needed_;
   std::set<NodeId> requested_nodes_;

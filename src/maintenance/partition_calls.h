@@ -1,7 +1,7 @@
 // Calls from background work to partitions.
 #pragma once
 
-#include "io/concurrent_loop.h"
+#include "io/task_scope.h"
 #include "replication/group_client.h"
 
 namespace quorumfs {
@@ -25,17 +25,6 @@ Task<Result<Response>> query_partition(GroupClient& group_client, PartitionId pa
       partition_id, method, std::move(request),
       Runtime::get_current().get_time() + kPartitionCallTimeout,
       {.is_read_only = true, .prefers_any_replica = true, .is_long_running = true});
-}
-
-// Like run_with_concurrency(), for a `body` that returns Task<Result<void>>. Stops after an error.
-template <typename Body>
-Task<Result<void>> run_until_error(size_t count, size_t concurrency, Body body) {
-  Result<void> outcome;
-  co_await run_with_concurrency(count, concurrency, [&](size_t index) -> Task<void> {
-    if (!outcome) co_return;
-    if (Result<void> result = co_await body(index); !result) outcome = std::move(result);
-  });
-  co_return outcome;
 }
 
 // Runs `function(partition_id)`, which returns Task<Result<void>>, for all partitions at once.

@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "common/stripe_geometry.h"
 #include "metadata/methods.h"
 
 namespace quorumfs {
@@ -61,15 +60,15 @@ Result<proto::ScanInodesResponse> scan_inodes(const PartitionTables& tables,
   proto::ScanInodesResponse page;
   // Only their regions tell their live extents from dead ones.
   std::set<InodeId> layered_inodes;
-  const int page_length =
-      request.limit() == 0 ? kMaxPageLength : std::min(request.limit(), kMaxPageLength);
+  const int page_length = get_page_length(request.limit(), kMaxPageLength);
   tables.inodes.scan_inodes(request.start_inode_id(), time_slice,
                             [&](const proto::InodeRecord& inode) {
                               page.set_has_more(page.inodes_size() == page_length);
                               if (page.has_more()) return false;
                               *page.add_inodes() = export_attributes(inode);
-                              if (!inode.regions().empty())
+                              if (!inode.regions().empty()) {
                                 layered_inodes.insert(inode.attributes().inode_id());
+                              }
                               return true;
                             });
   if (time_slice.was_interrupted()) page.set_has_more(true);
@@ -106,9 +105,7 @@ proto::ScanReferencesResponse scan_reverse_index(const PartitionTables& tables,
       [&](InodeId, const FileExtent& extent) {
         if (!should_continue({extent.segment_id, extent.fragment_offset})) return false;
         ++reference_count;
-        ranges[extent.segment_id].add(
-            {extent.fragment_offset,
-             extent.fragment_offset + get_shard_length(extent.stripe_length)});
+        ranges[extent.segment_id].add(extent.get_stripe_range());
         return true;
       },
       should_continue);

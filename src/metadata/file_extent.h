@@ -5,6 +5,7 @@
 
 #include "common/ids.h"
 #include "common/range_set.h"
+#include "common/stripe_geometry.h"
 #include "proto/common.pb.h"
 
 namespace quorumfs {
@@ -35,6 +36,10 @@ struct FileExtent {
 
   uint64_t get_end() const { return file_offset + length; }
   Range get_range() const { return {file_offset, get_end()}; }
+  // Returns the range of each fragment that holds the extent's stripe.
+  Range get_stripe_range() const {
+    return {fragment_offset, fragment_offset + get_shard_length(stripe_length)};
+  }
 
   // Returns the part that lies in `range`, with length 0 if there is none.
   FileExtent get_slice(Range range) const {

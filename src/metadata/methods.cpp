@@ -3,11 +3,6 @@
 #include <sys/stat.h>
 
 namespace quorumfs {
-
-bool has_lookup_extents(const proto::InodeAttributes& attributes) {
-  constexpr uint64_t kMaxFileBytes = 1 << 20;
-  return S_ISREG(attributes.mode()) && attributes.size() > 0 && attributes.size() <= kMaxFileBytes;
-}
 namespace {
 
 InodeId get_routing_inode(const proto::MutationRequest& request) {
@@ -42,6 +37,11 @@ InodeId get_routing_inode(const proto::MutationRequest& request) {
 
 PartitionId get_mutation_partition(const proto::MutationRequest& request) {
   return get_inode_partition(get_routing_inode(request));
+}
+
+bool has_lookup_extents(const proto::InodeAttributes& attributes) {
+  constexpr uint64_t kMaxFileBytes = 1 << 20;
+  return S_ISREG(attributes.mode()) && attributes.size() > 0 && attributes.size() <= kMaxFileBytes;
 }
 
 }  // namespace quorumfs

@@ -1,6 +1,7 @@
 // The methods of a metadata partition, called through GroupClient, and their limits.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -28,11 +29,16 @@ inline constexpr size_t kMaxSessionResultCount = 65536;
 // on entries, and that of the inode otherwise. An AbortMutation goes where its mutation went.
 PartitionId get_mutation_partition(const proto::MutationRequest& request);
 
-// Every error but kUnavailable, kOverloaded, kOutcomeUnknown and kSessionExpired is the final
-// result of the sequence.
 // Returns whether a lookup with `includes_extents` returns extents of this inode.
 bool has_lookup_extents(const proto::InodeAttributes& attributes);
 
+// Returns the length of a page for a request's `limit` field, in which 0 means `max_length`.
+inline int get_page_length(uint32_t limit, uint32_t max_length) {
+  return limit == 0 ? max_length : std::min(limit, max_length);
+}
+
+// Every error but kUnavailable, kOverloaded, kOutcomeUnknown and kSessionExpired is the final
+// result of the sequence.
 inline constexpr Method<proto::MutationRequest, proto::MutationResponse> kMutate{400, "mutate",
                                                                                  Access::kClient};
 

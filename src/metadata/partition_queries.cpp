@@ -14,10 +14,6 @@ namespace {
 constexpr int kMinExtentPageLength = 256;
 constexpr int kMaxLookupExtentCount = 16;
 
-int get_page_length(uint32_t requested_length, uint32_t limit) {
-  return requested_length == 0 ? limit : std::min(requested_length, limit);
-}
-
 Result<InodeId> find_parent_id(const PartitionTables& tables, InodeId directory_id) {
   QFS_RETURN_IF_ERROR(validate_partition(directory_id, tables.partition_id));
   proto::InodeRecord buffer;

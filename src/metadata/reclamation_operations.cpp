@@ -30,8 +30,7 @@ std::optional<uint32_t> collect_usage(const PartitionTables& tables, uint32_t st
         if (!should_continue(extent.fragment_offset)) return false;
         --budget;
         previous_offset = extent.fragment_offset;
-        ranges.add({extent.fragment_offset,
-                    extent.fragment_offset + get_shard_length(extent.stripe_length)});
+        ranges.add(extent.get_stripe_range());
         usage.set_live_bytes(usage.live_bytes() + extent.length);
         usage.set_extent_count(usage.extent_count() + 1);
         if (includes_extents) {

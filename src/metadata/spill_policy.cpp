@@ -92,7 +92,7 @@ Task<double> SpillPolicy::sample_other_partitions() {
   co_return sampled_ids.empty() ? commit_rate_ : total_rate / sampled_ids.size();
 }
 
-bool SpillPolicy::is_in_burst(uint64_t client_id) {
+bool SpillPolicy::try_acquire_burst_token(uint64_t client_id) {
   if (creating_client_ids_.size() < kBurstClientCount) {
     creating_client_ids_.insert(client_id);
     return false;
@@ -108,7 +108,7 @@ PartitionId SpillPolicy::choose_partition(uint64_t client_id) {
       runtime_.get_random_below(kResolution) < spill_fraction_ * kResolution) {
     return target_ids_[runtime_.get_random_below(target_ids_.size())];
   }
-  return is_in_burst(client_id)
+  return try_acquire_burst_token(client_id)
              ? runtime_.get_random_below(cluster_view_.get_map()->partition_count())
              : partition_id_;
 }

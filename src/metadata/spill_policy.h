@@ -31,7 +31,7 @@ class SpillPolicy {
   // Updates `target_ids_` from a few random partitions, and returns their mean commit rate.
   Task<double> sample_other_partitions();
   // Records a creation, and returns whether it is spilled as a part of a burst.
-  bool is_in_burst(uint64_t client_id);
+  bool try_acquire_burst_token(uint64_t client_id);
 
   Runtime& runtime_;
   Partition& partition_;

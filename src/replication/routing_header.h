@@ -11,7 +11,7 @@ namespace quorumfs {
 // How a read proves that its result is current. See witnessed_reader.h.
 enum class ReadProof : uint8_t {
   kBarrier = 0,
-  // The same, and the response's payload is a ReadCertificate.
+  // A barrier too, and the response's payload is a ReadCertificate.
   kAdmissionRequest = 1,
   // The leader skips the barrier, and the response's payload is a ReadCertificate.
   kWitnessed = 2,

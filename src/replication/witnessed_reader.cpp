@@ -12,13 +12,13 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kMaxSerialReadGap = 20ms;
-// Leaves room for the query of a read-ahead.
+// One read and the extent query of its read-ahead.
 constexpr int kMaxSerialConcurrency = 2;
 // An attempt is abandoned after this multiple of the mean latency, plus the margin.
 constexpr int kTimeoutLatencyFactor = 3;
 constexpr Duration kTimeoutMargin = 1ms;
 constexpr Duration kMaxTimeout = 50ms;
-// A failure is soon over. A refusal means many readers, whose requests for admission must be rare.
+// Failures are transient. A refusal implies many readers, whose admission requests must be rare.
 constexpr std::pair<Duration, Duration> kFailureBackoffRange{2ms, 500ms};
 constexpr std::pair<Duration, Duration> kRefusalBackoffRange{200ms, 8s};
 

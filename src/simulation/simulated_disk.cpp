@@ -250,8 +250,9 @@ Task<void> SimulatedDisk::run_on_worker(std::function<void()> function) {
   co_await wait_for_latency();
   const uint64_t earlier_stalled_bytes = stalled_bytes_;
   function();
-  if (stalled_bytes_ > earlier_stalled_bytes)
+  if (stalled_bytes_ > earlier_stalled_bytes) {
     co_await runtime_.sleep_until(removal_stall_end_time_);
+  }
   co_await wait_for_latency();
 }
 

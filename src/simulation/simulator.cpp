@@ -80,11 +80,15 @@ void Simulator::block_link(const std::string& source, const std::string& destina
   blocked_links_.emplace(source, destination);
 }
 
+void Simulator::block_both_directions(const std::string& first, const std::string& second) {
+  block_link(first, second);
+  block_link(second, first);
+}
+
 void Simulator::isolate_host(const std::string& host_name) {
   for (const auto& [other_name, other_host] : hosts_) {
     if (other_name == host_name) continue;
-    block_link(host_name, other_name);
-    block_link(other_name, host_name);
+    block_both_directions(host_name, other_name);
   }
 }
 

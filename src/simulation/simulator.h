@@ -89,6 +89,7 @@ class Simulator {
 
   // Holds back traffic from `source` to `destination`, in that direction only.
   void block_link(const std::string& source, const std::string& destination);
+  void block_both_directions(const std::string& first, const std::string& second);
   // Blocks both directions between `host_name` and every other existing host.
   void isolate_host(const std::string& host_name);
   void unblock_all_links() { blocked_links_.clear(); }

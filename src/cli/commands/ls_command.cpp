@@ -11,18 +11,16 @@ constexpr size_t kAttributeConcurrency = 64;
 
 // Fetches the attributes that a page lacks, and drops entries that were removed meanwhile.
 Task<Result<void>> complete_attributes(Client& client, std::vector<DirectoryEntry>& entries) {
-  Result<void> result;
-  co_await run_with_concurrency(
-      entries.size(), kAttributeConcurrency, [&](size_t index) -> Task<void> {
-        DirectoryEntry& entry = entries[index];
-        if (entry.attributes || !result) co_return;
-        const auto attributes = co_await client.get_attributes({entry.inode_id, 0});
-        if (attributes) {
-          entry.attributes = *attributes;
-        } else if (attributes.error().code != ErrorCode::kFileGone) {
-          result = Failure(attributes.error());
-        }
-      });
+  const auto fetch_attributes = [&](size_t index) -> Task<Result<void>> {
+    DirectoryEntry& entry = entries[index];
+    if (entry.attributes) co_return Result<void>();
+    const auto attributes = co_await client.get_attributes({entry.inode_id, 0});
+    if (has_error(attributes, ErrorCode::kFileGone)) co_return Result<void>();
+    QFS_CO_ASSIGN_OR_RETURN(entry.attributes, attributes);
+    co_return Result<void>();
+  };
+  Result<void> result =
+      co_await run_until_error(entries.size(), kAttributeConcurrency, fetch_attributes);
   std::erase_if(entries, [](const DirectoryEntry& entry) { return !entry.attributes; });
   co_return result;
 }

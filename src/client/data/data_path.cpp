@@ -6,7 +6,7 @@
 #include "client/data/congestion_window.h"
 #include "client/data/read_cache.h"
 #include "client/data/stripe_writer.h"
-#include "io/request_batcher.h"
+#include "io/batch_scheduler.h"
 
 namespace quorumfs {
 namespace {
@@ -43,7 +43,7 @@ struct DataPath::Components {
                                 context.options.congestion_latency};
   CongestionWindow large_window{context.runtime, "large stripes",
                                 context.options.congestion_latency};
-  RequestBatcher small_stripe_batcher{context.runtime, context.options.max_batch_delay};
+  BatchScheduler small_stripe_scheduler{context.runtime, context.options.max_batch_delay};
   ShardSender sender{context, health, admission};
   // Each buffer admits at least one stripe.
   Semaphore small_buffer_bytes{std::max(context.options.write_buffer_bytes / kSmallBufferDivisor,
@@ -67,7 +67,7 @@ struct DataPath::Components {
 Task<Result<proto::Extent>> DataPath::Components::write_stripe(std::string_view data,
                                                                Deadline deadline, WriteMode mode) {
   const bool is_small = mode != WriteMode::kCompaction && data.size() < kLargeTransferBytes;
-  RequestBatcher::Request request(small_stripe_batcher);
+  BatchScheduler::Request request(small_stripe_scheduler);
   if (is_small) co_await request.wait_until_sendable();
   Semaphore& buffer_bytes = is_small ? small_buffer_bytes : large_buffer_bytes;
   const auto permit = co_await buffer_bytes.acquire(get_stripe_cost(data.size()), deadline);

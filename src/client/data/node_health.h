@@ -53,7 +53,7 @@ class NodeHealthTable {
   void record_failure(NodeHealth& node, const Error& error);
   // Does nothing if avoidance is off or the share of slow nodes is at its limit.
   void record_slowness(NodeHealth& node);
-  // Updates the typical latency.
+  // Adds a stripe's median shard `latency` to the moving average that raises the slow threshold.
   void record_peer_latency(Duration latency);
 
   // Probes `node` in the background, which also opens its connection.

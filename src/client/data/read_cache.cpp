@@ -36,13 +36,13 @@ Task<Result<Buffer>> ReadCache::read_slices(std::vector<StripeSlice> slices, uin
   for (const StripeSlice& miss : misses)
     read_bytes_counter_.Increment(miss.data_range.get_length());
 
-  const bool is_single_hit = is_one_block_range(hits, length);
+  const bool is_one_slice = is_one_block_range(hits, length);
   Buffer output;
   const auto allocate_output = [&] {
     output = Buffer::allocate(length);
     fill_holes(slices, {output.get_mutable_data(), length});
   };
-  if (!is_single_hit) allocate_output();
+  if (!is_one_slice) allocate_output();
   // Fetching before waiting rules out a cycle of reads that wait for each other.
   if (!misses.empty() && may_insert && length <= capacity_bytes_ / 2) {
     QFS_CO_RETURN_IF_ERROR(co_await fetch_and_insert(std::move(misses), output, deadline));
@@ -59,14 +59,14 @@ Task<Result<Buffer>> ReadCache::read_slices(std::vector<StripeSlice> slices, uin
       failed_hits.push_back(hit.slice);
       continue;
     }
-    const uint64_t hit_length = is_single_hit ? length : hit.slice.data_range.get_length();
+    const uint64_t hit_length = is_one_slice ? length : hit.slice.data_range.get_length();
     hit_bytes_counter_.Increment(hit_length);
-    if (is_single_hit) co_return block.bytes.get_slice(hits[0].block_offset, length);
+    if (is_one_slice) co_return block.bytes.get_slice(hits[0].block_offset, length);
     std::memcpy(output.get_mutable_data() + hit.slice.output_offset,
                 block.bytes.data() + hit.block_offset, hit_length);
   }
   if (!failed_hits.empty()) {
-    if (is_single_hit) allocate_output();
+    if (is_one_slice) allocate_output();
     QFS_CO_RETURN_IF_ERROR(
         co_await reader_.read_slices(std::move(failed_hits), output.get_mutable_data(), deadline));
   }

@@ -56,7 +56,7 @@ StripeCopy ShardSender::send_stripe(std::shared_ptr<OpenSegment> segment,
                                     const WriteClass& write_class, std::string_view data,
                                     WaitQueue& writer_queue) {
   const uint64_t fragment_offset = segment->next_fragment_offset;
-  // Nobody waits for compaction, whose stripes are stored the longest.
+  // Compaction is not latency-sensitive and its stripes are long-lived, so they get no padding.
   const uint32_t padding_length =
       context_.options.pad_large_shards && !write_class.may_use_reserve
           ? get_padding_length(fragment_offset, get_shard_length(data.size()))

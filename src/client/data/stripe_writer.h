@@ -36,7 +36,7 @@ class StripeWriter {
   // A hedge takes 1, and gets 2 back if it wins, so hedges stop where they do not help. Each stripe
   // moves the credit towards a fixed level.
   double hedge_credit_;
-  // Over the median shard latencies of recent stripes. It is high when most nodes are slow.
+  // A moving average of the stripes' median shard latencies. It is high when most nodes are slow.
   Duration mean_latency_{0};
   prometheus::Counter& stripe_counter_;
   prometheus::Counter& hedge_counter_;

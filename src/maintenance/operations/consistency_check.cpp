@@ -19,7 +19,7 @@ void merge_findings(PartitionFindings& total, PartitionFindings part,
   total.report.extent_count += part.report.extent_count;
   total.report.extent_bytes += part.report.extent_bytes;
   total.report.problems.merge(part.report.problems);
-  total.names.merge(std::move(part.names), suspects.inode_ids);
+  total.names.merge_inodes(std::move(part.names), suspects.inode_ids);
   for (const auto& [segment_id, range] : part.segment_bounds) {
     Range& bounds = total.segment_bounds.try_emplace(segment_id, range).first->second;
     bounds = {std::min(bounds.begin, range.begin), std::max(bounds.end, range.end)};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/stripe_geometry.h"
+#include "io/concurrent_loop.h"
 #include "maintenance/file_extents.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/methods.h"
@@ -12,19 +13,6 @@ namespace quorumfs {
 namespace {
 constexpr size_t kConcurrentFileCount = 8;
 }  // namespace
-
-bool has_overlap(const SegmentRanges& ranges, const proto::Extent& extent) {
-  const auto entry = ranges.find(extent.segment_id());
-  return entry != ranges.end() && !entry->second.get_intersection(get_stripe_range(extent)).empty();
-}
-
-void add_segment_problem(ConsistencyReport& report, const char* kind, SegmentId segment_id,
-                         const RangeSet& ranges, std::string_view detail) {
-  if (ranges.empty()) return;
-  report.add_problem(kind, fmt::format("{} {}", segment_id, ranges.begin()->begin),
-                     fmt::format("segment {:016x}: {} fragment bytes from offset {} {}", segment_id,
-                                 ranges.get_total_length(), ranges.begin()->begin, detail));
-}
 
 Task<Result<void>> ExtentCheck::add_page(const proto::ScanInodesResponse& page, InodeId end_id) {
   for (const proto::FileExtent& file_extent : page.extents()) {

@@ -3,23 +3,11 @@
 #include <map>
 #include <vector>
 
-#include "common/range_set.h"
-#include "maintenance/operations/consistency_report.h"
+#include "maintenance/operations/segment_ranges.h"
 #include "proto/metadata.pb.h"
 #include "replication/group_client.h"
 
 namespace quorumfs {
-
-using SegmentRanges = std::map<SegmentId, RangeSet>;
-// For each referenced segment, the smallest fragment range that contains all references.
-using SegmentBounds = std::map<SegmentId, Range>;
-
-// Returns true if the stripe of `extent` overlaps `ranges`.
-bool has_overlap(const SegmentRanges& ranges, const proto::Extent& extent);
-
-// Does nothing if `ranges` is empty.
-void add_segment_problem(ConsistencyReport& report, const char* kind, SegmentId segment_id,
-                         const RangeSet& ranges, std::string_view detail);
 
 // Compares the extents of one partition's files with its reverse index. It keeps 16 bytes per
 // extent in memory.

@@ -17,7 +17,7 @@ void NamespaceCheck::add_entry(InodeId directory_id, const proto::DirectoryEntry
   state.last_entry = {entry.file_type(), directory_id, entry.name()};
 }
 
-void NamespaceCheck::merge(NamespaceCheck other, const std::set<InodeId>& kept_inodes) {
+void NamespaceCheck::merge_inodes(NamespaceCheck other, const std::set<InodeId>& kept_inodes) {
   for (auto& [inode_id, other_state] : other.inodes_) {
     InodeState& state = inodes_[inode_id];
     if (other_state.inode) state.inode = other_state.inode;

@@ -18,7 +18,7 @@ class NamespaceCheck {
   void add_entry(InodeId directory_id, const proto::DirectoryEntry& entry);
   // Adds the contents of `other`. Forgets each file whose inode and entries agree then, unless it
   // is in `kept_inodes`.
-  void merge(NamespaceCheck other, const std::set<InodeId>& kept_inodes);
+  void merge_inodes(NamespaceCheck other, const std::set<InodeId>& kept_inodes);
   void report_problems(ConsistencyReport& report) const;
 
   // Returns the path, with C escapes, of an inode that has not been forgotten.

@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <sys/stat.h>
 
+#include "io/concurrent_loop.h"
+#include "io/run_all_to_completion.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/methods.h"
 
@@ -34,15 +36,13 @@ class PartitionCheck {
     tasks.push_back(extents_.compare_reverse_index(statistics.garbage_range_count() == 0));
     tasks.push_back(run_until_error(directory_ids_.size(), kConcurrentDirectoryCount,
                                     [&](size_t i) { return read_entries(directory_ids_[i]); }));
-    for (const Result<void>& result : co_await run_all(std::move(tasks))) {
-      QFS_CO_RETURN_IF_ERROR(result);
-    }
-    for (const auto& [inode_id, file] : unnamed_files_) {
+    QFS_CO_RETURN_IF_ERROR(co_await run_all_to_completion(std::move(tasks)));
+    for (const auto& [inode_id, ctime_ns] : unmatched_file_ctimes_) {
       proto::InodeAttributes inode;
       inode.set_inode_id(inode_id);
       inode.set_mode(S_IFREG);
       inode.set_link_count(1);
-      inode.set_ctime_ns(file.ctime_ns);
+      inode.set_ctime_ns(ctime_ns);
       findings_.names.add_inode(inode);
     }
     findings_.segment_bounds = extents_.get_segment_bounds();
@@ -51,10 +51,6 @@ class PartitionCheck {
   }
 
  private:
-  struct UnnamedFile {
-    int64_t ctime_ns = 0;
-  };
-
   Task<Result<proto::ScanInodesResponse>> read_inode_page(InodeId start_id, uint32_t limit) {
     proto::ScanInodesRequest request;
     request.set_start_inode_id(start_id);
@@ -94,7 +90,7 @@ class PartitionCheck {
     if (S_ISDIR(inode.mode())) directory_ids_.push_back(inode.inode_id());
     if (S_ISREG(inode.mode()) && inode.link_count() == 1 &&
         !suspects_.inode_ids.contains(inode.inode_id())) {
-      unnamed_files_.try_emplace(inode.inode_id(), UnnamedFile{inode.ctime_ns()});
+      unmatched_file_ctimes_.try_emplace(inode.inode_id(), inode.ctime_ns());
     } else {
       findings_.names.add_inode(inode);
     }
@@ -110,7 +106,7 @@ class PartitionCheck {
       if (has_error(page, ErrorCode::kNotFound)) break;
       if (!page) co_return Failure(page.error());
       for (const proto::DirectoryEntry& entry : page->entries()) {
-        if (entry.file_type() != S_IFREG || unnamed_files_.erase(entry.inode_id()) == 0) {
+        if (entry.file_type() != S_IFREG || unmatched_file_ctimes_.erase(entry.inode_id()) == 0) {
           findings_.names.add_entry(directory_id, entry);
         }
       }
@@ -127,9 +123,9 @@ class PartitionCheck {
   PartitionFindings findings_;
   ExtentCheck extents_;
   std::vector<InodeId> directory_ids_;
-  // Regular files with one link whose entry has not been seen. Nearly all are matched here, in a
-  // fraction of the memory that NamespaceCheck needs.
-  absl::btree_map<InodeId, UnnamedFile> unnamed_files_;
+  // The ctime_ns of each regular file with one link whose entry has not been read. Nearly all are
+  // matched here, in a fraction of the memory that NamespaceCheck needs.
+  absl::btree_map<InodeId, int64_t> unmatched_file_ctimes_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "maintenance/operations/extent_check.h"
+#include "maintenance/operations/segment_ranges.h"
+#include "replication/group_client.h"
 
 namespace quorumfs {
 

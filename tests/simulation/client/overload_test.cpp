@@ -5,6 +5,11 @@
 namespace quorumfs {
 namespace {
 
+Task<Result<void>> write_record(Client& client, FileHandle file) {
+  QFS_CO_RETURN_IF_ERROR(co_await client.write_file(file, 0, Buffer::copy_from("data")));
+  co_return Result<void>{};
+}
+
 // A partition that commits about 100 writes per second, and storage nodes without a limit.
 class PartitionOverloadTest : public ClientFixture {
  protected:
@@ -21,14 +26,11 @@ class PartitionOverloadTest : public ClientFixture {
   }
 
   // Returns the share of the stored stripes whose writes succeeded.
-  double measure_useful_share(const std::string& host_name, Duration congestion_latency) {
+  double measure_committed_ratio(const std::string& host_name, Duration congestion_latency) {
     const auto client = cluster.connect_client(
         host_name, {.data_path = {.congestion_latency = congestion_latency}});
     SimulatedHost& host = simulator.get_host(host_name);
-    OpenLoopLoad load(host, [&]() -> Task<Result<void>> {
-      QFS_CO_RETURN_IF_ERROR(co_await client->write_file(file, 0, Buffer::copy_from("data")));
-      co_return Result<void>{};
-    });
+    OpenLoopLoad load(host, [&] { return write_record(*client, file); });
     const auto count_stripes = [&] {
       return host.get_metrics().get_values()["client_stripes_total"];
     };
@@ -41,8 +43,8 @@ class PartitionOverloadTest : public ClientFixture {
 };
 
 TEST_F(PartitionOverloadTest, ExcessWritesAreRefusedBeforeTheirShardsAreSent) {
-  EXPECT_GT(measure_useful_share("third", DataPathOptions().congestion_latency), 0.9);
-  EXPECT_LT(measure_useful_share("fourth", 0s), 0.6);
+  EXPECT_GT(measure_committed_ratio("third", DataPathOptions().congestion_latency), 0.9);
+  EXPECT_LT(measure_committed_ratio("fourth", 0s), 0.6);
 }
 
 using ClientOverloadTest = ClientFixture;
@@ -52,10 +54,7 @@ TEST_F(ClientOverloadTest, UniformlySlowStorageNodesCauseNoRefusal) {
     cluster.get_host(i).set_network_delay(300ms);
   }
   ASSERT_TRUE(is_ok(append_text(*first, "a")));
-  OpenLoopLoad load(simulator.get_host("first"), [&]() -> Task<Result<void>> {
-    QFS_CO_RETURN_IF_ERROR(co_await first->write_file(file, 0, Buffer::copy_from("data")));
-    co_return Result<void>{};
-  });
+  OpenLoopLoad load(simulator.get_host("first"), [&] { return write_record(*first, file); });
   const WriteCounts counts = load.run_for(200, 10s);
   EXPECT_EQ(counts.get_error_count(), 0);
   EXPECT_GT(counts.success_count, 180 * 10);
@@ -101,11 +100,8 @@ TEST(LoadedClusterTest, DefencesAgainstSlowNodesAddLittleLoad) {
       get_value(simulator.run_task(
                     host, clients[0]->create_file(kRootInodeId, "file", CreateMode::kExclusive)))
           .handle;
-  OpenLoopLoad load(host, [&]() -> Task<Result<void>> {
-    Client& client = *clients[host.get_random_below(kClientCount)];
-    QFS_CO_RETURN_IF_ERROR(co_await client.write_file(file, 0, Buffer::copy_from("data")));
-    co_return Result<void>{};
-  });
+  OpenLoopLoad load(
+      host, [&] { return write_record(*clients[host.get_random_below(kClientCount)], file); });
   // Each node receives 650 shards per second, and can take about 1,000.
   const auto run_load = [&](Duration duration) {
     for (Duration elapsed = 0s; elapsed < duration; elapsed += 50ms) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "common/key_encoding.h"
+#include "io/concurrent_loop.h"
 #include "metadata/keys.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 

@@ -99,10 +99,8 @@ class RandomFaultRun {
     const NodeId leader_id = cluster_.find_leader();
     if (leader_id == 0) return;
     for (const NodeId follower_id : cluster_.get_followers()) {
-      const std::string& leader = cluster_.get_host(leader_id).get_name();
-      const std::string& follower = cluster_.get_host(follower_id).get_name();
-      cluster_.simulator.block_link(leader, follower);
-      cluster_.simulator.block_link(follower, leader);
+      cluster_.simulator.block_both_directions(cluster_.get_host(leader_id).get_name(),
+                                               cluster_.get_host(follower_id).get_name());
     }
   }
 

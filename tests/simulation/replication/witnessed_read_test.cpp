@@ -28,8 +28,7 @@ class WitnessedReadTest : public testing::Test {
   }
 
   void block_both_directions(const SimulatedHost& first, const SimulatedHost& second) {
-    cluster.simulator.block_link(first.get_name(), second.get_name());
-    cluster.simulator.block_link(second.get_name(), first.get_name());
+    cluster.simulator.block_both_directions(first.get_name(), second.get_name());
   }
 
   // Keeps the client's reads serial without telling it about a new leader of group 0.
@@ -69,7 +68,7 @@ TEST_F(WitnessedReadTest, OccasionalAndConcurrentReadsUseNoWitnesses) {
   EXPECT_EQ(client.get_metric(kWitnessedCounter), 0);
 }
 
-TEST_F(WitnessedReadTest, DeposedLeaderThatStillAnswersIsNotBelieved) {
+TEST_F(WitnessedReadTest, ResponseFromADeposedLeaderIsDiscarded) {
   read_serially(50);
   ASSERT_GT(client.get_metric(kWitnessedCounter), 0);
   const NodeId old_leader_id = cluster.find_leader();

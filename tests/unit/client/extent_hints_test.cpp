@@ -29,13 +29,13 @@ TEST(ExtentHintsTest, LatestHintIsReturnedOnceAndOnlyForItsGeneration) {
 TEST(ExtentHintsTest, LookupsWithoutReadsSuspendHintsUntilTheNextRead) {
   ExtentHints hints;
   for (InodeId inode_id = 1; inode_id <= 1000; ++inode_id) {
-    hints.record_lookup(make_response(inode_id, hints.is_useful() ? 1 : 0));
+    hints.record_lookup(make_response(inode_id, hints.should_request_extents() ? 1 : 0));
   }
-  EXPECT_FALSE(hints.is_useful());
+  EXPECT_FALSE(hints.should_request_extents());
   EXPECT_TRUE(hints.take_extents({1, 1}).empty());
-  EXPECT_FALSE(hints.is_useful());
+  EXPECT_FALSE(hints.should_request_extents());
   hints.take_extents({1000, 1});
-  EXPECT_TRUE(hints.is_useful());
+  EXPECT_TRUE(hints.should_request_extents());
 }
 
 }  // namespace

@@ -13,12 +13,12 @@ namespace quorumfs {
 // are as many as those in flight, which both arrivals and completions bring about. A request stops
 // counting as in flight after `max_delay`, so a slow one delays others by at most that long.
 // See journal/mount-throughput.md.
-class RequestBatcher {
+class BatchScheduler {
  public:
-  // A request, from before it is sent until its response. It must not outlive the batcher.
+  // A request, from before it is sent until its response. It must not outlive the scheduler.
   class Request : public ListHook {
    public:
-    explicit Request(RequestBatcher& batcher) : batcher_(batcher) {}
+    explicit Request(BatchScheduler& scheduler) : scheduler_(scheduler) {}
     Request(const Request&) = delete;
     ~Request();
 
@@ -26,15 +26,15 @@ class RequestBatcher {
     Task<void> wait_until_sendable();
 
    private:
-    friend class RequestBatcher;
+    friend class BatchScheduler;
 
-    RequestBatcher& batcher_;
+    BatchScheduler& scheduler_;
     // kNoDeadline while the request waits.
     TimePoint expiry_time_ = kNoDeadline;
   };
 
   // With a `max_delay` of 0, no request waits.
-  RequestBatcher(Runtime& runtime, Duration max_delay) : runtime_(runtime), max_delay_(max_delay) {}
+  BatchScheduler(Runtime& runtime, Duration max_delay) : runtime_(runtime), max_delay_(max_delay) {}
 
  private:
   void start_batch_if_due();

@@ -1,4 +1,4 @@
-#include "io/request_batcher.h"
+#include "io/batch_scheduler.h"
 
 #include <gmock/gmock.h>
 
@@ -9,7 +9,7 @@ namespace {
 
 using testing::ElementsAre;
 
-class RequestBatcherTest : public testing::Test {
+class BatchSchedulerTest : public testing::Test {
  protected:
   // Adds `count` requests that take `latency` once they are sent, and then lets 100 us pass.
   void add_requests(int count, Duration latency, TaskScope* scope = nullptr) {
@@ -24,7 +24,7 @@ class RequestBatcherTest : public testing::Test {
   }
 
   Task<void> run_request(Duration latency) {
-    RequestBatcher::Request request(*batcher_);
+    BatchScheduler::Request request(*scheduler_);
     co_await request.wait_until_sendable();
     ++request_counts_by_send_time_[(host_.get_time() - start_time_) / 1us];
     co_await host_.sleep_for(latency);
@@ -33,32 +33,32 @@ class RequestBatcherTest : public testing::Test {
   Simulator simulator_{1};
   SimulatedHost& host_ = simulator_.get_host("host");
   const TimePoint start_time_ = host_.get_time();
-  std::optional<RequestBatcher> batcher_{std::in_place, host_, 4ms};
+  std::optional<BatchScheduler> scheduler_{std::in_place, host_, 4ms};
   std::map<int64_t, int> request_counts_by_send_time_;
   TaskScope scope_{host_};
 };
 
 using Batch = std::pair<int64_t, int>;
 
-TEST_F(RequestBatcherTest, NothingWaitsBehindFewerThanFourRequests) {
+TEST_F(BatchSchedulerTest, NothingWaitsBehindFewerThanFourRequests) {
   for (int i = 0; i < 5; ++i) add_requests(1, 1ms);
   EXPECT_THAT(get_batches(), ElementsAre(Batch(0, 1), Batch(100, 1), Batch(200, 1), Batch(300, 1),
                                          Batch(1000, 1)));
 }
 
-TEST_F(RequestBatcherTest, BatchStartsWhenItIsAsLargeAsTheRequestsInFlight) {
+TEST_F(BatchSchedulerTest, BatchStartsWhenItIsAsLargeAsTheRequestsInFlight) {
   add_requests(6, 3ms);
   for (int i = 0; i < 3; ++i) add_requests(2, 3ms);
   EXPECT_THAT(get_batches(), ElementsAre(Batch(0, 6), Batch(300, 6)));
 }
 
-TEST_F(RequestBatcherTest, CompletionsStartTheWaitingRequests) {
+TEST_F(BatchSchedulerTest, CompletionsStartTheWaitingRequests) {
   add_requests(20, 1ms);
   for (int i = 0; i < 3; ++i) add_requests(1, 1ms);
   EXPECT_THAT(get_batches(), ElementsAre(Batch(0, 20), Batch(1000, 3)));
 }
 
-TEST_F(RequestBatcherTest, SlowRequestsDelayOthersOnlyUntilMaxDelay) {
+TEST_F(BatchSchedulerTest, SlowRequestsDelayOthersOnlyUntilMaxDelay) {
   add_requests(20, 500ms);
   add_requests(1, 1ms);
   simulator_.run_for(9800us);
@@ -66,7 +66,7 @@ TEST_F(RequestBatcherTest, SlowRequestsDelayOthersOnlyUntilMaxDelay) {
   EXPECT_THAT(get_batches(), ElementsAre(Batch(0, 20), Batch(4000, 1), Batch(10'000, 1)));
 }
 
-TEST_F(RequestBatcherTest, CancelledRequestsAreNotCounted) {
+TEST_F(BatchSchedulerTest, CancelledRequestsAreNotCounted) {
   TaskScope in_flight_scope(host_);
   TaskScope waiting_scope(host_);
   add_requests(6, 3ms, &in_flight_scope);
@@ -77,8 +77,8 @@ TEST_F(RequestBatcherTest, CancelledRequestsAreNotCounted) {
   EXPECT_THAT(get_batches(), ElementsAre(Batch(0, 6), Batch(300, 1)));
 }
 
-TEST_F(RequestBatcherTest, ZeroMaxDelayDisablesBatching) {
-  batcher_.emplace(host_, 0s);
+TEST_F(BatchSchedulerTest, ZeroMaxDelayDisablesBatching) {
+  scheduler_.emplace(host_, 0s);
   add_requests(20, 1ms);
   add_requests(1, 1ms);
   EXPECT_THAT(get_batches(), ElementsAre(Batch(0, 20), Batch(100, 1)));

@@ -1,4 +1,4 @@
-#include "io/request_batcher.h"
+#include "io/batch_scheduler.h"
 
 namespace quorumfs {
 namespace {
@@ -8,21 +8,22 @@ constexpr size_t kMinInFlightCount = 4;
 
 }  // namespace
 
-RequestBatcher::Request::~Request() {
+BatchScheduler::Request::~Request() {
   if (!is_linked()) return;
-  --(expiry_time_ == kNoDeadline ? batcher_.waiting_count_ : batcher_.in_flight_count_);
-  if (batcher_.waiting_count_ > 0) batcher_.runtime_.schedule_when_idle(batcher_.idle_callback_);
+  --(expiry_time_ == kNoDeadline ? scheduler_.waiting_count_ : scheduler_.in_flight_count_);
+  if (scheduler_.waiting_count_ > 0)
+    scheduler_.runtime_.schedule_when_idle(scheduler_.idle_callback_);
 }
 
-Task<void> RequestBatcher::Request::wait_until_sendable() {
-  if (batcher_.max_delay_ == 0s) co_return;
-  batcher_.waiting_requests_.push_back(*this);
-  ++batcher_.waiting_count_;
-  batcher_.runtime_.schedule_when_idle(batcher_.idle_callback_);
-  co_await batcher_.batch_started_.wait();
+Task<void> BatchScheduler::Request::wait_until_sendable() {
+  if (scheduler_.max_delay_ == 0s) co_return;
+  scheduler_.waiting_requests_.push_back(*this);
+  ++scheduler_.waiting_count_;
+  scheduler_.runtime_.schedule_when_idle(scheduler_.idle_callback_);
+  co_await scheduler_.batch_started_.wait();
 }
 
-void RequestBatcher::start_batch_if_due() {
+void BatchScheduler::start_batch_if_due() {
   const TimePoint now = runtime_.get_time();
   for (; in_flight_count_ > 0 && in_flight_requests_.front().expiry_time_ <= now;
        --in_flight_count_) {
