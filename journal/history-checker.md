@@ -109,6 +109,48 @@ at once at +3 s. So the mount's timers ran only when a message woke its loop. Th
 forward and then back to 0. No rule changed. On the separate machines, which have no libfaketime, 9 paused nodes
 delayed no write beyond 2 s.
 
+## After the performance work
+
+Large shards had lost their journal write, checkpoints synced their files in groups, and serial reads were validated
+by witnesses. A model that had written none of that checked the promises again.
+
+**The workload did not reach the new paths.** Its largest write was 700 KB, and rare. Its clients ran 8 threads
+each, and only a client with at most 2 concurrent reads uses witnesses: on separate machines, three such mounts
+counted 0 witnessed reads. Each client now also writes a stream of large appends, and a serial reader's mount
+counted 10,676 witnessed reads in the same run. A mount with `-o writeback` was added too.
+
+**A client that ignored its witnesses passed** `pause_leaders` and `isolate_leaders` (20,130 calls). An isolated
+leader steps down at about the time when its successor is elected, and a client leaves a paused leader after at
+most 50 ms. A stale read needs a leader and a client that have both missed the election. `stale_leaders` pauses both,
+and resumes them while the leader is still cut off.
+
+| Planted bug | Machines | Result |
+|---|---|---|
+| No sync after a direct write | 20 | 14 `unreadable` after 3 power losses on all nodes; `fsck` found 27 problems |
+| No sync of a checkpoint's files | 20 | **Not found** in 3 power losses on all nodes. 9 tests of `storage_test` fail |
+| An intent is reused after a checkpoint released it | 1 | `backfill wait` did not end after `kill_all`; `fsck` found 11 problems |
+| Witnesses are ignored | 1 | 5 `linearizability` in `stale_leaders` |
+| A lookup's extents are read without validation | 1 | 16 `linearizability` |
+| No generation comparison | 1 | 31 `fencing`, 6 `linearizability` |
+| Acknowledgement at 11 shards | 1 | 2,432 `quorum`, 27 `unreadable` |
+
+The likely reason for the miss: these machines keep `O_DIRECT` data through a power loss, and the sync of the index,
+which follows, commits ext4's journal and with it the files' sizes. A disk with a volatile cache was not available.
+
+The separate machines had 2 cores each: 16 nodes, 3 with the clients, and one for the clock, audits and `bench night`.
+A node counts as failed until 3 s after its return, or 6 s after a power loss on all nodes.
+
+| Commit | Machines | Faults | Calls | Acknowledged writes | Longest write | Violations | Excused failures |
+|---|---|---|---|---|---|---|---|
+| `1100957` | 20 | Power loss on 2, 4 and 5 nodes, a client, and 4 times on all nodes; 2 or 4 leaders killed or paused 6 times, 3 of them with 20 ms more per round trip; 3 partitions, capped disks, a paused client | 276,442 | 100,691 | 1.902 s | 0 | 0 |
+| `1100957` | 20 | Streams at 2.5 times the rate; 4 power losses on all nodes; 4,000 more writes/s for 10 s; packet loss | 93,636 | 36,215 | 1.901 s | 0 | 0 |
+| `674fe3d` | 1 | All 26 scenarios | 401,906 | 146,273 | 1.901 s | 0 | 28 |
+
+- The 28 excused refusals fell within 2 s, while builds shared the run's 12 cores and successful writes took up to 1.5 s.
+- During the 4,000 writes/s, which saturated the machines, one of 16 generators reported a write of 2.186 s. `bench`
+  measures from the planned arrival, and that generator started writes up to 0.219 s late. It does not record the
+  delay of each write, so this is consistent with the deadline but does not prove it. No recorded write was late.
+
 ## Two wrong redundancy reports
 
 Each has a test in `backfill_test.cpp` that failed before `83b612b`.
