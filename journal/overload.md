@@ -53,6 +53,21 @@ With the final code the windows by themselves give 21,566 writes/s against 16,67
 Left as it is: a step to twice the capacity with 3,000 clients of about one write in flight each. In the model, goodput is near
 zero for 2 s at 5 writes/s per client and for 10 s at one write in 3 s, while the server works off requests that have timed out.
 
+## Commits that overtake refused ones
+
+`ExcessWritesAreRefusedBeforeTheirShardsAreSent` failed after unrelated changes: 89.8% of the stored stripes were committed, against
+a limit of 90%. The first guess was slow convergence, because 60 s of measurement gave 92 to 95%. A trace showed a sawtooth instead:
+the window swung between 8 and 60 about every 2 s. A refused commit waits for the retry budget, while a new one is sent at once
+and takes the free slot in 40 ms. These successes grew the window for 1.5 s, until the refused commits reached their deadlines.
+
+The window now does not grow while a refused request to its partition is being retried. In the trace it then falls to between 3
+and 6, where the partition admits 4. The test's limit was raised to 98%. This was measured only in the simulator, with one client.
+
+| 20 seeds | Stripes committed | Writes acknowledged in 10 s |
+|---|---|---|
+| Before | 88.5 to 96.4% | 840 to 987 |
+| After | 99.3 to 99.8% | 964 to 1,408 |
+
 ## Defences that fed the overload
 
 On 30 storage machines just below their packet rate, 30% of stripes were hedged and 11 to 17% of writes failed. The simulator

@@ -137,9 +137,8 @@ Two more were found by reading, and fixed with tests:
   writes, where one free descriptor had sufficed.
 
 `ExcessWritesAreRefusedBeforeTheirShardsAreSent` failed at the end of the review, with a useful share of 0.898 against
-a limit of 0.9. Over 20 seeds the share is 0.885 to 0.964, and 6 fail; without congestion windows it is 0.22. Measured for
-60 s instead of 10 s it is 0.923 to 0.951, which suggests that the window is still converging in the first 10 s. A longer
-measurement would therefore be less strict about convergence, and the review left the test as it was.
+a limit of 0.9. Over 20 seeds the share is 0.885 to 0.964, and 6 fail; without congestion windows it is 0.22.
+[Overload](overload.md#commits-that-overtake-refused-ones) has the cause and the fix.
 
 Not fixed, and not reproduced: a scan over many deleted keys now calls RocksDB's `Flush()` without waiting, on
 the event loop of a metadata node. That call may still queue behind a write that RocksDB has stalled.

@@ -151,7 +151,8 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
 
   Result<proto::MutationResponse> response =
       co_await session_.send_mutation(std::move(request), write.commit_deadline);
-  permit.record_result(response, runtime_.get_time() - start_time);
+  permit.record_result(response, runtime_.get_time() - start_time,
+                       session_.has_refused_requests(get_inode_partition(inode_id)));
   record_outcome(get_partition(write.handle).breaker, response, start_time, write.commit_deadline);
   if (!response) co_return Failure(std::move(response.error()));
   co_return WriteResult{response->offset(), response->size(), response->version()};

@@ -59,6 +59,11 @@ class MetadataSession {
   // Succeeds once the partition has replicated a mutation that changes nothing.
   Task<Result<void>> probe_partition(PartitionId partition_id, Deadline deadline);
 
+  // See GroupClient::has_refused_calls().
+  bool has_refused_requests(PartitionId partition_id) const {
+    return group_client_.has_refused_calls(partition_id);
+  }
+
   uint64_t get_client_id() const { return client_id_; }
 
  private:

@@ -65,6 +65,8 @@ struct GroupState {
   TimePoint next_probe_time;
   Duration mean_latency = kMinHedgeDelay / kHedgeLatencyFactor;
   Buffer routing_header;
+  // One element per running call that the group has refused with kOverloaded.
+  IntrusiveList<ListHook> refused_calls;
 };
 
 }  // namespace
@@ -304,6 +306,7 @@ class GroupClient::Call {
       suspect_node(node_id);
     }
     const bool is_overloaded = error.code == ErrorCode::kOverloaded;
+    if (is_overloaded && !refusal_hook_.is_linked()) group_.refused_calls.push_back(refusal_hook_);
     if (!is_overloaded && group_.leader_id == node_id) group_.leader_id = 0;
     last_error_ = std::move(error);
     retry_delay_ = std::clamp(2 * retry_delay_, is_overloaded ? kMinHedgeDelay : kMinRetryDelay,
@@ -338,6 +341,7 @@ class GroupClient::Call {
   TimePoint next_attempt_time_;
   TimePoint regular_hedge_time_;
   Duration retry_delay_{0};
+  ListHook refusal_hook_;
   std::optional<Error> last_error_;
   std::optional<Result<void>> result_;
   WaitQueue attempt_ended_;
@@ -359,6 +363,11 @@ GroupClient::~GroupClient() = default;
 NodeId GroupClient::get_presumed_leader(GroupId group_id) const {
   const auto found = state_->groups.find(group_id);
   return found == state_->groups.end() ? 0 : found->second.leader_id;
+}
+
+bool GroupClient::has_refused_calls(GroupId group_id) const {
+  const auto found = state_->groups.find(group_id);
+  return found != state_->groups.end() && !found->second.refused_calls.empty();
 }
 
 Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& attempt,

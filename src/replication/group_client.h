@@ -67,6 +67,8 @@ class GroupClient {
 
   // Returns 0 if no response has named the leader yet.
   NodeId get_presumed_leader(GroupId group_id) const;
+  // Returns true while a call that the group has refused with kOverloaded is being retried.
+  bool has_refused_calls(GroupId group_id) const;
 
  private:
   class Call;

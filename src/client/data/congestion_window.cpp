@@ -82,7 +82,7 @@ void CongestionWindow::grant_permits() {
 }
 
 void CongestionWindow::adjust_size(InitialState initial, Duration latency,
-                                   std::optional<ErrorCode> error) {
+                                   std::optional<ErrorCode> error, bool is_retrying_refusals) {
   if (min_latency_target_ == 0s) return;
   const double initial_size = std::min(initial.size, static_cast<double>(initial.write_count));
   // The part of the window that is in use. Responses arrive in batches, so the current count alone
@@ -91,6 +91,8 @@ void CongestionWindow::adjust_size(InitialState initial, Duration latency,
       std::min(size_, std::max(initial_size, static_cast<double>(write_count_)));
   double ratio = to_seconds(latency) / to_seconds(get_latency_target(used_size));
   if (error == ErrorCode::kOverloaded || (error && ratio > 1)) ratio = kFailureLatencyRatio;
+  // A new request overtakes those that wait for a retry, so its low latency shows no free capacity.
+  if (is_retrying_refusals) ratio = std::max(ratio, 1.0);
   congestion_end_time_ = ratio >= kCongestedLatencyRatio
                              ? kNoDeadline
                              : std::min(congestion_end_time_, runtime_.get_time());

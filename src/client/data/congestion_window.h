@@ -35,10 +35,13 @@ class CongestionWindow {
     ~Permit();
 
     // Adjusts the window to the `latency` with which the resource produced `result`.
+    // `is_retrying_refusals` means that other requests are waiting for a retry after kOverloaded.
     template <typename T>
-    void record_result(const Result<T>& result, Duration latency) const {
+    void record_result(const Result<T>& result, Duration latency,
+                       bool is_retrying_refusals = false) const {
       window_->adjust_size(initial_state_, latency,
-                           result ? std::nullopt : std::optional(result.error().code));
+                           result ? std::nullopt : std::optional(result.error().code),
+                           is_retrying_refusals);
     }
 
    private:
@@ -62,7 +65,8 @@ class CongestionWindow {
   bool has_capacity() const;
   Duration get_latency_target(double size) const;
   void grant_permits();
-  void adjust_size(InitialState initial, Duration latency, std::optional<ErrorCode> error);
+  void adjust_size(InitialState initial, Duration latency, std::optional<ErrorCode> error,
+                   bool is_retrying_refusals);
 
   Runtime& runtime_;
   const std::string resource_name_;

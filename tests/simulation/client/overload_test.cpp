@@ -43,7 +43,7 @@ class PartitionOverloadTest : public ClientFixture {
 };
 
 TEST_F(PartitionOverloadTest, ExcessWritesAreRefusedBeforeTheirShardsAreSent) {
-  EXPECT_GT(measure_committed_ratio("third", DataPathOptions().congestion_latency), 0.9);
+  EXPECT_GT(measure_committed_ratio("third", DataPathOptions().congestion_latency), 0.98);
   EXPECT_LT(measure_committed_ratio("fourth", 0s), 0.6);
 }
 
