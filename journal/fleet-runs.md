@@ -62,9 +62,61 @@ The second run had all three changes (`15ad620`), one batch in flight, and a ram
 the gain of each change by itself is not known. It reached 128,000 writes/s with 2 million retries for 7.1
 million stripes and 80,000 segments, and was idle again within seconds. There was no machine time for a third.
 
-What to try next: profile the partitions that refuse; derive the election timeout and the slow-leader
-threshold from measured round trips; carry Raft's two directions on one connection; let clients commit
-several files' writes in one request.
+It had 72 metadata nodes, 64 partitions, 120 generators, `active_election_timeout_ms = 0`, `slow_leader_threshold_ms = 0`
+and `election_timeout_ms = 500`. Writes began to fail at about 50,000/s. At 128,000/s, 6.6% were refused and 0.4% had
+`outcome_unknown`. After four nodes had lost power, all 254,975 files (91 GB) were read back.
+
+![The second run](images/fleet-ramp.svg)
+
+## Finding those failures on 30 nodes
+
+Each figure is one run on 30 storage machines, unless another size is named. The machine time that remained did not cover
+a third run on 600 nodes, so the last run has 400.
+
+**What the machines can do.** A server that only echoes 14 requests per write left a storage machine 55% busy at the night's
+load, with a p50 of 5 ms and a p99 of 15. Ours leaves it 93% busy, and the host then takes a fifth of its time.
+
+| Variant, 250 writes/s per node | Storage machines busy | Write p50 ms | Kept |
+|---|---|---|---|
+| Default | 93% | 64 | |
+| `TCP_QUICKACK` cleared before each read, to save the clients' empty acknowledgements | 92% | 54 | No: 3% fewer packets |
+| At least 5 ms between journal writes | 82% | 43 | No: it would only add latency on a real disk |
+| Data on tmpfs | 83% | 40 | |
+
+Wrong guess: that the disk explained the latency. Without one it was still 40 ms.
+
+**The hot partition.** Spill follows commits, but a job creates its logs before it writes to them, and files never move. With
+83% of the files in one directory and 608 clients, one of eight partitions had 6,231 of 11,800 commits/s. Spilling the files that many
+clients create at once left it 2,390. On 600 nodes the most popular directory's logs would have been 13,650 commits/s (computed).
+A hint from `O_APPEND` was rejected, because the library has no such flag when it creates a file.
+
+Wrong guess: that this made the 30 nodes fail at 12,000 writes/s. They failed just as much with the spill, and with one partition,
+whose leader took 12,145 commits/s. The cause was the clients' defences against slow nodes: see [overload.md](overload.md).
+
+**Elections.** Timeouts now follow the group's round trip. In the simulator at a round trip of 80 ms, 300 commits caused 15
+elections before and none after. The first version scaled the election timeout up to eight times, and [a review](safety-review.md)
+showed that failover then exceeded the commit reserve; it stops at four. On 400 nodes, 48 partitions had five elections in the
+phases and none in the ramp. This gain was not measured by itself on machines: on 30 nodes, 0.1.0 had no elections either.
+
+**Raft's packets** were twice those of the clients on a leader, because each follower always had two small batches in flight.
+Under load it now has one: in the simulator, fewer than 2,000 messages per 4,000 commits instead of 2,924.
+
+**Hedged commits.** The hedge delay was at most 100 ms, so a saturated partition got every commit twice, as far as tokens allowed.
+It now stays above twice the mean latency: no hedge in 300 commits at a round trip of 80 ms, against about 315.
+
+**The write-back buffer.** At 77,000 writes/s on 150 nodes, inserts into its B-tree were a quarter of a metadata node's loop. Slots now
+hold a key's first 24 bytes and a pointer. `partition_benchmark` showed no gain, as one replica fits in the cache. With 12
+partitions on one machine, inserts fell from 6.3-7.4% of all samples to 3.5-3.8% in three alternating runs; freeing the buffer took
+0.3 to 1.0 points more, and the write rate was within its noise.
+
+**Refusals below the capacity.** The first congestion windows refused 217 writes in the phases on 150 nodes, and failed the
+cleanup's set-up. With a higher latency target there were none, and 55 on 400 nodes.
+
+Halving that target for partitions alone did not remove `outcome_unknown` from a local cluster at twice its capacity: one of four runs
+had it, against two of four, and six times as many writes timed out in their shards. It was not kept.
+
+What to try next: leases from followers, for the parent of many busy directories; one event loop per group of replicas; a
+per-partition record of the commits that end in `outcome_unknown`, which the ramp on 400 nodes did not have.
 
 ## 10,952 simulation seeds
 
@@ -74,6 +126,8 @@ compaction scenarios, that `gc run` compacts something.
 Two wrong guesses: that those seeds had drawn only logs, and that their garbage was below 5%. It was
 below the absolute minimum of 16 KiB per segment. The fixture now adds one overwritten file; the assertions are
 unchanged, and those 55 seeds and 200 others pass.
+
+After the changes above, 1,840 further seeds passed on `bb4aad6`.
 
 ## Cleanup on 100 storage machines
 
