@@ -13,7 +13,7 @@ struct StorageOptions {
   // for shards that are not in their fragments yet. 16 MiB suits a local cluster, and 256 KiB a
   // simulation.
   uint64_t journal_bytes = 128 << 20;
-  // Mean time between checkpoints while the journal is less than half full.
+  // Mean time between checkpoints while the journal is less than a third full.
   Duration checkpoint_interval = 10s;
   // A shard of this length or more is written once, to its fragment file. 0 journals every shard.
   // See journal/storage-large-shards.md.
