@@ -1,6 +1,8 @@
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <mimalloc.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
@@ -15,6 +17,17 @@ void raise_open_file_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// When a process with several threads doubles its descriptor table, the call waits for an RCU grace
+// period, so an accept() would block the event loop for tens of milliseconds. With one thread it
+// does not wait, and the table never shrinks.
+void reserve_descriptor_table() {
+  constexpr int64_t kMaxReservedCount = 16384;
+  const int last_descriptor =
+      static_cast<int>(std::min(kMaxReservedCount, ::sysconf(_SC_OPEN_MAX)) - 1);
+  const int descriptor = ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor);
+  if (descriptor >= 0) ::close(descriptor);
 }
 
 // By default mimalloc returns freed memory to the kernel after 25 ms, so every checkpoint and
@@ -76,6 +89,7 @@ int run_program(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   quorumfs::raise_open_file_limit();
+  quorumfs::reserve_descriptor_table();
   quorumfs::retain_freed_memory();
   return quorumfs::run_program(argument_count, arguments);
 }

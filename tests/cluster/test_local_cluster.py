@@ -1,6 +1,8 @@
 """`cluster up`, `cluster down`, `status` and `fault`."""
 
 import os
+import re
+import resource
 import shutil
 import signal
 import socket
@@ -8,6 +10,7 @@ import subprocess
 import time
 import tomllib
 import urllib.request
+from pathlib import Path
 
 from administration import (
     find_node, get_node_address, is_healthy, is_running, read_file, read_node_config, write_file,
@@ -143,3 +146,9 @@ def test_node_serves_prometheus_metrics(shared_cluster):
     values = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
     assert float(values["quorumfs_process_cpu_seconds_total"]) > 0
     assert "quorumfs_raft_replicas" in values
+
+
+def test_nodes_reserve_their_descriptor_table(shared_cluster):
+    status = Path(f"/proc/{shared_cluster.get_pid(0)}/status").read_text()
+    table_size = int(re.search(r"FDSize:\s+(\d+)", status)[1])
+    assert table_size >= min(16384, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
