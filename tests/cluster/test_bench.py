@@ -74,6 +74,15 @@ def test_scenario_verifies_its_files(shared_cluster, arguments, phase, operation
     assert report["verification"]["file_count"] > 0
 
 
+def test_pause_limits_the_reads_of_the_hot_file(shared_cluster):
+    report = shared_cluster.get_report(
+        "bench", "read", "--files", 1, "--readers", 2, "--duration", 1, "--pause-ms", 100,
+        *SHORT_RUN)
+    # A pause is at least half of its mean.
+    max_read_count = 2 * (report["summary"]["hot"]["duration_seconds"] / 0.05 + 2)
+    assert 0 < get_operation(report, "hot", "read")["latency"]["count"] <= max_read_count
+
+
 def test_cleanup_floods_metadata_only_with_the_defence_off(start_cluster):
     cluster = start_cluster(mount_count=0)
 

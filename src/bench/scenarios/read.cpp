@@ -24,12 +24,14 @@ Task<void> read_file_once(Worker& worker, Target& client, const ExpectedFile& ex
   }
 }
 
-Task<void> read_file_repeatedly(Worker& worker, Target& client, const ExpectedFile& expected) {
+Task<void> read_file_repeatedly(Worker& worker, Target& client, const ExpectedFile& expected,
+                                Duration pause) {
   const TimePoint start_time = worker.loop.get_time();
   const Target::OpenResult file = co_await client.open_file(expected.path, WriteAccess::kNone);
   worker.recorder.record_result("open", start_time, file);
   while (file && !worker.load_stopped.is_set()) {
     if (!co_await read_records(worker, **file, expected)) co_await worker.loop.sleep_for(10ms);
+    if (pause > 0s) co_await worker.loop.sleep_for(worker.loop.add_jitter(pause));
   }
 }
 
@@ -60,7 +62,8 @@ Task<Result<void>> run_read(Benchmark& benchmark, ReadOptions options) {
   co_await benchmark.run_timed_phase("", 0);
   benchmark.start_load(benchmark.get_workers(), [&](Worker& worker) {
     return run_concurrently(worker.get_share(options.reader_count), [&](size_t index) {
-      return read_file_repeatedly(worker, worker.get_client(index), files.front());
+      return read_file_repeatedly(worker, worker.get_client(index), files.front(),
+                                  1ms * options.pause_ms);
     });
   });
   co_await benchmark.run_timed_phase("hot", options.hot_duration_seconds);

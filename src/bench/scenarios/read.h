@@ -12,6 +12,8 @@ struct ReadOptions {
   // Reads in flight, over all clients.
   size_t reader_count = 16;
   uint64_t hot_duration_seconds = 3;
+  // Mean pause of each reader between two passes over the hot file.
+  uint32_t pause_ms = 0;
 };
 
 // Closed loop. Phases: "populate" writes the files; "cold" opens and reads each one once, on other

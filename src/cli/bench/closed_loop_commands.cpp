@@ -49,6 +49,9 @@ class ReadCommand final : public ScenarioCommand {
         ->check(kConcurrencyRange);
     app.add_option("--duration", read_.hot_duration_seconds, "Seconds of the hot phase")
         ->check(CLI::Range(0, 86'400));
+    app.add_option("--pause-ms", read_.pause_ms,
+                   "Mean pause of a reader after reading the hot file")
+        ->check(CLI::Range(0, 10'000));
   }
 
   Task<Result<void>> run_scenario(Benchmark& benchmark) override {
