@@ -147,6 +147,14 @@ Task<Result<proto::RenewLocksResponse>> handle_renew_locks(ServiceContext& conte
   co_return response;
 }
 
+// Returns the inode that all queries read, or 0.
+uint64_t get_common_inode_id(const proto::ReadExtentsRequest& request) {
+  if (request.queries().empty()) return 0;
+  const InodeId inode_id = request.queries(0).inode_id();
+  const auto reads_inode = [&](const auto& query) { return query.inode_id() == inode_id; };
+  return std::ranges::all_of(request.queries(), reads_inode) ? inode_id : 0;
+}
+
 // Registers a function with the signature of those above.
 template <typename Request, typename Response, typename Handler>
 void register_handler(GroupHost& group_host, ServiceContext& context,
@@ -172,7 +180,8 @@ void register_read_handler(GroupHost& group_host, ServiceContext& context,
 
 // Answers with query(tables, request[, time_slice]) after a read barrier, on any replica.
 template <typename Request, typename Response, typename Query>
-void register_query(GroupHost& group_host, Method<Request, Response> method, Query query) {
+void register_query(GroupHost& group_host, Method<Request, Response> method, Query query,
+                    uint64_t (*get_object_id)(const Request&) = nullptr) {
   group_host.register_read_handler<Partition>(
       method,
       [query](Replica& replica, Partition& partition, Request request,
@@ -182,7 +191,8 @@ void register_query(GroupHost& group_host, Method<Request, Response> method, Que
         } else {
           co_return query(partition.get_tables(), request);
         }
-      });
+      },
+      get_object_id);
 }
 
 }  // namespace
@@ -195,7 +205,7 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
   register_handler(group_host, context, kScanInodes, kAnyReplica, &handle_scan_inodes);
   register_handler(group_host, context, kTestFileLock, kAnyReplica, &handle_test_file_lock);
   register_handler(group_host, context, kRenewLocks, Routing::kLeader, &handle_renew_locks);
-  register_query(group_host, kReadExtents, &read_extents);
+  register_query(group_host, kReadExtents, &read_extents, &get_common_inode_id);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);
   register_query(group_host, kScanReferences, &scan_reverse_index);

@@ -1,5 +1,6 @@
 #include "replication/group_host.h"
 
+#include "replication/hot_read_pacer.h"
 #include "replication/methods.h"
 #include "replication/read_scheduler.h"
 #include "replication/replica_set.h"
@@ -25,6 +26,8 @@ class GroupHost::State {
         replicas(environment),
         snapshot_server(runtime, storage),
         read_scheduler(runtime, options.max_read_replies_per_iteration),
+        hot_read_pacer(runtime, options.max_hot_reads_per_second,
+                       [this] { return sum_commit_indexes(); }),
         tasks(runtime) {}
 
   void register_handlers(RpcServer& rpc_server);
@@ -39,6 +42,9 @@ class GroupHost::State {
   ReplicaSet replicas;
   SnapshotServer snapshot_server;
   ReadScheduler read_scheduler;
+  HotReadPacer hot_read_pacer;
+  prometheus::Counter& paced_read_counter = environment.runtime.get_metrics().get_counter(
+      "raft_paced_reads_total", "Reads that max_hot_reads_per_second delayed");
   prometheus::Counter& witnessed_read_counter = environment.runtime.get_metrics().get_counter(
       "raft_witnessed_reads_total", "Reads that this node answered without a read barrier");
   TaskScope tasks;
@@ -49,6 +55,7 @@ class GroupHost::State {
       proto::ForwardProposalRequest request, RequestContext context);
   void balance_leaders();
   void update_gauges();
+  uint64_t sum_commit_indexes() const;
 
   // The number of groups that each peer leads, as it last reported.
   absl::flat_hash_map<NodeId, uint32_t> leader_counts_;
@@ -171,6 +178,14 @@ void GroupHost::State::update_gauges() {
             storage.get_failure().has_value());
 }
 
+uint64_t GroupHost::State::sum_commit_indexes() const {
+  uint64_t sum = 0;
+  for (const auto& [group_id, replica] : replicas.get_replicas()) {
+    sum += replica->get_consensus().get_commit_index();
+  }
+  return sum;
+}
+
 GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcServer& rpc_server,
                      ClusterView& cluster_view, NodeId node_id, ReplicationOptions options,
                      StateMachineFactory state_machine_factory)
@@ -235,7 +250,14 @@ const std::optional<Error>& GroupHost::get_disk_error() const {
   return state_->storage.get_failure();
 }
 
-Task<Result<GroupHost::PreparedRead>> GroupHost::prepare_read(const RequestContext& context) {
+Task<Result<GroupHost::PreparedRead>> GroupHost::prepare_read(const RequestContext& context,
+                                                              uint64_t object_id) {
+  // This precedes every step of the read, so it is equivalent to a delay in the network.
+  const Duration delay = state_->hot_read_pacer.reserve_slot(object_id, context.connection_id);
+  if (delay > 0s) {
+    state_->paced_read_counter.Increment();
+    co_await state_->environment.runtime.sleep_for(delay);
+  }
   QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(context.payload));
   QFS_CO_ASSIGN_OR_RETURN(const auto replica, state_->replicas.get_replica(header.group_id));
   PreparedRead read{replica};

@@ -75,13 +75,17 @@ class GroupHost {
 
   // Like register_handler(), for a request that changes nothing. `handler` runs on any replica,
   // after a read barrier or its equivalent. Callers use GroupClient or WitnessedReader.
+  // `get_object_id` returns the only object that a request reads, or 0; see HotReadPacer.
   template <typename Machine, typename Request, typename Response, typename Handler>
-  void register_read_handler(Method<Request, Response> method, Handler handler) {
+  void register_read_handler(
+      Method<Request, Response> method, Handler handler,
+      uint64_t (*get_object_id)(const std::type_identity_t<Request>&) = nullptr) {
     rpc_server_.register_handler(
         method,
-        [this, method, handler = std::move(handler)](
+        [this, method, get_object_id, handler = std::move(handler)](
             Request request, RequestContext context) -> Task<Result<Envelope<Response>>> {
-          QFS_CO_ASSIGN_OR_RETURN(PreparedRead read, co_await prepare_read(context));
+          const uint64_t object_id = get_object_id != nullptr ? get_object_id(request) : 0;
+          QFS_CO_ASSIGN_OR_RETURN(PreparedRead read, co_await prepare_read(context, object_id));
           QFS_CO_ASSIGN_OR_RETURN(Machine * machine,
                                   get_machine<Machine>(*read.replica, method.name));
           Result<Response> response =
@@ -136,7 +140,7 @@ class GroupHost {
                       replica.get_group_id(), method_name);
   }
 
-  Task<Result<PreparedRead>> prepare_read(const RequestContext& context);
+  Task<Result<PreparedRead>> prepare_read(const RequestContext& context, uint64_t object_id);
   // Returns the response's payload. `error` is the handler's, or null.
   Result<Buffer> finish_read(PreparedRead& read, const Error* error);
   Task<Result<Route>> route_request(const RequestContext& context, Routing routing);
