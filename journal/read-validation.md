@@ -94,9 +94,54 @@ and so raises the limit. On 20 cores of a shared machine, two runs each:
 | One per 250 µs | 1.4, 1.7 | 1.3, 1.4 |
 | One per 50 µs beyond the first 1 ms | 3.4, 2.2 | 1.3, 2.0 |
 
-One per 250 µs is the next thing to try, on an idle machine and together with the overload benchmark, because it
-guarantees only 4,000 replies a second. `perf sched` also showed run queue delays of up to 15 ms with 14 of 20
-cores busy.
+One per 250 µs was not adopted, because it guarantees only 4,000 replies a second to all reads together.
+`perf sched` also showed run queue delays of up to 15 ms with 14 of 20 cores busy.
+
+### Timeline of the slow writes
+
+On an idle machine, with 4 s for the readers to start, write p99 was 8.9 ms (6.7-10.2) alone, 10.1 (9.5-13.0) with
+74,200 reads/s on a second cluster, and 40.7 (16.6-54.8) with 71,400 on the same one. A temporary build then logged
+the stages of each write and every loop iteration over 2 ms, with nodes, readers and writers on separate cores.
+
+| One run, 14 cores for the nodes | Alone | Beside 67,000 reads/s |
+|---|---|---|
+| Shard round, p50 and p90 in ms | 1.8, 6.7 | 3.4, 8.2 |
+| Commit, p50 and p90 in ms | 1.6, 4.9 | 3.1, 7.3 |
+| Node iterations over 2 ms, in 3 s | 4 | 424, of which 169 on one node |
+| CPU time of a replica of the file's partition, two other runs | 22-48% | 51-80% |
+| Its threads' time in the run queue, those runs | 2-9% | 34-49% |
+| The same for the other nodes | 2-9% | 13-33% |
+
+- **No single stage or iteration is the cause.** Both stages double, and the longest iteration was 6.6 ms. Only
+  about a third of the long iterations' time was CPU time. Closed-loop readers keep nine loops runnable, so these
+  wait for a core at each wakeup, and a write passes through them about eight times. Reordering replies within
+  a loop cannot change that; only fewer reads can.
+- **Connection setup.** The readers' generator was saturated with handshakes and first reads from 2.4 s to
+  over 4 s after its start, which overlapped the measurement. The tool now waits 8 s.
+- **Stalls of 20 to 30 ms with no CPU time** occurred in nodes and generators, also without readers. A process with
+  several threads waits for an RCU grace period whenever its descriptor table doubles: in a test program, `dup`
+  took 25 to 35 ms at descriptors 256, 512, 1024, 2048 and 4096. That the nodes' stalls were these is inferred,
+  because the kernel has no kprobes. `main` now grows the table before it starts a thread. The effect of that on
+  the p99 was not measured by itself.
+- **The host.** Steal time reached 3 cores while a build ran on other vCPUs, and the p99 of a 4 s window without
+  readers varied from 12 to 44 ms. Only cases that alternate within one run could be compared.
+- Witnessed reads and hedges were not counted.
+
+### Pacing one inode
+
+`HotReadPacer` delays only the extent reads of an inode that 32 connections read, and only while the node commits
+entries, so it cannot starve lookups. The delay precedes the barrier, where it is equivalent to network latency.
+Releases are 4 ms apart, so that reads share wakeups. On tmpfs the write p99 beside the readers fell from 11.1 ms
+(9.7-19.1) to 6.3 (5.7-8.4), and the reads from 22,200 to 9,200 a second; on the disk the ranges overlap. The
+[table](../docs/read-performance.md#one-hot-file) has all cases. Readers with 100 ms pauses disturbed writes about
+as much as closed-loop ones at a quarter of the rate, and pacing helped there at an almost equal rate, which
+suggests that wakeups and barriers cost more than replies. Other rates and release intervals were not compared.
+
+The first version of the test expected 1,000 reads/s from one node and got 2,580: the added delay made clients hedge
+to other replicas. The retry budget bounds that, and the test now disables hedges.
+
+Not done: `FileReader` never sets `known_version`, so each validation opens a RocksDB iterator. That was 3.7% of the
+samples on the nodes' cores, against 10% for all sending. The `fstat` of a hot file is not paced.
 
 ## Slow nodes
 

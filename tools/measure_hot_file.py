@@ -18,7 +18,7 @@ from pathlib import Path
 from compare_peers import Metrics, SampleTable, print_samples, run_command, start_cluster
 
 # The readers connect during this time, and the writers prepare their files.
-START_SECONDS = 4
+START_SECONDS = 8
 
 
 def make_bench_command(binary: str, directory: Path, arguments: str) -> list[str]:
