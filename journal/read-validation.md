@@ -107,7 +107,7 @@ the stages of each write and every loop iteration over 2 ms, with nodes, readers
 |---|---|---|
 | Shard round, p50 and p90 in ms | 1.8, 6.7 | 3.4, 8.2 |
 | Commit, p50 and p90 in ms | 1.6, 4.9 | 3.1, 7.3 |
-| Node iterations over 2 ms, in 3 s | 4 | 424, of which 169 on one node |
+| Node iterations over 2 ms, in 3 s | 4 | 447, of which 169 on one node |
 | CPU time of a replica of the file's partition, two other runs | 22-48% | 51-80% |
 | Its threads' time in the run queue, those runs | 2-9% | 34-49% |
 | The same for the other nodes | 2-9% | 13-33% |
@@ -123,7 +123,7 @@ the stages of each write and every loop iteration over 2 ms, with nodes, readers
   took 25 to 35 ms at descriptors 256, 512, 1024, 2048 and 4096. That the nodes' stalls were these is inferred,
   because the kernel has no kprobes. `main` now grows the table before it starts a thread. The effect of that on
   the p99 was not measured by itself.
-- **The host.** Steal time reached 3 cores while a build ran on other vCPUs, and the p99 of a 4 s window without
+- **The host.** Steal time exceeded 3 cores while a build ran on other vCPUs, and the p99 of a 4 s window without
   readers varied from 12 to 44 ms. Only cases that alternate within one run could be compared.
 - Witnessed reads and hedges were not counted.
 
