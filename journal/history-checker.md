@@ -145,11 +145,25 @@ A node counts as failed until 3 s after its return, or 6 s after a power loss on
 | `1100957` | 20 | Power loss on 2, 4 and 5 nodes, a client, and 4 times on all nodes; 2 or 4 leaders killed or paused 6 times, 3 of them with 20 ms more per round trip; 3 partitions, capped disks, a paused client | 276,442 | 100,691 | 1.902 s | 0 | 0 |
 | `1100957` | 20 | Streams at 2.5 times the rate; 4 power losses on all nodes; 4,000 more writes/s for 10 s; packet loss | 93,636 | 36,215 | 1.901 s | 0 | 0 |
 | `674fe3d` | 1 | All 26 scenarios | 401,906 | 146,273 | 1.901 s | 0 | 28 |
+| `b1c8358` | 20 | As the first, with 5 power losses on all nodes, a mount with `-o writeback`, and 5,600 more writes/s for 10 s | 251,217 | 90,000 | 1.901 s | 97, see below | 0 |
+| `b1c8358` | 1 | All 26 scenarios, seed 2 | 486,532 | 181,307 | 1.901 s | 5, see below | 18 |
+| `b1c8358` | 1 | The same seed, later | 545,075 | 200,809 | 1.902 s | 0 | 0 |
 
 - The 28 excused refusals fell within 2 s, while builds shared the run's 12 cores and successful writes took up to 1.5 s.
-- During the 4,000 writes/s, which saturated the machines, one of 16 generators reported a write of 2.186 s. `bench`
-  measures from the planned arrival, and that generator started writes up to 0.219 s late. It does not record the
-  delay of each write, so this is consistent with the deadline but does not prove it. No recorded write was late.
+- **Overload gives `outcome_unknown` with no failed node, and this is not fixed.** 16 generators on the nodes' own
+  machines offered 5,600 writes/s. The median recorded write rose from 25 ms to 500-730 ms, and partitions 2 and 6 changed
+  leaders; partition 2 went from term 25 to 29. Three recorded writes missed their commit deadline at that time, and
+  the circuit breakers of two of those clients then refused 94 writes within 2 s. The generators had 669 `outcome_unknown`
+  beside 45,668 acknowledged writes. Failures ended with the overload, and every verification passed. At 4,000 writes/s
+  there was none. The congestion windows start unlimited, so they are the likely reason why a step of 512 new clients is
+  not absorbed; that was not confirmed. `docs/guarantees.md` states the limit.
+- The 5 `availability` violations on one machine were immediate refusals by one client's open circuit breaker. Two of
+  its writes had just missed their shard deadline with 2 nodes paused, and were excused by 0.7 s of stalls; the refusals
+  had 0.46 to 0.50 s. Other jobs saturated the cores, and the median write took up to 0.8 s before the pause began.
+  The threshold was not changed.
+- The overload's generators reported writes of up to 4.5 s (2.2 s at 4,000 writes/s). They ran with `--warmup 0`, where
+  a log's first appends wait for its creation, and `bench` counts that wait. Creations took up to 5 s. `bench` does not
+  record the two parts separately, so the evidence for the deadline is the recorders': none of their writes was late.
 
 ## Two wrong redundancy reports
 
