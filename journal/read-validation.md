@@ -143,6 +143,31 @@ to other replicas. The retry budget bounds that, and the test now disables hedge
 Not done: `FileReader` never sets `known_version`, so each validation opens a RocksDB iterator. That was 3.7% of the
 samples on the nodes' cores, against 10% for all sending. The `fstat` of a hot file is not paced.
 
+### Pacing, with pinned cores
+
+These figures are for the code of commit 710c983, and "unpaced" is commit a1679fd. The nodes had 13 cores, the
+readers 3 and the writers 4, while other jobs ran on the rest of the machine. Signals stopped and continued the
+readers every 2 s, so each run covers all three cases on one cluster. Latency is a write's shard round plus its
+commit.
+
+| Nodes' data | Readers | Write p50 ms | Write p99 ms | p99 ratio | Reads/s | Unpaced: p99 ms | Ratio | Reads/s |
+|---|---|---|---|---|---|---|---|---|
+| tmpfs | None | 1.5 (1.5-1.8) | 5.1 (4.6-7.8) | | | 5.5 (4.2-5.8) | | |
+| tmpfs | Closed loop | 1.9 (1.7-2.3) | 6.3 (5.7-8.4) | 1.24 (0.74-1.82) | 9,200 (8,500-11,200) | 11.1 (9.7-19.1) | 2.3 (2.0-3.3) | 22,200 (20,300-23,600) |
+| tmpfs | 100 ms pauses | 1.9 (1.5-2.3) | 5.7 (5.4-7.7) | 1.07 (0.73-1.67) | 5,100 (4,600-5,200) | 10.9 (9.1-13.9) | 2.2 (2.0-2.4) | 5,400 (5,000-6,100) |
+| Disk | None | 4.9 (4.8-5.3) | 25.6 (25.3-46.3) | | | 24.7 (22.3-25.2) | | |
+| Disk | Closed loop | 6.9 (6.0-7.6) | 24.5 (22.9-29.4) | 0.96 (0.49-1.16) | 7,900 (7,700-9,500) | 32.7 (24.1-33.3) | 1.3 (1.1-1.3) | 25,700 (23,700-29,800) |
+| Disk | 100 ms pauses | 6.4 (5.6-6.5) | 25.4 (24.2-29.6) | 0.99 (0.52-1.17) | 6,000 (5,200-6,000) | 25.7 (25.0-30.1) | 1.1 (1.0-1.2) | 7,100 (6,500-7,100) |
+
+The target for the ratio is 1.25. The medians meet it, but that does not establish it: one run on tmpfs gave 1.8,
+ratios below 1 show the noise, and on the disk the p99 without readers is high enough to hide most of their effect.
+On an idle machine with that p99 at 8.9 ms, and with the readers' connection setup partly inside the measurement,
+the unpaced ratio was 4.6. Repeated there, pacing gave 1.8 against 3.6 (`docs/read-performance.md`), so the target is missed.
+
+Pauses of 100 ms allow at most 10 reads a second per reader; the rates include the readers' start-up. Pacing raises
+these readers' median latency from 2.5-4.1 ms to 11-14 ms. Connection setup, about 2 s for 1,000 new clients, is not
+paced.
+
 ## Slow nodes
 
 [stragglers.md](stragglers.md) blamed slow followers for a read p99 of 1.6 to 2.4 times the healthy one. A
