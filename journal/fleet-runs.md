@@ -127,7 +127,7 @@ Two wrong guesses: that those seeds had drawn only logs, and that their garbage 
 below the absolute minimum of 16 KiB per segment. The fixture now adds one overwritten file; the assertions are
 unchanged, and those 55 seeds and 200 others pass.
 
-After the changes above, 1,840 further seeds passed on `bb4aad6`.
+After the changes above, 1,840 further seeds passed on `bb4aad6`, and 100 on `a97a68d`.
 
 ## Cleanup on 100 storage machines
 
