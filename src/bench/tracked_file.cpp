@@ -36,6 +36,7 @@ Task<Result<void>> TrackedFile::write_next_record(TimePoint intended_start,
   const auto write_record = [&] {
     return expected_.is_log ? file_->append(record) : file_->write(size_, record);
   };
+  const TimePoint call_time = worker_.loop.get_time();
   const Result<void> result = co_await (overload_action == OverloadAction::kRetry
                                             ? retry_while_overloaded(worker_.loop, write_record)
                                             : write_record());
@@ -43,6 +44,7 @@ Task<Result<void>> TrackedFile::write_next_record(TimePoint intended_start,
 
   Recorder& recorder = worker_.recorder;
   recorder.record_result("write", intended_start, result, record.size());
+  recorder.record_result("write_call", call_time, result, record.size());
   if (result) {
     size_ += record.size();
     if (record.size() <= kMaxSmallWriteBytes) {

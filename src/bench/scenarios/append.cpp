@@ -60,9 +60,11 @@ Task<void> append_to_shared_log(Worker& worker, Target& client, SharedLog& log) 
     const uint32_t sequence = log.next_sequence++;
     const Buffer record = expected.content.generate_record(sequence);
     expected.begin_write(sequence);
+    const TimePoint call_time = worker.loop.get_time();
     const Result<void> result = co_await (*file)->append(record);
     expected.end_write(sequence, result);
     worker.recorder.record_result("write", start_time, result, record.size());
+    worker.recorder.record_result("write_call", call_time, result, record.size());
     if (!result) co_await worker.loop.sleep_for(kDelayAfterError);
   }
   const std::lock_guard lock(log.mutex);

@@ -79,6 +79,7 @@ class MemoryTarget final : public Target {
   explicit MemoryTarget(MemoryFileSystem& file_system) : file_system_(file_system) {}
 
   Task<OpenResult> create_file(std::string path, WriteAccess) override {
+    co_await Runtime::get_current().sleep_for(file_system_.creation_delay);
     const std::lock_guard lock(file_system_.mutex);
     co_return std::make_unique<MemoryFile>(file_system_,
                                            file_system_.files[path] = std::make_shared<Inode>());

@@ -32,6 +32,7 @@ struct MemoryFileSystem {
   bool keeps_deleted_files = false;
   // No write ends until this long after the start of the first one.
   Duration stall_duration{0};
+  Duration creation_delay{0};
 
   std::mutex mutex;
   std::map<std::string, std::shared_ptr<Inode>> files;

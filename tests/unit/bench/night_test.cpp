@@ -83,6 +83,27 @@ TEST_F(NightTest, StallDelaysEveryArrivalInIt) {
   EXPECT_GT(writes.latency.get_quantile_us(0.5), 400'000);
 }
 
+TEST_F(NightTest, WaitForALogCountsInTheWriteButNotInItsCall) {
+  file_system_.creation_delay = 1500ms;
+  night_.load.logs_per_client = 1;
+  const auto operations =
+      summarize_phases(run_short_night(), {{"all", 0, 3600}}).at(0).total.operations;
+  const Histogram& write_latency = operations.at("write").latency;
+  EXPECT_GT(write_latency.get_quantile_us(0.5), 400'000);
+  EXPECT_LT(operations.at("write_call").latency.get_quantile_us(0.5),
+            write_latency.get_quantile_us(0.5) - 400'000);
+}
+
+TEST_F(NightTest, WriteCallIncludesAStallAndItsErrors) {
+  file_system_.stall_duration = 1500ms;
+  file_system_.write_fault = WriteFault::kReportUnknown;
+  const auto operations = summarize_phases(run_short_night()).at(0).total.operations;
+  const OperationStatistics& calls = operations.at("write_call");
+  EXPECT_EQ(calls.errors, operations.at("write").errors);
+  EXPECT_GT(calls.latency.get_max_us(), 400'000);
+  EXPECT_GT(calls.error_latency.get_max_us(), 400'000);
+}
+
 TEST_F(NightTest, ManifestVerifiesInALaterRunUntilAFileIsLost) {
   options_.keep_files = true;
   const Report first_report = run_short_night();

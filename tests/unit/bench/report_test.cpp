@@ -66,6 +66,15 @@ TEST(ReportTest, MergeAlignsByStartTime) {
   EXPECT_EQ(summary.total.client_memory_bytes, 200);
 }
 
+TEST(ReportTest, ReportWithoutWriteCallsMergesWithOneThatHasThem) {
+  Report merged = get_value(parse_report(format_report_as_json(make_report(1000, 9ms))));
+  Report newer = make_report(1000, 5ms);
+  newer.intervals[2].operations["write_call"].latency.record(3ms);
+  ASSERT_TRUE(is_ok(merged.merge(get_value(parse_report(format_report_as_json(newer))))));
+  EXPECT_EQ(summarize_phases(merged).at(0).find_operation("write_call")->latency.get_max_us(),
+            3000);
+}
+
 TEST(ReportTest, MergeRefusesUnrelatedRuns) {
   Report report = make_report(1000, 1ms);
   EXPECT_TRUE(is_error(report.merge(make_report(1e9, 1ms)), ErrorCode::kInvalidArgument));
