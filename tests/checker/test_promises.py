@@ -5,7 +5,7 @@ import math
 import pytest
 
 from history_checker.cells import CORRUPT_TOKEN
-from history_checker.history import Fault, History, Operation, Result, Stall
+from history_checker.history import Fault, History, LoadInterval, Operation, Result, Stall
 from history_checker.promises import check_history
 
 
@@ -168,3 +168,50 @@ def test_failed_write_is_excused_by_a_long_host_stall(stall_seconds, expected_ru
 def test_acknowledgement_needs_12_running_nodes(stopped_count, expected_rules):
     outage = Fault("outage", 0, 9, nodes=list(range(stopped_count)))
     assert get_violated_rules([create_write(1, 2, [1])], [outage]) == expected_rules
+
+
+OVERLOAD = Fault("overload", 0, 9)
+
+
+@pytest.mark.parametrize("write, stalls, expected_rules", [
+    (create_write(1, 2, [1], "refused"), [], set()),
+    (create_write(9.1, 9.2, [1], "refused"), [], {"availability"}),
+    (create_write(1, 3.1, [1], "refused"), [], {"deadline"}),
+    (create_write(1, 2, [1], "outcome_unknown"), [], {"definite_result"}),
+    (create_write(1, 2, [1], "outcome_unknown"), [Stall(None, 1, 2, 1)], {"definite_result"}),
+    (create_write(1, 2, [1], "outcome_unknown"), [Stall(0, 1, 2, 1)], set()),
+])
+@pytest.mark.parametrize("failed_nodes", [[], [0, 1]])
+def test_overload_allows_only_prompt_refusals(write, stalls, expected_rules, failed_nodes):
+    faults = [OVERLOAD, Fault("kill", 0, 20, failed_nodes)]
+    assert get_violated_rules([write], faults, stalls) == expected_rules
+
+
+@pytest.mark.parametrize("success_time, failed_nodes, expected_rules", [
+    (8, [], set()), (4, [], {"starvation"}), (11, [0, 1], {"starvation"}), (11, [0, 1, 2], set()),
+])
+def test_overload_must_not_starve_a_client(success_time, failed_nodes, expected_rules):
+    writes = [create_write(1, 2, [1], "refused"), create_write(success_time - 1, success_time, [2])]
+    faults = [Fault("overload", 0, 15), Fault("kill", 0, 15, failed_nodes)]
+    assert get_violated_rules(writes, faults) == expected_rules
+
+
+@pytest.mark.parametrize("interval, expected_rules", [
+    (LoadInterval(1, 2, {"ok": 1, "file_gone": 1, "unavailable": 1}, 1.9, 0), set()),
+    (LoadInterval(1, 2, {"outcome_unknown": 1}, 1.9, 0.4), {"definite_result"}),
+    (LoadInterval(1, 2, {"outcome_unknown": 1}, 1.9, 0.6), set()),
+    (LoadInterval(1, 2, {"ok": 1}, 2.2, 0.1), {"deadline"}),
+    (LoadInterval(1, 2, {"ok": 1}, 2.2, 0.3), set()),
+    (LoadInterval(1, 2, {"no_response": 1}, 1, 0), {"unexpected"}),
+    (LoadInterval(10, 11, {"overloaded": 1}, 1, 0), {"availability"}),
+])
+def test_rules_apply_to_the_generator(interval, expected_rules):
+    intervals = [LoadInterval(0, 1, {"overloaded": 1}, 1, 0), interval]
+    report = check_history(History(faults=[OVERLOAD], load_intervals=intervals))
+    assert {violation.rule for violation in report.violations} == expected_rules
+
+
+def test_overload_without_a_refusal_does_not_pass():
+    intervals = [LoadInterval(0, 1, {"ok": 1}, 1, 0)]
+    report = check_history(History(faults=[OVERLOAD], load_intervals=intervals))
+    assert [violation.rule for violation in report.violations] == ["cluster"]

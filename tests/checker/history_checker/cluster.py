@@ -3,6 +3,7 @@
 Unlike `cluster up`, it gives each process its own group id and wall clock, for fault injection.
 """
 
+import contextlib
 import itertools
 import json
 import os
@@ -134,7 +135,7 @@ class Cluster:
 
     def check_processes(self) -> None:
         for name, process in self._processes.items():
-            if name != "load" and process.poll() is not None:
+            if name not in ("load", "benchmark") and process.poll() is not None:
                 raise ClusterError(f"{name} exited with status {process.returncode}")
 
     def check_logs(self) -> None:
@@ -211,6 +212,22 @@ class Cluster:
 
     def stop_load(self) -> None:
         self._kill_processes(["load"])
+
+    def start_benchmark(self, arguments: list[object], cores: set[int]) -> None:
+        # libfaketime would serialize the threads' calls of clock_gettime().
+        taskset = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+        self._start_process("benchmark", [*taskset, self._binary, "bench", *arguments], None)
+
+    def wait_for_benchmark(self) -> None:
+        self._wait_for_success("benchmark")
+
+    def set_affinity(self, roles: tuple[str, ...], cores: set[int]) -> None:
+        """Confines the running processes whose names start with one of `roles` to `cores`."""
+        for name, process in self._processes.items():
+            if name.startswith(roles):
+                for thread_id in os.listdir(f"/proc/{process.pid}/task"):
+                    with contextlib.suppress(ProcessLookupError):
+                        os.sched_setaffinity(int(thread_id), cores)
 
     def get_clock_path(self, process_name: str) -> Path:
         """The file holds the offset of the process's wall clock, in libfaketime's format."""

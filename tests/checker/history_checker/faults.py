@@ -12,12 +12,15 @@ from concurrent.futures import ThreadPoolExecutor
 from .cluster import Cluster, find_faketime_library
 from .history import HistoryWriter
 from .network import Network, get_client_group, get_node_group
-from .promises import MAX_DEFINITE_NODE_COUNT, WRITE_QUORUM
+from .overload import Overload, has_enough_cores
+from .promises import MAX_DEFINITE_NODE_COUNT, MAX_MASKED_NODE_COUNT, WRITE_QUORUM
 
 # Time for the clients' probes to notice a recovered cluster.
 RECOVERY_SECONDS = 1.5
 # After packets were dropped, TCP's retransmission timer adds up to the length of the fault.
 NETWORK_RECOVERY_SECONDS = 6
+# The nodes keep their few cores for this long after they must have recovered from an overload.
+OVERLOAD_OBSERVATION_SECONDS = 3
 AUDIT_AGE_SECONDS = 60
 DEPOSITION_COUNT = 5
 MAX_FLIPPED_BITS_PER_FILE = 30
@@ -60,6 +63,14 @@ class FaultInjector:
         }
         if find_faketime_library():
             scenarios["clock_jump"] = self._jump_clocks
+        if has_enough_cores():
+            scenarios |= {
+                "overload": lambda: self._overload_nodes(contextlib.nullcontext()),
+                "overload_kill_2": lambda: self._overload_failing_nodes("kill", self._stop_nodes),
+                "overload_pause_2": lambda: self._overload_failing_nodes(
+                    "pause", self._suspend_nodes
+                ),
+            }
         if self._network:
             scenarios |= {
                 "partition": lambda: self._partition_network(is_one_way=False),
@@ -73,11 +84,8 @@ class FaultInjector:
 
     def _kill_nodes(self, count: int) -> None:
         nodes = self._choose_nodes(count)
-        with self._record_fault("kill", nodes):
-            self._cluster.kill_nodes(nodes)
-            with self._record_outage(nodes):
-                self._hold_fault()
-            self._cluster.start_nodes(nodes)
+        with self._record_fault("kill", nodes), self._stop_nodes(nodes):
+            self._hold_fault()
 
     def _pause_nodes(self, count: int) -> None:
         nodes = self._choose_nodes(count)
@@ -217,6 +225,28 @@ class FaultInjector:
                     new_path.replace(self._cluster.get_clock_path(name))
                 self._hold_fault()
 
+    def _overload_nodes(self, fault: _FaultScope) -> None:
+        """`fault` starts during the overload, and lasts until writes must succeed again."""
+        overload = Overload(self._cluster, self._writer)
+        with contextlib.ExitStack() as stack, overload.confine_processes():
+            with overload.offer_load():
+                self._hold_fault()
+                stack.enter_context(fault)
+            time.sleep(OVERLOAD_OBSERVATION_SECONDS)
+        overload.verify_and_remove_files()
+
+    def _overload_failing_nodes(
+        self, kind: str, inject_fault: Callable[[list[int]], _FaultScope]
+    ) -> None:
+        nodes = self._choose_nodes(MAX_MASKED_NODE_COUNT)
+
+        @contextlib.contextmanager
+        def fail_nodes() -> Iterator[None]:
+            with self._record_fault(kind, nodes), inject_fault(nodes):
+                yield
+
+        self._overload_nodes(fail_nodes())
+
     def _partition_network(self, is_one_way: bool) -> None:
         nodes = self._choose_nodes(self._random.choice([1, 2, 4, len(self._nodes) // 2]))
         clients = self._random.sample(self._clients, self._random.randrange(3))
@@ -304,6 +334,13 @@ class FaultInjector:
             with self._delay_nodes(self._nodes, "--network-delay-ms", 60):
                 time.sleep(self._random.uniform(0.5, 1.5))
                 yield
+
+    @contextlib.contextmanager
+    def _stop_nodes(self, nodes: list[int]) -> Iterator[None]:
+        self._cluster.kill_nodes(nodes)
+        with self._record_outage(nodes):
+            yield
+        self._cluster.start_nodes(nodes)
 
     @contextlib.contextmanager
     def _suspend_nodes(self, nodes: list[int]) -> Iterator[None]:

@@ -9,6 +9,7 @@ Each record has a `type`:
   exit     The recorder ended normally, so a call without a return has hung
   cluster  `storage_node_count`
   fault    The fields of Fault
+  load     The fields of LoadInterval
 """
 
 import enum
@@ -88,6 +89,19 @@ class Stall:
     duration: float
 
 
+@dataclass(frozen=True)
+class LoadInterval:
+    """The write calls that a load generator started between `start` and `end`."""
+
+    start: float
+    end: float
+    # By "ok" or the name of the error.
+    result_counts: dict[str, int]
+    max_write_seconds: float
+    # The longest delay of the generator's own event loops.
+    stall_seconds: float
+
+
 @dataclass
 class History:
     operations: list[Operation] = field(default_factory=list)
@@ -95,6 +109,7 @@ class History:
     stalls: list[Stall] = field(default_factory=list)
     storage_node_count: int = 18
     writeback_clients: set[int] = field(default_factory=set)
+    load_intervals: list[LoadInterval] = field(default_factory=list)
 
 
 class HistoryWriter:
@@ -119,7 +134,7 @@ def load_history(paths: Iterable[Path]) -> History:
 def _merge_file(path: Path, history: History) -> None:
     records: dict[str, list[dict[str, Any]]] = {
         record_type: []
-        for record_type in "process call return stall clock exit cluster fault".split()
+        for record_type in "process call return stall clock exit cluster fault load".split()
     }
     # The last element is empty, or a line whose write was interrupted by SIGKILL.
     for line in path.read_text().split("\n")[:-1]:
@@ -132,6 +147,7 @@ def _merge_file(path: Path, history: History) -> None:
         record["client"] for record in records["process"] if record["interface"] == "writeback"
     }
     history.faults += [Fault(**record) for record in records["fault"]]
+    history.load_intervals += [LoadInterval(**record) for record in records["load"]]
     for record in records["cluster"]:
         history.storage_node_count = record["storage_node_count"]
     for record in records["stall"]:

@@ -1,11 +1,12 @@
 """Checks a history against each promise. docs/testing.md lists the rules."""
 
 import collections
+import itertools
 import math
 from dataclasses import dataclass, field
 
 from .cells import CORRUPT_TOKEN
-from .history import Fault, History, Operation, Result
+from .history import Fault, History, LoadInterval, Operation, Result
 from .models import CONTENT_ACTIONS, READ_ACTIONS, WRITE_ACTIONS, find_model_violation
 
 WRITE_DEADLINE_SECONDS = 2.0
@@ -21,6 +22,13 @@ NODE_FAULT_KINDS = ("kill", "pause", "slow", "wipe", "rollback", "corrupt", "pow
 HARMLESS_FAULT_KINDS = ("clock_jump", "gc", "backup", "drain")
 # Faults that affect the writes of their clients only.
 CLIENT_FAULT_KINDS = ("client_pause", "client_kill", "client_partition")
+# `put` and `-o writeback` repeat a refused write for this long.
+MAX_STARVATION_SECONDS = 10
+# Both refusals are definite and have the same errno, so the recorders cannot tell them apart.
+_GENERATOR_RESULTS = {
+    "ok": Result.OK, "file_gone": Result.GONE, "overloaded": Result.REFUSED,
+    "unavailable": Result.REFUSED, "outcome_unknown": Result.UNKNOWN,
+}
 
 
 @dataclass(frozen=True)
@@ -70,6 +78,12 @@ def check_history(history: History) -> Report:
         _check_fencing(operations, report)
         if description := find_model_violation(operations):
             report.add_violation("linearizability", description)
+    for interval in history.load_intervals:
+        _check_load_interval(interval, history, report)
+    for fault in history.faults:
+        if fault.kind == "overload":
+            _check_overload_occurred(fault, history, report)
+            _check_starvation(fault, history, report)
     return report
 
 
@@ -131,7 +145,7 @@ def _check_deadline(write: Operation, history: History, report: Report) -> None:
     if duration > min(WRITE_DEADLINE_SECONDS, report.max_write_seconds):
         pause_seconds = sum(
             min(fault.end, write.end) - max(fault.start, write.start)
-            for fault in _get_faults(write, history)
+            for fault in _get_faults(history, write.start, write.end)
             if fault.kind == "client_pause" and write.client in fault.clients
         )
         stall_seconds = _get_stall_seconds(history, write.client, write.start, write.end)
@@ -144,39 +158,110 @@ def _check_deadline(write: Operation, history: History, report: Report) -> None:
 
 
 def _check_availability(write: Operation, history: History, report: Report) -> None:
-    failed_nodes: set[int] = set()
-    faults = _get_faults(write, history)
-    for fault in faults:
-        if fault.kind in NODE_FAULT_KINDS:
-            failed_nodes.update(fault.nodes)
-        elif fault.kind in CLIENT_FAULT_KINDS and write.client not in fault.clients:
-            continue
-        elif fault.kind not in (*HARMLESS_FAULT_KINDS, "outage"):
-            return
-    if len(failed_nodes) > MAX_DEFINITE_NODE_COUNT:
-        return
-    report.counts[f"writes with {len(failed_nodes)} failed nodes"] += 1
-    if write.result == Result.UNKNOWN:
-        rule = "definite_result"
-    elif write.result == Result.REFUSED and len(failed_nodes) <= MAX_MASKED_NODE_COUNT:
-        rule = "availability"
-    else:
+    faults = _get_faults(history, write.start, write.end)
+    if (failed_node_count := _count_failed_nodes(faults, write.client)) is not None:
+        report.counts[f"writes with {failed_node_count} failed nodes"] += 1
+    if _has_overload(faults):
+        report.counts[f"writes during overload: {write.result}"] += 1
+    if not (rule := _find_violated_rule(write.result, write.client, faults)):
         return
     start = write.start - WRITE_DEADLINE_SECONDS
-    stall_seconds = max(
-        _get_stall_seconds(history, client, start, write.end) for client in (write.client, None)
-    )
+    stall_seconds = _get_stall_seconds(history, write.client, start, write.end)
+    # An overload causes the delays of the nodes' host, so they excuse nothing.
+    if not _has_overload(_get_faults(history, start, write.end)):
+        stall_seconds = max(stall_seconds, _get_stall_seconds(history, None, start, write.end))
     if stall_seconds >= MIN_EXCUSING_STALL_SECONDS:
         report.counts["excused: failed writes on a stalled machine"] += 1
     else:
         report.add_violation(rule, f"{write} with {stall_seconds:.3f} s of stalls during {faults}")
 
 
-def _get_faults(operation: Operation, history: History) -> list[Fault]:
-    return [
-        fault for fault in history.faults
-        if fault.start <= operation.end and operation.start <= fault.end
-    ]
+def _check_load_interval(interval: LoadInterval, history: History, report: Report) -> None:
+    for result, count in interval.result_counts.items():
+        report.counts[f"generated writes: {result}"] += count
+    if results := interval.result_counts.keys() - _GENERATOR_RESULTS.keys():
+        report.add_violation("unexpected", f"{results} in {interval}")
+    end = interval.end + WRITE_DEADLINE_SECONDS
+    stall_seconds = max(
+        other.stall_seconds for other in history.load_intervals
+        if interval.start <= other.start < end
+    )
+    duration = interval.max_write_seconds - stall_seconds
+    report.max_write_seconds = max(report.max_write_seconds, duration)
+    if duration > WRITE_DEADLINE_SECONDS:
+        report.add_violation("deadline", f"{interval} with {stall_seconds:.3f} s of stalls")
+    faults = _get_faults(history, interval.start, end)
+    for result, count in interval.result_counts.items():
+        if rule := _find_violated_rule(_GENERATOR_RESULTS.get(result), None, faults):
+            if stall_seconds >= MIN_EXCUSING_STALL_SECONDS:
+                report.counts["excused: failed writes of a stalled generator"] += count
+            else:
+                report.add_violation(rule, f"{count} {result} in {interval} during {faults}")
+
+
+def _check_overload_occurred(overload: Fault, history: History, report: Report) -> None:
+    """Without this, the scenario would pass on a machine that is too fast for it."""
+    results = {
+        _GENERATOR_RESULTS.get(result) for interval in history.load_intervals
+        if overload.start <= interval.start < overload.end for result in interval.result_counts
+    }
+    if results and Result.REFUSED not in results:
+        report.add_violation("cluster", f"the generator had no refused write during {overload}")
+
+
+def _check_starvation(overload: Fault, history: History, report: Report) -> None:
+    faults = _get_faults(history, overload.start, overload.end)
+    other_faults = [fault for fault in faults if fault.kind != "overload"]
+    times_by_client: dict[int, list[float]] = {}
+    for write in history.operations:
+        if write.action in WRITE_ACTIONS and overload.start <= write.end <= overload.end:
+            times = times_by_client.setdefault(write.client, [overload.start, overload.end])
+            if write.result == Result.OK:
+                times.append(write.end)
+    for client, times in times_by_client.items():
+        may_refuse = not _find_violated_rule(Result.REFUSED, client, other_faults)
+        if may_refuse or client in history.writeback_clients:
+            continue
+        gap_seconds = max(later - earlier for earlier, later in itertools.pairwise(sorted(times)))
+        if gap_seconds > MAX_STARVATION_SECONDS:
+            report.add_violation(
+                "starvation",
+                f"client {client} had no acknowledged write for {gap_seconds:.1f} s of {overload}",
+            )
+
+
+def _find_violated_rule(
+    result: Result | None, client: int | None, faults: list[Fault]
+) -> str | None:
+    """Returns the rule that forbids `result` for a write of `client` during `faults`."""
+    failed_node_count = _count_failed_nodes(faults, client)
+    if failed_node_count is None:
+        return None
+    if result == Result.UNKNOWN:
+        return "definite_result"
+    may_refuse = _has_overload(faults) or failed_node_count > MAX_MASKED_NODE_COUNT
+    return "availability" if result == Result.REFUSED and not may_refuse else None
+
+
+def _has_overload(faults: list[Fault]) -> bool:
+    return any(fault.kind == "overload" for fault in faults)
+
+
+def _count_failed_nodes(faults: list[Fault], client: int | None) -> int | None:
+    """Returns None if `faults` allow any result of a write by `client`."""
+    failed_nodes: set[int] = set()
+    for fault in faults:
+        if fault.kind in NODE_FAULT_KINDS:
+            failed_nodes.update(fault.nodes)
+        elif fault.kind in CLIENT_FAULT_KINDS and client not in fault.clients:
+            continue
+        elif fault.kind not in (*HARMLESS_FAULT_KINDS, "outage", "overload"):
+            return None
+    return len(failed_nodes) if len(failed_nodes) <= MAX_DEFINITE_NODE_COUNT else None
+
+
+def _get_faults(history: History, start: float, end: float) -> list[Fault]:
+    return [fault for fault in history.faults if fault.start <= end and start <= fault.end]
 
 
 def _get_stall_seconds(history: History, client: int | None, start: float, end: float) -> float:

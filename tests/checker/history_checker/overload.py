@@ -1,0 +1,96 @@
+"""A step of new clients far above the capacity of the nodes, on one machine.
+
+Nodes, load generator and recorders get separate cores, so that only the nodes are saturated.
+"""
+
+import contextlib
+import json
+import os
+import time
+from collections.abc import Iterator
+from typing import Any
+
+from .cluster import Cluster
+from .history import HistoryWriter
+
+NODE_CORE_COUNT = 6
+GENERATOR_CORE_COUNT = 6
+MIN_RECORDER_CORE_COUNT = 4
+CLIENT_COUNT = 512
+WRITES_PER_SECOND = 12_000
+OVERLOAD_SECONDS = 10
+# After its last arrival, the generator finishes its files. That counts as overload for at most the
+# timeout of one creation, so that a slow cluster cannot extend its own allowance.
+_MAX_DRAIN_SECONDS = 10
+# From the end of the overload until every write must succeed again.
+_RECOVERY_SECONDS = 3
+# For the generator's clients to connect. The recorders meanwhile show that the confined nodes can
+# serve them.
+_SETUP_SECONDS = 4
+_ROOT = "/overload"
+
+
+def has_enough_cores() -> bool:
+    required_count = NODE_CORE_COUNT + GENERATOR_CORE_COUNT + MIN_RECORDER_CORE_COUNT
+    return len(os.sched_getaffinity(0)) >= required_count
+
+
+class Overload:
+    def __init__(self, cluster: Cluster, writer: HistoryWriter) -> None:
+        self._cluster = cluster
+        self._writer = writer
+        self._manifest_path = cluster.directory / "overload.manifest"
+        self._report_path = cluster.directory / "overload.json"
+        self._all_cores = os.sched_getaffinity(0)
+        cores = sorted(self._all_cores)
+        self._node_cores = set(cores[:NODE_CORE_COUNT])
+        self._generator_cores = set(cores[-GENERATOR_CORE_COUNT:])
+
+    @contextlib.contextmanager
+    def confine_processes(self) -> Iterator[None]:
+        client_roles = ("recorder", "mount", "load")
+        client_cores = self._all_cores - self._node_cores - self._generator_cores
+        self._cluster.set_affinity(("node",), self._node_cores)
+        self._cluster.set_affinity(client_roles, client_cores)
+        yield
+        self._cluster.set_affinity(("node", *client_roles), self._all_cores)
+
+    @contextlib.contextmanager
+    def offer_load(self) -> Iterator[None]:
+        """Enters when the overload starts, and exits when the cluster must have recovered."""
+        start, start_wall_time = time.monotonic() + _SETUP_SECONDS, time.time() + _SETUP_SECONDS
+        self._cluster.start_benchmark([
+            "night", "--clients", CLIENT_COUNT, "--rate", WRITES_PER_SECOND,
+            "--duration", OVERLOAD_SECONDS, "--warmup", 0, "--start-at", start_wall_time,
+            "--threads", GENERATOR_CORE_COUNT, "--no-metrics", "--root", _ROOT,
+            "--report", self._report_path, "--manifest", self._manifest_path, "--verify-later",
+        ], self._generator_cores)
+        time.sleep(max(0, start - time.monotonic()))
+        end = start + OVERLOAD_SECONDS + _MAX_DRAIN_SECONDS + _RECOVERY_SECONDS
+        try:
+            yield
+            self._cluster.wait_for_benchmark()
+            end = min(end, time.monotonic() + _RECOVERY_SECONDS)
+            time.sleep(max(0, end - time.monotonic()))
+        finally:
+            self._writer.write_record("fault", kind="overload", start=start, end=end)
+        for second, interval in enumerate(json.loads(self._report_path.read_text())["intervals"]):
+            self._record_interval(start + second, interval["operations"])
+
+    def verify_and_remove_files(self) -> None:
+        self._cluster.run_command("bench", "verify", self._manifest_path, "--threads", 2)
+        self._cluster.run_command("rm", "-r", _ROOT)
+
+    def _record_interval(self, start: float, operations: dict[str, Any]) -> None:
+        if calls := operations.get("write_call"):
+            delays = operations.get("start_delay")
+            self._writer.write_record(
+                "load", start=start, end=start + 1,
+                result_counts={"ok": calls["latency"]["count"], **calls["errors"]},
+                max_write_seconds=_get_max_seconds(calls),
+                stall_seconds=_get_max_seconds(delays) if delays else 0,
+            )
+
+
+def _get_max_seconds(statistics: dict[str, Any]) -> float:
+    return float(max(statistics[key]["max_us"] for key in ("latency", "error_latency"))) / 1e6
