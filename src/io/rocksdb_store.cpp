@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <shared_mutex>
 
 namespace quorumfs {
 namespace {
@@ -186,6 +187,7 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     options.memtable_insert_hint_per_batch = true;
+    const std::shared_lock lock(write_mutex_);
     return convert_status(database_->Write(options, &batch), database_->GetName());
   }
 
@@ -201,6 +203,9 @@ class RocksDbStore final : public KeyValueStore {
   void record_skipped_keys(uint64_t count) const {
     skipped_key_count_ += count;
     if (skipped_key_count_ < kMinSkippedKeysPerFlush) return;
+    // Even without `wait`, Flush() queues behind a write, which RocksDB may delay for seconds.
+    const std::unique_lock lock(write_mutex_, std::try_to_lock);
+    if (!lock) return;
     uint64_t entry_count = 0;
     uint64_t deletion_count = 0;
     database_->GetIntProperty(rocksdb::DB::Properties::kNumEntriesActiveMemTable, &entry_count);
@@ -222,6 +227,8 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::unique_ptr<rocksdb::DB> database_;
+  // Shared by the writes in progress.
+  mutable std::shared_mutex write_mutex_;
   mutable std::atomic<uint64_t> skipped_key_count_ = 0;
 };
 

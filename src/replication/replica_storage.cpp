@@ -148,8 +148,8 @@ Result<void> ReplicaStorage::erase_unreferenced_data(const ReplicasByInstance& r
       data_id = decode_key_integer<uint64_t>(key, 1);
       return false;
     }));
-    if (!data_id) return check_result({});
-    if (!referenced_ids.contains(*data_id)) erase_data(*data_id);
+    if (!data_id) return {};
+    if (!referenced_ids.contains(*data_id)) QFS_RETURN_IF_ERROR(erase_records(*data_id));
     begin = get_prefix_end(get_data_prefix(*data_id));
   }
 }
@@ -195,12 +195,18 @@ Task<Result<void>> ReplicaStorage::flush_store() {
   co_return check_result(co_await disk_.run([this] { return store_->flush(); }));
 }
 
-void ReplicaStorage::erase_data(uint64_t data_id) {
-  if (failure_) return;
+void ReplicaStorage::erase_data(uint64_t data_id) { erasures_.spawn(run_erasure(data_id)); }
+
+Task<void> ReplicaStorage::run_erasure(uint64_t data_id) {
+  if (failure_) co_return;
+  std::ignore = check_result(co_await disk_.run([&] { return erase_records(data_id); }));
+}
+
+Result<void> ReplicaStorage::erase_records(uint64_t data_id) {
   const std::string begin = get_data_prefix(data_id);
   const std::string end = get_prefix_end(begin);
   const KeyValueUpdate update{KeyValueUpdate::Kind::kEraseRange, begin, end};
-  std::ignore = check_result(store_->write({&update, 1}));
+  return store_->write({&update, 1});
 }
 
 Result<void> ReplicaStorage::check_result(Result<void> result) {

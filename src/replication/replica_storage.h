@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "io/journal.h"
+#include "io/task_scope.h"
 #include "proto/raft.pb.h"
 #include "raft/durable_state.h"
 #include "replication/options.h"
@@ -50,7 +51,7 @@ class ReplicaStorage {
   Task<Result<void>> write_records(
       uint64_t data_id, const google::protobuf::RepeatedPtrField<proto::KeyValueRecord>& records);
   Task<Result<void>> flush_store();
-  // Erases records that no descriptor refers to. It is not durable; open() repeats it.
+  // Starts to erase records that no descriptor refers to. It is not durable; open() repeats it.
   void erase_data(uint64_t data_id);
 
   // Records the error of `result`, if it has one.
@@ -65,6 +66,8 @@ class ReplicaStorage {
   Result<ReplicasByInstance> read_descriptors();
   Result<void> open_journal(uint64_t journal_bytes, ReplicasByInstance& replicas);
   Result<void> erase_unreferenced_data(const ReplicasByInstance& replicas);
+  Result<void> erase_records(uint64_t data_id);
+  Task<void> run_erasure(uint64_t data_id);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -74,6 +77,7 @@ class ReplicaStorage {
   Semaphore descriptor_mutex_{1};
   std::string write_buffer_;
   std::optional<Error> failure_;
+  TaskScope erasures_{runtime_};
 };
 
 }  // namespace quorumfs

@@ -3,12 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
+#include <rocksdb/env.h>
 #include <rocksdb/perf_context.h>
 #include <rocksdb/perf_level.h>
 #include <rocksdb/sst_file_writer.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -53,30 +55,85 @@ TEST(RocksDbStoreTest, GetsDoNotRereadAFilterThatExceedsACacheShard) {
   EXPECT_LT(read_bytes, 20'000'000);
 }
 
+constexpr uint64_t kDeletedKeyCount = 50'000;
+
+void write_consecutive_keys(KeyValueStore& store, KeyValueUpdate::Kind kind) {
+  for (uint64_t i = 0; i < kDeletedKeyCount; ++i) {
+    const std::string key = encode_key(i);
+    get_value(store.write(std::array{KeyValueUpdate{kind, key, ""}}));
+  }
+}
+
+int count_gaps(const KeyValueStore& store) {
+  int gap_count = 0;
+  get_value(store.scan_interruptibly(
+      encode_key(uint64_t{0}), encode_key(kDeletedKeyCount), [](auto, auto) { return true; },
+      [&](std::string_view) { return ++gap_count > 0; }));
+  return gap_count;
+}
+
+void expect_scans_to_remove_gaps(const KeyValueStore& store) {
+  for (int i = 0; i < 600 && count_gaps(store) > 0; ++i) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  EXPECT_EQ(count_gaps(store), 0);
+}
+
 TEST(RocksDbStoreTest, RepeatedScansRemoveARunOfDeletedKeysFromTheMemtable) {
   const std::string directory = fmt::format("rocksdb-deletion-test-{}", getpid());
   const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
   const auto store = get_value(open_rocksdb_store(directory));
-  constexpr uint64_t kKeyCount = 50'000;
-  for (const auto kind : {KeyValueUpdate::Kind::kPut, KeyValueUpdate::Kind::kErase}) {
-    for (uint64_t i = 0; i < kKeyCount; ++i) {
-      const std::string key = encode_key(i);
-      get_value(store->write(std::array{KeyValueUpdate{kind, key, ""}}));
-    }
-    if (kind == KeyValueUpdate::Kind::kPut) get_value(store->flush());
+  write_consecutive_keys(*store, KeyValueUpdate::Kind::kPut);
+  get_value(store->flush());
+  write_consecutive_keys(*store, KeyValueUpdate::Kind::kErase);
+  EXPECT_GT(count_gaps(*store), 0);
+  expect_scans_to_remove_gaps(*store);
+}
+
+// Occupies RocksDB's only flush thread until destruction, as a slow disk would.
+class FlushBlocker {
+ public:
+  FlushBlocker() {
+    const auto hold_thread = [](void* argument) {
+      const std::unique_ptr<std::future<void>> released(static_cast<std::future<void>*>(argument));
+      released->wait();
+    };
+    rocksdb::Env::Default()->Schedule(hold_thread, new std::future<void>(release_.get_future()),
+                                      rocksdb::Env::HIGH);
   }
-  const auto count_gaps = [&] {
-    int gap_count = 0;
-    get_value(store->scan_interruptibly(
-        encode_key(uint64_t{0}), encode_key(kKeyCount), [](auto, auto) { return true; },
-        [&](std::string_view) { return ++gap_count > 0; }));
-    return gap_count;
+
+ private:
+  std::promise<void> release_;
+};
+
+TEST(RocksDbStoreTest, ScanOverDeletedKeysDoesNotWaitForAStalledWrite) {
+  const std::string directory = fmt::format("rocksdb-stall-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  const auto store = get_value(open_rocksdb_store(directory));
+  write_consecutive_keys(*store, KeyValueUpdate::Kind::kPut);
+  get_value(store->flush());
+  const std::string key = encode_key(kDeletedKeyCount);
+  const size_t memtable_bytes = create_rocksdb_options().write_buffer_size;
+  const auto write_value = [&](size_t length) {
+    const std::string value(length, 0);
+    get_value(store->write(std::array{KeyValueUpdate{.key = key, .value = value}}));
   };
-  EXPECT_GT(count_gaps(), 0);
-  for (int i = 0; i < 600 && count_gaps() > 0; ++i) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+
+  std::future<void> stalled_write;
+  {
+    const FlushBlocker blocker;
+    // With three full memtables, RocksDB delays a write by the size of the previous one, at 16
+    // MB/s.
+    for (int i = 0; i < 3; ++i) write_value(memtable_bytes);
+    write_consecutive_keys(*store, KeyValueUpdate::Kind::kErase);
+    write_value(memtable_bytes * 7 / 8 - (1 << 20));
+    stalled_write = std::async(std::launch::async, write_value, 1);
+    ASSERT_EQ(stalled_write.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
+    for (int i = 0; i < 2; ++i) EXPECT_GT(count_gaps(*store), 0);
+    EXPECT_EQ(stalled_write.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
   }
-  EXPECT_EQ(count_gaps(), 0);
+  stalled_write.get();
+  expect_scans_to_remove_gaps(*store);
 }
 
 // Writes `key_count` incompressible values of 4 KiB into a new table file, and reads them.
