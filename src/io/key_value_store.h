@@ -44,7 +44,8 @@ struct KeyValueUpdate {
 
 // An ordered store without a write-ahead log: callers keep their own journal. After a crash it
 // holds a prefix of the batches that were written, which includes all before the last flush().
-// Thread-safe. Calls other than flush() normally work in memory and may run on the event loop.
+// Thread-safe. Reads normally work in memory and may run on the event loop. write() blocks while
+// flushes or compactions lag; call it inside Disk::run().
 class KeyValueStore : public KeyValueReader {
  public:
   // Applies `updates` in order, atomically.
