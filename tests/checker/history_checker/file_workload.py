@@ -14,7 +14,7 @@ import os.path
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -220,17 +220,28 @@ def run_file_thread(
         file.close_file()
 
 
-def run_private_log_thread(
-    file_system: FileSystem, recorder: Recorder, root: str, client: int, interval: float,
+def _create_files_in_turn(
+    file_system: FileSystem, recorder: Recorder, root: str, client: int, suffix: str,
     stop_event: threading.Event,
-) -> None:
+) -> Iterator[tuple[RecordedFile, float]]:
+    """Yields a new file and the end of its round. Resume only after that, so that paths differ."""
     # The wait makes each path new, also after a restart of this client.
     stop_event.wait(ROUND_SECONDS)
     while not stop_event.is_set():
         round_index = int(recorder.get_reference_time() / ROUND_SECONDS)
-        path = get_file_path(root, client, round_index, _PRIVATE_SUFFIX)
+        path = get_file_path(root, client, round_index, suffix)
         file = RecordedFile(file_system, recorder, root, path)
         file.open_file("x+b")
+        yield file, (round_index + 1) * ROUND_SECONDS
+        file.close_file()
+
+
+def run_private_log_thread(
+    file_system: FileSystem, recorder: Recorder, root: str, client: int, interval: float,
+    stop_event: threading.Event,
+) -> None:
+    files = _create_files_in_turn(file_system, recorder, root, client, _PRIVATE_SUFFIX, stop_event)
+    for file, round_end in files:
         acknowledged_count = failure_count = 0
         while not stop_event.wait(random.uniform(0, 2 * interval)):
             is_usable = file.is_open() and failure_count < _PRIVATE_LOG_FAILURE_COUNT
@@ -238,9 +249,8 @@ def run_private_log_thread(
                 is_acknowledged = file.append_cells(create_tokens(1)) == Result.OK
                 acknowledged_count += is_acknowledged
                 failure_count += not is_acknowledged
-            elif recorder.get_reference_time() > (round_index + 1) * ROUND_SECONDS:
+            elif recorder.get_reference_time() > round_end:
                 break
-        file.close_file()
 
 
 def run_stream_thread(
@@ -249,21 +259,15 @@ def run_stream_thread(
 ) -> None:
     """Deletes a third of its files, so that compaction moves the others."""
     cell_counts = _LIBRARY_STREAM_CELL_COUNTS if isinstance(file_system, Library) else (1,)
-    # The wait makes each path new, also after a restart of this client.
-    stop_event.wait(ROUND_SECONDS)
-    while not stop_event.is_set():
-        round_index = int(recorder.get_reference_time() / ROUND_SECONDS)
-        path = get_file_path(root, client, round_index, _STREAM_SUFFIX)
-        file = RecordedFile(file_system, recorder, root, path)
-        file.open_file("x+b")
+    files = _create_files_in_turn(file_system, recorder, root, client, _STREAM_SUFFIX, stop_event)
+    for file, round_end in files:
         while not stop_event.wait(random.uniform(0, 2 * interval)):
             if file.is_open():
                 file.append_cells(create_tokens(random.choice(cell_counts)))
-            if recorder.get_reference_time() > (round_index + 1) * ROUND_SECONDS:
+            if recorder.get_reference_time() > round_end:
                 break
         if file.is_open() and random.random() < 1 / 3:
             file.end_generation()
-        file.close_file()
 
 
 def audit_files(
