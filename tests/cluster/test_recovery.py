@@ -232,7 +232,7 @@ def test_recovery_from_a_lagging_replica_keeps_the_files_of_other_partitions(sta
         cluster.run_command("fsck")
         for path in lost_paths:
             del files[path]
-            assert cluster.run_command("stat", path, check=False).returncode == 1
+            assert "not_found" in cluster.run_command("stat", path, check=False).stderr
         files |= write_tree(cluster, "/later")
         cluster.run_command("gc", "run")
         assert_files_equal(cluster, files)

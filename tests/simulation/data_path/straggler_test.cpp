@@ -86,8 +86,12 @@ TEST(StragglerTest, HedgesStopWhenEveryNodeIsSlowerThanTheHedgeDelay) {
   FakeCluster cluster(40, {.use_avoidance = false});
   cluster.warm_up();
   for (const auto& node : cluster.nodes) node->disk_delay = 400ms;
-  for (int i = 0; i < 100; ++i) measure_write(cluster);
-  EXPECT_LE(cluster.get_metric("client_hedged_writes_total"), 4);
+  for (int i = 0; i < 10; ++i) measure_write(cluster);
+  const double initial_hedge_count = cluster.get_metric("client_hedged_writes_total");
+  EXPECT_LE(initial_hedge_count, 4);
+  // These writes earn the credit for five more hedges, so only a longer delay can prevent them.
+  for (int i = 0; i < 300; ++i) measure_write(cluster);
+  EXPECT_EQ(cluster.get_metric("client_hedged_writes_total"), initial_hedge_count);
 }
 
 TEST(StragglerTest, HedgesThatDoNotWinAreLimited) {
