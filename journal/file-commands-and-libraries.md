@@ -23,3 +23,26 @@ Where atomicity is not promised, data now goes in 4 MiB writes. `put` keeps eigh
 a slow network would all miss the deadline together, so each failure narrows the window, down to one
 write. Its first retry policy, five attempts in 2 s, gave up on 29 of 26,690 entries during a
 metadata failover on the overloaded machine; it now retries for 10 s.
+
+## `put` and the congestion window
+
+Once the client had congestion windows, `put`'s own window looked redundant. The test was a `put` of 96 MiB, in a network
+namespace whose loopback device limited packets of 4 KiB or more with `tc htb`. The nodes' data was in memory. Cells are
+the range of three runs unless marked, in seconds; the link needs 16, 9.4 and 4.5 s for the shards.
+
+| Version | 70 Mbit/s | 120 Mbit/s | 250 Mbit/s |
+|---|---|---|---|
+| 0.1.0, without congestion windows | 29.1-30.6; one run fails | 14.8-14.9 | 6.3 |
+| 0.2.0, with both | **Fails** with `overloaded` | 17.9-18.2 | 6.4-6.5 |
+| Without `put`'s window | Fails (two runs) | Fails | 6.5-7.8 |
+| The same, retrying while any chunk succeeds | 123 (one run) | 23.6-24.1 (two runs) | 6.8-7.2 |
+| That, with short writes after a failure (chosen) | 25.9-26.1 | 14.4-14.8 | 6.4-6.5 |
+
+Wrong guess, then: without its own window, a chunk can lose the race for the congestion window for 10 s. And 0.2.0 had a
+regression. At 70 Mbit/s one chunk takes 0.67 s, above the highest latency target, so the congestion window falls to 1/8 and
+stays there. Only shorter writes help. After a failure, `put` now writes 256 KiB at a time, and doubles that after each
+write that takes under 150 ms. This also bounds the bytes in flight, so its window is gone. Without a failure, the writes
+are the same as before. The price is more extents: 355 instead of 24 at 70 Mbit/s.
+
+At 30 Mbit/s, 0.1.0, 0.2.0 and the chosen version all fail with `unavailable`. The likely cause is that the first eight
+chunks alone occupy the link for 12 s.

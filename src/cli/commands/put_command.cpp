@@ -18,7 +18,7 @@ struct Destination {
 
 struct Upload : Transfer {
   using Transfer::Transfer;
-  ChunkWriter writer{client};
+  ChunkWriter writer{client.get_runtime()};
 };
 
 Task<Result<void>> copy_contents(Upload& upload, LocalFile& source, FileHandle handle) {
@@ -32,6 +32,9 @@ Task<Result<void>> copy_contents(Upload& upload, LocalFile& source, FileHandle h
   bool is_at_end = false;
   Result<void> result;
 
+  const auto write = [&](uint64_t offset, Buffer bytes) {
+    return upload.client.write_file(handle, offset, std::move(bytes));
+  };
   const auto copy_chunk = [&]() -> Task<Result<void>> {
     std::optional<Semaphore::Permit> lock = co_await source_mutex.acquire();
     if (is_at_end) co_return Result<void>{};
@@ -43,7 +46,7 @@ Task<Result<void>> copy_contents(Upload& upload, LocalFile& source, FileHandle h
     is_at_end = chunk.size() < length;
     lock.reset();
     if (chunk.empty()) co_return Result<void>{};
-    QFS_CO_RETURN_IF_ERROR(co_await upload.writer.write_chunk(handle, offset, chunk));
+    QFS_CO_RETURN_IF_ERROR(co_await upload.writer.write_chunk(write, offset, chunk));
     upload.operation.add_bytes(chunk.size());
     co_return Result<void>{};
   };

@@ -1,63 +1,62 @@
 #pragma once
 
-#include <vector>
+#include <algorithm>
+#include <limits>
 
-#include "cli/files/transfer.h"
+#include "client/data/data_path_context.h"
 #include "client/transient_error.h"
+#include "common/buffer.h"
+#include "io/runtime.h"
 
 namespace quorumfs {
 
-// Writes chunks, and narrows the window of bytes in flight while writes fail. The deadline of a
-// write is fixed, so on a slow network a wide window would make all of them miss it.
+// Writes the chunks of one upload, and repeats their transient failures. The client's congestion
+// window limits the number of writes, but the deadline of each is fixed whatever its length. So
+// after a failure, chunks are split into short writes, which grow again while they are fast.
 class ChunkWriter {
  public:
-  explicit ChunkWriter(Client& client) : client_(client) {}
+  explicit ChunkWriter(Runtime& runtime) : runtime_(runtime) {}
 
-  // Writing the same bytes to the same offset again is safe, whatever the outcome of an attempt.
-  Task<Result<void>> write_chunk(FileHandle handle, uint64_t offset, Buffer data) {
-    Runtime& runtime = client_.get_runtime();
-    Deadline retry_deadline = kNoDeadline;
-    while (true) {
-      std::optional<Semaphore::Permit> permit = co_await window_.acquire(data.size());
-      const Result<WriteResult> result = co_await client_.write_file(handle, offset, data);
+  // `write(offset, bytes)` returns a task with a Result. Writing the same bytes to the same offset
+  // again must be safe, whatever the outcome of an attempt.
+  template <typename Write>
+  Task<Result<void>> write_chunk(Write write, uint64_t offset, Buffer data) {
+    std::optional<TimePoint> first_failure_time;
+    for (uint64_t written_bytes = 0; written_bytes < data.size();) {
+      const uint64_t length = std::min(max_write_bytes_, data.size() - written_bytes);
+      const TimePoint start_time = runtime_.get_time();
+      const auto result =
+          co_await write(offset + written_bytes, data.get_slice(written_bytes, length));
+      const TimePoint now = runtime_.get_time();
       if (result) {
-        if (++success_count_ % kSuccessesPerWidening == 0) widen_window();
-        co_return Result<void>{};
+        written_bytes += length;
+        last_success_time_ = now;
+        if (now - start_time < kMaxGrowthLatency) {
+          max_write_bytes_ = std::max(max_write_bytes_, 2 * length);
+        }
+        continue;
       }
-      retry_deadline = std::min(retry_deadline, runtime.get_time() + kRetryTimeout);
-      if (!is_transient_error(result.error()) || runtime.get_time() >= retry_deadline) {
+      if (!first_failure_time) first_failure_time = now;
+      if (!is_transient_error(result.error()) ||
+          now >= std::max(*first_failure_time, last_success_time_) + kRetryTimeout) {
         co_return Failure(result.error());
       }
-      narrow_window(*std::exchange(permit, std::nullopt), data.size());
-      co_await runtime.sleep_for(runtime.add_jitter(kRetryDelay));
+      max_write_bytes_ = kLargeTransferBytes;
+      co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
     }
+    co_return Result<void>{};
   }
 
  private:
-  // Counted from a chunk's first failure.
+  // Counted from a chunk's first failure or the last success of any chunk, whichever is later.
   static constexpr Duration kRetryTimeout = 10s;
   static constexpr Duration kRetryDelay = 300ms;
-  static constexpr uint64_t kSuccessesPerWidening = 8;
-  static constexpr uint64_t kWindowBytes = kChunkConcurrency * kTransferChunkBytes;
+  // Twice this is still below the latency target of the congestion window.
+  static constexpr Duration kMaxGrowthLatency = 150ms;
 
-  // Keeps `permit`, unless that would leave no room for one chunk.
-  void narrow_window(Semaphore::Permit permit, uint64_t byte_count) {
-    if (withheld_bytes_ + byte_count + kTransferChunkBytes > kWindowBytes) return;
-    withheld_bytes_ += byte_count;
-    withheld_permits_.emplace_back(std::move(permit), byte_count);
-  }
-
-  void widen_window() {
-    if (withheld_permits_.empty()) return;
-    withheld_bytes_ -= withheld_permits_.back().second;
-    withheld_permits_.pop_back();
-  }
-
-  Client& client_;
-  Semaphore window_{kWindowBytes};
-  std::vector<std::pair<Semaphore::Permit, uint64_t>> withheld_permits_;
-  uint64_t withheld_bytes_ = 0;
-  uint64_t success_count_ = 0;
+  Runtime& runtime_;
+  uint64_t max_write_bytes_ = std::numeric_limits<uint64_t>::max();
+  TimePoint last_success_time_;
 };
 
 }  // namespace quorumfs

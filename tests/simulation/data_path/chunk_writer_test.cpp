@@ -1,0 +1,81 @@
+// The writes of `put`, against storage nodes with a limited rate. Durations are in virtual time.
+#include "cli/files/chunk_writer.h"
+
+#include <gtest/gtest.h>
+
+#include "io/concurrent_loop.h"
+#include "simulation/data_path/fake_cluster.h"
+#include "support/result_assertions.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr uint64_t kChunkBytes = 4 << 20;
+constexpr size_t kChunkConcurrency = 8;
+
+class ChunkWriterTest : public testing::Test {
+ protected:
+  void set_chunk_duration(Duration duration) {
+    for (const auto& node : cluster.nodes) {
+      node->write_time_per_byte = duration / get_shard_length(kChunkBytes);
+    }
+  }
+
+  Task<Result<void>> write_bytes(uint64_t offset, Buffer bytes) {
+    if (error) co_return make_error(*error, "injected");
+    QFS_CO_RETURN_IF_ERROR(co_await cluster.data_path->write_data(
+        bytes.get_view(), cluster.simulator.get_time() + FakeCluster::kWriteTimeout));
+    EXPECT_TRUE(bytes.get_view() == chunk.get_view().substr(offset % kChunkBytes, bytes.size()));
+    written_ranges.add({offset, offset + bytes.size()});
+    last_write_length = bytes.size();
+    co_return Result<void>{};
+  }
+
+  Result<void> write_chunks(size_t chunk_count) {
+    const auto write = [this](uint64_t offset, Buffer bytes) {
+      return write_bytes(offset, std::move(bytes));
+    };
+    Result<void> result;
+    const auto write_chunk = [&](size_t index) -> Task<void> {
+      const Result<void> written = co_await writer.write_chunk(write, index * kChunkBytes, chunk);
+      if (!written) result = written;
+    };
+    const TimePoint start_time = cluster.simulator.get_time();
+    cluster.simulator.run_task(cluster.client_host,
+                               run_with_concurrency(chunk_count, kChunkConcurrency, write_chunk));
+    elapsed = cluster.simulator.get_time() - start_time;
+    return result;
+  }
+
+  FakeCluster cluster{kShardCount};
+  ChunkWriter writer{cluster.client_host};
+  const Buffer chunk = Buffer::copy_from(cluster.generate_data(kChunkBytes));
+  std::optional<ErrorCode> error;
+  RangeSet written_ranges;
+  uint64_t last_write_length = 0;
+  Duration elapsed{0};
+};
+
+TEST_F(ChunkWriterTest, ChunksAboveTheLatencyTargetAreSplitUntilTheNodesAreFastAgain) {
+  set_chunk_duration(700ms);
+  ASSERT_TRUE(is_ok(write_chunks(16)));
+  EXPECT_EQ(written_ranges, RangeSet({0, 16 * kChunkBytes}));
+  EXPECT_LT(last_write_length, kChunkBytes);
+
+  set_chunk_duration(5ms);
+  ASSERT_TRUE(is_ok(write_chunks(16)));
+  EXPECT_EQ(last_write_length, kChunkBytes);
+}
+
+TEST_F(ChunkWriterTest, OnlyTransientErrorsAreRepeatedAndForTenSeconds) {
+  error = ErrorCode::kFileGone;
+  EXPECT_TRUE(is_error(write_chunks(1), ErrorCode::kFileGone));
+  EXPECT_LT(elapsed, 1ms);
+  error = ErrorCode::kOutcomeUnknown;
+  EXPECT_TRUE(is_error(write_chunks(1), ErrorCode::kOutcomeUnknown));
+  EXPECT_GE(elapsed, 10s);
+  EXPECT_LT(elapsed, 11s);
+}
+
+}  // namespace
+}  // namespace quorumfs
