@@ -165,6 +165,34 @@ A node counts as failed until 3 s after its return, or 6 s after a power loss on
   a log's first appends wait for its creation, and `bench` counts that wait. Creations took up to 5 s. `bench` does not
   record the two parts separately, so the evidence for the deadline is the recorders': none of their writes was late.
 
+## The overload scenarios
+
+A model that wrote neither the client nor its fix added them, before the fix.
+
+**Which results are allowed.** P2 asks for success or a definite error within 2 s. Forbidding `unavailable` was considered,
+since no node has failed. But it is as definite as `overloaded`, and neither a mount's errno nor Python's exception
+class separates the two. It is counted instead, because `-o writeback` repeats only `overloaded`. A system that
+refused everything would then pass, so `starvation` requires an acknowledgement for each recorder every 10 s: the time for
+which `put` and `-o writeback` retry.
+
+**When the overload ends.** The first version waited for the generator's exit. With the nodes on 3 cores, it exited 25 s after
+its last arrival, because its creations and their writes kept the cluster saturated. So a collapse extended its own
+allowance. The allowance is now at most one creation timeout. The recorders alone nearly saturated 3 cores (a median write
+of 45 to 94 ms, against 12 to 20 ms on 6), so the nodes got 6.
+
+The product code of 0.2.0 fails both scenarios that were run, once each. No write was late, and nothing was excused.
+
+| Scenario | Recorders: `outcome_unknown` | Longest time without an acknowledgement | Generator: acknowledged | `outcome_unknown` | `unavailable` | `overloaded` |
+|---|---|---|---|---|---|---|
+| `overload` | 18 | 15.1 s | 17,452 | 6,656 | 31,844 | 21,013 |
+| `overload_kill_2` | 19 | 11.0 s | 15,103 | 4,473 | 37,032 | 17,010 |
+
+Most unknown outcomes fell in the first 3 s. Most of the recorders' refusals came from the circuit breaker of a partition,
+and they continued for about 10 s after the last arrival.
+
+`bench` now reports `write_call` beside `write`. The longest of the generator's calls took 1.92 s, so its earlier reports of 4.5 s
+are consistent with the wait for a log's creation. A new operation name needs no new format version, so old reports merge.
+
 ## Two wrong redundancy reports
 
 Each has a test in `backfill_test.cpp` that failed before `83b612b`.

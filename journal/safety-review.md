@@ -140,8 +140,8 @@ Two more were found by reading, and fixed with tests:
 a limit of 0.9. Over 20 seeds the share is 0.885 to 0.964, and 6 fail; without congestion windows it is 0.22.
 [Overload](overload.md#commits-that-overtake-refused-ones) has the cause and the fix.
 
-Not fixed, and not reproduced: a scan over many deleted keys now calls RocksDB's `Flush()` without waiting, on
-the event loop of a metadata node. That call may still queue behind a write that RocksDB has stalled.
+Suspected: a scan over many deleted keys now calls RocksDB's `Flush()` without waiting, on the event loop of a
+metadata node, and that call may queue behind a stalled write. The third review, below, reproduced and fixed it.
 
 ## What was checked without a finding
 
@@ -172,3 +172,43 @@ A storage node of the scale test holds 84 fragments of open segments. Each costs
 at most one from its owner's leader, and there are only 8 leaders per unit of scale. The test now allows that
 sum, with the idle connections and 10%: about 105, 122 and 188 at scales 1, 3 and 17, where 96, 112 and earlier
 151 were measured. Twice the small cluster's count allowed 192 at every scale, and left the small cluster unchecked.
+
+# Third review: what the second left open
+
+Also a model review, by a model that wrote none of the reviewed code. Its own fixes have had no further review.
+
+## The event loop waited for RocksDB
+
+In RocksDB 7.8.3, `DBImpl::FlushMemTable()` without `wait` returns at once if writes are *stopped*. Otherwise it joins
+the write queue, so it waits for a write that is only *delayed*: with three unflushed memtables, or 20 files in level 0.
+The delay is the previous batch's size at 16 MB/s or less. `ScanOverDeletedKeysDoesNotWaitForAStalledWrite` occupies the
+flush thread to get there, and the scan then returned only after the delayed write. A scan now skips the flush while any
+write is in progress, and a later scan makes it. A thread for the flush was not needed.
+
+The same search found a worse call. `ReplicaStorage::erase_data()` was an ordinary write on the event loop, which also
+waits while writes are stopped. It follows the installation of a snapshot, when a stall is most likely. It now runs on
+a worker thread. No stall of a real node was observed; the test shows only where the write runs.
+
+## Three fixes that had no review
+
+Each fix was undone in a copy, and its test failed.
+
+| Commit | Verdict |
+|---|---|
+| `c5236f4`, the cached range | Correct. All hits are then consecutive in one block, so any of them that sees it ready may return the whole range. If none does, all are fetched again |
+| `131b051`, the election timeout | Correct: heartbeats follow the capped timeout, and the lazy followers' 32 ms stay far below it. With a factor of 8 its test has 15 late failovers, against a limit of 4. It accepts up to 2% of failovers beyond the commit reserve at a round trip of 40 ms, which `guarantees.md` excludes from P2 |
+| `b283b8f`, one free descriptor | Correct. A failed early sync stays `io_error` and is never retried, and a repeated `create_directory()` syncs the parent again. From reading, not reproduced: if another thread takes the last descriptor just before the directory's sync, that counts as a failed sync, and the disk refuses writes until a restart. No data is lost |
+
+## Two tests that were loosened
+
+**`674fe3d` raised the dead timeout of the lagging replica's recovery test from 1 s to an hour.** With 1 s and a wait
+of 12 s after the kill, the spare node replaced the lagging one, and the file that the test expects to be lost survived. So the
+timeout is the test's premise and no limit on the system, and the change stands. The assertion of that loss accepted any
+error of `stat`; it now requires `not_found`.
+
+**`c6169eb` raised the bound of `HedgesStopWhenEveryNodeIsSlowerThanTheHedgeDelay` from 3 to 4.** The same commit made the
+mean latency rise more slowly and gave hedges an initial credit of 4. So the bound became the credit, and did not
+say when hedges stop. The test now allows those 4 in the first 10 writes, and none in the next 300, which earn new credit. The
+system passes. With a delay that ignores the mean latency, there are 11.
+
+`put`'s own window was not redundant, and hid [a regression](file-commands-and-libraries.md#put-and-the-congestion-window).
