@@ -35,7 +35,7 @@ the range of three runs unless marked, in seconds; the link needs 16, 9.4 and 4.
 | 0.1.0, without congestion windows | 29.1-30.6; one run fails | 14.8-14.9 | 6.3 |
 | 0.2.0, with both | **Fails** with `overloaded` | 17.9-18.2 | 6.4-6.5 |
 | Without `put`'s window | Fails (two runs) | Fails | 6.5-7.8 |
-| The same, retrying while any chunk succeeds | 123 (one run) | 23.6-24.1 (two runs) | 6.8-7.2 |
+| The same, retrying while any chunk succeeds | 123 (one run) | 23.6-24.1 | 6.8-7.2 |
 | That, with short writes after a failure (chosen) | 25.9-26.1 | 14.4-14.8 | 6.4-6.5 |
 
 Wrong guess, then: without its own window, a chunk can lose the race for the congestion window for 10 s. And 0.2.0 had a

@@ -180,14 +180,15 @@ its last arrival, because its creations and their writes kept the cluster satura
 allowance. The allowance is now at most one creation timeout. The recorders alone nearly saturated 3 cores (a median write
 of 45 to 94 ms, against 12 to 20 ms on 6), so the nodes got 6.
 
-The product code of 0.2.0 fails both scenarios that were run, once each. No write was late, and nothing was excused.
+The client and Raft of 0.2.0 fail all three scenarios, in one run each. No write was late, and nothing was excused.
 
 | Scenario | Recorders: `outcome_unknown` | Longest time without an acknowledgement | Generator: acknowledged | `outcome_unknown` | `unavailable` | `overloaded` |
 |---|---|---|---|---|---|---|
 | `overload` | 18 | 15.1 s | 17,452 | 6,656 | 31,844 | 21,013 |
 | `overload_kill_2` | 19 | 11.0 s | 15,103 | 4,473 | 37,032 | 17,010 |
+| `overload_pause_2` | 20 | Under 10 s | 22,865 | 5,078 | 25,328 | 24,118 |
 
-Most unknown outcomes fell in the first 3 s. Most of the recorders' refusals came from the circuit breaker of a partition,
+In `overload`, most unknown outcomes fell in the first 3 s. Most of the recorders' refusals came from the circuit breaker of a partition,
 and they continued for about 10 s after the last arrival.
 
 `bench` now reports `write_call` beside `write`. The longest of the generator's calls took 1.92 s, so its earlier reports of 4.5 s
