@@ -118,7 +118,7 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
 Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& write) {
   const TimePoint start_time = runtime_.get_time();
   Result<std::vector<proto::Extent>> extents =
-      co_await data_path_.write_data(write.data.get_view(), write.data_deadline);
+      co_await data_path_.write_data(write.data, write.data_deadline);
   record_outcome(storage_breaker_, extents, start_time, write.data_deadline);
   co_return extents;
 }
@@ -186,7 +186,8 @@ void FileWriter::record_outcome(CircuitBreaker& breaker, const Result<T>& result
 
 // Stores one byte that is never committed, and that reclamation removes.
 Task<Result<void>> FileWriter::probe_storage(Deadline deadline) {
-  QFS_CO_RETURN_IF_ERROR(co_await data_path_.write_data("p", deadline, WriteMode::kProbe));
+  QFS_CO_RETURN_IF_ERROR(
+      co_await data_path_.write_data(Buffer::copy_from("p"), deadline, WriteMode::kProbe));
   co_return Result<void>{};
 }
 

@@ -24,37 +24,44 @@ uint32_t compute_cell_checksum(SegmentId segment_id, int shard_index, uint64_t c
 
 }  // namespace
 
-DataShards encode_data_shards(std::string_view data, SegmentId segment_id, uint64_t fragment_offset,
-                              uint32_t padding_length) {
-  QFS_CHECK(!data.empty() && data.size() <= kMaxStripeLength);
-  const size_t shard_length = get_shard_length(data.size());
-  DataShards shards;
-  for (int i = 0; i < kDataShardCount; ++i) {
-    shards[i] = Buffer::allocate(shard_length + padding_length);
-    for (size_t offset = 0; offset < shard_length; offset += kCellLength) {
-      char* cell = shards[i].get_mutable_data() + offset;
-      const size_t data_length =
-          std::min<size_t>(kCellLength, shard_length - offset) - kCellChecksumLength;
+Buffer encode_data_shard(std::span<const PaddedStripe> stripes, SegmentId segment_id,
+                         uint64_t fragment_offset, int shard_index) {
+  size_t length = 0;
+  for (const PaddedStripe& stripe : stripes) {
+    QFS_CHECK(!stripe.data.empty() && stripe.data.size() <= kMaxStripeLength);
+    length += get_shard_length(stripe.data.size()) + stripe.padding_length;
+  }
+  Buffer shard = Buffer::allocate(length);
+  char* cell = shard.get_mutable_data();
+  for (const PaddedStripe& stripe : stripes) {
+    std::string_view data = stripe.data.get_view();
+    size_t remaining_length = get_shard_data_length(data.size());
+    data.remove_prefix(std::min(data.size(), shard_index * remaining_length));
+    while (remaining_length > 0) {
+      const size_t data_length = std::min<size_t>(kCellDataLength, remaining_length);
       const size_t copied_length = data.copy(cell, data_length);
       data.remove_prefix(copied_length);
       std::memset(cell + copied_length, 0, data_length - copied_length);
+      const uint64_t cell_offset = fragment_offset + (cell - shard.data());
       boost::endian::store_little_u32(
           reinterpret_cast<unsigned char*>(cell + data_length),
-          compute_cell_checksum(segment_id, i, fragment_offset + offset, {cell, data_length}));
+          compute_cell_checksum(segment_id, shard_index, cell_offset, {cell, data_length}));
+      cell += data_length + kCellChecksumLength;
+      remaining_length -= data_length;
     }
-    std::memset(shards[i].get_mutable_data() + shard_length, 0, padding_length);
+    cell = std::fill_n(cell, stripe.padding_length, '\0');
   }
-  return shards;
+  return shard;
 }
 
-std::array<Buffer, kParityShardCount> encode_parity_shards(const DataShards& data_shards) {
+ParityShards encode_parity_shards(const DataShards& data_shards) {
   const size_t length = data_shards[0].size();
   std::array<char*, kShardCount> areas;
   for (int i = 0; i < kDataShardCount; ++i) {
     QFS_CHECK(data_shards[i].size() == length);
     areas[i] = const_cast<char*>(data_shards[i].data());
   }
-  std::array<Buffer, kParityShardCount> parity_shards;
+  ParityShards parity_shards;
   for (int i = 0; i < kParityShardCount; ++i) {
     parity_shards[i] = Buffer::allocate(length);
     areas[kDataShardCount + i] = parity_shards[i].get_mutable_data();

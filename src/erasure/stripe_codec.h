@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <span>
 #include <string_view>
 
 #include "common/buffer.h"
@@ -13,15 +14,22 @@
 
 namespace quorumfs {
 
-using DataShards = std::array<Buffer, kDataShardCount>;
+struct PaddedStripe {
+  // 1 to kMaxStripeLength bytes.
+  Buffer data;
+  // The number of zeros that follow the stripe in each shard.
+  uint32_t padding_length = 0;
+};
 
-// Returns the data shards of the stripe at `fragment_offset`. `data` holds 1 to kMaxStripeLength
-// bytes. Each shard ends with `padding_length` zeros. It is its own allocation, so a late one
-// retains no other.
-DataShards encode_data_shards(std::string_view data, SegmentId segment_id, uint64_t fragment_offset,
-                              uint32_t padding_length = 0);
-// `data_shards` are the same range of their fragments, which may span several stripes.
-std::array<Buffer, kParityShardCount> encode_parity_shards(const DataShards& data_shards);
+using DataShards = std::array<Buffer, kDataShardCount>;
+using ParityShards = std::array<Buffer, kParityShardCount>;
+
+// Returns data shard `shard_index` of the consecutive `stripes`, which begin at `fragment_offset`.
+// It is its own allocation, so a late shard retains no other.
+Buffer encode_data_shard(std::span<const PaddedStripe> stripes, SegmentId segment_id,
+                         uint64_t fragment_offset, int shard_index);
+// `data_shards` are the same range of their fragments.
+ParityShards encode_parity_shards(const DataShards& data_shards);
 
 // The consecutive whole cells of one data shard that hold a part of a stripe's data.
 struct CellRun {

@@ -21,6 +21,9 @@ class Stream {
   // to the receiver, and that the stream calls in place of Receiver::handle_bytes().
   using InputDecoder = std::function<std::function<void()>(std::string_view)>;
 
+  // Completes the bytes of `buffers` in place, on any one thread.
+  using OutputEncoder = void (*)(std::span<Buffer> buffers);
+
   // Called from the event loop, never from inside a method of the stream. A receiver must not
   // destroy the stream during these calls.
   class Receiver {
@@ -43,6 +46,11 @@ class Stream {
   virtual void start_receiving(Receiver& receiver) = 0;
   // Sends `buffers` in order, and queues what the peer does not accept yet.
   virtual void send(std::span<const Buffer> buffers) = 0;
+  // Like send(), after a call of `encoder`. A stream that sends on another thread calls it there.
+  virtual void encode_and_send(std::span<Buffer> buffers, OutputEncoder encoder) {
+    encoder(buffers);
+    send(buffers);
+  }
   virtual size_t get_queued_bytes() const = 0;
   virtual std::string get_remote_address() const = 0;
   // A network without authentication trusts every peer.

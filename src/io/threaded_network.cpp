@@ -163,13 +163,10 @@ class ThreadedStream final : public Stream {
   }
 
   void send(std::span<const Buffer> buffers) override {
-    size_t byte_count = 0;
-    for (const Buffer& buffer : buffers) byte_count += buffer.size();
-    state_->posted_output_bytes += byte_count;
-    post_to_connection([output = std::vector(buffers.begin(), buffers.end()),
-                        byte_count](WorkerConnection& connection) {
-      connection.send_buffers(output, byte_count);
-    });
+    post_output(buffers, [](std::span<Buffer>) {});
+  }
+  void encode_and_send(std::span<Buffer> buffers, OutputEncoder encoder) override {
+    post_output(buffers, encoder);
   }
 
   size_t get_queued_bytes() const override {
@@ -179,11 +176,23 @@ class ThreadedStream final : public Stream {
   Access get_peer_access() const override { return state_->peer_access; }
 
  private:
+  void post_output(std::span<const Buffer> buffers, OutputEncoder encoder) {
+    size_t byte_count = 0;
+    for (const Buffer& buffer : buffers) byte_count += buffer.size();
+    state_->posted_output_bytes += byte_count;
+    post_to_connection([output = std::vector(buffers.begin(), buffers.end()), encoder,
+                        byte_count](WorkerConnection& connection) mutable {
+      encoder(output);
+      connection.send_buffers(output, byte_count);
+    });
+  }
+
   template <typename Function>
   void post_to_connection(Function function) {
-    worker_.loop.post([&worker = worker_, key = state_.get(), function = std::move(function)] {
-      function(*worker.connections.at(key));
-    });
+    worker_.loop.post(
+        [&worker = worker_, key = state_.get(), function = std::move(function)]() mutable {
+          function(*worker.connections.at(key));
+        });
   }
 
   NetworkWorker& worker_;

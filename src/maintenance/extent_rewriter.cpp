@@ -82,16 +82,19 @@ Task<Result<void>> ExtentRewriter::flush_batch() {
   // The reverse index also lists dead extents that await removal, which can overlap live ones. The
   // segment of whichever is dropped here stays a candidate.
   std::vector<Item> kept_items;
-  std::string data;
-  data.reserve(cost_bytes);
+  size_t max_length = 0;
+  for (const Item& item : items) max_length += item.data.size();
+  Buffer data = Buffer::allocate(max_length);
+  size_t length = 0;
   for (Item& item : items) {
     const bool has_overlap = !kept_items.empty() && kept_items.back().inode_id == item.inode_id &&
                              kept_items.back().extent.get_end() > item.extent.file_offset;
     if (item.data.empty() || has_overlap) continue;
-    data += item.data.get_view();
+    length += item.data.get_view().copy(data.get_mutable_data() + length, item.data.size());
     kept_items.push_back({item.inode_id, item.extent});
   }
   items.clear();
+  data = data.get_slice(0, length);
   if (data.empty()) co_return Result<void>();
 
   // Commits that arrived during the decoding run before the encoding.
@@ -105,7 +108,7 @@ Task<Result<void>> ExtentRewriter::flush_batch() {
   co_return result;
 }
 
-Task<Result<void>> ExtentRewriter::write_and_swap(std::vector<Item>& items, std::string_view data) {
+Task<Result<void>> ExtentRewriter::write_and_swap(std::vector<Item>& items, Buffer data) {
   QFS_CO_ASSIGN_OR_RETURN(
       const std::vector<proto::Extent> stripes,
       co_await data_path_.write_data(data, context_.runtime.get_time() + kTransferTimeout,

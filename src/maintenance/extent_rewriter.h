@@ -44,7 +44,7 @@ class ExtentRewriter {
   Task<Result<void>> read_items(std::span<Item> items);
   Task<void> read_batch(std::vector<Item>& items);
   // `items` are sorted by file and offset, and `data` is their bytes.
-  Task<Result<void>> write_and_swap(std::vector<Item>& items, std::string_view data);
+  Task<Result<void>> write_and_swap(std::vector<Item>& items, Buffer data);
   // `items` belong to one file, and `replacement` maps the first of them.
   Task<Result<void>> swap_file(std::span<const Item> items, FileExtent replacement);
 

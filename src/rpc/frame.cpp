@@ -52,16 +52,27 @@ bool fill_from(std::string_view& input, char* destination, size_t size, size_t& 
 
 }  // namespace
 
-void encode_frame(FrameHeader header, std::string_view message, Buffer payload,
+void append_frame(FrameHeader header, std::string_view message, Buffer payload,
                   std::vector<Buffer>& output) {
   header.message_length = message.size();
   header.payload_length = payload.size();
-  header.checksum = compute_frame_checksum(header, message, payload.get_view());
   Buffer head = Buffer::allocate(sizeof header + message.size());
   std::memcpy(head.get_mutable_data(), &header, sizeof header);
   std::ranges::copy(message, head.get_mutable_data() + sizeof header);
   output.push_back(std::move(head));
   if (!payload.empty()) output.push_back(std::move(payload));
+}
+
+void set_frame_checksums(std::span<Buffer> frames) {
+  for (auto buffer = frames.begin(); buffer != frames.end();) {
+    Buffer& head = *buffer++;
+    FrameHeader header;
+    std::memcpy(&header, head.data(), sizeof header);
+    const std::string_view payload = header.payload_length > 0 ? (buffer++)->get_view() : "";
+    header.checksum =
+        compute_frame_checksum(header, head.get_view().substr(sizeof header), payload);
+    std::memcpy(head.get_mutable_data(), &header, sizeof header);
+  }
 }
 
 Result<void> FrameParser::parse_bytes(std::string_view bytes,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -40,9 +41,11 @@ struct Frame {
   Buffer payload;
 };
 
-// Appends the frame's bytes to `output`, setting the lengths and the checksum of `header`.
-void encode_frame(FrameHeader header, std::string_view message, Buffer payload,
+// Appends the frame's bytes to `output`, setting the lengths of `header` but not its checksum.
+void append_frame(FrameHeader header, std::string_view message, Buffer payload,
                   std::vector<Buffer>& output);
+// Sets the checksums in `frames`, which is the output of append_frame(). Changes no payload.
+void set_frame_checksums(std::span<Buffer> frames);
 
 // Splits a byte stream into verified frames.
 class FrameParser {

@@ -14,7 +14,7 @@ void FrameConnection::send_frame(const FrameHeader& header, std::string_view mes
                                  Buffer payload) {
   if (is_closed_) return;
   output_bytes_ += sizeof header + message.size() + payload.size();
-  encode_frame(header, message, std::move(payload), output_);
+  append_frame(header, message, std::move(payload), output_);
   runtime_.schedule_when_idle(flush_);
 }
 
@@ -71,7 +71,7 @@ void FrameConnection::handle_parse_error(const Error& error) {
 
 void FrameConnection::flush_output() {
   if (!stream_ || output_.empty()) return;
-  stream_->send(output_);
+  stream_->encode_and_send(output_, set_frame_checksums);
   output_.clear();
   output_bytes_ = 0;
 }

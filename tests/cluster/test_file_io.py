@@ -61,6 +61,18 @@ def test_large_file_is_read_sequentially_and_copied(paths):
     assert paths[0].with_name("copy").read_bytes() == data
 
 
+def test_concurrent_large_writes_on_one_mount_read_back(shared_directories):
+    def generate_contents(index):
+        return random.Random(index).randbytes((8 << 20) + 100_000 * index)
+
+    def write_file(index):
+        (shared_directories[0] / str(index)).write_bytes(generate_contents(index))
+
+    join_processes(*(start_process(write_file, index) for index in range(6)))
+    for index in range(6):
+        assert (shared_directories[1] / str(index)).read_bytes() == generate_contents(index)
+
+
 def test_read_ahead_does_not_hide_a_later_write(paths):
     paths[0].write_bytes(b"a" * 4_000_000)
     with open(paths[1], "rb", buffering=0) as file, \

@@ -7,10 +7,11 @@
 namespace quorumfs {
 namespace {
 
-void append_frame(const FrameHeader& header, std::string_view message, Buffer payload,
-                  std::string& stream) {
+void append_to_stream(const FrameHeader& header, std::string_view message, Buffer payload,
+                      std::string& stream) {
   std::vector<Buffer> buffers;
-  encode_frame(header, message, std::move(payload), buffers);
+  append_frame(header, message, std::move(payload), buffers);
+  set_frame_checksums(buffers);
   for (const Buffer& buffer : buffers) stream += buffer.get_view();
 }
 
@@ -19,7 +20,7 @@ void append_valid_frame(FuzzedDataProvider& input, std::string& stream) {
                            .method_id = input.ConsumeIntegral<uint16_t>(),
                            .request_id = input.ConsumeIntegral<uint8_t>()};
   const std::string message = input.ConsumeRandomLengthString();
-  append_frame(header, message, Buffer::copy_from(input.ConsumeRandomLengthString()), stream);
+  append_to_stream(header, message, Buffer::copy_from(input.ConsumeRandomLengthString()), stream);
 }
 
 struct ParseOutcome {
@@ -36,8 +37,8 @@ ParseOutcome parse_stream(std::string_view stream, size_t fragment_length) {
        offset += fragment_length) {
     outcome.has_failed =
         !parser.parse_bytes(stream.substr(offset, fragment_length), [&](Frame frame) {
-          append_frame(frame.header, frame.message.get_view(), frame.payload,
-                       outcome.encoded_frames);
+          append_to_stream(frame.header, frame.message.get_view(), frame.payload,
+                           outcome.encoded_frames);
         });
   }
   return outcome;

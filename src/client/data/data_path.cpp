@@ -29,8 +29,7 @@ struct DataPath::Components {
     return {lane, context.options.use_write_quorum ? kWriteQuorum : kShardCount};
   }
 
-  Task<Result<proto::Extent>> write_stripe(std::string_view data, Deadline deadline,
-                                           WriteMode mode);
+  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode);
   Task<Result<CongestionWindow::Permit>> admit_write(uint64_t length, Deadline deadline);
 
   DataPathContext context;
@@ -64,8 +63,8 @@ struct DataPath::Components {
   ReadCache cache{context, coalescer};
 };
 
-Task<Result<proto::Extent>> DataPath::Components::write_stripe(std::string_view data,
-                                                               Deadline deadline, WriteMode mode) {
+Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Deadline deadline,
+                                                               WriteMode mode) {
   const bool is_small = mode != WriteMode::kCompaction && data.size() < kLargeTransferBytes;
   BatchScheduler::Request request(small_stripe_scheduler);
   if (is_small) co_await request.wait_until_sendable();
@@ -101,8 +100,8 @@ DataPath::~DataPath() = default;
 
 void DataPath::prepare_for_writes() { components_->small_writer.get_pool().prepare_for_writes(); }
 
-Task<Result<std::vector<proto::Extent>>> DataPath::write_data(std::string_view data,
-                                                              Deadline deadline, WriteMode mode) {
+Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadline deadline,
+                                                              WriteMode mode) {
   Runtime& runtime = components_->context.runtime;
   if (data.size() > kMaxWriteLength) {
     co_return make_error(ErrorCode::kTooLarge, "a write of {} bytes exceeds the limit of {}",
@@ -130,8 +129,9 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(std::string_view d
   Result<void> outcome;
   const auto write_nth_stripe = [&](size_t index) -> Task<void> {
     const size_t offset = index * kMaxStripeLength;
+    const size_t length = std::min<size_t>(kMaxStripeLength, data.size() - offset);
     Result<proto::Extent> extent =
-        co_await components_->write_stripe(data.substr(offset, kMaxStripeLength), deadline, mode);
+        co_await components_->write_stripe(data.get_slice(offset, length), deadline, mode);
     if (index == 0) record_first_result(extent);
     if (extent) {
       extents[index] = std::move(*extent);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <string_view>
 #include <vector>
 
 #include "client/data/data_path_options.h"
@@ -36,11 +35,11 @@ class DataPath {
   // a file is opened for writing.
   void prepare_for_writes();
 
-  // Makes `data` (at most kMaxWriteLength bytes, valid until the task ends) durable. Returns one
+  // Makes `data` (at most kMaxWriteLength bytes) durable. Returns one
   // extent per stripe, in order, whose file_offset is its offset in `data`. Nothing refers to the
   // bytes until the caller commits the extents, so every error is definite.
   // Errors: kUnavailable, kOverloaded, kNoSpace, kTooLarge.
-  Task<Result<std::vector<proto::Extent>>> write_data(std::string_view data, Deadline deadline,
+  Task<Result<std::vector<proto::Extent>>> write_data(Buffer data, Deadline deadline,
                                                       WriteMode mode = WriteMode::kQuorum);
 
   // Call after kSegmentClosed for a commit into `segment_id`. Later writes use only segments of

@@ -41,6 +41,8 @@ struct DataPathOptions {
   uint64_t read_cache_bytes = 256 << 20;
   // Threads that verify and decode the shards of large reads. 0 leaves that to the event loop.
   uint32_t decoding_thread_count = 4;
+  // Threads that encode large stripes while several are in flight. 0 leaves that to the event loop.
+  uint32_t encoding_thread_count = 2;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
@@ -60,6 +62,7 @@ struct DataPathOptions {
     visit("chase_buffer_bytes", chase_buffer_bytes);
     visit("read_cache_bytes", read_cache_bytes);
     visit("decoding_thread_count", decoding_thread_count);
+    visit("encoding_thread_count", encoding_thread_count);
   }
 };
 

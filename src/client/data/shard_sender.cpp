@@ -31,16 +31,6 @@ uint32_t get_padding_length(uint64_t fragment_offset, uint32_t shard_length) {
   return is_padded ? length : 0;
 }
 
-Buffer concatenate_shards(const StripeTransfer& transfer, int shard_index) {
-  if (transfer.unsent_stripes.size() == 1) return transfer.unsent_stripes.front()[shard_index];
-  Buffer bytes = Buffer::allocate(transfer.shard_length);
-  char* output = bytes.get_mutable_data();
-  for (const auto& shards : transfer.unsent_stripes) {
-    output = std::ranges::copy(shards[shard_index].get_view(), output).out;
-  }
-  return bytes;
-}
-
 }  // namespace
 
 ShardSender::ShardSender(DataPathContext& context, NodeHealthTable& health,
@@ -50,10 +40,11 @@ ShardSender::ShardSender(DataPathContext& context, NodeHealthTable& health,
       admission_(admission),
       missed_shard_counter_(context.runtime.get_metrics().get_counter(
           "client_missed_shards_total", "Shards that a client did not deliver")),
+      compute_pool_(context.runtime, context.options.encoding_thread_count),
       tasks_(context.runtime) {}
 
 StripeCopy ShardSender::send_stripe(std::shared_ptr<OpenSegment> segment,
-                                    const WriteClass& write_class, std::string_view data,
+                                    const WriteClass& write_class, const Buffer& data,
                                     WaitQueue& writer_queue) {
   const uint64_t fragment_offset = segment->next_fragment_offset;
   // Compaction is not latency-sensitive and its stripes are long-lived, so they get no padding.
@@ -70,9 +61,9 @@ StripeCopy ShardSender::send_stripe(std::shared_ptr<OpenSegment> segment,
   }
   segment->next_fragment_offset += shard_length;
   transfer->shard_length += shard_length;
-  transfer->unsent_stripes.push_back(
-      encode_data_shards(data, segment->segment_id, fragment_offset, padding_length));
+  transfer->unsent_stripes.push_back({data, padding_length});
   transfer->writer_queues.push_back(&writer_queue);
+  if (write_class.lane == Lane::kBulk) ++bulk_stripe_count_;
   transfer->start_time = context_.runtime.get_time();
   return {std::move(transfer), fragment_offset};
 }
@@ -90,6 +81,7 @@ std::shared_ptr<StripeTransfer> ShardSender::start_transfer(std::shared_ptr<Open
 
 void ShardSender::release_transfer(StripeTransfer& transfer, WaitQueue& writer_queue) {
   transfer.writer_queues.erase(std::ranges::find(transfer.writer_queues, &writer_queue));
+  if (transfer.write_class.lane == Lane::kBulk) --bulk_stripe_count_;
   if (!transfer.writer_queues.empty()) return;
   const ShardSet pending_shards = transfer.get_pending_shards();
   for (int i = 0; i < kShardCount; ++i) {
@@ -100,23 +92,61 @@ void ShardSender::release_transfer(StripeTransfer& transfer, WaitQueue& writer_q
 }
 
 Task<void> ShardSender::run_transfer(std::shared_ptr<StripeTransfer> transfer) {
-  context_.runtime.schedule_when_idle(notify_loop_idle_);
-  co_await loop_idle_.wait();
+  co_await wait_until_loop_idle();
   TaskScope sends(context_.runtime);
-  DataShards data_shards;
-  for (int i = 0; i < kDataShardCount; ++i) {
-    data_shards[i] = concatenate_shards(*transfer, i);
-    sends.spawn(send_shard(*transfer, i, data_shards[i]));
-  }
-  transfer->unsent_stripes.clear();
-  // The network threads encrypt and send the data shards while the loop computes the parity.
-  if (transfer->write_class.lane == Lane::kBulk) co_await context_.runtime.yield();
-  int shard_index = kDataShardCount;
-  for (Buffer& shard : encode_parity_shards(std::exchange(data_shards, {}))) {
-    sends.spawn(send_shard(*transfer, shard_index++, std::move(shard)));
+  // A hand-off would only delay a large stripe that has the loop to itself.
+  if (transfer->write_class.lane == Lane::kBulk && bulk_stripe_count_ > 1) {
+    co_await encode_on_worker(*transfer, sends);
+  } else {
+    co_await encode_on_loop(*transfer, sends);
   }
   if (context_.options.use_avoidance) co_await detect_slow_nodes(*transfer);
   if (sends.get_task_count() > 0) co_await sends.join();
+}
+
+Task<void> ShardSender::wait_until_loop_idle() {
+  context_.runtime.schedule_when_idle(notify_loop_idle_);
+  co_await loop_idle_.wait();
+}
+
+Task<void> ShardSender::encode_on_loop(StripeTransfer& transfer, TaskScope& sends) {
+  const std::vector<PaddedStripe> stripes = std::exchange(transfer.unsent_stripes, {});
+  DataShards data_shards;
+  for (int i = 0; i < kDataShardCount; ++i) {
+    data_shards[i] =
+        encode_data_shard(stripes, transfer.segment->segment_id, transfer.fragment_offset, i);
+    sends.spawn(send_shard(transfer, i, data_shards[i]));
+    // The network threads encrypt and send the earlier shards while the loop encodes the next.
+    if (transfer.write_class.lane == Lane::kBulk) co_await wait_until_loop_idle();
+  }
+  start_sending(transfer, kDataShardCount, encode_parity_shards(data_shards), sends);
+}
+
+Task<void> ShardSender::encode_on_worker(StripeTransfer& transfer, TaskScope& sends) {
+  DataShards data_shards;
+  ParityShards parity_shards;
+  TaskScope encoding(context_.runtime);
+  encoding.spawn(compute_pool_.run_computation(
+      size_t{transfer.shard_length} * kDataShardCount,
+      [&data_shards, &parity_shards, stripes = std::exchange(transfer.unsent_stripes, {}),
+       segment_id = transfer.segment->segment_id, fragment_offset = transfer.fragment_offset] {
+        for (int i = 0; i < kDataShardCount; ++i) {
+          data_shards[i] = encode_data_shard(stripes, segment_id, fragment_offset, i);
+        }
+        parity_shards = encode_parity_shards(data_shards);
+      }));
+  const auto permit = co_await bulk_order_mutex_.acquire();
+  co_await encoding.join();
+  // The wait for a worker is not the nodes' latency.
+  transfer.start_time = context_.runtime.get_time();
+  start_sending(transfer, 0, data_shards, sends);
+  start_sending(transfer, kDataShardCount, parity_shards, sends);
+}
+
+void ShardSender::start_sending(StripeTransfer& transfer, int first_shard_index,
+                                std::span<const Buffer> shards, TaskScope& sends) {
+  int shard_index = first_shard_index;
+  for (const Buffer& shard : shards) sends.spawn(send_shard(transfer, shard_index++, shard));
 }
 
 Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {

@@ -4,12 +4,13 @@
 
 #include <memory>
 #include <optional>
-#include <string_view>
+#include <span>
 #include <vector>
 
 #include "client/data/open_segment.h"
 #include "client/data/write_admission.h"
 #include "erasure/stripe_codec.h"
+#include "io/compute_pool.h"
 
 namespace quorumfs {
 
@@ -20,8 +21,8 @@ struct StripeTransfer {
   uint64_t fragment_offset = 0;
   // The sum over the stripes.
   uint32_t shard_length = 0;
-  // The data shards of each stripe, until they are sent.
-  std::vector<DataShards> unsent_stripes;
+  // Empty once the encoding has started.
+  std::vector<PaddedStripe> unsent_stripes;
   TimePoint start_time;
   // The members are distinct nodes, and each answers for its own shard index only.
   ShardSet durable_shards;
@@ -60,11 +61,11 @@ class ShardSender {
  public:
   ShardSender(DataPathContext& context, NodeHealthTable& health, WriteAdmission& admission);
 
-  // Appends `data` to `segment` as one stripe, and sends all 14 shards at once. Small stripes of
+  // Appends `data` to `segment` as one stripe, and sends all 14 shards. Small stripes of
   // one iteration of the event loop share a transfer. The caller must call release_transfer()
   // before it destroys `writer_queue`.
   StripeCopy send_stripe(std::shared_ptr<OpenSegment> segment, const WriteClass& write_class,
-                         std::string_view data, WaitQueue& writer_queue);
+                         const Buffer& data, WaitQueue& writer_queue);
   // Ends a writer's interest. After the last writer, the pending shards become late shards.
   void release_transfer(StripeTransfer& transfer, WaitQueue& writer_queue);
 
@@ -74,6 +75,12 @@ class ShardSender {
   std::shared_ptr<StripeTransfer> start_transfer(std::shared_ptr<OpenSegment> segment,
                                                  const WriteClass& write_class);
   Task<void> run_transfer(std::shared_ptr<StripeTransfer> transfer);
+  Task<void> wait_until_loop_idle();
+  // Each encodes the unsent stripes, and starts sending their 14 shards in `sends`.
+  Task<void> encode_on_loop(StripeTransfer& transfer, TaskScope& sends);
+  Task<void> encode_on_worker(StripeTransfer& transfer, TaskScope& sends);
+  void start_sending(StripeTransfer& transfer, int first_shard_index,
+                     std::span<const Buffer> shards, TaskScope& sends);
   Task<void> detect_slow_nodes(StripeTransfer& transfer);
   Task<void> send_shard(StripeTransfer& transfer, int shard_index, Buffer shard);
   // Returns an error if nothing should be sent to `node` now.
@@ -85,6 +92,11 @@ class ShardSender {
   WriteAdmission& admission_;
   uint64_t late_bytes_ = 0;
   prometheus::Counter& missed_shard_counter_;
+  ComputePool compute_pool_;
+  // Large transfers are sent in the order of their offsets, so that nodes append to their files.
+  Semaphore bulk_order_mutex_{1};
+  // The large stripes between send_stripe() and release_transfer().
+  size_t bulk_stripe_count_ = 0;
   WaitQueue loop_idle_;
   Callback notify_loop_idle_{[this] { loop_idle_.notify_all(); }};
   TaskScope tasks_;

@@ -60,7 +60,7 @@ StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, La
           "client_hedged_write_wins_total", "Hedged stripes whose later copy was durable first")),
       pool_(context, health, layouts, write_class, placement_seed) {}
 
-Task<Result<proto::Extent>> StripeWriter::write_stripe(std::string_view data, Deadline deadline) {
+Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline deadline) {
   Runtime& runtime = context_.runtime;
   const WriteClass& write_class = pool_.get_write_class();
   WaitQueue progress;

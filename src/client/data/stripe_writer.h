@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string_view>
-
 #include "client/data/segment_pool.h"
 #include "client/data/shard_sender.h"
 #include "rpc/hedge_policy.h"
@@ -17,7 +15,7 @@ class StripeWriter {
 
   // `data` holds 1 to kMaxStripeLength bytes. Returns an extent for all of it, at file_offset 0.
   // Errors: kUnavailable, kOverloaded, kNoSpace.
-  Task<Result<proto::Extent>> write_stripe(std::string_view data, Deadline deadline);
+  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline);
 
   SegmentPool& get_pool() { return pool_; }
 

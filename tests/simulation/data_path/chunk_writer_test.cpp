@@ -24,7 +24,7 @@ class ChunkWriterTest : public testing::Test {
   Task<Result<void>> write_bytes(uint64_t offset, Buffer bytes) {
     if (error) co_return make_error(*error, "injected");
     QFS_CO_RETURN_IF_ERROR(co_await cluster.data_path->write_data(
-        bytes.get_view(), cluster.simulator.get_time() + FakeCluster::kWriteTimeout));
+        bytes, cluster.simulator.get_time() + FakeCluster::kWriteTimeout));
     EXPECT_TRUE(bytes.get_view() == chunk.get_view().substr(offset % kChunkBytes, bytes.size()));
     written_ranges.add({offset, offset + bytes.size()});
     last_write_length = bytes.size();

@@ -134,7 +134,8 @@ std::string FakeCluster::generate_data(size_t length) {
 Result<Extents> FakeCluster::write_data(std::string_view data, WriteMode mode) {
   const TimePoint start_time = simulator.get_time();
   Result<Extents> result = simulator.run_task(
-      client_host, data_path->write_data(data, start_time + kWriteTimeout, mode));
+      client_host,
+      data_path->write_data(Buffer::copy_from(data), start_time + kWriteTimeout, mode));
   last_latency = simulator.get_time() - start_time;
   EXPECT_LE(last_latency, kWriteTimeout);
   for (const proto::Extent& extent : result.value_or(Extents())) {

@@ -61,7 +61,8 @@ class FaultRun {
       const std::string data =
           cluster_.generate_data(1 + draw_below(draw_below(30) ? 20'000 : 400'000));
       const Deadline deadline = runtime.get_time() + FakeCluster::kWriteTimeout;
-      const Result<Extents> extents = co_await cluster_.data_path->write_data(data, deadline);
+      const Result<Extents> extents =
+          co_await cluster_.data_path->write_data(Buffer::copy_from(data), deadline);
       EXPECT_LE(runtime.get_time(), deadline);
       if (extents) {
         EXPECT_GE(cluster_.count_durable_shards(extents->front()), kWriteQuorum);

@@ -17,7 +17,7 @@ WriteCounts offer_twice_the_capacity(const DataPathOptions& options) {
   for (const auto& node : cluster.nodes) {
     node->write_time_per_byte = Duration(1s) / kCapacity / get_shard_length(kWriteLength);
   }
-  const std::string data = cluster.generate_data(kWriteLength);
+  const Buffer data = Buffer::copy_from(cluster.generate_data(kWriteLength));
   OpenLoopLoad load(cluster.client_host, [&]() -> Task<Result<void>> {
     QFS_CO_RETURN_IF_ERROR(co_await cluster.data_path->write_data(
         data, cluster.simulator.get_time() + FakeCluster::kWriteTimeout));

@@ -111,8 +111,9 @@ TEST(StragglerTest, ManyConcurrentWritesAreAllHedgedAroundSlowNodes) {
   slow_down_members(cluster, 3);
   std::vector<Task<Result<Extents>>> writes;
   const TimePoint start_time = cluster.simulator.get_time();
-  std::ranges::generate_n(std::back_inserter(writes), 500,
-                          [&] { return cluster.data_path->write_data("data", start_time + 1s); });
+  std::ranges::generate_n(std::back_inserter(writes), 500, [&] {
+    return cluster.data_path->write_data(Buffer::copy_from("data"), start_time + 1s);
+  });
   for (const auto& result :
        cluster.simulator.run_task(cluster.client_host, run_all(std::move(writes)))) {
     ASSERT_TRUE(is_ok(result));

@@ -63,7 +63,8 @@ TEST(WriteTest, ConcurrentStripesShareRequestsUpToTheLimit) {
     std::vector<Task<Result<Extents>>> writes;
     for (std::string& data : contents) {
       data = cluster.generate_data(kLength);
-      writes.push_back(cluster.data_path->write_data(data, cluster.simulator.get_time() + 1s));
+      writes.push_back(cluster.data_path->write_data(Buffer::copy_from(data),
+                                                     cluster.simulator.get_time() + 1s));
     }
     const auto results =
         cluster.simulator.run_task(cluster.client_host, run_all(std::move(writes)));
@@ -71,6 +72,23 @@ TEST(WriteTest, ConcurrentStripesShareRequestsUpToTheLimit) {
       EXPECT_TRUE(get_value(cluster.read_data(get_value(results[i]))) == contents[i]) << "i=" << i;
     }
     EXPECT_EQ(cluster.nodes[0]->write_request_count - old_request_count, expected_request_count);
+  }
+}
+
+TEST(WriteTest, ConcurrentLargeStripesReadBackFromParity) {
+  FakeCluster cluster(14);
+  std::vector<std::string> contents;
+  std::vector<Task<Result<Extents>>> writes;
+  // The first two share a transfer.
+  for (const size_t length : {300'000, 400'000, 1 << 20, 4 << 20}) {
+    const Buffer data = Buffer::copy_from(contents.emplace_back(cluster.generate_data(length)));
+    writes.push_back(cluster.data_path->write_data(data, cluster.simulator.get_time() + 1s));
+  }
+  const auto results = cluster.simulator.run_task(cluster.client_host, run_all(std::move(writes)));
+  cluster.simulator.run_for(1s);
+  for (int i = 0; i < kParityShardCount; ++i) cluster.nodes[i]->host.set_paused(true);
+  for (size_t i = 0; i < contents.size(); ++i) {
+    EXPECT_TRUE(get_value(cluster.read_data(get_value(results[i]))) == contents[i]) << "i=" << i;
   }
 }
 
@@ -85,7 +103,8 @@ TEST(WriteTest, StripesThatArriveWhileOthersAreInFlightShareRequests) {
     const auto write_after = [&](Duration delay) -> Task<bool> {
       co_await cluster.client_host.sleep_for(delay);
       const Deadline deadline = cluster.simulator.get_time() + 7ms;
-      co_return (co_await cluster.data_path->write_data("data", deadline)).has_value();
+      co_return (co_await cluster.data_path->write_data(Buffer::copy_from("data"), deadline))
+          .has_value();
     };
     std::vector<Task<bool>> writes;
     writes.reserve(kWriteCount);

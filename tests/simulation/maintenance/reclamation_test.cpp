@@ -33,8 +33,8 @@ class ReclamationTest : public MaintenanceFixture {
 
   std::vector<proto::Extent> write_uncommitted_data(size_t length) {
     const std::string data = make_random_bytes(length);
-    return get_value(
-        run_as_administrator(get_data_path().write_data(data, simulator_.get_time() + 2s)));
+    return get_value(run_as_administrator(
+        get_data_path().write_data(Buffer::copy_from(data), simulator_.get_time() + 2s)));
   }
 
   Result<proto::MutationResponse> commit_extent(FileHandle handle, const proto::Extent& extent) {

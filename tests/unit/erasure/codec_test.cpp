@@ -32,11 +32,19 @@ std::string generate_stripe_data() {
   return data;
 }
 
-std::vector<Buffer> encode_stripe(std::string_view data, SegmentId segment_id, uint64_t offset) {
-  const DataShards data_shards = encode_data_shards(data, segment_id, offset);
+std::vector<Buffer> encode_stripes(std::span<const PaddedStripe> stripes, SegmentId segment_id,
+                                   uint64_t offset) {
+  DataShards data_shards;
+  for (int i = 0; i < kDataShardCount; ++i) {
+    data_shards[i] = encode_data_shard(stripes, segment_id, offset, i);
+  }
   std::vector<Buffer> shards(data_shards.begin(), data_shards.end());
   std::ranges::move(encode_parity_shards(data_shards), std::back_inserter(shards));
   return shards;
+}
+
+std::vector<Buffer> encode_stripe(std::string_view data, SegmentId segment_id, uint64_t offset) {
+  return encode_stripes(std::array{PaddedStripe{Buffer::copy_from(data)}}, segment_id, offset);
 }
 
 // Returns the stripe's fragment offset.
@@ -71,6 +79,22 @@ RC_GTEST_PROP(StripeCodecTest, AnyRangeOfStripeReadsBack, ()) {
   const uint64_t end = generate_integer(begin, data.size()) + 1;
   RC_ASSERT(read_stripe(fragments, offset, data.size(), {begin, end}) ==
             data.substr(begin, end - begin));
+}
+
+RC_GTEST_PROP(StripeCodecTest, ConsecutiveStripesEqualSingleStripesFollowedByTheirPadding, ()) {
+  Fragments expected_fragments;
+  const uint64_t offset = generate_integer(0, 10'000);
+  expected_fragments.fill(std::string(offset, 0));
+  std::vector<PaddedStripe> stripes(generate_integer(1, 4));
+  for (PaddedStripe& stripe : stripes) {
+    stripe = {Buffer::copy_from(generate_stripe_data()), *rc::gen::element(0U, 1U, 4000U)};
+    append_stripe(expected_fragments, stripe.data.get_view());
+    for (std::string& fragment : expected_fragments) fragment.append(stripe.padding_length, 0);
+  }
+  const std::vector<Buffer> shards = encode_stripes(stripes, kSegmentId, offset);
+  for (int i = 0; i < kShardCount; ++i) {
+    RC_ASSERT(shards[i].get_view() == std::string_view(expected_fragments[i]).substr(offset));
+  }
 }
 
 RC_GTEST_PROP(StripeCodecTest, FlippedBitIsDetected, ()) {

@@ -1,5 +1,8 @@
 #include "io/threaded_network.h"
 
+#include <atomic>
+#include <thread>
+
 #include "rpc/frame_connection.h"
 #include "support/result_assertions.h"
 
@@ -147,13 +150,30 @@ TEST_F(ThreadedNetworkTest, FramesArriveUntilOneHasAWrongChecksum) {
   const std::string text = generate_text(1'000'000);
   std::vector<Buffer> output;
   for (int i = 0; i < 4; ++i) {
-    encode_frame({.kind = FrameKind::kResponse}, "", Buffer::copy_from(text), output);
-    if (i == 2) output.back().get_mutable_data()[0] ^= 1;
+    append_frame({.kind = FrameKind::kResponse}, "", Buffer::copy_from(text), output);
   }
+  set_frame_checksums(output);
+  // The payload of the third frame.
+  output[5].get_mutable_data()[0] ^= 1;
   server->stream->send(output);
   ASSERT_TRUE(wait_until([&] { return close_error.has_value(); }));
   EXPECT_EQ(close_error->code, ErrorCode::kProtocolError);
   EXPECT_TRUE(payloads == std::vector(2, text));
+}
+
+TEST_F(ThreadedNetworkTest, OutputEncoderRunsOnTheWorkerBeforeTheBytesAreSent) {
+  connect_client();
+  server->stream->start_receiving(*server);
+  static std::atomic<std::thread::id> encoder_thread_id;
+  std::array buffers{Buffer::copy_from("-b")};
+  client->stream->encode_and_send(buffers, [](std::span<Buffer> output) {
+    encoder_thread_id = std::this_thread::get_id();
+    output.front().get_mutable_data()[0] = 'a';
+  });
+  client->send_text("c");
+  ASSERT_TRUE(wait_until([&] { return server->input.size() == 3; }));
+  EXPECT_EQ(server->input, "abc");
+  EXPECT_NE(encoder_thread_id.load(), std::this_thread::get_id());
 }
 
 TEST_F(ThreadedNetworkTest, ConnectErrorReachesTheCaller) {
