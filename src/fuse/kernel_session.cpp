@@ -3,8 +3,6 @@
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <poll.h>
-#include <sys/epoll.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -24,9 +22,6 @@ constexpr size_t kSharedWriteDivisor = 4;
 // Network input gets its turn after this many requests, which take about a third of a shard round.
 // With a larger count, all writers end up in one batch, and its stages no longer overlap.
 constexpr int kMaxRequestsPerWakeup = 24;
-// Reading returns to the loop after this many consecutive requests that are not large writes. One
-// such request ends each write(2) of whole MiB from an unaligned buffer.
-constexpr int kMaxSmallRequestsOnThread = 2;
 constexpr unsigned kMaxBackgroundRequestCount = 256;
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. Linux 6.6 added it; older kernels ignore it.
 constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
@@ -43,8 +38,6 @@ size_t KernelSession::read_max_page_count() {
 
 KernelSession::~KernelSession() {
   stop_receiving();
-  tasks_.cancel_all();
-  reader_thread_.reset();
   reply_writer_.reset();
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
@@ -86,8 +79,7 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   unmount_handler_ = std::move(unmount_handler);
   max_write_bytes_ = std::min<size_t>(max_page_count * getpagesize(), kMaxStripeLength);
   receive_buffer_ = Buffer::allocate(max_write_bytes_ + kRequestHeaderBytes);
-  reader_thread_.emplace(loop_, 1);
-  watch_.emplace(loop_, descriptor, EPOLLIN, [this](uint32_t) { receive_requests(); });
+  watch_ = loop_.watch_descriptor(descriptor, [this] { receive_requests(); });
   return {};
 }
 
@@ -147,8 +139,6 @@ ssize_t KernelSession::write_reply(int, iovec* parts, int part_count, void* sess
 }
 
 void KernelSession::receive_requests() {
-  // While the other thread reads, epoll still reports the end of the connection.
-  if (tasks_.get_task_count() > 0) return;
   for (int i = 0; i < kMaxRequestsPerWakeup; ++i) {
     fuse_buf request{.mem = receive_buffer_.get_mutable_data()};
     const int size = fuse_session_receive_buf(session_, &request);
@@ -158,43 +148,13 @@ void KernelSession::receive_requests() {
       loop_.schedule(unmount_callback_);
       return;
     }
-    if (process_request(size)) {
+    fuse_session_process_buf(session_, &request);
+    if (std::exchange(is_receive_buffer_shared_, false)) {
+      receive_buffer_ = Buffer::allocate(receive_buffer_.size());
       // The shards of this large write travel while the next one is copied and encoded.
-      if (has_queued_request()) {
-        tasks_.spawn(receive_requests_on_thread());
-      }
       return;
     }
   }
-}
-
-bool KernelSession::process_request(size_t size) {
-  const fuse_buf request{.size = size, .mem = receive_buffer_.get_mutable_data()};
-  fuse_session_process_buf(session_, &request);
-  if (!std::exchange(is_receive_buffer_shared_, false)) return false;
-  receive_buffer_ = Buffer::allocate(receive_buffer_.size());
-  return true;
-}
-
-bool KernelSession::has_queued_request() const {
-  pollfd descriptor{.fd = fuse_session_fd(session_), .events = POLLIN};
-  return poll(&descriptor, 1, /*timeout=*/0) > 0;
-}
-
-// The kernel's copy of a large write takes longer than everything else that the loop does for it.
-Task<void> KernelSession::receive_requests_on_thread() {
-  for (int small_request_count = 0;
-       watch_ && small_request_count < kMaxSmallRequestsOnThread && has_queued_request();) {
-    watch_->set_events(0);
-    const ssize_t size = co_await reader_thread_->run_call(
-        [descriptor = fuse_session_fd(session_), buffer = receive_buffer_] {
-          return read(descriptor, const_cast<char*>(buffer.data()), buffer.size());
-        });
-    // The loop's next read reports an error that persists.
-    if (size <= 0) break;
-    small_request_count = process_request(size) ? 0 : small_request_count + 1;
-  }
-  if (watch_) watch_->set_events(EPOLLIN);
 }
 
 }  // namespace quorumfs

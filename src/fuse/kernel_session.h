@@ -11,17 +11,14 @@
 #include "common/buffer.h"
 #include "fuse/mount_options.h"
 #include "fuse/reply_writer.h"
-#include "io/blocking_pool.h"
 #include "io/event_loop.h"
-#include "io/task_scope.h"
 
 namespace quorumfs {
 
 struct MountContext;
 
-// A libfuse session whose requests are dispatched on an EventLoop, in the kernel's order. The loop
-// reads them too, except that one other thread copies large writes while they queue. Destroying the
-// session unmounts.
+// A libfuse session whose requests are read and dispatched on an EventLoop. Destroying it
+// unmounts.
 class KernelSession {
  public:
   KernelSession(EventLoop& loop, MountContext& context) : loop_(loop), context_(context) {}
@@ -66,10 +63,6 @@ class KernelSession {
   static ssize_t read_request(int descriptor, void* bytes, size_t size, void* session);
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* session);
   void receive_requests();
-  // Returns true if the request was a large write.
-  bool process_request(size_t size);
-  bool has_queued_request() const;
-  Task<void> receive_requests_on_thread();
 
   EventLoop& loop_;
   MountContext& context_;
@@ -86,9 +79,7 @@ class KernelSession {
     stop_receiving();
     unmount_handler_();
   }};
-  std::optional<DescriptorWatch> watch_;
-  std::optional<BlockingPool> reader_thread_;
-  TaskScope tasks_{loop_};
+  std::shared_ptr<void> watch_;
 };
 
 }  // namespace quorumfs

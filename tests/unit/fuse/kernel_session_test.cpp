@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
-#include <fstream>
 #include <random>
 
 #include "common/stripe_geometry.h"
@@ -28,23 +27,19 @@ std::string get_bytes(const Value& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
-size_t count_bytes_read_by_this_thread() {
-  std::string name;
-  size_t byte_count = 0;
-  std::ifstream("/proc/thread-self/io") >> name >> byte_count;
-  return byte_count;
-}
-
 class KernelSessionTest : public testing::Test {
  protected:
-  void SetUp() override { written_buffers.clear(); }
+  void SetUp() override {
+    std::array<int, 2> sockets{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()), 0);
+    kernel_socket.emplace(sockets[0]);
+    session_socket = sockets[1];
+    written_buffers.clear();
+  }
 
   // libfuse takes the mount point /dev/fd/N as an open connection, and closes it.
-  fuse_init_out start_session(size_t max_page_count, int socket_type = SOCK_STREAM) {
-    std::array<int, 2> sockets{};
-    QFS_CHECK(socketpair(AF_UNIX, socket_type | SOCK_CLOEXEC, 0, sockets.data()) == 0);
-    kernel_socket.emplace(sockets[0]);
-    get_value(context.session.mount(fmt::format("/dev/fd/{}", sockets[1]), {}, max_page_count,
+  fuse_init_out start_session(size_t max_page_count) {
+    get_value(context.session.mount(fmt::format("/dev/fd/{}", session_socket), {}, max_page_count,
                                     {.write = record_write}, [] {}));
     return exchange_request<fuse_init_out>(
         FUSE_INIT, get_bytes(fuse_init_in{.major = FUSE_KERNEL_VERSION,
@@ -53,26 +48,17 @@ class KernelSessionTest : public testing::Test {
   }
 
   // The whole request is in the socket before the session reads it.
-  void send_request(fuse_opcode opcode, const std::string& body) {
+  template <typename Reply>
+  Reply exchange_request(fuse_opcode opcode, const std::string& body) {
     const std::string request =
         get_bytes(fuse_in_header{.len = static_cast<uint32_t>(sizeof(fuse_in_header) + body.size()),
                                  .opcode = opcode,
                                  .unique = 2,
                                  .nodeid = FUSE_ROOT_ID}) +
         body;
-    QFS_CHECK(send(kernel_socket->get_number(), request.data(), request.size(), MSG_DONTWAIT) ==
-              std::ssize(request));
-  }
-
-  template <typename Reply>
-  Reply exchange_request(fuse_opcode opcode, const std::string& body) {
-    send_request(opcode, body);
-    return receive_reply<Reply>();
-  }
-
-  template <typename Reply>
-  Reply receive_reply() {
     const int descriptor = kernel_socket->get_number();
+    QFS_CHECK(send(descriptor, request.data(), request.size(), MSG_DONTWAIT) ==
+              std::ssize(request));
     const auto watch = loop.watch_descriptor(descriptor, [this] { loop.stop(); });
     loop.run();
     struct {
@@ -89,6 +75,7 @@ class KernelSessionTest : public testing::Test {
   Client client{host, host.get_network(), {"node:1"}};
   EventLoop loop;
   std::optional<Descriptor> kernel_socket;
+  int session_socket = -1;
   MountContext context{loop, client, {}};
 };
 
@@ -120,45 +107,6 @@ TEST_F(KernelSessionTest, WritesOfOneStripeArriveWholeAndOutliveLaterRequests) {
   for (size_t i = 0; i < contents.size(); ++i) {
     EXPECT_TRUE(written_buffers[i].get_view() == contents[i]) << "i=" << i;
   }
-}
-
-TEST_F(KernelSessionTest, QueuedLargeWritesAreReadOnAnotherThreadAndDispatchedInOrder) {
-  constexpr uint32_t kLargeLength = 16 << 10;
-  start_session(kLargeLength / getpagesize(), SOCK_SEQPACKET);
-  const size_t initial_byte_count = count_bytes_read_by_this_thread();
-  std::vector<std::string> contents;
-  // The loop reads the first write, and resumes after the two consecutive small ones.
-  for (const uint32_t length :
-       {kLargeLength, kLargeLength, 1U, kLargeLength, 2U, 3U, kLargeLength, kLargeLength}) {
-    const std::string& data = contents.emplace_back(length, 'a' + contents.size());
-    send_request(FUSE_WRITE, get_bytes(fuse_write_in{.size = length}) + data);
-  }
-  for (size_t i = 0; i < contents.size(); ++i) receive_reply<fuse_write_out>();
-  EXPECT_EQ((count_bytes_read_by_this_thread() - initial_byte_count) / kLargeLength, 2);
-  ASSERT_EQ(written_buffers.size(), contents.size());
-  for (size_t i = 0; i < contents.size(); ++i) {
-    EXPECT_TRUE(written_buffers[i].get_view() == contents[i]) << "i=" << i;
-  }
-  EXPECT_EQ(
-      exchange_request<fuse_write_out>(FUSE_WRITE, get_bytes(fuse_write_in{.size = 1}) + "x").size,
-      1);
-}
-
-TEST_F(KernelSessionTest, StoppedSessionLeavesTheWritesBehindTheRunningReadQueued) {
-  constexpr uint32_t kLargeLength = 16 << 10;
-  start_session(kLargeLength / getpagesize(), SOCK_SEQPACKET);
-  for (int i = 0; i < 6; ++i) {
-    send_request(FUSE_WRITE,
-                 get_bytes(fuse_write_in{.size = kLargeLength}) + std::string(kLargeLength, 'a'));
-  }
-  const auto stop_after_first_write = [&]() -> Task<void> {
-    while (written_buffers.empty()) co_await loop.yield();
-    context.session.stop_receiving();
-    const size_t write_count = written_buffers.size();
-    co_await loop.sleep_for(50ms);
-    EXPECT_LE(written_buffers.size(), write_count + 1);
-  };
-  loop.run_task(stop_after_first_write());
 }
 
 }  // namespace
