@@ -49,7 +49,7 @@ Idle VM, MB/s. The second and third rows are commit `c61030a` with a part switch
 A lone writer uses neither kind of thread, so the last row's figures for it apply to the kept variant.
 
 - **Concurrent large stripes are encoded on two threads.** That is the 10% between the second row and the last. Splitting a lone stripe over one, two or four
-  threads lost 4 to 11% on the shared VM, because the wakeups cost more than they saved. So a lone stripe stays on the loop.
+  threads lost 4 to 12% on the shared VM: it adds wakeups, and no shard leaves before the parity. So a lone stripe stays on the loop.
 - **A lone stripe is sent shard by shard**, so that the first node starts earlier. On the shared VM that gained 2 to 5% in three
   series and nothing in a fourth, which is within the noise. It replaces the earlier yield before the parity.
 - **A network thread checksums the frames that it sends.** Otherwise the loop would read all the bytes that a worker has just
@@ -109,7 +109,7 @@ write 104 KiB and sync, in two runs. The rates are from three alternating runs o
 | 8 writers, MB/s | 331 (280-358) | 327 (300-337) |
 | The same, `min_direct_write_bytes=0` | 305 (276-309) | 339 (290-406) |
 
-The client's changes were within 7% on both, in either direction. The storage, journal and runtime unit tests and the cluster
+The client's changes (`c61030a`) were within 7% on both, in either direction. The storage, journal and runtime unit tests and the cluster
 tests of file I/O, durability, maintenance and recovery pass on XFS. No power loss was injected there.
 
 With a file system journal, an append costs two to three times as much as an overwrite. Journaling large shards therefore helps a lone
