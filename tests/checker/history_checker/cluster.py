@@ -213,13 +213,14 @@ class Cluster:
     def stop_load(self) -> None:
         self._kill_processes(["load"])
 
-    def start_benchmark(self, arguments: list[object], cores: set[int]) -> None:
+    def start_benchmark(self, index: int, arguments: list[object], cores: set[int]) -> None:
         # libfaketime would serialize the threads' calls of clock_gettime().
         taskset = ["taskset", "--cpu-list", ",".join(map(str, cores))]
-        self._start_process("benchmark", [*taskset, self._binary, "bench", *arguments], None)
+        command = [*taskset, self._binary, "bench", *arguments]
+        self._start_process(f"benchmark.{index}", command, None)
 
-    def wait_for_benchmark(self) -> None:
-        self._wait_for_success("benchmark")
+    def wait_for_benchmark(self, index: int) -> None:
+        self._wait_for_success(f"benchmark.{index}")
 
     def set_affinity(self, roles: tuple[str, ...], cores: set[int]) -> None:
         """Confines the running processes whose names start with one of `roles` to `cores`."""

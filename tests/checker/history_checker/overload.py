@@ -8,6 +8,7 @@ import json
 import os
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from .cluster import Cluster
@@ -17,6 +18,8 @@ NODE_CORE_COUNT = 6
 GENERATOR_CORE_COUNT = 6
 MIN_RECORDER_CORE_COUNT = 4
 CLIENT_COUNT = 512
+# A client has up to three connections per node, and a process may be limited to 20,000 open files.
+GENERATOR_COUNT = 2
 WRITES_PER_SECOND = 12_000
 OVERLOAD_SECONDS = 10
 # After its last arrival, the generator finishes its files. That counts as overload for at most the
@@ -39,8 +42,6 @@ class Overload:
     def __init__(self, cluster: Cluster, writer: HistoryWriter) -> None:
         self._cluster = cluster
         self._writer = writer
-        self._manifest_path = cluster.directory / "overload.manifest"
-        self._report_path = cluster.directory / "overload.json"
         self._all_cores = os.sched_getaffinity(0)
         cores = sorted(self._all_cores)
         self._node_cores = set(cores[:NODE_CORE_COUNT])
@@ -59,27 +60,38 @@ class Overload:
     def offer_load(self) -> Iterator[None]:
         """Enters when the overload starts, and exits when the cluster must have recovered."""
         start, start_wall_time = time.monotonic() + _SETUP_SECONDS, time.time() + _SETUP_SECONDS
-        self._cluster.start_benchmark([
-            "night", "--clients", CLIENT_COUNT, "--rate", WRITES_PER_SECOND,
-            "--duration", OVERLOAD_SECONDS, "--warmup", 0, "--start-at", start_wall_time,
-            "--threads", GENERATOR_CORE_COUNT, "--no-metrics", "--root", _ROOT,
-            "--report", self._report_path, "--manifest", self._manifest_path, "--verify-later",
-        ], self._generator_cores)
+        for index in range(GENERATOR_COUNT):
+            self._cluster.start_benchmark(index, [
+                "night", "--clients", CLIENT_COUNT // GENERATOR_COUNT,
+                "--rate", WRITES_PER_SECOND // GENERATOR_COUNT,
+                "--duration", OVERLOAD_SECONDS, "--warmup", 0, "--start-at", start_wall_time,
+                "--threads", GENERATOR_CORE_COUNT // GENERATOR_COUNT, "--no-metrics",
+                "--root", _ROOT, "--report", self._get_path(index, "json"),
+                "--manifest", self._get_path(index, "manifest"), "--verify-later",
+            ], self._generator_cores)
         time.sleep(max(0, start - time.monotonic()))
         end = start + OVERLOAD_SECONDS + _MAX_DRAIN_SECONDS + _RECOVERY_SECONDS
         try:
             yield
-            self._cluster.wait_for_benchmark()
+            for index in range(GENERATOR_COUNT):
+                self._cluster.wait_for_benchmark(index)
             end = min(end, time.monotonic() + _RECOVERY_SECONDS)
             time.sleep(max(0, end - time.monotonic()))
         finally:
             self._writer.write_record("fault", kind="overload", start=start, end=end)
-        for second, interval in enumerate(json.loads(self._report_path.read_text())["intervals"]):
+        report_paths = [self._get_path(index, "json") for index in range(GENERATOR_COUNT)]
+        report = json.loads(self._cluster.run_command("bench", "merge", "--json", *report_paths))
+        for second, interval in enumerate(report["intervals"]):
             self._record_interval(start + second, interval["operations"])
 
     def verify_and_remove_files(self) -> None:
-        self._cluster.run_command("bench", "verify", self._manifest_path, "--threads", 2)
+        for index in range(GENERATOR_COUNT):
+            manifest_path = self._get_path(index, "manifest")
+            self._cluster.run_command("bench", "verify", manifest_path, "--threads", 2)
         self._cluster.run_command("rm", "-r", _ROOT)
+
+    def _get_path(self, generator_index: int, extension: str) -> Path:
+        return self._cluster.directory / f"overload.{generator_index}.{extension}"
 
     def _record_interval(self, start: float, operations: dict[str, Any]) -> None:
         if calls := operations.get("write_call"):
