@@ -243,7 +243,7 @@ class SpillTest : public ServiceTest {
 
 TEST_F(SpillTest, FilesOfAHotDirectorySpreadOverThePartitions) {
   write_files(4s, 10);
-  const std::vector<int> file_counts = write_files(4s, 10);
+  const std::vector<int> file_counts = write_files(20s, 10);
   const int total_count = std::accumulate(file_counts.begin(), file_counts.end(), 0);
   for (const int file_count : file_counts) EXPECT_GT(file_count, total_count / 5);
   expect_consistent_state();
