@@ -15,7 +15,8 @@ struct ClientOptions {
   std::string name;
   // Covers queueing, placement, shards, commit and retries of one write.
   Duration write_timeout = 2s;
-  // A commit is sent only while this much of `write_timeout` is left, to survive a failover.
+  // A commit is sent only while this much of `write_timeout` is left, to survive a failover, plus
+  // the recent latency of the leaders.
   Duration commit_reserve = 900ms;
   // Of reads and namespace operations.
   Duration operation_timeout = 10s;

@@ -31,13 +31,14 @@ Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t off
                                                  SetIdBits set_id_bits) {
   const TimePoint start_time = runtime_.get_time();
   const Duration timeout = options_.write_timeout - options_.write_timeout / kResponseMarginDivisor;
-  const Write write{
-      .handle = handle,
-      .offset = offset,
-      .data = std::move(data),
-      .set_id_bits = set_id_bits,
-      .data_deadline = start_time + timeout - std::min(options_.commit_reserve, timeout * 3 / 4),
-      .commit_deadline = start_time + timeout};
+  const Duration commit_duration =
+      std::min(options_.commit_reserve + session_.get_peak_latency(), timeout * 3 / 4);
+  const Write write{.handle = handle,
+                    .offset = offset,
+                    .data = std::move(data),
+                    .set_id_bits = set_id_bits,
+                    .data_deadline = start_time + timeout - commit_duration,
+                    .commit_deadline = start_time + timeout};
 
   Result<WriteResult> result = co_await execute_write(write);
   if (result) {
@@ -176,11 +177,8 @@ void FileWriter::record_outcome(CircuitBreaker& breaker, const Result<T>& result
                                 TimePoint start_time, Deadline deadline) {
   if (result) return breaker.record_success();
   if (!options_.refuse_unreachable_targets || !is_transient_failure(result)) return;
-  // A prompt kOverloaded delays no queued writer.
-  if (has_error(result, ErrorCode::kOverloaded) &&
-      runtime_.get_time() < start_time + (deadline - start_time) / 2) {
-    return;
-  }
+  // A refusal before the deadline shows that the target answers.
+  if (has_error(result, ErrorCode::kOverloaded) && runtime_.get_time() < deadline) return;
   breaker.record_failure(result.error(), start_time, deadline);
 }
 

@@ -64,6 +64,9 @@ class MetadataSession {
     return group_client_.has_refused_calls(partition_id);
   }
 
+  // See GroupClient::get_peak_latency().
+  Duration get_peak_latency() const { return group_client_.get_peak_latency(); }
+
   uint64_t get_client_id() const { return client_id_; }
 
  private:

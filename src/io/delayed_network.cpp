@@ -23,6 +23,9 @@ class DelayedNetwork::DelayedStream final : public Stream {
   size_t get_queued_bytes() const override {
     return delayed_bytes_ + transport_->get_queued_bytes();
   }
+  void set_input_class(InputClass input_class) override {
+    transport_->set_input_class(input_class);
+  }
   std::string get_remote_address() const override { return transport_->get_remote_address(); }
   Access get_peer_access() const override { return transport_->get_peer_access(); }
 

@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <string>
+#include <system_error>
 #include <utility>
 
 #include "common/result.h"
@@ -33,5 +34,11 @@ class Descriptor {
  private:
   int number_;
 };
+
+// For calls that fail only if the process has run out of descriptors or kernel memory.
+inline int throw_on_failure(int return_value, const char* name) {
+  if (return_value < 0) throw std::system_error(errno, std::system_category(), name);
+  return return_value;
+}
 
 }  // namespace quorumfs

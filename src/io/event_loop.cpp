@@ -9,17 +9,16 @@
 #include <csignal>
 #include <mutex>
 #include <span>
-#include <system_error>
 
 #include "io/descriptor.h"
 #include "io/local_disk.h"
 #include "io/loop_threads.h"
+#include "io/poller.h"
 #include "io/tcp_network.h"
 
 namespace quorumfs {
 namespace {
 
-constexpr int kMaxEventsPerIteration = 256;
 constexpr std::array kTerminationSignals{SIGINT, SIGTERM};
 
 uint64_t generate_seed() {
@@ -27,14 +26,8 @@ uint64_t generate_seed() {
   return uint64_t{device()} << 32 | device();
 }
 
-// These calls fail only if the process has run out of descriptors or kernel memory.
-int check_system_call(int return_value, const char* name) {
-  if (return_value < 0) throw std::system_error(errno, std::system_category(), name);
-  return return_value;
-}
-
 int create_event_descriptor() {
-  return check_system_call(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
+  return throw_on_failure(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
 }
 
 // Never closed, because a signal handler may run at any time.
@@ -52,15 +45,14 @@ void record_signal(int) {
 }  // namespace
 
 struct EventLoop::State {
-  Descriptor poller{check_system_call(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
-  std::array<epoll_event, kMaxEventsPerIteration> event_buffer;
+  Poller poller;
   std::span<epoll_event> undispatched_events;
 
   // When run_due_work() has to run next, and when `timer` expires.
   TimePoint wakeup_time = kNoDeadline;
   TimePoint timer_due_time = kNoDeadline;
   Descriptor timer{
-      check_system_call(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")};
+      throw_on_failure(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")};
   std::optional<DescriptorWatch> timer_watch;
 
   std::atomic<bool> is_stop_requested = false;
@@ -76,32 +68,46 @@ struct EventLoop::State {
   std::unique_ptr<Network> network;
 };
 
-DescriptorWatch::DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler)
-    : loop_(loop), descriptor_(descriptor), handler_(std::move(handler)) {
-  update_registration(EPOLL_CTL_ADD, events);
+DescriptorWatch::DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler,
+                                 InputClass input_class)
+    : loop_(loop),
+      descriptor_(descriptor),
+      handler_(std::move(handler)),
+      events_(events),
+      input_class_(input_class) {
+  update_registration(EPOLL_CTL_ADD);
 }
 
 DescriptorWatch::~DescriptorWatch() {
-  ::epoll_ctl(loop_.state_->poller.get_number(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  update_registration(EPOLL_CTL_DEL);
   for (epoll_event& event : loop_.state_->undispatched_events) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }
 }
 
-void DescriptorWatch::set_events(uint32_t events) { update_registration(EPOLL_CTL_MOD, events); }
-
-void DescriptorWatch::update_registration(int operation, uint32_t events) {
-  epoll_event event{.events = events, .data = {.ptr = this}};
-  check_system_call(::epoll_ctl(loop_.state_->poller.get_number(), operation, descriptor_, &event),
-                    "epoll_ctl");
+void DescriptorWatch::set_events(uint32_t events) {
+  events_ = events;
+  update_registration(EPOLL_CTL_MOD);
 }
 
-EventLoop::EventLoop() : Runtime(generate_seed()), state_(std::make_unique<State>()) {
+void DescriptorWatch::set_input_class(InputClass input_class) {
+  loop_.state_->poller.change_class(descriptor_, {.events = events_, .data = {.ptr = this}},
+                                    std::exchange(input_class_, input_class), input_class);
+}
+
+void DescriptorWatch::update_registration(int operation) {
+  loop_.state_->poller.update_registration(
+      operation, descriptor_, {.events = events_, .data = {.ptr = this}}, input_class_);
+}
+
+EventLoop::EventLoop(int backlog_event_count)
+    : Runtime(generate_seed()), state_(new State{.poller = Poller(backlog_event_count)}) {
   // Edge-triggered, so that these descriptors need not be read.
   state_->timer_watch.emplace(*this, state_->timer.get_number(), EPOLLIN | EPOLLET,
                               [this](uint32_t) { state_->timer_due_time = kNoDeadline; });
-  state_->interrupter_watch.emplace(*this, state_->interrupter.get_number(), EPOLLIN | EPOLLET,
-                                    [this](uint32_t) { run_posted_functions(); });
+  state_->interrupter_watch.emplace(
+      *this, state_->interrupter.get_number(), EPOLLIN | EPOLLET,
+      [this](uint32_t) { run_posted_functions(); }, InputClass::kCompletion);
   state_->threads.emplace(state_->poller.get_number(), [this] { run_as_follower(); });
   state_->network = create_tcp_network(*this);
 }
@@ -185,15 +191,8 @@ void EventLoop::delegate_offered_call() {
 
 // Returns false if there is no event.
 bool EventLoop::poll_events(bool may_block) {
-  int event_count = -1;
-  // A wait is interrupted when the process continues after SIGSTOP.
-  for (int timeout_ms = may_block ? -1 : 0; event_count < 0; timeout_ms = 0) {
-    event_count = ::epoll_wait(state_->poller.get_number(), state_->event_buffer.data(),
-                               kMaxEventsPerIteration, timeout_ms);
-    QFS_CHECK(event_count >= 0 || errno == EINTR);
-  }
-  state_->undispatched_events = std::span(state_->event_buffer).first(event_count);
-  return event_count > 0;
+  state_->undispatched_events = state_->poller.poll_events(may_block);
+  return !state_->undispatched_events.empty();
 }
 
 void EventLoop::dispatch_events() {
@@ -267,6 +266,8 @@ void EventLoop::handle_termination_signals(std::function<void()> handler) {
 }
 
 TimePoint EventLoop::get_time() const { return std::chrono::steady_clock::now(); }
+
+bool EventLoop::is_saturated() const { return state_->poller.is_saturated(get_time()); }
 
 int64_t EventLoop::get_wall_time_ns() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();

@@ -16,26 +16,31 @@ namespace quorumfs {
 class EventLoop;
 
 // Calls a handler in each iteration of the loop in which a descriptor has one of the requested
-// epoll events. Destroy it before the descriptor is closed.
+// epoll events. Destroy it before the descriptor is closed. Outside InputClass::kDefault, an event
+// may be reported twice.
 class DescriptorWatch {
  public:
   // Receives the events that occurred.
   using Handler = std::function<void(uint32_t)>;
 
-  DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler);
+  DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler,
+                  InputClass input_class = InputClass::kDefault);
   DescriptorWatch(const DescriptorWatch&) = delete;
   ~DescriptorWatch();
 
   void set_events(uint32_t events);
+  void set_input_class(InputClass input_class);
 
  private:
   friend class EventLoop;
 
-  void update_registration(int operation, uint32_t events);
+  void update_registration(int operation);
 
   EventLoop& loop_;
   int descriptor_;
   Handler handler_;
+  uint32_t events_;
+  InputClass input_class_;
 };
 
 // Blocking work for EventLoop::offer_blocking_call(), which calls either delegate_call(), or
@@ -56,7 +61,10 @@ class BlockingCall {
 // thread-safe.
 class EventLoop final : public Runtime {
  public:
-  EventLoop();
+  // With a backlog of ready descriptors, an iteration handles `backlog_event_count` of them, and
+  // the share of each InputClass. Fewer shorten the wait of those classes, but timeouts can then
+  // expire ahead of input that is ready.
+  explicit EventLoop(int backlog_event_count = 256);
   ~EventLoop() override;
 
   // Runs work until stop(), on the calling thread unless offer_blocking_call() is used.
@@ -96,6 +104,7 @@ class EventLoop final : public Runtime {
 
   TimePoint get_time() const override;
   int64_t get_wall_time_ns() const override;
+  bool is_saturated() const override;
 
  private:
   friend class DescriptorWatch;

@@ -14,6 +14,20 @@ namespace quorumfs {
 // What the peer of a connection has proved that it may do.
 enum class Access { kNone, kClient, kNode };
 
+// While more descriptors are ready than an event loop handles in one iteration, each class has a
+// share of every iteration, so that its input does not queue behind that of kDefault.
+enum class InputClass {
+  // Listeners, and streams until their owner sets another class.
+  kConnectionSetup,
+  // Includes shards, whose timeout is a definite error.
+  kDefault,
+  // Other requests. A commit that is late has an unknown outcome.
+  kControl,
+  // Input that ends accepted work: Raft messages, responses to requests of kControl, and disk
+  // completions.
+  kCompletion,
+};
+
 // An ordered, reliable byte stream. Destroying it closes it and drops unsent bytes.
 class Stream {
  public:
@@ -51,6 +65,8 @@ class Stream {
     encoder(buffers);
     send(buffers);
   }
+  // Requires start_receiving().
+  virtual void set_input_class(InputClass input_class) {}
   virtual size_t get_queued_bytes() const = 0;
   virtual std::string get_remote_address() const = 0;
   // A network without authentication trusts every peer.

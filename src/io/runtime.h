@@ -75,6 +75,9 @@ class Runtime {
   Duration add_jitter(Duration duration);
   std::mt19937_64& get_random_engine() { return random_engine_; }
 
+  // True if input has recently been arriving faster than the loop handles it.
+  virtual bool is_saturated() const { return false; }
+
   Metrics& get_metrics() { return metrics_; }
 
   // Runs `item` after the work that is ready now. Replaces an earlier scheduling of `item`.

@@ -64,6 +64,10 @@ class TcpStream final : public Stream {
     if (!is_sending_blocked_) send_queued_buffers();
   }
 
+  void set_input_class(InputClass input_class) override {
+    if (watch_) watch_->set_input_class(input_class);
+  }
+
   size_t get_queued_bytes() const override { return queued_bytes_; }
   std::string get_remote_address() const override { return format_socket_address(remote_address_); }
 
@@ -71,8 +75,10 @@ class TcpStream final : public Stream {
   void update_watch() {
     const uint32_t events = (receiver_ ? EPOLLIN : 0U) | (is_sending_blocked_ ? EPOLLOUT : 0U);
     if (watch_) return watch_->set_events(events);
-    watch_.emplace(context_.loop, socket_->get_number(), events,
-                   [this](uint32_t ready_events) { handle_events(ready_events); });
+    watch_.emplace(
+        context_.loop, socket_->get_number(), events,
+        [this](uint32_t ready_events) { handle_events(ready_events); },
+        InputClass::kConnectionSetup);
   }
 
   void handle_events(uint32_t events) {
@@ -180,7 +186,7 @@ class TcpListener final : public Listener {
   Descriptor socket_;
   Network::AcceptHandler handler_;
   DescriptorWatch watch_{context_.loop, socket_.get_number(), EPOLLIN,
-                         [this](uint32_t) { accept_connections(); }};
+                         [this](uint32_t) { accept_connections(); }, InputClass::kConnectionSetup};
   Callback resume_accepting_{[this] { watch_.set_events(EPOLLIN); }};
 };
 
@@ -232,8 +238,9 @@ class TcpNetwork final : public Network {
     if (::connect(socket.get_number(), target.get_pointer(), target.length) == 0) co_return 0;
     if (errno != EINPROGRESS) co_return errno;
     Event has_ended;
-    const DescriptorWatch watch(context_.loop, socket.get_number(), EPOLLOUT,
-                                [&](uint32_t) { has_ended.set(); });
+    const DescriptorWatch watch(
+        context_.loop, socket.get_number(), EPOLLOUT, [&](uint32_t) { has_ended.set(); },
+        InputClass::kConnectionSetup);
     co_await has_ended.wait();
     int errno_value = 0;
     socklen_t length = sizeof errno_value;

@@ -12,6 +12,8 @@
 namespace quorumfs {
 namespace {
 
+// Keeps Raft's round trips short while hundreds of clients have requests queued.
+constexpr int kBacklogEventCount = 8;
 constexpr Duration kGracefulStopTimeout = 2s;
 constexpr Duration kDiskSampleInterval = 5s;
 
@@ -69,7 +71,7 @@ Task<Result<void>> serve_until_stopped(NodeEnvironment environment, const NodeCo
 }  // namespace
 
 Result<void> run_node_process(const NodeConfig& config) {
-  EventLoop loop;
+  EventLoop loop(kBacklogEventCount);
   StopSignals signals;
   loop.handle_termination_signals(
       [&] { (signals.first.is_set() ? signals.second : signals.first).set(); });

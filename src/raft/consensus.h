@@ -32,6 +32,8 @@ class Consensus {
   Consensus(const Consensus&) = delete;
 
   void set_time(TimePoint now) { context_.now = now; }
+  // Tells the leader that this node has more input than it can handle.
+  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   void handle_message(NodeId sender_id, const Message& message);
   // Reports that the oldest outstanding result of take_write() is durable.
   void complete_write() { context_.state.complete_write(); }
@@ -118,6 +120,7 @@ class Consensus {
   std::optional<Leader> leader_;
   FollowerState follower_;
   bool needs_snapshot_ = false;
+  bool is_saturated_ = false;
 
   TimePoint election_time_;
   // Until then the leader counts as live, and pre-votes and recovery polls are ignored.

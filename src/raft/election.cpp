@@ -26,7 +26,8 @@ void Consensus::handle_election_timeout() {
     election_time_ = context_.now + options.heartbeat_interval;
     return;
   }
-  become_follower();
+  // A pre-candidate stays one, so that late responses to its earlier requests still count.
+  if (role_ != Role::kPreCandidate || !can_campaign()) become_follower();
   reset_election_timer(options.election_timeout / 4 *
                        (1 << std::min(campaign_count_, kMaxBackoffExponent)));
   const bool is_behind_bound = recovery_bounds_.log_position > get_log().get_last_position();
@@ -57,8 +58,7 @@ void Consensus::start_campaign(Role role) {
     context_.state.set_vote(get_term(), context_.node_id);
     election_time_ = std::max(election_time_, context_.now + context_.options.election_timeout / 2);
   }
-  role_ = role;
-  ++campaign_sequence_;
+  if (std::exchange(role_, role) != role) ++campaign_sequence_;
   supporter_ids_ = {context_.node_id};
   for (const NodeId voter_id : get_log().get_membership().voter_ids()) {
     if (voter_id == context_.node_id) continue;

@@ -46,6 +46,8 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
   follower_.needs_response |= request.needs_response();
   if (request.transfers_leadership() && can_campaign() && !is_demoted()) {
     start_campaign(Role::kCandidate);
+    // There is no rival, so an early timeout would only discard the votes in flight.
+    reset_election_timer(context_.options.election_timeout * 3 / 2);
   }
 }
 
@@ -86,6 +88,7 @@ Message& Consensus::add_append_response(NodeId leader_id, uint64_t sequence, uin
   response.set_incarnation(incarnation_);
   response.set_is_recovering(is_recovering_);
   response.set_is_demoted(is_demoted());
+  response.set_is_saturated(is_saturated_);
   return response;
 }
 

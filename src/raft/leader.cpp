@@ -6,10 +6,10 @@
 namespace quorumfs::raft {
 namespace {
 constexpr size_t kMaxPendingReads = 1024;
-// With this many demoted voters, the cause of slowness is not the leader, and it stays.
-constexpr int kDemotedVoterLimit = 3;
+constexpr int kSlowVoterLimit = 3;
 constexpr int kActiveHeartbeatsPerTimeout = 4;
 constexpr uint64_t kMaxEntriesAheadOfSmallBatch = 2;
+constexpr size_t kMaxHeartbeatBatchesInFlight = 16;
 }  // namespace
 
 Leader::Leader(Context& context) : context_(context), log_(context.get_log()) {
@@ -25,7 +25,7 @@ uint64_t Leader::append_entry(EntryKind kind, Buffer data) {
 uint64_t Leader::append_command(Buffer command) {
   QFS_CHECK(!is_transferring());
   last_command_time_ = context_.now;
-  if (!is_active_ && context_.options.active_election_timeout > 0s && !has_many_demoted_voters()) {
+  if (!is_active_ && context_.options.active_election_timeout > 0s && !is_group_slow()) {
     is_active_ = true;
     schedule_heartbeat();
   }
@@ -98,6 +98,7 @@ void Leader::handle_append_response(NodeId sender_id, const Message& response) {
   }
   follower->is_recovering &= response.is_recovering();
   follower->is_demoted = response.is_demoted();
+  follower->is_saturated = response.is_saturated();
   follower->silent_time = 0s;
   follower->acknowledged_sequence = std::max(follower->acknowledged_sequence, response.sequence());
   if (const std::optional<Duration> round_trip = network_delay_.report_progress(
@@ -159,7 +160,7 @@ void Leader::handle_heartbeat_timer() {
   const Duration interval = get_heartbeat_interval();
   const bool was_active = is_active_;
   is_active_ &= context_.now - last_command_time_ < timeouts.get_active_election_timeout() &&
-                !has_many_demoted_voters();
+                !is_group_slow();
   int responsive_count = 1;
   for (Follower& follower : followers_) {
     follower.needs_message |=
@@ -244,8 +245,14 @@ bool Leader::can_send_entries(const Follower& follower) const {
       (follower.node_id == transfer_target_id_ && follower.needs_message)) {
     return true;
   }
-  // Under load, a second small batch would double the packets to save a part of a round trip.
   const uint64_t sent_index = follower.next_index - 1;
+  // A heartbeat is sent anyway. With entries, it saves them the rest of a long round trip.
+  if (follower.needs_message && follower.batches_in_flight.size() < kMaxHeartbeatBatchesInFlight &&
+      log_.get_bytes_after(std::max(follower.match_index, log_.get_base().index)) <
+          context_.options.max_batch_bytes) {
+    return true;
+  }
+  // Under load, a second small batch would double the packets to save a part of a round trip.
   return follower.batches_in_flight.size() < context_.options.max_batches_in_flight &&
          (sent_index - follower.match_index <= kMaxEntriesAheadOfSmallBatch ||
           log_.get_bytes_after(sent_index) >= context_.options.max_batch_bytes);
@@ -327,10 +334,10 @@ bool Leader::is_healthy(const Follower& follower) const {
          follower.silent_time <= timeout && follower.lagging_time <= timeout;
 }
 
-bool Leader::has_many_demoted_voters() const {
+bool Leader::is_group_slow() const {
   return std::ranges::count_if(followers_, [&](const Follower& follower) {
-           return follower.is_demoted && is_healthy(follower);
-         }) >= kDemotedVoterLimit;
+           return (follower.is_demoted || follower.is_saturated) && is_healthy(follower);
+         }) >= kSlowVoterLimit;
 }
 
 bool Leader::has_follower_catching_up() const {
@@ -345,7 +352,7 @@ bool Leader::is_slow() const {
   return threshold > 0s &&
          (network_delay_.is_slow(context_.now, threshold) ||
           disk_delay_.is_slow(context_.now, threshold)) &&
-         !has_many_demoted_voters();
+         !is_group_slow();
 }
 
 std::vector<NodeId> Leader::get_healthy_voters() const {

@@ -51,6 +51,8 @@ class Leader {
   bool has_quorum() const { return has_quorum_; }
   // True if this replica's network or disk is slow and another one is likely to do better.
   bool is_slow() const;
+  // True if so many voters are demoted or saturated that another leader would be no faster.
+  bool is_group_slow() const;
   // Returns the voters, this one included, that respond and keep up.
   std::vector<NodeId> get_healthy_voters() const;
   // Returns the healthy voters that are willing to lead, best first.
@@ -63,6 +65,7 @@ class Leader {
     // Gets entries and read rounds without delay.
     bool is_eager = true;
     bool is_demoted = false;
+    bool is_saturated = false;
     bool is_recovering = false;
     bool needs_message = false;
     uint64_t incarnation = 0;
@@ -95,7 +98,6 @@ class Leader {
   void update_followers();
   Follower* find_follower(NodeId node_id);
   bool is_healthy(const Follower& follower) const;
-  bool has_many_demoted_voters() const;
   // Returns the highest value that a quorum has reached, given the leader's own.
   uint64_t get_quorum_value(uint64_t Follower::* member, uint64_t own_value) const;
   Duration get_heartbeat_interval() const;

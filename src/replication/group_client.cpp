@@ -6,6 +6,7 @@
 #include <map>
 
 #include "io/task_scope.h"
+#include "replication/peak_latency.h"
 #include "replication/routing_header.h"
 #include "rpc/hedge_policy.h"
 
@@ -25,7 +26,7 @@ constexpr Duration kMaxHedgeDelay = 100ms;
 constexpr Duration kMinRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 // An attempt this close to the deadline could only turn a definite error into kOutcomeUnknown.
-constexpr Duration kFinalAttemptMargin = 50ms;
+constexpr Duration kMinFinalAttemptMargin = 50ms;
 // A node that left an attempt unanswered is tried last for this long.
 constexpr Duration kSuspicionPeriod = 2s;
 
@@ -62,6 +63,8 @@ Outcome classify_error(ErrorCode code) {
 struct GroupState {
   NodeId leader_id = 0;
   TimePoint last_response_time;
+  // Whether that response came from `leader_id` itself.
+  bool was_response_direct = false;
   TimePoint next_probe_time;
   Duration mean_latency = kMinHedgeDelay / kHedgeLatencyFactor;
   Buffer routing_header;
@@ -72,6 +75,7 @@ struct GroupState {
 }  // namespace
 
 struct GroupClient::State {
+  RpcClient& rpc_client;
   ClusterView& cluster_view;
   GroupClientOptions options;
   Runtime& runtime;
@@ -86,6 +90,11 @@ struct GroupClient::State {
   // A read on a follower has no failover that bounds its delay, so its first hedge comes earlier.
   HedgePolicy follower_read_policy;
   Duration mean_follower_read_latency = kMinHedgeDelay / kHedgeLatencyFactor;
+  // Over all groups: a client can have too few calls per group to notice an overload before its
+  // hedges have multiplied it.
+  PeakLatency peak_latency;
+
+  Duration get_peak_latency() const { return peak_latency.get_value(runtime.get_time()); }
 
   bool take_token() {
     const TimePoint now = runtime.get_time();
@@ -124,8 +133,7 @@ class GroupClient::Call {
     for (TimePoint now = runtime_.get_time(); !result_ && now < deadline_;
          now = runtime_.get_time()) {
       if (now >= next_attempt_time_) {
-        if (attempt_count_ > 0 && !may_have_effect() && deadline_ - now < kFinalAttemptMargin)
-          break;
+        if (attempt_count_ > 0 && is_too_late(now)) break;
         start_attempt_if_allowed(now);
       }
       co_await attempt_ended_.wait(std::min(deadline_, next_attempt_time_));
@@ -141,14 +149,25 @@ class GroupClient::Call {
     bool is_outstanding = false;
   };
 
-  bool may_have_effect() const { return has_unknown_attempt_ || outstanding_count_ > 0; }
+  bool may_have_effect() const {
+    return has_unknown_attempt_ || outstanding_count_ > connecting_count_;
+  }
+
+  // True if no attempt may have an effect yet, and one that is sent now would probably get no
+  // response before the deadline.
+  bool is_too_late(TimePoint now) const {
+    const Duration peak_latency = options_.is_read_only ? 0s : client_.get_peak_latency();
+    return !may_have_effect() &&
+           deadline_ - now < std::max({kMinFinalAttemptMargin, peak_latency, connect_duration_});
+  }
 
   Target* find_target(NodeId node_id) {
     const auto found = std::ranges::find(targets_, node_id, &Target::node_id);
     return found == targets_.end() ? nullptr : &*found;
   }
 
-  // Prefers the leader, then nodes that are not suspected, and rotates over the others.
+  // Prefers the leader, then nodes that are not suspected, then open connections, and rotates over
+  // the others.
   NodeId select_node() {
     const bool prefers_leader = !options_.prefers_any_replica || attempt_count_ > 0;
     if (prefers_leader && attempt_count_ == 0 && group_.leader_id != 0 &&
@@ -166,8 +185,11 @@ class GroupClient::Call {
       if (node == nullptr || (target != nullptr && target->is_outstanding)) continue;
       const bool is_suspected =
           node->state() != proto::NODE_STATE_UP || client_.is_suspected(node_id);
-      const int cost = (target != nullptr ? 2 * target->attempt_count : 0) + 3 * is_suspected -
-                       (prefers_leader && node_id == group_.leader_id);
+      const bool is_connected =
+          client_.rpc_client.is_connected({node->address(), node_id}, options_.lane);
+      const int cost = (target != nullptr ? 4 * target->attempt_count : 0) + 6 * is_suspected -
+                       2 * (prefers_leader && node_id == group_.leader_id) -
+                       (prefers_leader && is_connected);
       if (cost < best_cost) std::tie(best_id, best_cost) = std::pair(node_id, cost);
     }
     return best_id;
@@ -176,7 +198,16 @@ class GroupClient::Call {
   // Stays above the mean latency of a saturated group, whose calls would otherwise all be hedged.
   Duration get_max_hedge_delay() const {
     return std::max(kMaxHedgeDelay,
-                    std::min(2 * group_.mean_latency, client_.options.attempt_timeout));
+                    std::min(2 * std::max(group_.mean_latency, client_.get_peak_latency()),
+                             client_.options.attempt_timeout));
+  }
+
+  // Returns when the leader, which has this call's request, will have been silent for a hedge
+  // delay. Until then the request is only queued, and a hedge would join the same queue.
+  TimePoint get_leader_silence_time() {
+    const Target* leader = find_target(group_.leader_id);
+    if (leader == nullptr || !leader->is_outstanding || !group_.was_response_direct) return {};
+    return group_.last_response_time + hedge_delay_;
   }
 
   Duration get_probe_period() const { return client_.options.attempt_timeout / 2; }
@@ -207,6 +238,8 @@ class GroupClient::Call {
 
   void start_attempt_if_allowed(TimePoint now) {
     const GroupClientOptions& options = client_.options;
+    next_attempt_time_ = get_leader_silence_time();
+    if (now < next_attempt_time_) return;
     bool follows_leader = false;
     if (attempt_count_ == 1 && outstanding_count_ == 1 && now < regular_hedge_time_) {
       next_attempt_time_ = regular_hedge_time_;
@@ -232,11 +265,13 @@ class GroupClient::Call {
     attempts_.spawn(run_attempt(*client_.cluster_view.find_peer(node_id), now));
 
     const Duration hedge_delay =
-        std::max(kMinHedgeDelay, kHedgeLatencyFactor * group_.mean_latency) *
+        std::max({kMinHedgeDelay, kHedgeLatencyFactor * group_.mean_latency,
+                  2 * client_.get_peak_latency()}) *
         (1 << std::min(outstanding_count_, 4));
     const bool is_hedged = options.is_hedging_enabled && !options_.is_long_running;
-    next_attempt_time_ =
-        now + (is_hedged ? std::min(hedge_delay, get_max_hedge_delay()) : options.attempt_timeout);
+    hedge_delay_ =
+        is_hedged ? std::min(hedge_delay, get_max_hedge_delay()) : options.attempt_timeout;
+    next_attempt_time_ = now + hedge_delay_;
     if (is_hedged && attempt_count_ == 0 && options_.prefers_any_replica) {
       regular_hedge_time_ = next_attempt_time_;
       next_attempt_time_ = std::min(
@@ -248,9 +283,29 @@ class GroupClient::Call {
     ++outstanding_count_;
   }
 
+  // Until the connection is open, the attempt has no effect and can still be given up.
+  Task<Result<Buffer>> connect_and_send(Peer peer, TimePoint start_time) {
+    ++connecting_count_;
+    const Result<void> connected =
+        co_await client_.rpc_client.wait_until_connected(peer, options_.lane, deadline_);
+    const TimePoint now = runtime_.get_time();
+    if (connected) connect_duration_ = now - start_time;
+    const bool is_late = result_ || is_too_late(now);
+    --connecting_count_;
+    QFS_CO_RETURN_IF_ERROR(connected);
+    if (is_late) {
+      co_return make_error(ErrorCode::kNotSent, "{}: connecting took {} ms, which left {} ms",
+                           peer.address, (now - start_time) / 1ms, (deadline_ - now) / 1ms);
+    }
+    co_return co_await attempt_(std::move(peer), group_.routing_header);
+  }
+
   Task<void> run_attempt(Peer peer, TimePoint start_time) {
     const NodeId node_id = peer.node_id;
-    Result<Buffer> hint = co_await attempt_(std::move(peer), group_.routing_header);
+    const bool sends_at_once =
+        options_.is_read_only || client_.rpc_client.is_connected(peer, options_.lane);
+    Result<Buffer> hint = co_await (sends_at_once ? attempt_(std::move(peer), group_.routing_header)
+                                                  : connect_and_send(std::move(peer), start_time));
     if (result_) co_return;
     find_target(node_id)->is_outstanding = false;
     --outstanding_count_;
@@ -259,13 +314,21 @@ class GroupClient::Call {
     const NodeId leader_id = decode_leader_hint(*hint);
     group_.leader_id = leader_id != 0 ? leader_id : node_id;
     group_.last_response_time = runtime_.get_time();
-    if (!options_.is_long_running) {
-      const Duration latency = std::min(runtime_.get_time() - start_time, get_max_hedge_delay());
-      group_.mean_latency += (latency - group_.mean_latency) / 16;
-      if (options_.prefers_any_replica) record_follower_read(node_id, latency);
-    }
+    group_.was_response_direct = leader_id == 0;
+    if (!options_.is_long_running) record_latency(node_id, runtime_.get_time() - start_time);
     if (attempt_count_ > 1) update_suspicions(node_id);
     result_.emplace();
+  }
+
+  void record_latency(NodeId responder_id, Duration latency) {
+    // A forwarded request may have waited for an election, which is no sign of load.
+    if (group_.was_response_direct) {
+      client_.peak_latency.record_sample(std::min(latency, client_.options.attempt_timeout),
+                                         runtime_.get_time());
+    }
+    latency = std::min(latency, get_max_hedge_delay());
+    group_.mean_latency += (latency - group_.mean_latency) / 16;
+    if (options_.prefers_any_replica) record_follower_read(responder_id, latency);
   }
 
   void record_follower_read(NodeId responder_id, Duration latency) {
@@ -336,10 +399,15 @@ class GroupClient::Call {
   absl::InlinedVector<Target, 4> targets_;
   int attempt_count_ = 0;
   int outstanding_count_ = 0;
+  // The outstanding attempts that are not sent yet.
+  int connecting_count_ = 0;
   bool has_unknown_attempt_ = false;
   TimePoint last_attempt_time_;
   TimePoint next_attempt_time_;
   TimePoint regular_hedge_time_;
+  // Of the last connection that this call opened. A commit takes about as many round trips.
+  Duration connect_duration_{0};
+  Duration hedge_delay_{0};
   Duration retry_delay_{0};
   ListHook refusal_hook_;
   std::optional<Error> last_error_;
@@ -353,7 +421,7 @@ GroupClient::GroupClient(RpcClient& rpc_client, ClusterView& cluster_view,
     : rpc_client_(rpc_client) {
   Runtime& runtime = rpc_client.get_runtime();
   state_ = std::make_unique<State>(
-      cluster_view, options, runtime, runtime.get_random() >> 1,
+      rpc_client, cluster_view, options, runtime, runtime.get_random() >> 1,
       runtime.get_metrics().get_counter("group_call_retries_total",
                                         "Retries and hedges of requests to Raft groups"));
 }
@@ -364,6 +432,8 @@ NodeId GroupClient::get_presumed_leader(GroupId group_id) const {
   const auto found = state_->groups.find(group_id);
   return found == state_->groups.end() ? 0 : found->second.leader_id;
 }
+
+Duration GroupClient::get_peak_latency() const { return state_->get_peak_latency(); }
 
 bool GroupClient::has_refused_calls(GroupId group_id) const {
   const auto found = state_->groups.find(group_id);

@@ -67,6 +67,8 @@ class GroupClient {
 
   // Returns 0 if no response has named the leader yet.
   NodeId get_presumed_leader(GroupId group_id) const;
+  // Returns the PeakLatency of the leaders of all groups, which is at most `attempt_timeout`.
+  Duration get_peak_latency() const;
   // Returns true while a call that the group has refused with kOverloaded is being retried.
   bool has_refused_calls(GroupId group_id) const;
 

@@ -150,7 +150,7 @@ void GroupHost::State::balance_leaders() {
   NodeId target_id = 0;
   for (const auto& [group_id, replica] : replicas.get_replicas()) {
     const raft::Leader* leader = replica->get_consensus().get_leader();
-    if (leader == nullptr || !replica->is_leader()) continue;
+    if (leader == nullptr || !replica->is_leader() || leader->is_group_slow()) continue;
     for (const NodeId node_id : leader->get_transfer_targets()) {
       const auto count = leader_counts_.find(node_id);
       if (count == leader_counts_.end() || count->second >= lowest_count) continue;

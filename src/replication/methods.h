@@ -33,8 +33,8 @@ inline constexpr Method<proto::RecoverGroupRequest, proto::Empty> kRecoverGroup{
     304, "recover_group", Access::kNode};
 
 // Between replicas.
-inline constexpr Method<proto::RaftBatch, proto::Empty> kDeliverRaftBatch{310, "deliver_raft_batch",
-                                                                          Access::kNode};
+inline constexpr Method<proto::RaftBatch, proto::Empty> kDeliverRaftBatch{
+    310, "deliver_raft_batch", Access::kNode, InputClass::kCompletion};
 inline constexpr Method<proto::ForwardProposalRequest, proto::Empty> kForwardProposal{
     311, "forward_proposal", Access::kNode};
 

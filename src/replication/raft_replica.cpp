@@ -6,8 +6,11 @@
 namespace quorumfs {
 namespace {
 
-// Bounds the time for which applying blocks the event loop.
-constexpr uint64_t kMaxEntriesPerApply = 256;
+// Entries that no proposal waits for are applied in slices, which bound the time for which that
+// blocks the event loop. A slice grows with the backlog, because a busy loop has few iterations.
+constexpr uint64_t kMinApplySliceLength = 256;
+constexpr uint64_t kMaxApplySliceLength = 2048;
+constexpr uint64_t kApplySliceBacklogDivisor = 4;
 // A follower without readers applies once this many entries, or this much time, have accumulated.
 constexpr uint64_t kLazyApplyEntryCount = 64;
 constexpr Duration kLazyApplyDelay = 20ms;
@@ -99,6 +102,7 @@ void RaftReplica::handle_message(NodeId sender_id, const proto::RaftMessage& mes
 void RaftReplica::advance() {
   if (is_stopped()) return;
   consensus_.set_time(runtime_.get_time());
+  consensus_.set_saturated(runtime_.is_saturated());
   consensus_.advance();
   write_journal();
   send_messages();
@@ -143,10 +147,19 @@ void RaftReplica::schedule_apply() {
   }
 }
 
+// Accepted proposals are never deferred: the loop would accept new ones faster than it ends them.
+uint64_t RaftReplica::get_apply_limit() const {
+  const uint64_t commit_index = consensus_.get_commit_index();
+  if (!pending_proposals_.empty()) return commit_index;
+  const uint64_t slice_length =
+      std::clamp((commit_index - applied_index_) / kApplySliceBacklogDivisor, kMinApplySliceLength,
+                 kMaxApplySliceLength);
+  return std::min(commit_index, applied_index_ + slice_length);
+}
+
 void RaftReplica::apply_entries() {
   const uint64_t write_buffer_bytes = environment_.options.write_buffer_bytes;
-  const uint64_t last_index =
-      std::min(consensus_.get_commit_index(), applied_index_ + kMaxEntriesPerApply);
+  const uint64_t last_index = get_apply_limit();
   while (applied_index_ < last_index && !is_stopped() &&
          store_.get_buffered_bytes() < kWriteBufferLimitFactor * write_buffer_bytes) {
     apply_entry(++applied_index_);

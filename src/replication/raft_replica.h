@@ -99,6 +99,7 @@ class RaftReplica final : public Replica {
   void advance();
   void send_messages();
   void schedule_apply();
+  uint64_t get_apply_limit() const;
   void apply_entries();
   void apply_entry(uint64_t index);
   void discard_applied_entries();

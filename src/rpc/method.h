@@ -24,6 +24,8 @@ struct Method {
   uint16_t id;
   const char* name;
   Access required_access;
+  // A connection has the highest class of the requests that it has carried.
+  InputClass input_class = InputClass::kControl;
 };
 
 // A Protocol Buffers message and raw bytes that travel beside it without being parsed.

@@ -52,8 +52,7 @@ class RpcClient::Channel {
   Result<void> send_request(OutgoingRequest& request, FrameKind kind, uint64_t request_id) {
     const TimePoint now = runtime_.get_time();
     QFS_RETURN_IF_ERROR(check_sendable(request, now));
-    if (!connection_ || connection_->is_closed()) open_connection();
-    last_use_time_ = now;
+    record_use(now);
     FrameHeader header{.kind = kind,
                        .method_id = request.method_id,
                        .request_id = request_id,
@@ -63,6 +62,20 @@ class RpcClient::Channel {
     }
     connection_->send_frame(header, request.body.message, std::move(request.body.payload));
     return {};
+  }
+
+  bool is_connected() const { return has_connection() && connection_->get_stream() != nullptr; }
+
+  Task<Result<void>> wait_until_connected(Deadline deadline) {
+    while (runtime_.get_time() >= reconnect_time_) {
+      record_use(runtime_.get_time());
+      if (is_connected()) co_return Result<void>{};
+      if (!co_await connect_ended_.wait(deadline)) {
+        co_return make_error(ErrorCode::kNotSent, "{}: no connection before the deadline",
+                             address_);
+      }
+    }
+    co_return Failure(connect_error_);
   }
 
   bool is_idle(TimePoint now) const { return now - last_use_time_ >= kIdleTimeout; }
@@ -79,15 +92,19 @@ class RpcClient::Channel {
       return make_error(ErrorCode::kNotSent, "{}: the deadline passed before sending", address_);
     }
     if (now < reconnect_time_) return Failure(connect_error_);
-    if (connection_ && !connection_->is_closed() &&
-        connection_->get_queued_bytes() > kMaxQueuedBytes) {
+    if (has_connection() && connection_->get_queued_bytes() > kMaxQueuedBytes) {
       return make_error(ErrorCode::kNotSent, "{}: more than {} bytes are waiting to be sent",
                         address_, kMaxQueuedBytes);
     }
     return {};
   }
 
-  void open_connection() {
+  bool has_connection() const { return connection_ && !connection_->is_closed(); }
+
+  // Starts to connect if there is no connection.
+  void record_use(TimePoint now) {
+    last_use_time_ = now;
+    if (has_connection()) return;
     discard_connection_.cancel();
     connection_ = std::make_unique<FrameConnection>(
         runtime_, [this](Frame frame) { handle_frame(std::move(frame)); },
@@ -99,8 +116,12 @@ class RpcClient::Channel {
     auto stream = co_await run_with_deadline(
         lane_ == Lane::kBulk ? network_.connect_for_bulk(address_) : network_.connect(address_),
         runtime_.get_time() + kConnectTimeout);
-    if (stream && *stream) co_return connection_->attach_stream(std::move(**stream));
-    connection_->close(stream ? stream->error() : Error{ErrorCode::kNotSent, "connect timed out"});
+    connect_ended_.notify_all();
+    if (!stream) co_return connection_->close({ErrorCode::kNotSent, "connect timed out"});
+    if (!*stream) co_return connection_->close(stream->error());
+    connection_->attach_stream(std::move(**stream));
+    connection_->raise_input_class(lane_ == Lane::kLatency ? InputClass::kCompletion
+                                                           : InputClass::kDefault);
   }
 
   void handle_notification(const Frame& frame) {
@@ -149,6 +170,7 @@ class RpcClient::Channel {
   TimePoint last_use_time_;
   TimePoint reconnect_time_;
   Error connect_error_;
+  WaitQueue connect_ended_;
   TaskScope scope_;
 };
 
@@ -169,7 +191,7 @@ struct RpcClient::State {
   Network& network;
   NotificationHandlers notification_handlers;
   // Indexed by Lane.
-  std::array<absl::btree_map<std::string, std::shared_ptr<Channel>>, 2> channels;
+  std::array<absl::btree_map<std::string, std::shared_ptr<Channel>>, 3> channels;
   Callback idle_timer{[this] { close_idle_channels(); }};
 };
 
@@ -180,15 +202,31 @@ RpcClient::RpcClient(Runtime& runtime, Network& network)
 
 RpcClient::~RpcClient() = default;
 
+bool RpcClient::is_connected(const Peer& peer, Lane lane) const {
+  const auto& channels = state_->channels[static_cast<int>(lane)];
+  const auto found = channels.find(peer.address);
+  return found != channels.end() && found->second->is_connected();
+}
+
+Task<Result<void>> RpcClient::wait_until_connected(const Peer& peer, Lane lane, Deadline deadline) {
+  const std::shared_ptr<Channel> channel = get_channel(peer, lane);
+  co_return co_await channel->wait_until_connected(deadline);
+}
+
+std::shared_ptr<RpcClient::Channel> RpcClient::get_channel(const Peer& peer, Lane lane) {
+  std::shared_ptr<Channel>& channel = state_->channels[static_cast<int>(lane)][peer.address];
+  if (!channel) {
+    channel = std::make_shared<Channel>(runtime_, state_->network, state_->notification_handlers,
+                                        peer.address, lane);
+  }
+  return channel;
+}
+
 RpcClient::OutgoingRequest RpcClient::prepare_request(const Peer& peer, uint16_t method_id,
                                                       const google::protobuf::MessageLite& message,
                                                       Buffer payload, Deadline deadline,
                                                       Lane lane) {
-  std::shared_ptr<Channel>& channel = state_->channels[static_cast<int>(lane)][peer.address];
-  if (!channel)
-    channel = std::make_shared<Channel>(runtime_, state_->network, state_->notification_handlers,
-                                        peer.address, lane);
-  return {channel,
+  return {get_channel(peer, lane),
           peer.node_id,
           method_id,
           {message.SerializeAsString(), std::move(payload)},

@@ -14,8 +14,9 @@
 
 namespace quorumfs {
 
-// Each lane has its own connection, so that large transfers do not delay small requests.
-enum class Lane { kLatency, kBulk };
+// Each lane has its own connection, so that large transfers do not delay small ones, and a node
+// with both roles can serve commits ahead of shards. The two lanes of the data path come first.
+enum class Lane { kSmallData, kBulk, kLatency };
 
 // Sends requests over connections that open on first use and close when idle. Frames that are
 // queued for one connection in one iteration of the event loop share a system call. It must
@@ -56,6 +57,10 @@ class RpcClient {
         prepare_request(peer, method.id, request, std::move(payload), kNoDeadline, lane));
   }
 
+  bool is_connected(const Peer& peer, Lane lane) const;
+  // Opens the connection, so that a later request is sent at once. Errors: kNotSent.
+  Task<Result<void>> wait_until_connected(const Peer& peer, Lane lane, Deadline deadline);
+
   // Calls handler(Request) for each RpcServer::send_notification() of `method` that arrives, until
   // the result is destroyed. Malformed notifications and those without a handler are dropped.
   template <typename Request, typename Response, typename Handler>
@@ -83,6 +88,7 @@ class RpcClient {
     Deadline deadline;
   };
 
+  std::shared_ptr<Channel> get_channel(const Peer& peer, Lane lane);
   OutgoingRequest prepare_request(const Peer& peer, uint16_t method_id,
                                   const google::protobuf::MessageLite& message, Buffer payload,
                                   Deadline deadline, Lane lane);

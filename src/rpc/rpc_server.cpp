@@ -24,6 +24,7 @@ struct RpcServer::State {
   struct Registration {
     const char* name;
     Access required_access;
+    InputClass input_class;
     RawHandler handler;
     size_t running_request_bytes = 0;
   };
@@ -79,9 +80,11 @@ struct RpcServer::State {
   }
 
   void admit(uint64_t connection_id, Frame frame) {
-    const Access access = connections.at(connection_id)->get_stream()->get_peer_access();
+    FrameConnection& connection = *connections.at(connection_id);
+    const Access access = connection.get_stream()->get_peer_access();
     const Result<Registration*> registration = find_registration(frame.header, access);
     if (!registration) return respond(connection_id, frame.header, Failure(registration.error()));
+    connection.raise_input_class((*registration)->input_class);
     RequestContext context{
         .payload = std::move(frame.payload), .access = access, .connection_id = connection_id};
     if (frame.header.timeout_ms != 0) {
@@ -166,11 +169,11 @@ bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id
 }
 
 void RpcServer::register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                                     RawHandler handler) {
-  const bool is_new =
-      state_->registrations
-          .emplace(method_id, State::Registration{name, required_access, std::move(handler)})
-          .second;
+                                     InputClass input_class, RawHandler handler) {
+  const bool is_new = state_->registrations
+                          .emplace(method_id, State::Registration{name, required_access,
+                                                                  input_class, std::move(handler)})
+                          .second;
   QFS_CHECK(is_new);
 }
 

@@ -116,7 +116,7 @@ void BatchRead::start_direct_requests() {
   }
   // For whole stripes, one more request hides a slow node without any delay.
   const bool is_spare_source_useful =
-      lane_ == Lane::kLatency ||
+      lane_ == Lane::kSmallData ||
       (context_.runtime.get_time() < statistics_.spare_source_end_time &&
        decoder_.get_all_ranges().get_total_length() <= kMaxSpareSourceBytes);
   if (context_.options.use_hedged_reads && is_spare_source_useful &&

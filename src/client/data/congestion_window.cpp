@@ -18,6 +18,9 @@ constexpr double kReserveFactor = 1.6;
 constexpr double kCongestedLatencyRatio = 0.75;
 // A timeout or a refusal counts as this multiple of the latency target.
 constexpr double kFailureLatencyRatio = 20;
+// An error after this multiple of the target is a timeout. A deadline can be shorter than the
+// target.
+constexpr double kMinTimeoutLatencyRatio = 0.5;
 // This many consecutive late writes show a queue, not a few slow nodes. Only then does a window
 // lose its unused part.
 constexpr uint64_t kStandingQueueWriteCount = 3;
@@ -90,7 +93,8 @@ void CongestionWindow::adjust_size(InitialState initial, Duration latency,
   const double used_size =
       std::min(size_, std::max(initial_size, static_cast<double>(write_count_)));
   double ratio = to_seconds(latency) / to_seconds(get_latency_target(used_size));
-  if (error == ErrorCode::kOverloaded || (error && ratio > 1)) ratio = kFailureLatencyRatio;
+  if (error == ErrorCode::kOverloaded || (error && ratio > kMinTimeoutLatencyRatio))
+    ratio = kFailureLatencyRatio;
   // A new request overtakes those that wait for a retry, so its low latency shows no free capacity.
   if (is_retrying_refusals) ratio = std::max(ratio, 1.0);
   congestion_end_time_ = ratio >= kCongestedLatencyRatio

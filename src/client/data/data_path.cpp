@@ -51,7 +51,7 @@ struct DataPath::Components {
       context.options.write_buffer_bytes - context.options.write_buffer_bytes / kSmallBufferDivisor,
       get_stripe_cost(kMaxStripeLength))};
   StripeWriter small_writer{
-      context, health, layouts, sender, make_quorum_class(Lane::kLatency), placement_seed};
+      context, health, layouts, sender, make_quorum_class(Lane::kSmallData), placement_seed};
   StripeWriter large_writer{context,       health, layouts, sender, make_quorum_class(Lane::kBulk),
                             placement_seed};
   StripeWriter compaction_writer{

@@ -57,7 +57,7 @@ class NodeHealthTable {
   void record_peer_latency(Duration latency);
 
   // Probes `node` in the background, which also opens its connection.
-  void start_probing(NodeHealth& node, Lane lane = Lane::kLatency);
+  void start_probing(NodeHealth& node, Lane lane = Lane::kSmallData);
   // Ends the pause between probes, because a write needs the nodes now.
   void expedite_probes() { probe_requested_.notify_all(); }
 

@@ -14,7 +14,7 @@ using ShardSet = std::bitset<kShardCount>;
 
 // What a pool of segments and the stripes written to them have in common.
 struct WriteClass {
-  Lane lane = Lane::kLatency;
+  Lane lane = Lane::kSmallData;
   int required_shard_count = kWriteQuorum;
   bool may_use_reserve = false;
 

@@ -41,7 +41,7 @@ size_t get_batch_length(std::span<const StripeSlice> slices) {
 Lane choose_lane(std::span<const StripeSlice> slices) {
   uint64_t length = 0;
   for (const StripeSlice& slice : slices) length += slice.data_range.get_length();
-  return length < kLargeTransferBytes ? Lane::kLatency : Lane::kBulk;
+  return length < kLargeTransferBytes ? Lane::kSmallData : Lane::kBulk;
 }
 
 }  // namespace

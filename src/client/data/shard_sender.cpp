@@ -246,7 +246,7 @@ void ShardSender::finish_shard(StripeTransfer& transfer, int shard_index, Result
   }
   if (has_new_median) {
     transfer.median_latency = context_.runtime.get_time() - transfer.start_time;
-    if (transfer.write_class.lane == Lane::kLatency) {
+    if (transfer.write_class.lane == Lane::kSmallData) {
       health_.record_peer_latency(*transfer.median_latency);
     }
   }

@@ -31,8 +31,19 @@ proto::Extent make_extent(const StripeCopy& copy, uint32_t stripe_length) {
   return extent;
 }
 
+// True if enough nodes for a quorum have answered this or an earlier shard since `transfer` began.
+bool is_quorum_responding(const StripeTransfer& transfer) {
+  const ShardSet responding_members = transfer.segment->select_members([&](const NodeHealth& node) {
+    return node.last_response_times[static_cast<int>(transfer.write_class.lane)] >
+           transfer.start_time;
+  });
+  return std::cmp_greater_equal((responding_members & ~transfer.failed_shards).count(),
+                                transfer.write_class.required_shard_count);
+}
+
 Failure describe_failure(const StripeTransfer& transfer) {
-  ErrorCode code = ErrorCode::kUnavailable;
+  ErrorCode code =
+      is_quorum_responding(transfer) ? ErrorCode::kOverloaded : ErrorCode::kUnavailable;
   if (transfer.has_failed() && (transfer.last_error->code == ErrorCode::kOverloaded ||
                                 transfer.last_error->code == ErrorCode::kNoSpace)) {
     code = transfer.last_error->code;

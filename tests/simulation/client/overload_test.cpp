@@ -10,6 +10,13 @@ Task<Result<void>> write_record(Client& client, FileHandle file) {
   co_return Result<void>{};
 }
 
+Task<Result<void>> write_and_count_immediate_error(Client& client, FileHandle file, int& count) {
+  const TimePoint start_time = client.get_runtime().get_time();
+  const Result<void> result = co_await write_record(client, file);
+  count += !result && client.get_runtime().get_time() == start_time;
+  co_return result;
+}
+
 // A partition that commits about 100 writes per second, and storage nodes without a limit.
 class PartitionOverloadTest : public ClientFixture {
  protected:
@@ -70,6 +77,40 @@ TEST_F(ClientOverloadTest, LongerWriteTimeoutRaisesTheLatencyTarget) {
     ASSERT_TRUE(is_ok(append_text(*client, "a")));
     EXPECT_LT(elapsed, 1s);
   }
+}
+
+TEST_F(ClientOverloadTest, SlowLeadersRaiseTheCommitReserveForAWhile) {
+  const auto set_delays = [&](Duration metadata_delay, Duration storage_delay) {
+    for (int i = 0; i < cluster.get_node_count(); ++i) {
+      cluster.get_host(i).get_disk().set_injected_delay(i < kMetadataNodeCount ? metadata_delay
+                                                                               : storage_delay);
+    }
+  };
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  set_delays(250ms, 0s);
+  for (int i = 0; i < 4; ++i) ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  set_delays(0s, 850ms);
+  EXPECT_TRUE(is_error(append_text(*first, "refused"), ErrorCode::kUnavailable));
+  simulator.run_for(6s);
+  EXPECT_TRUE(is_ok(append_text(*first, "b")));
+  EXPECT_EQ(read_text(*second), "aaaaab");
+}
+
+TEST_F(ClientOverloadTest, SaturatedStorageNodesGiveOverloadedAndRarelyOpenTheCircuitBreaker) {
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
+    cluster.get_host(i).set_receive_duration(100ms);
+  }
+  int immediate_error_count = 0;
+  OpenLoopLoad load(simulator.get_host("first"), [&] {
+    return write_and_count_immediate_error(*first, file, immediate_error_count);
+  });
+  EXPECT_EQ(load.run_for(30, 5s).other_error_count, 0);
+  immediate_error_count = 0;
+  const int overloaded_count = load.run_for(30, 20s).overloaded_count;
+  EXPECT_GT(overloaded_count, 100);
+  // The breaker refuses at once. Only the few writes that miss their deadline may open it.
+  EXPECT_LT(immediate_error_count, overloaded_count / 4);
 }
 
 TEST_F(ClientOverloadTest, RetriedAppendsApplyOnce) {

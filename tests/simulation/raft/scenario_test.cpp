@@ -133,6 +133,63 @@ TEST_P(ScenarioTest, SlownessOfAllNodesCausesFewElections) {
   EXPECT_TRUE(commit_command(1s));
 }
 
+TEST_P(ScenarioTest, SlownessOfSaturatedNodesCausesNoElection) {
+  const uint64_t term = get_consensus(1).get_term();
+  for (const NodeId node_id : get_followers()) get_consensus(node_id).set_saturated(true);
+  run_load(100ms);
+  cluster_.network.latency = 60ms;
+  run_load(8s);
+  EXPECT_EQ(get_consensus(1).get_term(), term);
+}
+
+TEST_P(ScenarioTest, HeartbeatsCarryEntriesDuringALongRoundTrip) {
+  for (const NodeId node_id : get_followers()) {
+    get_consensus(node_id).set_saturated(true);
+    cluster_.get_node(node_id).send_delay = 240ms;
+  }
+  run_load(2s);
+  const Consensus& leader = get_consensus(cluster_.find_leader());
+  uint64_t max_pending_count = 0;
+  run_load_until(
+      [&] {
+        max_pending_count = std::max(max_pending_count,
+                                     leader.get_log().get_last_index() - leader.get_commit_index());
+        return false;
+      },
+      2s);
+  // One entry per millisecond. Waiting for the previous batch would take two round trips.
+  EXPECT_GT(max_pending_count, 240);
+  EXPECT_LT(max_pending_count, 360);
+}
+
+TEST_P(ScenarioTest, TransferSurvivesSlowVotes) {
+  const NodeId leader_id = cluster_.find_leader();
+  const uint64_t term = get_consensus(leader_id).get_term();
+  const NodeId target_id = get_followers().front();
+  run_load(50ms);
+  for (const NodeId node_id : get_followers()) {
+    if (node_id != target_id) cluster_.get_node(node_id).send_delay = 200ms;
+  }
+  cluster_.update_node(leader_id, [&](Consensus& consensus) {
+    ASSERT_TRUE(consensus.get_leader()->start_transfer(target_id));
+  });
+  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.find_leader() == target_id; }, 250ms));
+  EXPECT_EQ(get_consensus(target_id).get_term(), term + 1);
+}
+
+TEST_P(ScenarioTest, PreVotesCountAfterTheRequestWasRepeated) {
+  const uint64_t term = get_consensus(1).get_term();
+  cluster_.crash(cluster_.find_leader());
+  cluster_.network.latency = 120ms;
+  const auto has_candidate = [&] {
+    return std::ranges::any_of(get_followers(), [&](NodeId node_id) {
+      return cluster_.get_node(node_id).consensus && get_consensus(node_id).get_term() > term;
+    });
+  };
+  // The election timeout and one round trip.
+  EXPECT_TRUE(cluster_.run_until(has_candidate, 750ms));
+}
+
 TEST_P(ScenarioTest, ThreeSlowFollowersDoNotDelayCommits) {
   const std::vector<NodeId> followers = get_followers();
   for (int i = 0; i < 3; ++i) cluster_.get_node(followers[7 - i]).disk_latency = 500ms;

@@ -13,10 +13,6 @@ Task<void> propose(Replica& replica, std::string key, Priority priority, Deadlin
   results.push_back(result ? Result<std::string>(key) : result);
 }
 
-double get_retry_count(ReplicatedCluster& cluster) {
-  return cluster.client_host.get_metrics().get_values().at("group_call_retries_total");
-}
-
 TEST(AvailabilityTest, RetriesDoNotGrowWithTheNumberOfWaitingCalls) {
   for (const bool pauses_all_voters : {false, true}) {
     ReplicatedCluster cluster;
@@ -33,7 +29,7 @@ TEST(AvailabilityTest, RetriesDoNotGrowWithTheNumberOfWaitingCalls) {
       ASSERT_EQ(result.has_value(), !pauses_all_voters);
     }
     // Each call goes to the new leader once. Without one, only tokens and probes are spent.
-    EXPECT_LT(get_retry_count(cluster), pauses_all_voters ? 200 : kCallCount + 200);
+    EXPECT_LT(cluster.get_retry_count(), pauses_all_voters ? 200 : kCallCount + 200);
   }
 }
 
@@ -181,10 +177,10 @@ TEST(AvailabilityTest, NetworkThatIsSlowForEveryLeaderCausesNoLastingElectionsOr
     cluster.insert_keys(100);
     const NodeId leader_id = cluster.find_leader();
     const uint64_t term = cluster.get_status(leader_id).term();
-    const double retry_count = get_retry_count(cluster);
+    const double retry_count = cluster.get_retry_count();
     cluster.insert_keys(300);
     EXPECT_EQ(cluster.get_status(leader_id).term(), term);
-    EXPECT_EQ(get_retry_count(cluster), retry_count);
+    EXPECT_EQ(cluster.get_retry_count(), retry_count);
 
     cluster.crash_node(leader_id);
     cluster.insert_keys(1);

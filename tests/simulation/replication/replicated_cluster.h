@@ -59,6 +59,9 @@ class ReplicatedCluster {
   proto::ReplicaStatus get_status(NodeId node_id, GroupId group_id = 0);
   Records read_records(NodeId node_id, GroupId group_id = 0);
   double get_metric(NodeId node_id, const std::string& name);
+  double get_retry_count() {
+    return client_host.get_metrics().get_values().at("group_call_retries_total");
+  }
   // Returns whether, within `timeout`, all running members have applied the leader's whole log.
   bool wait_until_converged(Duration timeout = 10s);
 

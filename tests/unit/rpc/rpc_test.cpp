@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "io/event_loop.h"
 #include "proto/common.pb.h"
 #include "rpc/frame.h"
@@ -84,6 +86,40 @@ TEST_P(SecureRpcTest, PayloadsOfAllSizesReturnUnchanged) {
     const auto response = get_value(call_with_key(node_key, kEcho, payload));
     EXPECT_TRUE(response.payload.get_view() == payload.get_view()) << size;
   }
+}
+
+TEST(InputClassTest, ControlRequestsOvertakeABacklogOfDefaultRequests) {
+  constexpr Method<proto::Extent, proto::Extent> kStore{3, "store", Access::kClient,
+                                                        InputClass::kDefault};
+  constexpr int kClientCount = 200;
+  EventLoop loop(/*backlog_event_count=*/8);
+  const auto network =
+      create_secure_network(loop, loop.get_network(), generate_node_key(), /*encrypt=*/true);
+  RpcServer server(loop, *network, kServerId);
+  std::vector<uint16_t> handled_ids;
+  for (const auto& method : {kStore, kEcho}) {
+    server.register_handler(method, [&, id = method.id](auto request, RequestContext context) {
+      handled_ids.push_back(id);
+      return handle_echo(std::move(request), std::move(context));
+    });
+  }
+  const Peer peer{get_value(server.listen("127.0.0.1:0")), kServerId};
+  std::deque<RpcClient> clients;
+  for (int i = 0; i < kClientCount; ++i) clients.emplace_back(loop, *network);
+
+  // The first round opens the connections.
+  for (int round = 0; round < 2; ++round) {
+    handled_ids.clear();
+    std::vector<Task<Result<proto::Extent>>> calls;
+    calls.reserve(kClientCount);
+    for (int i = 0; i < kClientCount; ++i) {
+      calls.push_back(
+          clients[i].call(peer, i % 20 == 19 ? kEcho : kStore, {}, loop.get_time() + 30s));
+    }
+    for (const auto& result : loop.run_task(run_all(std::move(calls)))) ASSERT_TRUE(is_ok(result));
+  }
+  EXPECT_EQ(std::ranges::count(std::span(handled_ids).first(kClientCount / 2), kEcho.id),
+            kClientCount / 20);
 }
 
 TEST_P(SecureRpcTest, OversizedRequestIsRefusedLocally) {

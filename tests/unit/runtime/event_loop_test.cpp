@@ -1,9 +1,11 @@
 #include "io/event_loop.h"
 
 #include <gmock/gmock.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 
 #include <csignal>
+#include <deque>
 #include <thread>
 
 #include "io/descriptor.h"
@@ -28,6 +30,49 @@ TEST(EventLoopTest, WatchThatAnotherHandlerDestroyedIsNotCalled) {
   }
   loop.run();
   EXPECT_EQ(call_count, 1);
+}
+
+// Keeps `count` descriptors of InputClass::kDefault ready, and counts the calls of their handlers.
+struct Backlog {
+  Backlog(EventLoop& loop, int count) : call_counts(count) {
+    for (int& call_count : call_counts) {
+      watches.push_back(loop.watch_descriptor(descriptors.emplace_back(eventfd(1, 0)).get_number(),
+                                              [&call_count] { ++call_count; }));
+    }
+  }
+
+  std::vector<int> call_counts;
+  std::deque<Descriptor> descriptors;
+  std::vector<std::shared_ptr<void>> watches;
+};
+
+TEST(EventLoopTest, EveryClassHasAShareOfEachIterationDuringABacklog) {
+  constexpr int kIterationCount = 100;
+  for (const InputClass input_class :
+       {InputClass::kConnectionSetup, InputClass::kControl, InputClass::kCompletion}) {
+    EventLoop loop(/*backlog_event_count=*/8);
+    const Backlog backlog(loop, 200);
+    const Descriptor descriptor(eventfd(1, 0));
+    int call_count = 0;
+    DescriptorWatch watch(loop, descriptor.get_number(), EPOLLIN, [&](uint32_t) { ++call_count; });
+    watch.set_input_class(input_class);
+    for (int i = 0; i < kIterationCount; ++i) loop.run_task(sleep_for(loop, 0s));
+    const auto [min_count, max_count] = std::ranges::minmax(backlog.call_counts);
+    EXPECT_GE(call_count, kIterationCount);
+    EXPECT_GT(min_count, 0);
+    EXPECT_LT(max_count, call_count / 10);
+  }
+}
+
+TEST(EventLoopTest, OnlyALastingBacklogCountsAsSaturation) {
+  EventLoop loop(/*backlog_event_count=*/8);
+  for (const int descriptor_count : {32, 200}) {
+    const Backlog backlog(loop, descriptor_count);
+    for (int i = 0; i < 3; ++i) loop.run_task(sleep_for(loop, 50ms));
+    EXPECT_EQ(loop.is_saturated(), descriptor_count == 200);
+  }
+  loop.run_task(sleep_for(loop, 2s));
+  EXPECT_FALSE(loop.is_saturated());
 }
 
 TEST(EventLoopTest, EarlierDeadlineReplacesAnArmedOne) {

@@ -1,0 +1,91 @@
+#include "io/poller.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace quorumfs {
+namespace {
+
+// A backlog begins with this many ready descriptors, unless `backlog_event_count` is higher.
+constexpr int kMinBacklogEventCount = 64;
+// A backlog of this duration counts as saturation for kSaturationPeriod.
+constexpr Duration kSaturatingBacklogDuration = 50ms;
+constexpr Duration kSaturationPeriod = 2s;
+
+Descriptor create_epoll_descriptor() {
+  return Descriptor(throw_on_failure(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
+}
+
+void control_epoll(const Descriptor& epoll, int operation, int descriptor, epoll_event event) {
+  const int return_value = ::epoll_ctl(epoll.get_number(), operation, descriptor, &event);
+  if (operation != EPOLL_CTL_DEL) throw_on_failure(return_value, "epoll_ctl");
+}
+
+int wait_for_events(const Descriptor& epoll, epoll_event* events, int max_count, bool may_block) {
+  int event_count = -1;
+  // A wait is interrupted when the process continues after SIGSTOP.
+  for (int timeout_ms = may_block ? -1 : 0; event_count < 0; timeout_ms = 0) {
+    event_count = ::epoll_wait(epoll.get_number(), events, max_count, timeout_ms);
+    QFS_CHECK(event_count >= 0 || errno == EINTR);
+  }
+  return event_count;
+}
+
+}  // namespace
+
+Poller::Poller(int backlog_event_count)
+    : backlog_event_count_(backlog_event_count),
+      all_descriptors_(create_epoll_descriptor()),
+      // A handshake costs as much as several requests.
+      shares_{{{InputClass::kConnectionSetup, 8, create_epoll_descriptor()},
+               {InputClass::kControl, 48, create_epoll_descriptor()},
+               {InputClass::kCompletion, 64, create_epoll_descriptor()}}} {
+  int capacity = std::max(backlog_event_count, kMinBacklogEventCount);
+  for (const Share& share : shares_) capacity += share.max_event_count;
+  events_.resize(capacity);
+}
+
+void Poller::update_registration(int operation, int descriptor, epoll_event event,
+                                 InputClass input_class) {
+  control_epoll(all_descriptors_, operation, descriptor, event);
+  update_share(operation, descriptor, event, input_class);
+}
+
+void Poller::change_class(int descriptor, epoll_event event, InputClass old_class,
+                          InputClass new_class) {
+  update_share(EPOLL_CTL_DEL, descriptor, event, old_class);
+  update_share(EPOLL_CTL_ADD, descriptor, event, new_class);
+}
+
+void Poller::update_share(int operation, int descriptor, epoll_event event,
+                          InputClass input_class) {
+  const auto share = std::ranges::find(shares_, input_class, &Share::input_class);
+  if (share != shares_.end()) control_epoll(share->descriptors, operation, descriptor, event);
+}
+
+std::span<epoll_event> Poller::poll_events(bool may_block) {
+  const int max_count =
+      std::max(backlog_event_count_, backlog_start_time_ ? 0 : kMinBacklogEventCount);
+  int event_count = wait_for_events(all_descriptors_, events_.data(), max_count, may_block);
+  if (event_count < max_count) {
+    backlog_start_time_.reset();
+  } else {
+    record_backlog();
+    for (const Share& share : shares_) {
+      event_count += wait_for_events(share.descriptors, &events_[event_count],
+                                     share.max_event_count, /*may_block=*/false);
+    }
+  }
+  return std::span(events_).first(event_count);
+}
+
+void Poller::record_backlog() {
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (!backlog_start_time_) backlog_start_time_ = now;
+  if (now - *backlog_start_time_ >= kSaturatingBacklogDuration) {
+    saturation_end_time_ = now + kSaturationPeriod;
+  }
+}
+
+}  // namespace quorumfs

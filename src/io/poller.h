@@ -1,0 +1,56 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/time.h"
+#include "io/descriptor.h"
+#include "io/network.h"
+
+namespace quorumfs {
+
+// Selects the ready descriptors for each iteration of an event loop. While there is a backlog of
+// them, every InputClass has a share of its own. See journal/overload.md.
+class Poller {
+ public:
+  // See EventLoop::EventLoop().
+  explicit Poller(int backlog_event_count);
+
+  // Returns an epoll descriptor that is readable while any registered descriptor is ready.
+  int get_number() const { return all_descriptors_.get_number(); }
+
+  // `operation` is that of epoll_ctl().
+  void update_registration(int operation, int descriptor, epoll_event event,
+                           InputClass input_class);
+  void change_class(int descriptor, epoll_event event, InputClass old_class, InputClass new_class);
+
+  // The result is valid until the next call. It can have two events for a descriptor whose class is
+  // not kDefault.
+  std::span<epoll_event> poll_events(bool may_block);
+  // True for a while after a lasting backlog.
+  bool is_saturated(TimePoint now) const { return now < saturation_end_time_; }
+
+ private:
+  struct Share {
+    InputClass input_class;
+    int max_event_count;
+    Descriptor descriptors;
+  };
+
+  void update_share(int operation, int descriptor, epoll_event event, InputClass input_class);
+  void record_backlog();
+
+  const int backlog_event_count_;
+  Descriptor all_descriptors_;
+  // Polled only during a backlog.
+  std::array<Share, 3> shares_;
+  std::vector<epoll_event> events_;
+  std::optional<TimePoint> backlog_start_time_;
+  TimePoint saturation_end_time_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,73 @@
+// Groups whose requests queue, with no failed node.
+#include "replicated_cluster.h"
+#include "support/open_loop_load.h"
+
+namespace quorumfs {
+namespace {
+
+Task<TimePoint> propose_and_get_time(Replica& replica, Deadline deadline) {
+  EXPECT_TRUE(is_ok(co_await replica.propose({}, deadline)));
+  co_return replica.get_runtime().get_time();
+}
+
+Task<Result<void>> insert_key(ReplicatedCluster& cluster, GroupId group_id) {
+  QFS_CO_RETURN_IF_ERROR(co_await cluster.insert_async("a", group_id));
+  co_return Result<void>{};
+}
+
+// On a saturated node, every further iteration of the loop would add its whole duration.
+TEST(GroupOverloadTest, ProposalsThatCommitTogetherEndInOneIteration) {
+  ReplicatedCluster cluster;
+  const NodeId leader_id = cluster.find_leader();
+  Replica& replica = *cluster.get_process(leader_id).group_host.find_replica(0);
+  std::vector<Task<TimePoint>> proposals;
+  std::ranges::generate_n(std::back_inserter(proposals), 5000,
+                          [&] { return propose_and_get_time(replica, cluster.get_deadline()); });
+  const std::vector<TimePoint> end_times =
+      cluster.simulator.run_task(cluster.get_host(leader_id), run_all(std::move(proposals)));
+  EXPECT_EQ(end_times.front(), end_times.back());
+}
+
+TEST(GroupOverloadTest, ClientWithFewCallsPerGroupStopsHedgingOnceAllAreSlow) {
+  constexpr int kGroupCount = 16;
+  ReplicatedCluster cluster(1, kGroupCount);
+  cluster.simulator.run_for(15s);
+  OpenLoopLoad load(cluster.client_host, [&] {
+    return insert_key(cluster, cluster.client_host.get_random_below(kGroupCount));
+  });
+  load.run_for(200, 1s);
+  cluster.client_host.set_network_delay(200ms);
+  load.run_for(10, 1s);
+  const double retry_count = cluster.get_retry_count();
+  const WriteCounts counts = load.run_for(10, 5s);
+  EXPECT_EQ(counts.get_error_count(), 0);
+  EXPECT_LT(cluster.get_retry_count() - retry_count, counts.success_count / 10);
+}
+
+TEST(GroupOverloadTest, CallIsNotHedgedWhileItsLeaderAnswersOthers) {
+  ReplicatedCluster cluster;
+  OpenLoopLoad load(cluster.client_host, [&] { return insert_key(cluster, 0); });
+  // Beyond `attempt_timeout`, so that no estimate of the latency prevents the hedges.
+  cluster.client_host.set_network_delay(600ms);
+  load.run_for(100, 3s);
+  const double retry_count = cluster.get_retry_count();
+  EXPECT_GT(load.run_for(100, 3s).success_count, 200);
+  EXPECT_EQ(cluster.get_retry_count(), retry_count);
+}
+
+TEST(GroupOverloadTest, ConnectionThatOpensTooLateGivesADefiniteError) {
+  ReplicatedCluster cluster;
+  ReadingClient client(cluster, "new_client");
+  client.host.set_network_delay(1200ms);
+  proto::KeyValueRecord record;
+  record.set_key("a");
+  EXPECT_TRUE(is_error(
+      cluster.simulator.run_task(
+          client.host, client.group_client.call(0, kInsert, record, cluster.get_deadline())),
+      ErrorCode::kUnavailable));
+  cluster.simulator.run_for(5s);
+  EXPECT_TRUE(is_error(cluster.look_up("a"), ErrorCode::kNotFound));
+}
+
+}  // namespace
+}  // namespace quorumfs
