@@ -202,6 +202,14 @@ class GroupClient::Call {
                              client_.options.attempt_timeout));
   }
 
+  // With four failed voters, only the fifth attempt may get a response. So the first four hedges
+  // share the time that is left, however slow the group has been.
+  Duration get_attempt_time_share(TimePoint now) const {
+    const int remaining_count = kVoterCount / 2 + 1 - outstanding_count_;
+    if (outstanding_count_ == 0 || remaining_count <= 1) return Duration::max();
+    return std::max(kMaxHedgeDelay, (deadline_ - now) / remaining_count);
+  }
+
   // Returns when the leader, which has this call's request, will have been silent for a hedge
   // delay. Until then the request is only queued, and a hedge would join the same queue.
   TimePoint get_leader_silence_time() {
@@ -271,6 +279,7 @@ class GroupClient::Call {
     const bool is_hedged = options.is_hedging_enabled && !options_.is_long_running;
     hedge_delay_ =
         is_hedged ? std::min(hedge_delay, get_max_hedge_delay()) : options.attempt_timeout;
+    if (is_hedged) hedge_delay_ = std::min(hedge_delay_, get_attempt_time_share(now));
     next_attempt_time_ = now + hedge_delay_;
     if (is_hedged && attempt_count_ == 0 && options_.prefers_any_replica) {
       regular_hedge_time_ = next_attempt_time_;

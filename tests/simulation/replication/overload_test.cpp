@@ -55,6 +55,30 @@ TEST(GroupOverloadTest, CallIsNotHedgedWhileItsLeaderAnswersOthers) {
   EXPECT_EQ(cluster.get_retry_count(), retry_count);
 }
 
+TEST(GroupOverloadTest, CallAfterALatencySpikeSurvivesFourPausedVoters) {
+  // In one of these rotations, the paused followers are the first three that the client tries.
+  for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
+    ReplicatedCluster cluster;
+    cluster.insert_keys(30);
+    cluster.client_host.set_network_delay(400ms);
+    cluster.insert_keys(3);
+    cluster.client_host.set_network_delay(0s);
+    cluster.simulator.run_for(1s);
+    const std::vector<NodeId> follower_ids = cluster.get_followers();
+    cluster.get_host(cluster.find_leader()).set_paused(true);
+    for (int i = 0; i < 3; ++i) {
+      cluster.get_host(follower_ids[(rotation + i) % follower_ids.size()]).set_paused(true);
+    }
+    proto::KeyValueRecord record;
+    record.set_key("a");
+    // The least time that a write leaves for its commit.
+    const Deadline deadline =
+        cluster.simulator.get_time() + 900ms + cluster.group_client.get_peak_latency();
+    EXPECT_TRUE(
+        is_ok(cluster.run_on_client(cluster.group_client.call(0, kInsert, record, deadline))));
+  }
+}
+
 TEST(GroupOverloadTest, ConnectionThatOpensTooLateGivesADefiniteError) {
   ReplicatedCluster cluster;
   ReadingClient client(cluster, "new_client");
