@@ -124,3 +124,86 @@ acknowledgements: 25% more packets at 50 writes/s per client, and 64% more at 16
 At 512 writes in flight, coalesced stripes are encoded and then copied into their request. Encoding them in place removed ten
 allocations and that copy. User time relative to encryption was 5.0 to 5.5 against 5.3 to 5.5 in three alternating runs, so it was
 not kept.
+
+## Unknown outcomes with no failed node
+
+The windows kept the throughput, but a step of many new clients still gave `outcome_unknown`. The guesses were that windows
+start unlimited and that their target is too high. Both were wrong as the main cause. A temporary trace of every late call
+(each attempt with its times), of elections, and of each leader's proposal latency found the real ones, one behind the other.
+
+Three loads were used. Figures are single runs unless several are given.
+
+| Load | Nodes | Step |
+|---|---|---|
+| Machines | 16 with both roles on 2-core VMs; the queue is in a user-space tunnel | 512 clients, 8,000 or 19,200 writes/s, generated on the nodes' machines |
+| Local | 18 on 6 cores; the queue is in the sockets | 400 to 512 clients, 15,000 writes/s |
+| Checker | The same with the history checker's recorders, and epochs of 6 s | 512 clients, 12,000 writes/s |
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A leader applied 256 entries per iteration of its loop, but accepted any number | Round trips of 70 ms, proposals of 1 to 2 s, 8,192 unapplied entries | Apply all that proposals wait for |
+| Raft messages and disk completions waited their turn among 500 client connections | Proposals of 300 to 600 ms. With priority 100 to 250 ms; locally 41 unknown against 1,573, and 7,835 writes/s against 4,681 | Input classes |
+| Hedges doubled the proposals. A client with 2 calls per second and group still had a mean of 15 ms when calls took 500 | On the machines, 110,298 retries against 10,372 afterwards | One peak latency per client; no hedge while the leader answers |
+| Commits shared a connection with shards, and so their queue | Calls of 900 ms beside proposals of 120 ms | A connection and a class of their own |
+| A listener accepted 16 connections per pass over all sockets, which took 500 ms | All remaining unknown calls were first contacts | A class for new connections; an unopened connection is no attempt |
+| Leaders took general slowness for their own | 2 to 5 transfers in the first 1.5 s, of 130 to 700 ms each | Followers report saturation |
+| Commits were sent with 900 ms left when they took 400 | Most unknown calls had under 1.3 s | The reserve includes the peak latency |
+| One batch in flight costs up to two round trips | By reasoning; a scenario test shows it | Heartbeats carry entries |
+
+Two election timeouts were also shorter than a loaded round trip, and discarded the responses in flight: that of a repeated
+pre-vote, and that of a transfer's target. Their gain under load was not measured separately; each has a scenario test.
+
+### What each change gains
+
+The checker's `overload` scenario with one change switched off, two runs each, while builds used other cores. About 93,000 writes
+were attempted in each. 0.2.0 had 6,656 unknown outcomes and 17,452 acknowledged writes in one run. The build preceded the
+expiry of the peak latency and its restriction to direct responses.
+
+| Off | `outcome_unknown` in the generators | Acknowledged writes |
+|---|---|---|
+| Nothing | 0, 0 | 32,636, 25,800 |
+| Input classes and short iterations | 606, 2,244 | 30,037, 27,092 |
+| The peak latency, with all its uses, and the wait for a silent leader | 440, 481 | 4,079, 11,887 |
+| The larger reserve | 120, 14 | 21,045, 24,077 |
+| Applying all | 0, 40 | 18,921, 23,561 |
+| Saturation reports | 0, 4 | 22,539, 20,422 |
+| The wait for the connection | 3, 0 | 25,404, 21,899 |
+| Entries in heartbeats | 0, 1 | 27,637, 23,821 |
+
+The last four are within the noise of two runs: with 16 shard connections per iteration instead of 8, the complete build had 4.
+Those came from a leader whose iterations took 300 ms for a second, when each node had about a sixth of a core.
+
+On the machines, with an earlier state of these changes, eight runs had no unknown outcome, against 351, 978 and 1,600 in
+three runs of 0.2.0.
+
+### Tried and dropped
+
+| Attempt | Result |
+|---|---|
+| A latency target of 120 or 50 ms for both windows | No unknown outcome on the machines, but 49,000 and 36,000 writes against 55,000. Locally it did not suffice |
+| Half or 0.3 of the target for partitions alone | No visible difference once the classes existed |
+| Slow start from a window of 4 | 58,629 writes against 65,298, and 75,020 against 93,905, with no unknown outcome in either |
+| The leader refuses when its oldest proposal is older than a third of the caller's remaining time | The refused calls were retried on other replicas, and one attempt was always outstanding at the deadline: 521 and 1,234 unknown locally, against 1,573 without it. It was dropped for the classes |
+| Election timeouts of three times the largest recent gap between heartbeats | Stopped spurious elections but not transfers. Saturation reports cover both |
+| A longer timeout for every candidate | Split votes then cost more: 35 of 1,000 simulated failovers exceeded the reserve, against 12 |
+| Mutations before the new leader's first entry is applied | Built and removed without a measurement: a forwarded request arrives with that entry's acknowledgements anyway |
+| Marking a connection at its first commit | That commit still waited behind the shards, for over a second. The class now belongs to the method |
+
+### What it costs
+
+Median (range) of three alternating runs of `tools/compare_peers.py --seconds 3` on an idle VM:
+
+| Workload | 0.2.0 | `edc4414` |
+|---|---|---|
+| 1 writer, p50 ms | 2.28 (2.15-2.34) | 2.21 (2.15-2.24) |
+| The same, p99 ms in pause cycles | 3.46 (3.00-3.82) | 3.36 (3.33-3.36) |
+| 64 writers, writes/s | 10,370 (8,914-11,020) | 10,862 (9,682-11,059) |
+| Creates/s | 3,786 (3,661-3,797) | 3,648 (3,169-3,724) |
+| 512 in flight, writes/s | 33,363 (31,135-33,624) | 30,484 (30,151-33,258) |
+| One log, appends/s | 52,893 (50,541-56,530) | 52,063 (40,707-55,591) |
+| 4 MiB, 1 and 8 writers, MB/s | 191 (190-212), 580 (555-622) | 210 (202-216), 614 (587-649) |
+
+A node with both roles has a further connection per client that commits there. A cold start under overload acknowledges fewer
+writes in its first 3 to 5 s. While three voters are saturated, a dead leader is replaced after 300 to 450 ms instead of 60 to 90.
+
+A repeat of the 150-node run was planned, but the machines could not be started.
