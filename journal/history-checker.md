@@ -150,7 +150,7 @@ A node counts as failed until 3 s after its return, or 6 s after a power loss on
 | `b1c8358` | 1 | The same seed, later | 545,075 | 200,809 | 1.902 s | 0 | 0 |
 
 - The 28 excused refusals fell within 2 s, while builds shared the run's 12 cores and successful writes took up to 1.5 s.
-- **Overload gives `outcome_unknown` with no failed node, and this is not fixed.** 16 generators on the nodes' own
+- **Overload gave `outcome_unknown` with no failed node** ([later runs](#after-the-priority-of-commits)). 16 generators on the nodes' own
   machines offered 5,600 writes/s. The median recorded write rose from 25 ms to 500-730 ms, and partitions 2 and 6 changed
   leaders; partition 2 went from term 25 to 29. Three recorded writes missed their commit deadline at that time, and
   the circuit breakers of two of those clients then refused 94 writes within 2 s. The generators had 669 `outcome_unknown`
@@ -193,6 +193,57 @@ and they continued for about 10 s after the last arrival.
 
 `bench` now reports `write_call` beside `write`. The longest of the generator's calls took 1.92 s, so its earlier reports of 4.5 s
 are consistent with the wait for a log's creation. A new operation name needs no new format version, so old reports merge.
+
+## After the priority of commits
+
+A model that had not written `edc4414` checked the promises again. `ead9057` adds [the review's one fix](safety-review.md#a-latency-spike-slowed-failover).
+No history had a wrong answer or a late write, no failure was excused, and every violation fell in an overload.
+
+### Separate machines
+
+The 20 machines were laid out as before. The first history, of `ead9057`, has 340,526 calls and the faults that
+`docs/testing.md` lists. A generator's interval with an unknown outcome counts as one violation, which gave 3.
+
+| Overload of 10 s | Acknowledged | `overloaded` | `unavailable` | `outcome_unknown` | Longest call |
+|---|---|---|---|---|---|
+| 5,600 writes/s, 512 clients; `b1c8358` had 45,668 acknowledged and 669 unknown | 41,466 | 3,550 | 4,885 | 0 | 1.277 s |
+| 11,200 writes/s, 1,024 clients | 19,622 | 38,912 | 28,313 | 0 | 1.393 s |
+| 5,600 writes/s, 518 clients; 2 leaders lose power after about 4 s | 34,919 | 6,975 | 6,326 | 6 | 1.945 s |
+
+- The 6 writes began at most 1.4 s before the first power loss, or up to 0.5 s after it. The recorders had no unknown outcome in an overload.
+- Twice the offered load halved the acknowledged writes. The generators shared the nodes' cores, so this is not the cluster's own limit.
+- `bench verify` found no failure in the generators' files, after the last power loss and with 2 nodes off. `fsck` found no problem.
+- The background `bench night` reported 4 verification failures, all `unavailable`. It reads files throughout the run, and their
+  segments date from about 20 s, its retention, before the outages of 5 and of all nodes. At the end, `get` read all 4 with 4 nodes off; their bytes were not compared.
+- A second history tested whether the new classes let metadata requests starve shards. 512 clients kept 2,048 calls of `bench namespace` in
+  flight for over 55 s. None of the recorders' or the background's writes was refused. The generators were interrupted before they finished.
+
+### One machine
+
+The runs had 20 of 32 cores. Builds and sanitizer tests used the others during at least the first four rows. Each cell is the
+generator's `outcome_unknown` and acknowledged writes, of about 90,000.
+
+| Commit | Run | `overload` | `overload_pause_2` | `overload_kill_2` | Recorders' violations |
+|---|---|---|---|---|---|
+| `edc4414` | All 29 scenarios, seed 2; 580,391 calls | 3; 14,555 | 16; 10,546 | 0; 18,848 | `starvation`, 10.2 s |
+| `ead9057` | Seed 1 | 226; 18,785 | 6; 16,760 | 178; 9,447 | |
+| `ead9057` | Seed 2 | 0; 19,309 | 65; 16,882 | 90; 13,235 | `starvation`, 12.4 s; 1 `definite_result` |
+| `ead9057` | All 29 scenarios, seed 2; 629,274 calls | 162; 14,860 | 16; 12,811 | 94; 13,925 | `starvation`, 10.1 s; 1 `definite_result` |
+| `edc4414` | Seed 3 | 22; 20,853 | 35; 27,307 | 20; 20,851 | |
+| `ead9057` | Seed 3 | 0; 25,604 | 9; 12,236 | 58; 10,456 | |
+| `edc4414` | Seed 4 | 0; 22,690 | 0; 21,895 | 38; 15,994 | |
+| `ead9057` | Seed 4 | 8; 24,844 | 7; 13,648 | 331; 17,607 | `starvation`, 12.5 s |
+| `edc4414` | Seed 5 | 23; 19,395 | 7; 31,482 | 364; 19,750 | `starvation`, 10.1 s; 2 `definite_result` |
+| `ead9057` | Seed 5 | 5; 22,190 | 122; 37,770 | 129; 18,101 | 2 `definite_result` |
+
+0.2.0 had 4,473 to 6,656 in each scenario, so unknown outcomes are rarer by a factor of about 60, but **the scenarios still fail**.
+No rule was changed.
+
+- Most unknown outcomes come in bursts: in the first two seconds, around the failure of a leader, and at an election with no failed node.
+  During the 226, a leader lost its term 2, and its successor won term 4. Why it lost the term was not found.
+- The first rows suggested that `ead9057` was worse than its parent, so the last six alternate them. They have 509 and 669 unknown
+  outcomes (medians of 22 and 9), and 200,217 and 182,456 acknowledged writes. The spread between runs is larger than either difference,
+  so a cost of about 10% is neither shown nor excluded.
 
 ## Two wrong redundancy reports
 

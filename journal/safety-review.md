@@ -212,3 +212,43 @@ say when hedges stop. The test now allows those 4 in the first 10 writes, and no
 system passes. With a delay that ignores the mean latency, there are 11.
 
 `put`'s own window was not redundant, and hid [a regression](file-commands-and-libraries.md#put-and-the-congestion-window).
+
+# Fourth review: the priority of commits
+
+A model review of the changes from `a790f69` to `edc4414`, by a model that wrote none of them. Its own fix has had no further review.
+
+## A latency spike slowed failover
+
+For 5 s after a few slow responses, the peak latency made every hedge wait 400 ms. With four paused voters only the fifth attempt
+may reach a live one, and that was due after 1.6 s. A simulation paused the leader and 3 random followers 1 s after three responses
+of 400 ms, and gave a commit its reserve:
+
+| | `outcome_unknown` in 200 seeds | Longest call |
+|---|---|---|
+| Without the spike | 0 | 284 ms |
+| After the spike | 4 | 1,250 ms, the deadline |
+| After the spike, with later hedges sharing the remaining time (`ead9057`) | 0 | 1,038 ms |
+
+The first hedge keeps its delay, and none is sent while the leader answers other calls. `CallAfterALatencySpikeSurvivesFourPausedVoters`
+fails without the fix. [Its effect under overload](history-checker.md#one-machine) is within the noise.
+
+## What was read without a finding
+
+| Area | Reason |
+|---|---|
+| An unopened connection is no attempt | The request is handed to the connection only after the last check, in the same step that counts it. The end of a call cancels the attempts that still wait. So a definite error cannot precede a send |
+| `overloaded` for late shards | No commit has been sent, so either error is definite |
+| Pre-votes that outlast a timeout | Votes and pre-votes share a handler, but the sequence changes with the role, and responses of another term are ignored. A late pre-vote can only start an election |
+| Saturation, entries in heartbeats, longer apply slices | They change timing only. A saturated group uses the longer election timeout, which may contribute to the unknown outcomes when its leader fails |
+| Input classes | Socket and interrupter handlers tolerate a repeated event, and a destroyed watch clears both events. Probes use the shard method, so they do not raise a data connection's class. [A metadata overload](history-checker.md#separate-machines) did not starve shards |
+| Encoding and checksums on worker threads | Stripes own their bytes, which nobody changes later. Cancellation waits for the computation, whose outputs outlive it |
+| Asynchronous `erase_data()` | Data ids are random and never reused, so a late erasure cannot hit live records. `open()` repeats a lost one |
+| The skipped RocksDB flush | A scan never waits for the lock, and durability does not depend on that flush |
+| `put`'s split chunks | A repeated write has the same bytes and offsets. Retries end 10 s after the last success |
+
+## Two tests that changed
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `c2170c3` | The overload's generator is two processes | As strict: the same 512 clients, rate, 6 threads, start time and directories. Both manifests are verified. A second's stall was already the maximum over all threads |
+| `bc0ae12` | The spill test samples 20 s instead of 4 | As strict about the lasting shares: the same bound and warm-up, with less noise. Slightly weaker about time, since spilling that began a few seconds late could now pass. `FilesThatManyClientsCreateAtOnceSpreadBeforeTheirFirstCommit` still requires a prompt start for a burst of creations |
