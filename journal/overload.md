@@ -189,6 +189,29 @@ three runs of 0.2.0.
 | Mutations before the new leader's first entry is applied | Built and removed without a measurement: a forwarded request arrives with that entry's acknowledgements anyway |
 | Marking a connection at its first commit | That commit still waited behind the shards, for over a second. The class now belongs to the method |
 
+### What remains
+
+The two clean runs above were too few. [The independent histories](history-checker.md) of the committed code had no unknown
+outcome on separate machines without failures, but 0 to 364 per scenario on one machine, and 17 of 18 runs of `ead9057` violated a
+rule. They came in the first two seconds, around elections of a saturated group, and in stalls without an election.
+
+The likely root is the operating point. The storage windows aim at a queue of over 500 ms, so every node's loop is always runnable,
+and a leader gets no more processor time than any other node. A commit then takes 400 ms on average, with a tail beyond its 1.3 s.
+
+One experiment supports that. A third window, shared by all partitions of a client, held the mean commit latency at 80 ms (130
+to 145 ms for small windows). In that build, a saturated leader also counted its own group as slow, and a new client's first
+forwarded response counted in the peak latency; those two alone gave 33 unknown outcomes in one run.
+
+| Scenario | `outcome_unknown` | Acknowledged writes |
+|---|---|---|
+| `overload` | 0, 0, 0 | 30,944, 25,039, 24,004 |
+| `overload_kill_2` | 2, 0 | 25,831, 29,763 |
+| `overload_pause_2` | 0, 74 | 34,756, 12,993 |
+
+Five of seven runs passed, with no loss of goodput. It is not committed: as it stands it would throttle every client of a network
+whose commits take over 145 ms, and let one slow partition throttle the others. The next step is to feed that window only from
+responses of saturated leaders, which could say so in the leader hint, and then to measure its cost at the fleet's peak.
+
 ### What it costs
 
 Median (range) of three alternating runs of `tools/compare_peers.py --seconds 3` on an idle VM:
@@ -206,4 +229,4 @@ Median (range) of three alternating runs of `tools/compare_peers.py --seconds 3`
 A node with both roles has a further connection per client that commits there. A cold start under overload acknowledges fewer
 writes in its first 3 to 5 s. While three voters are saturated, a dead leader is replaced after 300 to 450 ms instead of 60 to 90.
 
-A repeat of the 150-node run was planned, but the machines could not be started.
+A rolling upgrade from 0.2.0 under clients of both versions failed no write. A repeat of the 150-node run was planned, but the machines could not be started.

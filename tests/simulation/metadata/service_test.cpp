@@ -243,6 +243,9 @@ class SpillTest : public ServiceTest {
 
 TEST_F(SpillTest, FilesOfAHotDirectorySpreadOverThePartitions) {
   write_files(4s, 10);
+  const std::vector<int> early_counts = write_files(4s, 10);
+  EXPECT_LT(std::ranges::max(early_counts),
+            std::accumulate(early_counts.begin(), early_counts.end(), 0) * 2 / 5);
   const std::vector<int> file_counts = write_files(20s, 10);
   const int total_count = std::accumulate(file_counts.begin(), file_counts.end(), 0);
   for (const int file_count : file_counts) EXPECT_GT(file_count, total_count / 5);
