@@ -135,3 +135,11 @@ One run on `98a7ab8`, at 1,000 writes/s. Metadata refused 2,001 requests for 2,0
 retried 108 million times, and the slowest first `file_gone` took 223 ms. Other writers' p99 was 852 ms before the
 deletes and 152 ms during them. The baseline began seconds after the cluster's start and was the slower phase, for
 a reason that was not found, so this run gives no usable ratio.
+
+## Pauses in spilling
+
+`FilesOfAHotDirectorySpreadOverThePartitions` failed after an unrelated change had shifted its random numbers. The first diagnosis
+was too small a sample, and the test's window was lengthened. That was wrong, as a model review's objection and a count per 2 s showed:
+the directory's partition swung between 33 and 68% of the files. Whenever its rate was the lowest in one sample, it had no targets,
+and kept all files of the next interval. It now keeps its previous targets. Over 30 simulated seeds its share fell from 47 to 40%,
+where the policy aims at 38%. The test is as it was, and a second one covers the pauses.

@@ -79,16 +79,18 @@ Task<double> SpillPolicy::sample_other_partitions() {
   }
   const auto responses = co_await run_all(std::move(calls));
 
-  target_ids_.clear();
+  std::vector<PartitionId> target_ids;
   double total_rate = 0;
   auto response = responses.begin();
   for (const PartitionId partition_id : sampled_ids) {
     // A partition that does not answer counts as being as busy as this one.
     const double rate = *response ? (*response)->commit_rate() : commit_rate_;
-    if (rate < commit_rate_) target_ids_.push_back(partition_id);
+    if (rate < commit_rate_) target_ids.push_back(partition_id);
     total_rate += rate;
     ++response;
   }
+  // Without targets, all files of the next interval would stay, whatever `spill_fraction_` is.
+  if (!target_ids.empty()) target_ids_ = std::move(target_ids);
   co_return sampled_ids.empty() ? commit_rate_ : total_rate / sampled_ids.size();
 }
 

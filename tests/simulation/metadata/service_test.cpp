@@ -243,13 +243,17 @@ class SpillTest : public ServiceTest {
 
 TEST_F(SpillTest, FilesOfAHotDirectorySpreadOverThePartitions) {
   write_files(4s, 10);
-  const std::vector<int> early_counts = write_files(4s, 10);
-  EXPECT_LT(std::ranges::max(early_counts),
-            std::accumulate(early_counts.begin(), early_counts.end(), 0) * 2 / 5);
-  const std::vector<int> file_counts = write_files(20s, 10);
+  const std::vector<int> file_counts = write_files(4s, 10);
   const int total_count = std::accumulate(file_counts.begin(), file_counts.end(), 0);
   for (const int file_count : file_counts) EXPECT_GT(file_count, total_count / 5);
   expect_consistent_state();
+}
+
+// With 1.25 times the rate of the other two, the directory's partition has 38% of the files.
+TEST_F(SpillTest, SpillingDoesNotPauseAfterAnIntervalWithFewCommits) {
+  write_files(4s, 10);
+  const std::vector<int> file_counts = write_files(16s, 10);
+  EXPECT_LT(file_counts[0], 0.43 * std::accumulate(file_counts.begin(), file_counts.end(), 0));
 }
 
 TEST_F(SpillTest, FilesThatManyClientsCreateAtOnceSpreadBeforeTheirFirstCommit) {
