@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <vector>
@@ -8,6 +9,9 @@
 #include "io/task_scope.h"
 
 namespace quorumfs {
+
+inline constexpr size_t kLaneCount =
+    static_cast<size_t>(std::max({Lane::kSmallData, Lane::kBulk, Lane::kLatency})) + 1;
 
 enum class NodeCondition {
   kHealthy,
@@ -28,7 +32,7 @@ struct NodeHealth {
   // Bytes of unanswered shards that no write waits for any more.
   uint64_t late_bytes = 0;
   // Per Lane. A request on a new connection includes the handshake, and is not compared.
-  std::array<TimePoint, 2> last_response_times{};
+  std::array<TimePoint, kLaneCount> last_response_times{};
   TimePoint last_use_time;
   bool is_being_probed = false;
 };

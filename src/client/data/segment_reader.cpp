@@ -52,9 +52,8 @@ SegmentReader::SegmentReader(DataPathContext& context, NodeHealthTable& health,
       health_(health),
       layouts_(layouts),
       compute_pool_(context.runtime, context.options.decoding_thread_count),
-      statistics_{ReadStatistics(context.runtime.get_metrics()),
-                  ReadStatistics(context.runtime.get_metrics())},
-      buffer_bytes_{Semaphore(kBufferBytes), Semaphore(kBufferBytes)} {}
+      small_lane_{ReadStatistics(context.runtime.get_metrics()), Semaphore(kBufferBytes)},
+      bulk_lane_{ReadStatistics(context.runtime.get_metrics()), Semaphore(kBufferBytes)} {}
 
 Task<Result<void>> SegmentReader::read_slices(std::vector<StripeSlice> slices, char* output,
                                               Deadline deadline) {
@@ -93,7 +92,7 @@ Task<Result<void>> SegmentReader::read_within_memory_limit(Batch batch, Deadline
     cost += kDataShardCount * estimate_fragment_bytes(slice);
   }
   const auto permit =
-      co_await buffer_bytes_[static_cast<int>(choose_lane(batch.slices))].acquire(cost, deadline);
+      co_await get_lane_state(choose_lane(batch.slices)).buffer_bytes.acquire(cost, deadline);
   if (!permit) {
     co_return make_error(ErrorCode::kUnavailable,
                          "earlier reads held the {}-byte read buffer until the deadline",
@@ -111,7 +110,7 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
   Duration attempt_timeout = kFirstAttemptTimeout;
   for (Duration retry_delay = kFirstRetryDelay;;
        retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
-    BatchRead read(context_, health_, compute_pool_, statistics_[static_cast<int>(lane)],
+    BatchRead read(context_, health_, compute_pool_, get_lane_state(lane).statistics,
                    batch.locations, batch.slices, batch.output, lane);
     // An attempt ends early, because an old layout may name nodes that will never answer.
     Result<void> result =

@@ -25,6 +25,12 @@ class SegmentReader {
     bool is_layout_fresh = false;
   };
 
+  struct LaneState {
+    ReadStatistics statistics;
+    Semaphore buffer_bytes;
+  };
+
+  LaneState& get_lane_state(Lane lane) { return lane == Lane::kBulk ? bulk_lane_ : small_lane_; }
   Task<Result<void>> read_within_memory_limit(Batch batch, Deadline deadline);
   Task<Result<void>> read_batch(Batch batch, Deadline deadline);
   // Reads the two halves of a batch whose stripes are not all on the same 10 nodes.
@@ -35,9 +41,8 @@ class SegmentReader {
   NodeHealthTable& health_;
   LayoutCache& layouts_;
   ComputePool compute_pool_;
-  // Per Lane.
-  std::array<ReadStatistics, 2> statistics_;
-  std::array<Semaphore, 2> buffer_bytes_;
+  LaneState small_lane_;
+  LaneState bulk_lane_;
 };
 
 }  // namespace quorumfs
