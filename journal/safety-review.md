@@ -197,7 +197,7 @@ Each fix was undone in a copy, and its test failed.
 |---|---|
 | `c5236f4`, the cached range | Correct. All hits are then consecutive in one block, so any of them that sees it ready may return the whole range. If none does, all are fetched again |
 | `131b051`, the election timeout | Correct: heartbeats follow the capped timeout, and the lazy followers' 32 ms stay far below it. With a factor of 8 its test has 15 late failovers, against a limit of 4. It accepts up to 2% of failovers beyond the commit reserve at a round trip of 40 ms, which `guarantees.md` excludes from P2 |
-| `b283b8f`, one free descriptor | Correct. A failed early sync stays `io_error` and is never retried, and a repeated `create_directory()` syncs the parent again. From reading, not reproduced: if another thread takes the last descriptor just before the directory's sync, that counts as a failed sync, and the disk refuses writes until a restart. No data is lost |
+| `b283b8f`, one free descriptor | Correct. A failed early sync stays `io_error` and is never retried, and a repeated `create_directory()` syncs the parent again. From reading, not reproduced: if another thread takes the last descriptor just before the directory's sync, that counts as a failed sync, and the disk refuses writes until a restart. No data is lost. [Since reproduced and fixed](#running-out-of-descriptors) |
 
 ## Two tests that were loosened
 
@@ -252,3 +252,15 @@ fails without the fix. [Its effect under overload](history-checker.md#one-machin
 |---|---|---|
 | `c2170c3` | The overload's generator is two processes | As strict: the same 512 clients, rate, 6 threads, start time and directories. Both manifests are verified. A second's stall was already the maximum over all threads |
 | `bc0ae12` | The spill test samples 20 s instead of 4 | As strict about the lasting shares: the same bound and warm-up, with less noise. Slightly weaker about time, since spilling that began a few seconds late could now pass. `FilesThatManyClientsCreateAtOnceSpreadBeforeTheirFirstCommit` still requires a prompt start for a burst of creations |
+
+## Running out of descriptors
+
+With `RLIMIT_NOFILE` at 0 between a fragment's write and its sync, the directory's `open` failed and counted as a failed sync.
+Keeping the directory open would have needed a second free descriptor, so `sync_directory()` now reports a lack of
+descriptors as `unavailable`. That distinction also closed a gap in D4: every error of `create_directory()` had been
+retried, including a failed sync of the parent.
+
+The journals and the disk probe keep their files open, and the cluster map's file is retried. RocksDB had the same fault with
+a far wider window: every flush opens a table file, and one failure makes the database refuse all writes. That failed the disk
+of an index, and stopped all replicas of a metadata node. Its background threads now wait for a descriptor. A read that
+has to open a table file still fails, because it can run on the event loop.

@@ -64,10 +64,12 @@ class Disk {
   // Succeeds if the file is absent.
   virtual Result<void> remove_file(const std::string& path) = 0;
   virtual Result<void> rename_file(const std::string& old_path, const std::string& new_path) = 0;
-  // Succeeds if the directory exists. Durable on return.
+  // Succeeds if the directory exists. Durable on return. Errors: those of sync_directory().
   virtual Result<void> create_directory(const std::string& path) = 0;
   // Returns the sorted entry names.
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  // Errors: kUnavailable if no sync was attempted for lack of descriptors or memory. Only then may
+  // the call be repeated: after a failed sync, a later one can succeed without the lost changes.
   virtual Result<void> sync_directory(const std::string& path) = 0;
   virtual Result<DiskUsage> get_usage() = 0;
   // Opens the store in the directory `path`, and creates it if it is absent.

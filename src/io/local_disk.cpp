@@ -189,8 +189,12 @@ Result<std::shared_ptr<File>> LocalDisk::open_file(const std::string& path, Open
 }  // namespace
 
 Result<void> sync_directory_path(const std::string& path) {
-  QFS_ASSIGN_OR_RETURN(const Descriptor descriptor,
-                       Descriptor::open_path(path, O_RDONLY | O_DIRECTORY));
+  const Descriptor descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const bool is_open = descriptor.get_number() >= 0;
+  const bool lacks_resources = !is_open && (errno == EMFILE || errno == ENFILE || errno == ENOMEM);
+  Result<void> result = check_system_call(descriptor.get_number(), "open", path);
+  if (lacks_resources) result.error().code = ErrorCode::kUnavailable;
+  QFS_RETURN_IF_ERROR(result);
   return check_system_call(::fsync(descriptor.get_number()), "fsync", path);
 }
 

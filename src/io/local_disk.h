@@ -11,7 +11,8 @@ namespace quorumfs {
 // Implements EventLoop::open_disk() on a local file system.
 Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop, const std::string& directory);
 
-// Makes the entries of the local directory `path` durable. Blocks.
+// Makes the entries of the local directory `path` durable. Blocks. Errors: as for
+// Disk::sync_directory().
 Result<void> sync_directory_path(const std::string& path);
 
 }  // namespace quorumfs

@@ -15,6 +15,8 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "io/rocksdb_environment.h"
+
 namespace quorumfs {
 namespace {
 
@@ -273,6 +275,7 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   rocksdb::Options options = create_rocksdb_options();
   const auto cache_sizer = std::make_shared<BlockCacheSizer>();
   options.listeners.push_back(cache_sizer);
+  enable_waiting_for_descriptors(options);
   rocksdb::DB* database = nullptr;
   QFS_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database), directory));
   cache_sizer->update_capacity(*database);

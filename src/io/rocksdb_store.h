@@ -11,7 +11,7 @@ struct Options;
 
 namespace quorumfs {
 
-// Returns the options that open_rocksdb_store() uses, without its listener.
+// Returns the options that open_rocksdb_store() uses, without its listeners and environment.
 rocksdb::Options create_rocksdb_options();
 
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory);

@@ -30,8 +30,11 @@ uint64_t get_page_offset(uint64_t block_offset) {
   return block_offset / kBlockLength * kPageLength;
 }
 
-Result<void> replace_error_code(Result<void> result, ErrorCode code) {
-  if (!result) result.error().code = code;
+// A sync that was attempted and failed must not be retried, even after kNoSpace.
+Result<void> classify_sync_result(Result<void> result) {
+  if (!result && result.error().code != ErrorCode::kUnavailable) {
+    result.error().code = ErrorCode::kIoError;
+  }
   return result;
 }
 
@@ -55,6 +58,7 @@ Result<std::shared_ptr<File>> FragmentFileWriter::open_file(FragmentKey key, boo
   Result<void> result;
   if (is_new_file && !changed_directories_.contains(get_directory_path(key))) {
     result = disk_.create_directory(get_directory_path(key));
+    if (has_error(result, ErrorCode::kIoError)) return Failure(std::move(result.error()));
     if (result) changed_directories_.insert(get_directory_path(key));
   }
   Result<std::shared_ptr<File>> file = result.and_then(
@@ -89,7 +93,7 @@ Result<void> FragmentFileWriter::write_blocks(FragmentKey key, const RangeSet& b
 
 Result<void> FragmentFileWriter::sync_and_close_files() {
   for (const std::shared_ptr<File>& file : std::exchange(files_, {})) {
-    QFS_RETURN_IF_ERROR(replace_error_code(file->sync(), ErrorCode::kIoError));
+    QFS_RETURN_IF_ERROR(classify_sync_result(file->sync()));
   }
   return {};
 }
@@ -97,7 +101,7 @@ Result<void> FragmentFileWriter::sync_and_close_files() {
 Result<void> FragmentFileWriter::sync_files() {
   QFS_RETURN_IF_ERROR(sync_and_close_files());
   for (const std::string& directory : changed_directories_) {
-    QFS_RETURN_IF_ERROR(replace_error_code(disk_.sync_directory(directory), ErrorCode::kIoError));
+    QFS_RETURN_IF_ERROR(classify_sync_result(disk_.sync_directory(directory)));
   }
   return {};
 }

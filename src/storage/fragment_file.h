@@ -27,7 +27,7 @@ class FragmentFileWriter {
   // `is_new_file` is true unless an earlier sync_files() has made the file's name durable.
   Result<void> write_blocks(FragmentKey key, const RangeSet& blocks,
                             std::span<const DataPiece> pieces, bool is_new_file);
-  // Makes all written blocks durable.
+  // Makes all written blocks durable. Errors: kUnavailable (no free descriptor), kIoError.
   Result<void> sync_files();
 
  private:

@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "common/key_encoding.h"
+#include "support/descriptor_limit.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -53,6 +54,23 @@ TEST(RocksDbStoreTest, GetsDoNotRereadAFilterThatExceedsACacheShard) {
   const uint64_t read_bytes = rocksdb::get_perf_context()->block_read_byte;
   EXPECT_GT(read_bytes, 0);
   EXPECT_LT(read_bytes, 20'000'000);
+}
+
+TEST(RocksDbStoreTest, FlushWaitsForAFreeDescriptor) {
+  const std::string directory = fmt::format("rocksdb-descriptor-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  const auto store = get_value(open_rocksdb_store(directory));
+  const std::array updates{KeyValueUpdate{.key = "key", .value = "value"}};
+  get_value(store->write(updates));
+  std::future<Result<void>> flush;
+  {
+    const ScopedDescriptorLimit limit(0);
+    flush = std::async(std::launch::async, [&] { return store->flush(); });
+    flush.wait_for(std::chrono::milliseconds(500));
+  }
+  EXPECT_TRUE(is_ok(flush.get()));
+  EXPECT_TRUE(is_ok(store->write(updates)));
+  EXPECT_TRUE(is_ok(store->flush()));
 }
 
 constexpr uint64_t kDeletedKeyCount = 50'000;
