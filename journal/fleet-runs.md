@@ -143,3 +143,6 @@ was too small a sample, and the test's window was lengthened. That was wrong, as
 the directory's partition swung between 33 and 68% of the files. Whenever its rate was the lowest in one sample, it had no targets,
 and kept all files of the next interval. It now keeps its previous targets. Over 30 simulated seeds its share fell from 47 to 40%,
 where the policy aims at 38%. The test is as it was, and a second one covers the pauses.
+
+A model review found that the kept targets included partitions that had stopped answering, which also leaves a sample without
+targets. In the simulator, 90% of new files still went to them 1.5 s later. They are now removed.

@@ -86,6 +86,7 @@ Task<double> SpillPolicy::sample_other_partitions() {
     // A partition that does not answer counts as being as busy as this one.
     const double rate = *response ? (*response)->commit_rate() : commit_rate_;
     if (rate < commit_rate_) target_ids.push_back(partition_id);
+    if (!*response) std::erase(target_ids_, partition_id);
     total_rate += rate;
     ++response;
   }

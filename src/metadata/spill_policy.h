@@ -41,7 +41,8 @@ class SpillPolicy {
   double commit_rate_threshold_;
   double commit_rate_ = 0;
   double spill_fraction_ = 0;
-  // The partitions with fewer commits than this one, in the last sample that had any.
+  // The partitions with fewer commits than this one, in the last sample that had any, except
+  // those that have failed to answer since.
   std::vector<PartitionId> target_ids_;
   // The first clients that created files in the current sampling interval.
   absl::flat_hash_set<uint64_t> creating_client_ids_;

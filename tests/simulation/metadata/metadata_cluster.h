@@ -64,6 +64,7 @@ class MetadataCluster {
 
   // Waits until the partition has a leader.
   NodeId find_leader(PartitionId partition_id);
+  Partition& get_partition(NodeId node_id, PartitionId partition_id);
   const PartitionTables& get_tables(PartitionId partition_id);
   // Returns the sum over the nodes.
   double get_metric(const std::string& name);
@@ -92,7 +93,6 @@ class MetadataCluster {
  private:
   struct Process;
 
-  Partition& get_partition(NodeId node_id, PartitionId partition_id);
   void expect_equal_replicas(PartitionId partition_id);
 
   MetadataOptions options_;

@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "metadata/partition_queries.h"
+#include "metadata/spill_policy.h"
 #include "metadata_cluster.h"
 
 namespace quorumfs {
@@ -254,6 +255,34 @@ TEST_F(SpillTest, SpillingDoesNotPauseAfterAnIntervalWithFewCommits) {
   write_files(4s, 10);
   const std::vector<int> file_counts = write_files(16s, 10);
   EXPECT_LT(file_counts[0], 0.43 * std::accumulate(file_counts.begin(), file_counts.end(), 0));
+}
+
+// The policy runs on a client's host, so that only its samples are cut off.
+TEST_F(SpillTest, PartitionsThatStopAnsweringAreNoLongerTargets) {
+  MetadataClient& sampler = get_client(1);
+  proto::ClusterMap map;
+  map.set_version(1);
+  map.set_partition_count(kPartitionCount);
+  ClusterView view;
+  view.update_map(map);
+  SpillPolicy policy(sampler.host, get_partition(find_leader(0), 0), sampler.group_client, view,
+                     /*commit_rate_threshold=*/50);
+  TaskScope scope(sampler.host);
+  scope.spawn(policy.track_load());
+  const auto count_spills_after = [&](Duration duration) {
+    for (const TimePoint end_time = simulator.get_time() + duration;
+         simulator.get_time() < end_time;) {
+      get_value(mutate(make_append(file, make_extent(1))));
+    }
+    int spill_count = 0;
+    for (int i = 0; i < 100; ++i) spill_count += policy.choose_partition(sampler.client_id) != 0;
+    return spill_count;
+  };
+  ASSERT_GT(count_spills_after(3s), 50);
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+    simulator.block_link(sampler.host.get_name(), get_host(node_id).get_name());
+  }
+  EXPECT_EQ(count_spills_after(1500ms), 0);
 }
 
 TEST_F(SpillTest, FilesThatManyClientsCreateAtOnceSpreadBeforeTheirFirstCommit) {
