@@ -30,3 +30,14 @@ near 55; three alternating runs.
 
 With 100-byte writes the limit becomes the kernel round trip, which `direct_io` makes for each write.
 The option is off by default because `write(2)` then no longer acknowledges anything.
+
+## Which errors are retried
+
+At first only `overloaded` was. But `unavailable` is as definite, and the application cannot repeat a write whose `write(2)` has
+returned, so a pause of three storage nodes for 2 s lost the buffer. Both are now retried for 10 s. The first failure drops the
+queue, so `fsync` waits for one such period in an outage, not one per queued run. `outcome_unknown` is still final, because an
+append could apply twice.
+
+Adding the error code alone was wrong: a lost lock also gives `unavailable`. In the simulator, the retry then succeeded as soon as
+the lock was released, after another client could have held it. A write is therefore not retried while a lock is lost. Looking for
+a release that does not wait for the buffer found one: the `close` of a read-only descriptor, which ends `fcntl` locks.

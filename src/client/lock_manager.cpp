@@ -73,6 +73,7 @@ bool LockManager::has_locks(InodeId inode_id) const {
 }
 
 bool LockManager::has_lost_locks(InodeId inode_id) const {
+  if (!has_locks(inode_id)) return false;
   const auto& holders = partitions_.at(get_inode_partition(inode_id)).holders;
   return std::any_of(holders.lower_bound({inode_id, 0, false}),
                      holders.upper_bound({inode_id, UINT64_MAX, true}),

@@ -27,6 +27,8 @@ class LockManager {
                                                       Duration wait_duration = {});
 
   bool has_locks(InodeId inode_id) const;
+  // True from when a lock is known to have expired until its holder releases it.
+  bool has_lost_locks(InodeId inode_id) const;
   // Succeeds if this client's locks on the inode are still in force.
   // Errors: kUnavailable (lost, or not confirmed by `deadline`), kFileGone.
   Task<Result<void>> confirm_locks(InodeId inode_id, Deadline deadline);
@@ -57,7 +59,6 @@ class LockManager {
   Task<Result<void>> send_lock(InodeId inode_id, FileLock lock, Deadline deadline);
   Task<Result<void>> wait_for_lease(PartitionId partition_id, Deadline deadline);
   Task<void> renew_locks(PartitionId partition_id);
-  bool has_lost_locks(InodeId inode_id) const;
 
   Runtime& runtime_;
   MetadataSession& session_;

@@ -116,6 +116,8 @@ void handle_flock(fuse_req_t request, fuse_ino_t, fuse_file_info* file, int oper
 
 Task<void> release_owner_locks(MountContext& context, MountNode& node, uint64_t owner,
                                bool is_flock) {
+  // Closing any descriptor releases fcntl locks, also one that has no buffered writes of its own.
+  if (node.lock_owners.contains({owner, is_flock})) co_await wait_for_buffered_writes(node);
   if (node.lock_owners.erase({owner, is_flock}) == 0) co_return;
   co_await run_with_deadline(context.client.get_lock_manager().set_lock(
                                  node.handle.inode_id, {.owner = owner, .is_flock = is_flock}),

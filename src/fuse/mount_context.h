@@ -62,8 +62,9 @@ void register_open_operations(fuse_lowlevel_ops& operations);
 // Waits for the node's buffered writes, so that the next operation follows them. Their errors are
 // reported to the handles that wrote them.
 Task<void> wait_for_buffered_writes(const MountNode& node);
-// Releases every lock of one owner on the node. An exiting process cannot interrupt this, so during
-// an outage it returns after a second, and the release is completed in the background.
+// Releases every lock of one owner on the node, after the node's buffered writes. An exiting
+// process cannot interrupt this, so during an outage it waits only a second for the release, which
+// is then completed in the background.
 Task<void> release_owner_locks(MountContext& context, MountNode& node, uint64_t owner,
                                bool is_flock);
 

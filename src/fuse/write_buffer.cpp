@@ -1,5 +1,6 @@
 #include "fuse/write_buffer.h"
 
+#include "client/lock_manager.h"
 #include "client/overload_retry.h"
 #include "common/stripe_geometry.h"
 
@@ -54,14 +55,21 @@ WriteBuffer::Run* WriteBuffer::find_extensible_run(uint64_t offset, size_t size,
   return is_extensible ? &run : nullptr;
 }
 
+bool WriteBuffer::is_retryable(ErrorCode code) const {
+  // A lost lock also gives kUnavailable. Its writes must not succeed once the lock is released.
+  return (code == ErrorCode::kOverloaded || code == ErrorCode::kUnavailable) &&
+         !client_.get_lock_manager().has_lost_locks(handle_.inode_id);
+}
+
 Task<void> WriteBuffer::commit_runs() {
   while (!queued_runs_.empty()) {
     Run run = std::move(queued_runs_.front());
     queued_runs_.pop_front();
     const Buffer data = Buffer::copy_from(std::exchange(run.data, {}));
-    const Result<WriteResult> result = co_await retry_while_overloaded(client_.get_runtime(), [&] {
-      return client_.write_file(handle_, run.offset, data, run.set_id_bits);
-    });
+    const Result<WriteResult> result = co_await retry_write(
+        client_.get_runtime(),
+        [&] { return client_.write_file(handle_, run.offset, data, run.set_id_bits); },
+        [this](ErrorCode code) { return is_retryable(code); });
     if (!result) {
       error_ = result.error();
       queued_runs_.clear();

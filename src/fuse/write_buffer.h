@@ -10,8 +10,8 @@
 namespace quorumfs {
 
 // The unacknowledged writes of one file under -o writeback. They are committed in order, one
-// commit at a time; adjacent writes that arrive meanwhile share the next. The first failure drops
-// the rest and is final.
+// commit at a time; adjacent writes that arrive meanwhile share the next. A commit that was not
+// applied is repeated for up to 10 s. After that, the first failure drops the rest and is final.
 class WriteBuffer {
  public:
   // `memory` has one unit per byte that the mount's buffers may hold.
@@ -34,6 +34,7 @@ class WriteBuffer {
   };
 
   Run* find_extensible_run(uint64_t offset, size_t size, SetIdBits set_id_bits);
+  bool is_retryable(ErrorCode code) const;
   Task<void> commit_runs();
 
   Client& client_;

@@ -36,6 +36,17 @@ def test_fsync_close_and_unlock_publish_buffered_writes(paths):
     assert direct_path.stat().st_size == 20_002_000
 
 
+def test_close_of_an_unbuffered_descriptor_publishes_writes_before_it_unlocks(paths):
+    buffered_path, direct_path = paths
+    with open_descriptor(buffered_path, os.O_WRONLY) as descriptor:
+        with open_descriptor(buffered_path, os.O_RDONLY):
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+            # Writes that are not adjacent have one commit each, so several stay queued.
+            for index in range(20):
+                os.pwrite(descriptor, b"x", 2 * index)
+        assert direct_path.stat().st_size == 39
+
+
 def test_own_mount_sees_buffered_writes_in_order(paths):
     generator = random.Random(1)
     model = bytearray()

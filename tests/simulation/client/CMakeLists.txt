@@ -1,1 +1,1 @@
-add_quorumfs_test(client_simulation quorumfs_test_support)
+add_quorumfs_test(client_simulation quorumfs_fuse quorumfs_test_support)
