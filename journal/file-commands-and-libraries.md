@@ -44,5 +44,18 @@ stays there. Only shorter writes help. After a failure, `put` now writes 256 KiB
 write that takes under 150 ms. This also bounds the bytes in flight, so its window is gone. Without a failure, the writes
 are the same as before. The price is more extents: 355 instead of 24 at 70 Mbit/s.
 
-At 30 Mbit/s, 0.1.0, 0.2.0 and the chosen version all fail with `unavailable`. The likely cause is that the first eight
-chunks alone occupy the link for 12 s.
+At 30 Mbit/s, 0.1.0, 0.2.0 and that version all failed with `unavailable`. The congestion window is unlimited until a write
+ends, so the first eight chunks were all sent. Their shards stay queued after the writes have failed, and occupy the link for
+12 s, which is longer than the retries. `put` now starts with 4 MiB in flight, and raises that to what the observed rate
+delivers in 3 s. Starting with short writes was not built: it would split the first chunks on every network.
+
+This time the client was behind a veth pair with `tc tbf`, because the filter on the loopback device let some shards bypass the
+limit. Cells are the range of three runs, in seconds, for 96 MiB unless marked.
+
+| Version | 5 Mbit/s, 24 MiB | 10 Mbit/s, 48 MiB | 30 Mbit/s | 70 Mbit/s | 250 Mbit/s | No limit |
+|---|---|---|---|---|---|---|
+| Before | Not run | Fails | Fails | 27.5-28.1 | 6.5-6.7 | 0.14-0.21 |
+| With the limit on bytes in flight | Fails | 205-216 | 44.3-44.8 | 21.6-22.9 | 6.3-6.7 | 0.15-0.23 |
+
+At 5 Mbit/s the first chunk alone occupies the link for 9.4 s. At 10 Mbit/s the link needs only 56 s; the cause of the
+difference was not examined.

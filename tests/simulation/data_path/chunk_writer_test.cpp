@@ -1,6 +1,7 @@
 // The writes of `put`, against storage nodes with a limited rate. Durations are in virtual time.
 #include "cli/files/chunk_writer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
 #include "io/concurrent_loop.h"
@@ -23,6 +24,9 @@ class ChunkWriterTest : public testing::Test {
 
   Task<Result<void>> write_bytes(uint64_t offset, Buffer bytes) {
     if (error) co_return make_error(*error, "injected");
+    ++write_count;
+    max_running_write_count = std::max(max_running_write_count, ++running_write_count);
+    const absl::Cleanup finish_write = [this] { --running_write_count; };
     QFS_CO_RETURN_IF_ERROR(co_await cluster.data_path->write_data(
         bytes, cluster.simulator.get_time() + FakeCluster::kWriteTimeout));
     EXPECT_TRUE(bytes.get_view() == chunk.get_view().substr(offset % kChunkBytes, bytes.size()));
@@ -53,6 +57,9 @@ class ChunkWriterTest : public testing::Test {
   std::optional<ErrorCode> error;
   RangeSet written_ranges;
   uint64_t last_write_length = 0;
+  size_t write_count = 0;
+  size_t running_write_count = 0;
+  size_t max_running_write_count = 0;
   Duration elapsed{0};
 };
 
@@ -65,6 +72,20 @@ TEST_F(ChunkWriterTest, ChunksAboveTheLatencyTargetAreSplitUntilTheNodesAreFastA
   set_chunk_duration(5ms);
   ASSERT_TRUE(is_ok(write_chunks(16)));
   EXPECT_EQ(last_write_length, kChunkBytes);
+}
+
+// On a link of 20 Mbit/s, the shards of eight chunks would outlast the retries.
+TEST_F(ChunkWriterTest, FirstChunksDoNotFillASlowLinkBeyondTheRetryTimeout) {
+  set_chunk_duration(2400ms);
+  ASSERT_TRUE(is_ok(write_chunks(12)));
+  EXPECT_EQ(written_ranges, RangeSet({0, 12 * kChunkBytes}));
+}
+
+TEST_F(ChunkWriterTest, ChunksAreWholeAndConcurrentAfterTheFirstOnAFastLink) {
+  for (const auto& node : cluster.nodes) node->disk_delay = 200ms;
+  ASSERT_TRUE(is_ok(write_chunks(1 + kChunkConcurrency)));
+  EXPECT_EQ(write_count, 1 + kChunkConcurrency);
+  EXPECT_EQ(max_running_write_count, kChunkConcurrency);
 }
 
 TEST_F(ChunkWriterTest, OnlyTransientErrorsAreRepeatedAndForTenSeconds) {
