@@ -10,6 +10,10 @@ namespace {
 constexpr size_t kMaxGoneHandleCount = 65536;
 // One in this many parts of the write timeout is left for returning the result to the caller.
 constexpr int kResponseMarginDivisor = 20;
+// Divides `congestion_latency` for commits to saturated leaders. Their queue must stay so short
+// that a failover, or a leader that loses most of its processor time, still fits in the commit
+// reserve.
+constexpr int kSaturatedTargetDivisor = 8;
 
 }  // namespace
 
@@ -25,7 +29,11 @@ FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& dat
       written_bytes_counter_(runtime.get_metrics().get_counter("client_written_bytes_total",
                                                                "Bytes of acknowledged writes")),
       storage_breaker_(runtime, "a quorum of storage nodes",
-                       [this](Deadline deadline) { return probe_storage(deadline); }) {}
+                       [this](Deadline deadline) { return probe_storage(deadline); }),
+      all_partitions_window_(runtime, "saturated metadata nodes",
+                             options.data_path.congestion_latency,
+                             {{session.get_saturation(),
+                               options.data_path.congestion_latency / kSaturatedTargetDivisor}}) {}
 
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
                                                  SetIdBits set_id_bits) {
@@ -98,15 +106,18 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   for (CircuitBreaker* breaker : {&partition.breaker, &storage_breaker_}) {
     if (breaker->is_open()) QFS_CO_RETURN_IF_ERROR(co_await breaker->admit_write());
   }
-  QFS_CO_ASSIGN_OR_RETURN(const CongestionWindow::Permit permit,
+  QFS_CO_ASSIGN_OR_RETURN(auto partition_permit,
                           co_await partition.window.acquire_permit(write.data_deadline));
+  QFS_CO_ASSIGN_OR_RETURN(auto all_partitions_permit,
+                          co_await all_partitions_window_.acquire_permit(write.data_deadline));
+  const CommitPermits permits{std::move(partition_permit), std::move(all_partitions_permit)};
   while (true) {
     QFS_CO_ASSIGN_OR_RETURN(std::vector<proto::Extent> extents, co_await store_data(write));
     const SegmentId oldest_segment_id =
         std::ranges::min_element(extents, {}, [](const proto::Extent& extent) {
           return get_segment_epoch(extent.segment_id());
         })->segment_id();
-    Result<WriteResult> result = co_await commit_extents(write, std::move(extents), permit);
+    Result<WriteResult> result = co_await commit_extents(write, std::move(extents), permits);
     if (!has_error(result, ErrorCode::kSegmentClosed)) co_return result;
     data_path_.abandon_segments(oldest_segment_id);
     if (runtime_.get_time() >= write.data_deadline) {
@@ -126,7 +137,7 @@ Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& wri
 
 Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
                                                      std::vector<proto::Extent> extents,
-                                                     const CongestionWindow::Permit& permit) {
+                                                     const CommitPermits& permits) {
   const InodeId inode_id = write.handle.inode_id;
   if (lock_manager_.has_locks(inode_id)) {
     QFS_CO_RETURN_IF_ERROR(co_await lock_manager_.confirm_locks(inode_id, write.data_deadline));
@@ -152,11 +163,23 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
 
   Result<proto::MutationResponse> response =
       co_await session_.send_mutation(std::move(request), write.commit_deadline);
-  permit.record_result(response, runtime_.get_time() - start_time,
-                       session_.has_refused_requests(get_inode_partition(inode_id)));
+  record_commit_latency(write, permits, response, runtime_.get_time() - start_time);
   record_outcome(get_partition(write.handle).breaker, response, start_time, write.commit_deadline);
   if (!response) co_return Failure(std::move(response.error()));
   co_return WriteResult{response->offset(), response->size(), response->version()};
+}
+
+void FileWriter::record_commit_latency(const Write& write, const CommitPermits& permits,
+                                       const Result<proto::MutationResponse>& response,
+                                       Duration latency) {
+  permits.partition.record_result(
+      response, latency, session_.has_refused_requests(get_inode_partition(write.handle.inode_id)));
+  // Otherwise one slow or failed partition would limit the writes to all others.
+  if (session_.get_saturation().is_saturated()) {
+    permits.all_partitions.record_result(response, latency);
+  } else {
+    permits.all_partitions.record_result(Result<void>(), 0s);
+  }
 }
 
 FileWriter::Partition::Partition(FileWriter& writer, PartitionId partition_id)

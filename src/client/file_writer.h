@@ -45,12 +45,19 @@ class FileWriter {
     CongestionWindow window;
   };
 
+  struct CommitPermits {
+    CongestionWindow::Permit partition;
+    CongestionWindow::Permit all_partitions;
+  };
+
   Result<void> validate_write(const Write& write) const;
   Result<void> check_file_exists(FileHandle handle) const;
   Task<Result<WriteResult>> execute_write(const Write& write);
   Task<Result<std::vector<proto::Extent>>> store_data(const Write& write);
   Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents,
-                                           const CongestionWindow::Permit& permit);
+                                           const CommitPermits& permits);
+  void record_commit_latency(const Write& write, const CommitPermits& permits,
+                             const Result<proto::MutationResponse>& response, Duration latency);
   Partition& get_partition(FileHandle handle);
   template <typename T>
   void record_outcome(CircuitBreaker& breaker, const Result<T>& result, TimePoint start_time,
@@ -68,6 +75,9 @@ class FileWriter {
   absl::flat_hash_set<FileHandle> gone_handles_;
   std::deque<FileHandle> gone_handles_by_age_;
   CircuitBreaker storage_breaker_;
+  // Shrinks only while the leaders are saturated. A client can have too few writes per partition
+  // for the windows of `partitions_` to keep a short queue.
+  CongestionWindow all_partitions_window_;
   std::map<PartitionId, Partition> partitions_;
 };
 

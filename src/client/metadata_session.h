@@ -67,6 +67,9 @@ class MetadataSession {
   // See GroupClient::get_peak_latency().
   Duration get_peak_latency() const { return group_client_.get_peak_latency(); }
 
+  // See GroupClient::get_saturation().
+  const SaturationEstimate& get_saturation() const { return group_client_.get_saturation(); }
+
   uint64_t get_client_id() const { return client_id_; }
 
  private:

@@ -1,11 +1,13 @@
 #include "replication/group_client.h"
 
 #include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 
 #include <algorithm>
 #include <map>
 
 #include "io/task_scope.h"
+#include "replication/hedge_schedule.h"
 #include "replication/peak_latency.h"
 #include "replication/routing_header.h"
 #include "rpc/hedge_policy.h"
@@ -19,11 +21,10 @@ constexpr double kTokensPerCall = 0.1;
 constexpr double kTokensPerSecond = 5;
 // Without a token, a client looks for new leaders at most this often, over all groups.
 constexpr Duration kMinProbeInterval = 40ms;
-// The first hedge follows after this multiple of the group's mean latency; later delays double.
-constexpr int kHedgeLatencyFactor = 4;
-constexpr Duration kMinHedgeDelay = 15ms;
-constexpr Duration kMaxHedgeDelay = 100ms;
+constexpr Duration kInitialMeanLatency =
+    HedgeSchedule::kMinDelay / HedgeSchedule::kMeanLatencyFactor;
 constexpr Duration kMinRetryDelay = 1ms;
+constexpr Duration kMinOverloadedRetryDelay = 15ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 // An attempt this close to the deadline could only turn a definite error into kOutcomeUnknown.
 constexpr Duration kMinFinalAttemptMargin = 50ms;
@@ -60,13 +61,17 @@ Outcome classify_error(ErrorCode code) {
   }
 }
 
+struct OutstandingAttempt : ListHook {
+  TimePoint start_time;
+};
+
 struct GroupState {
   NodeId leader_id = 0;
   TimePoint last_response_time;
   // Whether that response came from `leader_id` itself.
   bool was_response_direct = false;
   TimePoint next_probe_time;
-  Duration mean_latency = kMinHedgeDelay / kHedgeLatencyFactor;
+  Duration mean_latency = kInitialMeanLatency;
   Buffer routing_header;
   // One element per running call that the group has refused with kOverloaded.
   IntrusiveList<ListHook> refused_calls;
@@ -84,17 +89,28 @@ struct GroupClient::State {
   prometheus::Counter& retry_counter;
   std::map<GroupId, GroupState> groups;
   absl::flat_hash_map<NodeId, TimePoint> suspicion_end_times;
+  // Of all calls that are not long-running, oldest first.
+  absl::node_hash_map<NodeId, IntrusiveList<OutstandingAttempt>> outstanding_attempts;
   double token_count = kMaxTokenCount;
   TimePoint refill_time;
   TimePoint next_probe_time;
   // A read on a follower has no failover that bounds its delay, so its first hedge comes earlier.
   HedgePolicy follower_read_policy;
-  Duration mean_follower_read_latency = kMinHedgeDelay / kHedgeLatencyFactor;
+  Duration mean_follower_read_latency = kInitialMeanLatency;
   // Over all groups: a client can have too few calls per group to notice an overload before its
   // hedges have multiplied it.
   PeakLatency peak_latency;
 
-  Duration get_peak_latency() const { return peak_latency.get_value(runtime.get_time()); }
+  const SaturationEstimate& get_saturation() const {
+    return rpc_client.get_saturation(Lane::kLatency);
+  }
+
+  // The latency of saturated leaders can multiply at any moment, and each hedge is forwarded to
+  // them.
+  Duration get_peak_latency() const {
+    return std::max(peak_latency.get_value(runtime.get_time()),
+                    get_saturation().is_saturated() ? options.attempt_timeout / 2 : 0s);
+  }
 
   bool take_token() {
     const TimePoint now = runtime.get_time();
@@ -106,9 +122,14 @@ struct GroupClient::State {
     return true;
   }
 
-  bool is_suspected(NodeId node_id) const {
+  // An attempt that is unanswered after `timeout` counts before its call ends. Concurrent calls
+  // would otherwise spend their shared probes on the same failed node.
+  bool is_suspected(NodeId node_id, Duration timeout) {
+    const TimePoint now = runtime.get_time();
+    const auto& attempts = outstanding_attempts[node_id];
+    if (!attempts.empty() && now - attempts.front().start_time >= timeout) return true;
     const auto found = suspicion_end_times.find(node_id);
-    return found != suspicion_end_times.end() && found->second > runtime.get_time();
+    return found != suspicion_end_times.end() && found->second > now;
   }
 };
 
@@ -175,6 +196,7 @@ class GroupClient::Call {
       return group_.leader_id;
     }
     const proto::GroupRecord* record = client_.cluster_view.find_group(group_id_);
+    const Duration timeout = get_hedge_schedule().get_max_delay();
     NodeId best_id = 0;
     int best_cost = INT_MAX;
     for (int i = 0; record != nullptr && i < record->member_ids_size(); ++i) {
@@ -184,7 +206,7 @@ class GroupClient::Call {
       const Target* target = find_target(node_id);
       if (node == nullptr || (target != nullptr && target->is_outstanding)) continue;
       const bool is_suspected =
-          node->state() != proto::NODE_STATE_UP || client_.is_suspected(node_id);
+          node->state() != proto::NODE_STATE_UP || client_.is_suspected(node_id, timeout);
       const bool is_connected =
           client_.rpc_client.is_connected({node->address(), node_id}, options_.lane);
       const int cost = (target != nullptr ? 4 * target->attempt_count : 0) + 6 * is_suspected -
@@ -195,19 +217,8 @@ class GroupClient::Call {
     return best_id;
   }
 
-  // Stays above the mean latency of a saturated group, whose calls would otherwise all be hedged.
-  Duration get_max_hedge_delay() const {
-    return std::max(kMaxHedgeDelay,
-                    std::min(2 * std::max(group_.mean_latency, client_.get_peak_latency()),
-                             client_.options.attempt_timeout));
-  }
-
-  // With four failed voters, only the fifth attempt may get a response. So the first four hedges
-  // share the time that is left, however slow the group has been.
-  Duration get_attempt_time_share(TimePoint now) const {
-    const int remaining_count = kVoterCount / 2 + 1 - outstanding_count_;
-    if (outstanding_count_ == 0 || remaining_count <= 1) return Duration::max();
-    return std::max(kMaxHedgeDelay, (deadline_ - now) / remaining_count);
+  HedgeSchedule get_hedge_schedule() const {
+    return {group_.mean_latency, client_.get_peak_latency(), client_.options.attempt_timeout};
   }
 
   // Returns when the leader, which has this call's request, will have been silent for a hedge
@@ -245,7 +256,6 @@ class GroupClient::Call {
   }
 
   void start_attempt_if_allowed(TimePoint now) {
-    const GroupClientOptions& options = client_.options;
     next_attempt_time_ = get_leader_silence_time();
     if (now < next_attempt_time_) return;
     bool follows_leader = false;
@@ -271,15 +281,21 @@ class GroupClient::Call {
     ++target.attempt_count;
     target.is_outstanding = true;
     attempts_.spawn(run_attempt(*client_.cluster_view.find_peer(node_id), now));
+    schedule_hedge(now);
+    last_attempt_time_ = now;
+    ++attempt_count_;
+    ++outstanding_count_;
+  }
 
-    const Duration hedge_delay =
-        std::max({kMinHedgeDelay, kHedgeLatencyFactor * group_.mean_latency,
-                  2 * client_.get_peak_latency()}) *
-        (1 << std::min(outstanding_count_, 4));
-    const bool is_hedged = options.is_hedging_enabled && !options_.is_long_running;
-    hedge_delay_ =
-        is_hedged ? std::min(hedge_delay, get_max_hedge_delay()) : options.attempt_timeout;
-    if (is_hedged) hedge_delay_ = std::min(hedge_delay_, get_attempt_time_share(now));
+  void schedule_hedge(TimePoint now) {
+    const bool is_hedged = client_.options.is_hedging_enabled && !options_.is_long_running;
+    if (!is_hedged) {
+      hedge_delay_ = client_.options.attempt_timeout;
+    } else if (attempt_count_ == 0) {
+      hedge_delay_ = get_hedge_schedule().get_first_delay();
+    } else {
+      hedge_delay_ = get_hedge_schedule().get_later_delay(outstanding_count_, deadline_ - now);
+    }
     next_attempt_time_ = now + hedge_delay_;
     if (is_hedged && attempt_count_ == 0 && options_.prefers_any_replica) {
       regular_hedge_time_ = next_attempt_time_;
@@ -287,9 +303,6 @@ class GroupClient::Call {
           next_attempt_time_,
           now + client_.follower_read_policy.get_delay(client_.mean_follower_read_latency));
     }
-    last_attempt_time_ = now;
-    ++attempt_count_;
-    ++outstanding_count_;
   }
 
   // Until the connection is open, the attempt has no effect and can still be given up.
@@ -311,6 +324,9 @@ class GroupClient::Call {
 
   Task<void> run_attempt(Peer peer, TimePoint start_time) {
     const NodeId node_id = peer.node_id;
+    OutstandingAttempt outstanding_attempt{.start_time = start_time};
+    if (!options_.is_long_running)
+      client_.outstanding_attempts[node_id].push_back(outstanding_attempt);
     const bool sends_at_once =
         options_.is_read_only || client_.rpc_client.is_connected(peer, options_.lane);
     Result<Buffer> hint = co_await (sends_at_once ? attempt_(std::move(peer), group_.routing_header)
@@ -335,7 +351,7 @@ class GroupClient::Call {
       client_.peak_latency.record_sample(std::min(latency, client_.options.attempt_timeout),
                                          runtime_.get_time());
     }
-    latency = std::min(latency, get_max_hedge_delay());
+    latency = std::min(latency, get_hedge_schedule().get_max_delay());
     group_.mean_latency += (latency - group_.mean_latency) / 16;
     if (options_.prefers_any_replica) record_follower_read(responder_id, latency);
   }
@@ -381,8 +397,9 @@ class GroupClient::Call {
     if (is_overloaded && !refusal_hook_.is_linked()) group_.refused_calls.push_back(refusal_hook_);
     if (!is_overloaded && group_.leader_id == node_id) group_.leader_id = 0;
     last_error_ = std::move(error);
-    retry_delay_ = std::clamp(2 * retry_delay_, is_overloaded ? kMinHedgeDelay : kMinRetryDelay,
-                              kMaxRetryDelay);
+    retry_delay_ =
+        std::clamp(2 * retry_delay_, is_overloaded ? kMinOverloadedRetryDelay : kMinRetryDelay,
+                   kMaxRetryDelay);
     const Duration delay = client_.options.is_retry_budget_enabled ? retry_delay_ : kMinRetryDelay;
     const TimePoint retry_time = runtime_.get_time() + runtime_.add_jitter(delay);
     next_attempt_time_ = is_overloaded ? retry_time : std::min(next_attempt_time_, retry_time);
@@ -443,6 +460,8 @@ NodeId GroupClient::get_presumed_leader(GroupId group_id) const {
 }
 
 Duration GroupClient::get_peak_latency() const { return state_->get_peak_latency(); }
+
+const SaturationEstimate& GroupClient::get_saturation() const { return state_->get_saturation(); }
 
 bool GroupClient::has_refused_calls(GroupId group_id) const {
   const auto found = state_->groups.find(group_id);

@@ -68,7 +68,10 @@ class GroupClient {
   // Returns 0 if no response has named the leader yet.
   NodeId get_presumed_leader(GroupId group_id) const;
   // Returns the PeakLatency of the leaders of all groups, which is at most `attempt_timeout`.
+  // While the replicas are saturated, it is at least half of that.
   Duration get_peak_latency() const;
+  // Covers the replicas of all groups.
+  const SaturationEstimate& get_saturation() const;
   // Returns true while a call that the group has refused with kOverloaded is being retried.
   bool has_refused_calls(GroupId group_id) const;
 

@@ -28,10 +28,11 @@ struct PendingCall {
 class RpcClient::Channel {
  public:
   Channel(Runtime& runtime, Network& network, const NotificationHandlers& notification_handlers,
-          std::string address, Lane lane)
+          SaturationEstimate& saturation, std::string address, Lane lane)
       : runtime_(runtime),
         network_(network),
         notification_handlers_(notification_handlers),
+        saturation_(saturation),
         address_(std::move(address)),
         lane_(lane),
         scope_(runtime) {}
@@ -132,6 +133,9 @@ class RpcClient::Channel {
 
   void handle_frame(Frame frame) {
     if (frame.header.kind == FrameKind::kOneWayRequest) return handle_notification(frame);
+    if (frame.header.kind == FrameKind::kResponse) {
+      saturation_.record_response((frame.header.method_id & kSaturatedFlag) != 0);
+    }
     const auto found = pending_calls_.find(frame.header.request_id);
     if (found == pending_calls_.end()) return;
     PendingCall& call = *found->second;
@@ -161,6 +165,7 @@ class RpcClient::Channel {
   Runtime& runtime_;
   Network& network_;
   const NotificationHandlers& notification_handlers_;
+  SaturationEstimate& saturation_;
   std::string address_;
   Lane lane_;
   std::unique_ptr<FrameConnection> connection_;
@@ -175,12 +180,19 @@ class RpcClient::Channel {
 };
 
 struct RpcClient::State {
+  struct LaneState {
+    SaturationEstimate saturation;
+    absl::btree_map<std::string, std::shared_ptr<Channel>> channels;
+  };
+
   State(Runtime& owner_runtime, Network& owner_network)
       : runtime(owner_runtime), network(owner_network) {}
 
+  LaneState& get_lane(Lane lane) { return lanes[static_cast<int>(lane)]; }
+
   void close_idle_channels() {
-    for (auto& lane_channels : channels) {
-      absl::erase_if(lane_channels, [this](const auto& entry) {
+    for (LaneState& lane : lanes) {
+      absl::erase_if(lane.channels, [this](const auto& entry) {
         return entry.second.use_count() == 1 && entry.second->is_idle(runtime.get_time());
       });
     }
@@ -190,8 +202,7 @@ struct RpcClient::State {
   Runtime& runtime;
   Network& network;
   NotificationHandlers notification_handlers;
-  // Indexed by Lane.
-  std::array<absl::btree_map<std::string, std::shared_ptr<Channel>>, 3> channels;
+  std::vector<LaneState> lanes{kLaneCount, LaneState{SaturationEstimate(runtime)}};
   Callback idle_timer{[this] { close_idle_channels(); }};
 };
 
@@ -203,7 +214,7 @@ RpcClient::RpcClient(Runtime& runtime, Network& network)
 RpcClient::~RpcClient() = default;
 
 bool RpcClient::is_connected(const Peer& peer, Lane lane) const {
-  const auto& channels = state_->channels[static_cast<int>(lane)];
+  const auto& channels = state_->get_lane(lane).channels;
   const auto found = channels.find(peer.address);
   return found != channels.end() && found->second->is_connected();
 }
@@ -213,11 +224,16 @@ Task<Result<void>> RpcClient::wait_until_connected(const Peer& peer, Lane lane, 
   co_return co_await channel->wait_until_connected(deadline);
 }
 
+const SaturationEstimate& RpcClient::get_saturation(Lane lane) const {
+  return state_->get_lane(lane).saturation;
+}
+
 std::shared_ptr<RpcClient::Channel> RpcClient::get_channel(const Peer& peer, Lane lane) {
-  std::shared_ptr<Channel>& channel = state_->channels[static_cast<int>(lane)][peer.address];
+  State::LaneState& lane_state = state_->get_lane(lane);
+  std::shared_ptr<Channel>& channel = lane_state.channels[peer.address];
   if (!channel) {
     channel = std::make_shared<Channel>(runtime_, state_->network, state_->notification_handlers,
-                                        peer.address, lane);
+                                        lane_state.saturation, peer.address, lane);
   }
   return channel;
 }

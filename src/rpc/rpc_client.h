@@ -11,12 +11,14 @@
 #include "io/runtime.h"
 #include "io/task.h"
 #include "rpc/method.h"
+#include "rpc/saturation_estimate.h"
 
 namespace quorumfs {
 
 // Each lane has its own connection, so that large transfers do not delay small ones, and a node
-// with both roles can serve commits ahead of shards. The two lanes of the data path come first.
+// with both roles can serve commits ahead of shards.
 enum class Lane { kSmallData, kBulk, kLatency };
+inline constexpr size_t kLaneCount = 3;
 
 // Sends requests over connections that open on first use and close when idle. Frames that are
 // queued for one connection in one iteration of the event loop share a system call. It must
@@ -60,6 +62,9 @@ class RpcClient {
   bool is_connected(const Peer& peer, Lane lane) const;
   // Opens the connection, so that a later request is sent at once. Errors: kNotSent.
   Task<Result<void>> wait_until_connected(const Peer& peer, Lane lane, Deadline deadline);
+
+  // Covers the peers that have responded on `lane`. It lives as long as this client.
+  const SaturationEstimate& get_saturation(Lane lane) const;
 
   // Calls handler(Request) for each RpcServer::send_notification() of `method` that arrives, until
   // the result is destroyed. Malformed notifications and those without a handler are dropped.

@@ -120,8 +120,10 @@ struct RpcServer::State {
                             request.method_id);
     }
     if (!response) return connection.send_error(request.request_id, response.error());
-    connection.send_frame({.kind = FrameKind::kResponse, .request_id = request.request_id},
-                          response->message, std::move(response->payload));
+    const uint16_t flags = runtime.is_saturated() ? kSaturatedFlag : 0;
+    connection.send_frame(
+        {.kind = FrameKind::kResponse, .method_id = flags, .request_id = request.request_id},
+        response->message, std::move(response->payload));
   }
 
   Runtime& runtime;

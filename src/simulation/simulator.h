@@ -41,6 +41,10 @@ class SimulatedHost final : public Runtime {
   // Adds a transmission that is sent now to that queue, and returns its time there.
   Duration enqueue_transmission();
 
+  // Simulated hosts have no processor limit, so a test has to declare this.
+  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  bool is_saturated() const override { return is_saturated_; }
+
   // Counts the calls of Stream::send(), each of which would be a system call.
   void count_send() { ++send_count_; }
   uint64_t get_send_count() const { return send_count_; }
@@ -55,6 +59,7 @@ class SimulatedHost final : public Runtime {
   Simulator& simulator_;
   std::string name_;
   bool is_paused_ = false;
+  bool is_saturated_ = false;
   uint64_t send_count_ = 0;
   TimePoint next_wakeup_time_ = kNoDeadline;
   Duration wall_clock_offset_{0};

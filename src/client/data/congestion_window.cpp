@@ -8,6 +8,10 @@ namespace {
 
 // Limits the pause between two writes to seven times the latency.
 constexpr double kMinSize = 1.0 / 8;
+// A latency counts for that pause up to this multiple of a saturated target.
+constexpr int kMaxBusyTimeFactor = 2;
+// When saturation begins, a window loses its unused part beyond this.
+constexpr double kMinInitialSaturatedSize = 2;
 // The latency target is the minimum times 1 + kTargetScale / sqrt(size), up to kMaxTargetFactor.
 constexpr double kTargetScale = 0.6;
 constexpr double kMaxTargetFactor = 1.8;
@@ -32,6 +36,10 @@ Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
 }
 
+Duration scale_target(Duration min_target, double size) {
+  return scale_duration(min_target, std::min(1 + kTargetScale / std::sqrt(size), kMaxTargetFactor));
+}
+
 }  // namespace
 
 CongestionWindow::Permit::~Permit() {
@@ -41,19 +49,22 @@ CongestionWindow::Permit::~Permit() {
 }
 
 CongestionWindow::CongestionWindow(Runtime& runtime, std::string resource_name,
-                                   Duration latency_target)
+                                   Duration latency_target,
+                                   std::optional<SaturatedTarget> saturated_target)
     : runtime_(runtime),
       resource_name_(std::move(resource_name)),
       min_latency_target_(latency_target),
+      saturated_target_(saturated_target),
       delayed_write_counter_(runtime.get_metrics().get_counter(
           "client_congestion_waits_total", "Times that a write waited for a congestion window")) {}
 
 Task<Result<CongestionWindow::Permit>> CongestionWindow::acquire_permit(Deadline deadline) {
+  update_saturation();
   if (waiters_.empty() && has_capacity()) co_return Permit(*this);
   delayed_write_counter_.Increment();
   const TimePoint now = runtime_.get_time();
   const Duration timeout =
-      std::max(deadline - now - scale_duration(get_latency_target(size_), kReserveFactor),
+      std::max(deadline - now - scale_duration(get_regular_target(size_), kReserveFactor),
                (deadline - now) / 4);
   Waiter waiter;
   waiters_.push_back(waiter);
@@ -66,13 +77,29 @@ Task<Result<CongestionWindow::Permit>> CongestionWindow::acquire_permit(Deadline
                        resource_name_, timeout / 1ms, size_);
 }
 
+// The first late response would come only after all clients have filled the queue.
+void CongestionWindow::update_saturation() {
+  const bool was_saturated = std::exchange(was_saturated_, is_saturated());
+  if (was_saturated || !was_saturated_ || min_latency_target_ == 0s) return;
+  size_ = std::min(size_, std::max(static_cast<double>(write_count_), kMinInitialSaturatedSize));
+  congestion_end_time_ = kNoDeadline;
+}
+
+bool CongestionWindow::is_saturated() const {
+  return saturated_target_ && saturated_target_->saturation.is_saturated();
+}
+
 bool CongestionWindow::has_capacity() const {
   return static_cast<double>(write_count_) < size_ && !pause_timer_.is_scheduled();
 }
 
-Duration CongestionWindow::get_latency_target(double size) const {
-  const double factor = std::min(1 + kTargetScale / std::sqrt(size), kMaxTargetFactor);
-  return scale_duration(min_latency_target_, factor);
+Duration CongestionWindow::get_regular_target(double size) const {
+  return scale_target(min_latency_target_, size);
+}
+
+Duration CongestionWindow::get_current_target(double size) const {
+  return scale_target(is_saturated() ? saturated_target_->latency_target : min_latency_target_,
+                      size);
 }
 
 void CongestionWindow::grant_permits() {
@@ -92,9 +119,10 @@ void CongestionWindow::adjust_size(InitialState initial, Duration latency,
   // would understate it.
   const double used_size =
       std::min(size_, std::max(initial_size, static_cast<double>(write_count_)));
-  double ratio = to_seconds(latency) / to_seconds(get_latency_target(used_size));
-  if (error == ErrorCode::kOverloaded || (error && ratio > kMinTimeoutLatencyRatio))
-    ratio = kFailureLatencyRatio;
+  double ratio = to_seconds(latency) / to_seconds(get_current_target(used_size));
+  const bool is_timeout =
+      error && latency > scale_duration(get_regular_target(used_size), kMinTimeoutLatencyRatio);
+  if (error == ErrorCode::kOverloaded || is_timeout) ratio = kFailureLatencyRatio;
   // A new request overtakes those that wait for a retry, so its low latency shows no free capacity.
   if (is_retrying_refusals) ratio = std::max(ratio, 1.0);
   congestion_end_time_ = ratio >= kCongestedLatencyRatio
@@ -114,7 +142,8 @@ void CongestionWindow::adjust_size(InitialState initial, Duration latency,
     size_ += change;
   }
   if (size_ >= 1) return pause_timer_.cancel();
-  const Duration busy_time = std::min(latency, get_latency_target(size_));
+  const Duration busy_time = std::min(
+      {latency, get_regular_target(size_), kMaxBusyTimeFactor * get_current_target(size_)});
   runtime_.schedule_at(pause_timer_,
                        runtime_.get_time() + scale_duration(busy_time, 1 / size_ - 1));
 }

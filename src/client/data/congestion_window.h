@@ -6,6 +6,7 @@
 
 #include "common/result.h"
 #include "io/sync.h"
+#include "rpc/saturation_estimate.h"
 
 namespace quorumfs {
 
@@ -13,10 +14,10 @@ namespace quorumfs {
 // the resource's queue stays well below the write deadline. Excess writes wait here in arrival
 // order, and are refused before they have cost the cluster anything.
 //
-// The window is unlimited until a latency exceeds the target. It then keeps the mean latency at
-// the target. A smaller window has a higher target, which makes the windows of all
-// clients converge to one size. Below one write, the window is a duty cycle: a pause follows each
-// write. See journal/overload.md.
+// The window is unlimited until a latency exceeds the target or the nodes report saturation. It
+// then keeps the mean latency at the target. A smaller window has a higher target, which makes the
+// windows of all clients converge to one size. Below one write, the window is a duty cycle: a pause
+// follows each write. See journal/overload.md.
 class CongestionWindow {
  public:
   // The window when a write started.
@@ -49,8 +50,16 @@ class CongestionWindow {
     InitialState initial_state_;
   };
 
+  // A lower latency target, for the time in which the resource's nodes report saturation. Latency
+  // alone cannot tell a queue from a slow network or disk.
+  struct SaturatedTarget {
+    const SaturationEstimate& saturation;
+    Duration latency_target;
+  };
+
   // `latency_target` applies to a large window; 0 admits every write.
-  CongestionWindow(Runtime& runtime, std::string resource_name, Duration latency_target);
+  CongestionWindow(Runtime& runtime, std::string resource_name, Duration latency_target,
+                   std::optional<SaturatedTarget> saturated_target = {});
 
   // Waits for as long as the write can still be expected to end by `deadline`.
   // Errors: kOverloaded, only while recent latencies are near the target or above it.
@@ -62,8 +71,11 @@ class CongestionWindow {
     WaitQueue granted;
   };
 
+  void update_saturation();
+  bool is_saturated() const;
   bool has_capacity() const;
-  Duration get_latency_target(double size) const;
+  Duration get_regular_target(double size) const;
+  Duration get_current_target(double size) const;
   void grant_permits();
   void adjust_size(InitialState initial, Duration latency, std::optional<ErrorCode> error,
                    bool is_retrying_refusals);
@@ -71,8 +83,11 @@ class CongestionWindow {
   Runtime& runtime_;
   const std::string resource_name_;
   const Duration min_latency_target_;
+  const std::optional<SaturatedTarget> saturated_target_;
   double size_ = std::numeric_limits<double>::infinity();
   uint64_t write_count_ = 0;
+  // At the last call of acquire_permit().
+  bool was_saturated_ = false;
   // Consecutive writes whose latency exceeded the target.
   uint64_t late_write_count_ = 0;
   // Since when all latencies have been well below the target; kNoDeadline if the last was not.

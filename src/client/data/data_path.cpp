@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kStripeOverheadBytes = 16 << 10;
 // The part of the write buffer that only small stripes use, so that they never queue behind large.
 constexpr uint64_t kSmallBufferDivisor = 4;
+// Divides `congestion_latency` while the storage nodes are saturated.
+constexpr int kSaturatedTargetDivisor = 4;
 
 uint64_t get_stripe_cost(uint64_t stripe_length) {
   return uint64_t{get_shard_length(stripe_length)} * kShardCount + kStripeOverheadBytes;
@@ -29,6 +31,14 @@ struct DataPath::Components {
     return {lane, context.options.use_write_quorum ? kWriteQuorum : kShardCount};
   }
 
+  CongestionWindow make_window(std::string name, Lane lane) const {
+    const Duration target = context.options.congestion_latency;
+    return {context.runtime,
+            std::move(name),
+            target,
+            {{context.rpc_client.get_saturation(lane), target / kSaturatedTargetDivisor}}};
+  }
+
   Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode);
   Task<Result<CongestionWindow::Permit>> admit_write(uint64_t length, Deadline deadline);
 
@@ -38,10 +48,8 @@ struct DataPath::Components {
   LayoutCache layouts{context};
 
   WriteAdmission admission{context};
-  CongestionWindow small_window{context.runtime, "small stripes",
-                                context.options.congestion_latency};
-  CongestionWindow large_window{context.runtime, "large stripes",
-                                context.options.congestion_latency};
+  CongestionWindow small_window = make_window("small stripes", Lane::kSmallData);
+  CongestionWindow large_window = make_window("large stripes", Lane::kBulk);
   BatchScheduler small_stripe_scheduler{context.runtime, context.options.max_batch_delay};
   ShardSender sender{context, health, admission};
   // Each buffer admits at least one stripe.

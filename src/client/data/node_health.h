@@ -10,9 +10,6 @@
 
 namespace quorumfs {
 
-inline constexpr size_t kLaneCount =
-    static_cast<size_t>(std::max({Lane::kSmallData, Lane::kBulk, Lane::kLatency})) + 1;
-
 enum class NodeCondition {
   kHealthy,
   // Answers much later than its peers, or has not answered yet.

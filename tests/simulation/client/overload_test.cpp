@@ -54,7 +54,72 @@ TEST_F(PartitionOverloadTest, ExcessWritesAreRefusedBeforeTheirShardsAreSent) {
   EXPECT_LT(measure_committed_ratio("fourth", 0s), 0.6);
 }
 
+// Clients that offer more requests than some of the nodes can receive.
+class SaturationTest : public ClientFixture {
+ protected:
+  static constexpr int kClientCount = 20;
+
+  struct Measurement {
+    int success_count = 0;
+    // The mean wait in the longest receive queue.
+    Duration queue_delay{0};
+  };
+
+  Measurement overload_nodes(int first_index, int end_index, bool reports_saturation) {
+    for (int i = first_index; i < end_index; ++i) {
+      cluster.get_host(i).set_receive_duration(receive_duration);
+      cluster.get_host(i).set_saturated(reports_saturation);
+    }
+    SimulatedHost& host = simulator.get_host("clients");
+    std::vector<std::unique_ptr<Client>> clients(kClientCount);
+    for (auto& client : clients) client = cluster.connect_client(host.get_name());
+    OpenLoopLoad load(
+        host, [&] { return write_record(*clients[host.get_random_below(kClientCount)], file); });
+    load.run_for(writes_per_second, 5s);
+    constexpr int kSampleCount = 50;
+    Measurement measurement;
+    for (int sample = 0; sample < kSampleCount; ++sample) {
+      measurement.success_count += load.run_for(writes_per_second, 100ms).success_count;
+      Duration delay{0};
+      for (int i = first_index; i < end_index; ++i) {
+        delay = std::max(delay, cluster.get_host(i).enqueue_transmission());
+      }
+      measurement.queue_delay += delay / kSampleCount;
+    }
+    return measurement;
+  }
+
+  Duration receive_duration = 2ms;
+  double writes_per_second = 1000;
+};
+
+TEST_F(SaturationTest, ReportsOfStorageNodesShortenTheirQueue) {
+  const Measurement silent = overload_nodes(kMetadataNodeCount, cluster.get_node_count(), false);
+  const Measurement reported = overload_nodes(kMetadataNodeCount, cluster.get_node_count(), true);
+  EXPECT_LT(reported.queue_delay, silent.queue_delay / 2);
+  EXPECT_GT(reported.success_count, 0.9 * silent.success_count);
+}
+
+TEST_F(SaturationTest, ReportsOfLeadersShortenTheirQueue) {
+  receive_duration = 1ms;
+  writes_per_second = 2000;
+  const Measurement silent = overload_nodes(0, kMetadataNodeCount, false);
+  const Measurement reported = overload_nodes(0, kMetadataNodeCount, true);
+  EXPECT_LT(reported.queue_delay, silent.queue_delay / 2);
+  EXPECT_GT(reported.success_count, 0.9 * silent.success_count);
+}
+
 using ClientOverloadTest = ClientFixture;
+
+TEST_F(ClientOverloadTest, SlowCommitsAreLimitedOnlyWhileTheLeadersAreSaturated) {
+  for (int i = 0; i < kMetadataNodeCount; ++i) cluster.get_host(i).set_saturated(true);
+  OpenLoopLoad load(simulator.get_host("first"), [&] { return write_record(*first, file); });
+  simulator.get_host("first").set_network_delay(200ms);
+  EXPECT_GT(load.run_for(200, 5s).overloaded_count, 500);
+  for (int i = 0; i < kMetadataNodeCount; ++i) cluster.get_host(i).set_saturated(false);
+  load.run_for(200, 30s);
+  EXPECT_EQ(load.run_for(200, 10s).get_error_count(), 0);
+}
 
 TEST_F(ClientOverloadTest, UniformlySlowStorageNodesCauseNoRefusal) {
   for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {

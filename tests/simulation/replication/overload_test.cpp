@@ -1,5 +1,6 @@
 // Groups whose requests queue, with no failed node.
 #include "replicated_cluster.h"
+#include "replication/hedge_schedule.h"
 #include "support/open_loop_load.h"
 
 namespace quorumfs {
@@ -13,6 +14,24 @@ Task<TimePoint> propose_and_get_time(Replica& replica, Deadline deadline) {
 Task<Result<void>> insert_key(ReplicatedCluster& cluster, GroupId group_id) {
   QFS_CO_RETURN_IF_ERROR(co_await cluster.insert_async("a", group_id));
   co_return Result<void>{};
+}
+
+// Uses the least time that a write leaves for its commit.
+Task<Result<proto::KeyValueRecord>> insert_within_reserve(ReplicatedCluster& cluster) {
+  proto::KeyValueRecord record;
+  record.set_key("a");
+  const Deadline deadline =
+      cluster.simulator.get_time() + 900ms + cluster.group_client.get_peak_latency();
+  return cluster.group_client.call(0, kInsert, record, deadline);
+}
+
+// In one `rotation`, the paused followers are the first three that the client tries.
+void pause_leader_and_three_followers(ReplicatedCluster& cluster, int rotation) {
+  const std::vector<NodeId> follower_ids = cluster.get_followers();
+  cluster.get_host(cluster.find_leader()).set_paused(true);
+  for (int i = 0; i < 3; ++i) {
+    cluster.get_host(follower_ids[(rotation + i) % follower_ids.size()]).set_paused(true);
+  }
 }
 
 // On a saturated node, every further iteration of the loop would add its whole duration.
@@ -56,7 +75,6 @@ TEST(GroupOverloadTest, CallIsNotHedgedWhileItsLeaderAnswersOthers) {
 }
 
 TEST(GroupOverloadTest, CallAfterALatencySpikeSurvivesFourPausedVoters) {
-  // In one of these rotations, the paused followers are the first three that the client tries.
   for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
     ReplicatedCluster cluster;
     cluster.insert_keys(30);
@@ -64,18 +82,47 @@ TEST(GroupOverloadTest, CallAfterALatencySpikeSurvivesFourPausedVoters) {
     cluster.insert_keys(3);
     cluster.client_host.set_network_delay(0s);
     cluster.simulator.run_for(1s);
-    const std::vector<NodeId> follower_ids = cluster.get_followers();
-    cluster.get_host(cluster.find_leader()).set_paused(true);
-    for (int i = 0; i < 3; ++i) {
-      cluster.get_host(follower_ids[(rotation + i) % follower_ids.size()]).set_paused(true);
+    pause_leader_and_three_followers(cluster, rotation);
+    EXPECT_TRUE(is_ok(cluster.run_on_client(insert_within_reserve(cluster))));
+  }
+}
+
+TEST(GroupOverloadTest, CallsThatExhaustTheRetryBudgetSurviveFourPausedVoters) {
+  for (const int call_count : {16, 25, 64, 500}) {
+    for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
+      SCOPED_TRACE(fmt::format("call_count={} rotation={}", call_count, rotation));
+      ReplicatedCluster cluster;
+      cluster.insert_keys(30);
+      pause_leader_and_three_followers(cluster, rotation);
+      std::vector<Task<Result<proto::KeyValueRecord>>> calls;
+      std::ranges::generate_n(std::back_inserter(calls), call_count,
+                              [&] { return insert_within_reserve(cluster); });
+      for (const auto& result : cluster.run_on_client(run_all(std::move(calls)))) {
+        ASSERT_TRUE(is_ok(result));
+      }
     }
-    proto::KeyValueRecord record;
-    record.set_key("a");
-    // The least time that a write leaves for its commit.
-    const Deadline deadline =
-        cluster.simulator.get_time() + 900ms + cluster.group_client.get_peak_latency();
-    EXPECT_TRUE(
-        is_ok(cluster.run_on_client(cluster.group_client.call(0, kInsert, record, deadline))));
+  }
+}
+
+TEST(GroupOverloadTest, HedgeAfterAnErrorLeavesTimeForFurtherReplicas) {
+  const HedgeSchedule schedule{.mean_latency = 0s, .peak_latency = 400ms, .attempt_timeout = 400ms};
+  EXPECT_EQ(schedule.get_first_delay(), 400ms);
+  Duration remaining_time = 500ms;
+  for (int outstanding_count = 0; outstanding_count < 4; ++outstanding_count) {
+    remaining_time -= schedule.get_later_delay(outstanding_count, remaining_time);
+  }
+  EXPECT_GE(remaining_time, 100ms);
+}
+
+TEST(GroupOverloadTest, SuddenDelayOfASaturatedLeaderCausesNoHedge) {
+  for (const bool is_saturated : {false, true}) {
+    ReplicatedCluster cluster;
+    cluster.get_host(cluster.find_leader()).set_saturated(is_saturated);
+    cluster.insert_keys(30);
+    const double retry_count = cluster.get_retry_count();
+    cluster.client_host.set_network_delay(300ms);
+    cluster.insert_keys(1);
+    EXPECT_EQ(cluster.get_retry_count() == retry_count, is_saturated);
   }
 }
 

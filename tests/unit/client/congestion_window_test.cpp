@@ -88,6 +88,22 @@ TEST(CongestionWindowTest, GoodputStaysAtTheCapacityAndRefusalsEndWithTheOverloa
   }
 }
 
+TEST(CongestionWindowTest, StartOfSaturationLimitsTheWindowBeforeAnyWriteEnds) {
+  for (const Duration latency_target : {kLatencyTarget, Duration(0)}) {
+    Simulator simulator(1);
+    SimulatedHost& host = simulator.get_host("client");
+    SaturationEstimate saturation(host);
+    CongestionWindow window(host, "server", latency_target, {{saturation, latency_target / 4}});
+    const auto acquire_permit = [&] {
+      return simulator.run_task(host, window.acquire_permit(host.get_time() + kWriteTimeout));
+    };
+    const std::array permits{acquire_permit(), acquire_permit(), acquire_permit()};
+    for (const auto& permit : permits) EXPECT_TRUE(permit);
+    for (int i = 0; i < 10; ++i) saturation.record_response(true);
+    EXPECT_EQ(has_error(acquire_permit(), ErrorCode::kOverloaded), latency_target != 0s);
+  }
+}
+
 TEST(CongestionWindowTest, LoadBelowTheCapacityIsNotRefused) {
   for (const int client_count : {1, 40, 3000}) {
     QueueModel model(client_count, 2000);

@@ -195,6 +195,29 @@ class SimulatedRpcTest : public testing::Test {
   RpcClient client{client_host, client_host.get_network()};
 };
 
+TEST_F(SimulatedRpcTest, ResponsesReportSaturationForTheirLaneUntilItExpires) {
+  const SaturationEstimate& saturation = client.get_saturation(Lane::kLatency);
+  for (const bool is_saturated : {false, true, false, true}) {
+    server_host.set_saturated(is_saturated);
+    for (int i = 0; i < 20; ++i) ASSERT_TRUE(is_ok(call_echo()));
+    EXPECT_EQ(saturation.is_saturated(), is_saturated);
+    EXPECT_FALSE(client.get_saturation(Lane::kSmallData).is_saturated());
+  }
+  simulator.run_for(6s);
+  EXPECT_FALSE(saturation.is_saturated());
+  server_host.set_saturated(false);
+  ASSERT_TRUE(is_ok(call_echo()));
+  EXPECT_FALSE(saturation.is_saturated());
+}
+
+TEST_F(SimulatedRpcTest, TwoSaturatedRespondersInFourteenAreNoSaturation) {
+  for (int i = 0; i < 140; ++i) {
+    server_host.set_saturated(i % 14 < 2);
+    ASSERT_TRUE(is_ok(call_echo()));
+    EXPECT_FALSE(client.get_saturation(Lane::kLatency).is_saturated());
+  }
+}
+
 TEST_F(SimulatedRpcTest, PausedServerGivesNoResponseAtDeadline) {
   server_host.set_paused(true);
   const TimePoint start_time = simulator.get_time();
