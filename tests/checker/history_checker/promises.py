@@ -69,7 +69,7 @@ def check_history(history: History) -> Report:
         if operation.action in WRITE_ACTIONS:
             report.counts[f"writes: {operation.result}"] += 1
             _check_quorum(operation, history, report)
-            # Writeback repeats overloaded writes, and reports one failure for all later writes.
+            # Writeback repeats refused writes, and reports one failure for all later writes.
             if operation.client not in history.writeback_clients:
                 _check_deadline(operation, history, report)
                 _check_availability(operation, history, report)

@@ -97,9 +97,11 @@ TEST_F(NightTest, WaitForALogCountsInTheWriteButNotInItsCall) {
 TEST_F(NightTest, WriteCallIncludesAStallAndItsErrors) {
   file_system_.stall_duration = 1500ms;
   file_system_.write_fault = WriteFault::kReportUnknown;
-  const auto operations = summarize_phases(run_short_night()).at(0).total.operations;
-  const OperationStatistics& calls = operations.at("write_call");
-  EXPECT_EQ(calls.errors, operations.at("write").errors);
+  // A write that arrives within the phase can be called after it.
+  Interval total;
+  for (const Interval& interval : run_short_night().intervals) total.merge(interval);
+  const OperationStatistics& calls = total.operations.at("write_call");
+  EXPECT_EQ(calls.errors, total.operations.at("write").errors);
   EXPECT_GT(calls.latency.get_max_us(), 400'000);
   EXPECT_GT(calls.error_latency.get_max_us(), 400'000);
 }
