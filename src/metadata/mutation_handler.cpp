@@ -1,5 +1,7 @@
 #include "metadata/mutation_handler.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "metadata/partition_leader.h"
@@ -50,7 +52,6 @@ MutationHandler::MutationHandler(ServiceContext& context)
 
 Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
     Replica& replica, Partition& partition, proto::MutationRequest request, Deadline deadline) {
-  Runtime& runtime = context_.runtime;
   const PartitionId partition_id = replica.get_group_id();
   const uint32_t partition_count = context_.cluster_view.get_map()->partition_count();
   if (partition_count == 0) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
@@ -67,7 +68,38 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
   if (request.has_commit_write()) get_removal_throttle(partition_id).record_commit();
   if (request.has_create_inode()) get_removal_throttle(partition_id).record_creation();
 
-  deadline = std::min(deadline, runtime.get_time() + kMaxHandlingTime);
+  deadline = std::min(deadline, context_.runtime.get_time() + kMaxHandlingTime);
+  const auto propose = request.has_commit_write() ? &MutationHandler::propose_commit_once
+                                                  : &MutationHandler::propose_mutation;
+  co_return co_await (this->*propose)(replica, partition, std::move(request), deadline);
+}
+
+// Hedges arrive when this leader is slow, so a log entry for each would make it slower.
+Task<Result<proto::MutationResponse>> MutationHandler::propose_commit_once(
+    Replica& replica, Partition& partition, proto::MutationRequest request, Deadline deadline) {
+  const proto::SessionHeader& session = request.session();
+  const CommitKey key{replica.get_group_id(), session.client_id(), session.sequence()};
+  while (!running_commits_.try_emplace(key).second) {
+    if (!co_await running_commits_.at(key).wait(deadline)) {
+      co_return make_error(ErrorCode::kOutcomeUnknown,
+                           "an earlier attempt of sequence {} is still running",
+                           session.sequence());
+    }
+  }
+  const absl::Cleanup end_commit = [&] { running_commits_.extract(key).mapped().notify_all(); };
+  const auto stored_result = partition.get_tables().sessions.find_result(session);
+  if (stored_result && stored_result->has_value()) {
+    auto result = decode_result<proto::MutationResponse>(**stored_result);
+    count_result(request, result);
+    co_return result;
+  }
+  co_return co_await propose_mutation(replica, partition, std::move(request), deadline);
+}
+
+Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
+    Replica& replica, Partition& partition, proto::MutationRequest request, Deadline deadline) {
+  Runtime& runtime = context_.runtime;
+  const PartitionId partition_id = replica.get_group_id();
   const bool is_throttled =
       request.has_remove_entry() && context_.options.is_commit_priority_enabled;
   proto::PartitionCommand command;

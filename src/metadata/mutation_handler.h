@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <map>
+#include <tuple>
 
 #include "metadata/partition.h"
 #include "metadata/removal_throttle.h"
@@ -21,6 +24,15 @@ class MutationHandler {
                                                         Deadline deadline);
 
  private:
+  // The partition, the client id and the sequence.
+  using CommitKey = std::tuple<PartitionId, uint64_t, uint64_t>;
+
+  Task<Result<proto::MutationResponse>> propose_commit_once(Replica& replica, Partition& partition,
+                                                            proto::MutationRequest request,
+                                                            Deadline deadline);
+  Task<Result<proto::MutationResponse>> propose_mutation(Replica& replica, Partition& partition,
+                                                         proto::MutationRequest request,
+                                                         Deadline deadline);
   // Like Replica::propose(), behind the partition's RemovalThrottle.
   Task<Result<std::string>> propose_removal(Replica& replica, std::string command,
                                             Deadline deadline);
@@ -35,6 +47,8 @@ class MutationHandler {
 
   ServiceContext& context_;
   std::map<PartitionId, RemovalThrottle> removal_throttles_;
+  // Each queue is notified when its commit ends.
+  absl::node_hash_map<CommitKey, WaitQueue> running_commits_;
   uint64_t next_directory_index_;
   prometheus::Counter& commit_counter_;
   prometheus::Counter& other_mutation_counter_;

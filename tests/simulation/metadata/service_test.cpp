@@ -94,6 +94,21 @@ TEST_F(ServiceTest, RetryOfAnAppliedWriteSucceedsAfterTheDelete) {
   EXPECT_TRUE(is_ok(send_write()));
 }
 
+TEST_F(ServiceTest, ConcurrentAndLaterAttemptsOfACommitShareOneLogEntry) {
+  const proto::MutationRequest write = add_session(make_append(file, make_extent(1)), 5, 1, 1);
+  const double proposal_count = get_metric("raft_proposals_total");
+  for (int round = 0; round < 2; ++round) {
+    std::vector<Task<Result<proto::MutationResponse>>> attempts;
+    std::ranges::generate_n(std::back_inserter(attempts), 3, [&] {
+      return get_client().group_client.call(0, kMutate, write, simulator.get_time() + 2s);
+    });
+    for (const auto& result : run(run_all(std::move(attempts)))) {
+      EXPECT_EQ(get_value(result).size(), 1);
+    }
+  }
+  EXPECT_EQ(get_metric("raft_proposals_total"), proposal_count + 1);
+}
+
 TEST_F(ServiceTest, OpposingDirectoryMovesCannotBothSucceed) {
   const InodeId first_parent_id = create_directory(kRootInodeId, "first", 1);
   const InodeId second_parent_id = create_directory(kRootInodeId, "second", 2);
