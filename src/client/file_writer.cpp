@@ -13,7 +13,7 @@ constexpr int kResponseMarginDivisor = 20;
 // Divides `congestion_latency` for commits to saturated leaders. Their queue must stay so short
 // that a failover, or a leader that loses most of its processor time, still fits in the commit
 // reserve.
-constexpr int kSaturatedTargetDivisor = 8;
+constexpr int kSaturatedTargetDivisor = 4;
 
 }  // namespace
 
@@ -163,23 +163,13 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
 
   Result<proto::MutationResponse> response =
       co_await session_.send_mutation(std::move(request), write.commit_deadline);
-  record_commit_latency(write, permits, response, runtime_.get_time() - start_time);
+  const Duration latency = runtime_.get_time() - start_time;
+  permits.partition.record_result(response, latency,
+                                  session_.has_refused_requests(get_inode_partition(inode_id)));
+  permits.all_partitions.record_result_if_saturated(response, latency);
   record_outcome(get_partition(write.handle).breaker, response, start_time, write.commit_deadline);
   if (!response) co_return Failure(std::move(response.error()));
   co_return WriteResult{response->offset(), response->size(), response->version()};
-}
-
-void FileWriter::record_commit_latency(const Write& write, const CommitPermits& permits,
-                                       const Result<proto::MutationResponse>& response,
-                                       Duration latency) {
-  permits.partition.record_result(
-      response, latency, session_.has_refused_requests(get_inode_partition(write.handle.inode_id)));
-  // Otherwise one slow or failed partition would limit the writes to all others.
-  if (session_.get_saturation().is_saturated()) {
-    permits.all_partitions.record_result(response, latency);
-  } else {
-    permits.all_partitions.record_result(Result<void>(), 0s);
-  }
 }
 
 FileWriter::Partition::Partition(FileWriter& writer, PartitionId partition_id)

@@ -56,8 +56,6 @@ class FileWriter {
   Task<Result<std::vector<proto::Extent>>> store_data(const Write& write);
   Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents,
                                            const CommitPermits& permits);
-  void record_commit_latency(const Write& write, const CommitPermits& permits,
-                             const Result<proto::MutationResponse>& response, Duration latency);
   Partition& get_partition(FileHandle handle);
   template <typename T>
   void record_outcome(CircuitBreaker& breaker, const Result<T>& result, TimePoint start_time,

@@ -45,6 +45,13 @@ class CongestionWindow {
                            is_retrying_refusals);
     }
 
+    // For a window that several resources share: without saturation, a slow or failed one must not
+    // limit the others, so the window only grows.
+    template <typename T>
+    void record_result_if_saturated(const Result<T>& result, Duration latency) const {
+      window_->is_saturated() ? record_result(result, latency) : record_result(Result<void>(), 0s);
+    }
+
    private:
     CongestionWindow* window_;
     InitialState initial_state_;
