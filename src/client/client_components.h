@@ -24,9 +24,7 @@ struct Client::Components {
   }
   // Sends `request`, and brings the directory cache and the ended generations up to date.
   Task<Result<proto::MutationResponse>> apply_mutation(proto::MutationRequest request);
-  // Like MetadataSession::send_mutation(), behind `creation_window`.
-  Task<Result<proto::MutationResponse>> send_creation(proto::MutationRequest request);
-  // Like apply_mutation(), for a mutation whose response has attributes.
+  // The same, for a mutation whose response has attributes.
   Task<Result<FileAttributes>> mutate_inode(proto::MutationRequest request);
   // An empty `name` lists the names.
   Task<Result<proto::GetExtendedAttributesResponse>> query_extended_attributes(
@@ -42,13 +40,6 @@ struct Client::Components {
   RemoteSegmentDirectory segment_directory;
   DataPath data_path;
   MetadataSession session;
-  // Creations would otherwise take all the capacity of saturated leaders that writes give up. One
-  // can take three rounds, so its target is higher than a commit's.
-  CongestionWindow creation_window{
-      runtime,
-      "creations on saturated metadata nodes",
-      options.data_path.congestion_latency,
-      {{session.get_saturation(), options.data_path.congestion_latency / 2}}};
   DirectoryCache directory_cache;
   LockManager lock_manager;
   ActivityReporter activity_reporter;

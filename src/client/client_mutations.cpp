@@ -121,30 +121,14 @@ Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
     proto::MutationRequest request) {
   // A mutation that is cancelled or unanswered may have changed any directory.
   absl::Cleanup invalidate_cache = [this] { directory_cache.invalidate_all(); };
-  Result<proto::MutationResponse> response =
-      co_await (request.has_create_inode()
-                    ? send_creation(request)
-                    : session.send_mutation(
-                          request, get_operation_deadline(),
-                          {.is_long_running = may_wait_for_leases(directory_cache, request)}));
+  Result<proto::MutationResponse> response = co_await session.send_mutation(
+      request, get_operation_deadline(),
+      {.is_long_running = may_wait_for_leases(directory_cache, request)});
   if (!has_error(response, ErrorCode::kOutcomeUnknown)) std::move(invalidate_cache).Cancel();
   if (response) {
     update_directory_cache(directory_cache, request, *response);
     remember_ended_generations(writer, *response);
   }
-  co_return response;
-}
-
-Task<Result<proto::MutationResponse>> Client::Components::send_creation(
-    proto::MutationRequest request) {
-  const Deadline deadline = get_operation_deadline();
-  QFS_CO_ASSIGN_OR_RETURN(
-      const CongestionWindow::Permit permit,
-      co_await creation_window.acquire_permit(deadline - options.operation_timeout / 2));
-  const TimePoint start_time = runtime.get_time();
-  Result<proto::MutationResponse> response =
-      co_await session.send_mutation(std::move(request), deadline);
-  permit.record_result_if_saturated(response, runtime.get_time() - start_time);
   co_return response;
 }
 

@@ -56,8 +56,7 @@ CongestionWindow::CongestionWindow(Runtime& runtime, std::string resource_name,
       min_latency_target_(latency_target),
       saturated_target_(saturated_target),
       delayed_write_counter_(runtime.get_metrics().get_counter(
-          "client_congestion_waits_total",
-          "Times that a write or a creation waited for a congestion window")) {}
+          "client_congestion_waits_total", "Times that a write waited for a congestion window")) {}
 
 Task<Result<CongestionWindow::Permit>> CongestionWindow::acquire_permit(Deadline deadline) {
   update_saturation();
@@ -74,7 +73,7 @@ Task<Result<CongestionWindow::Permit>> CongestionWindow::acquire_permit(Deadline
   // A duty cycle has too few samples for this: all clients would resume together.
   if (size_ >= 1 && congestion_end_time_ <= now) co_return Permit(*this);
   co_return make_error(ErrorCode::kOverloaded,
-                       "the queue for {} did not admit the request in {} ms; its window is {:.1f}",
+                       "the queue for {} did not admit the write in {} ms; its window is {:.1f}",
                        resource_name_, timeout / 1ms, size_);
 }
 
