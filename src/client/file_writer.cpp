@@ -10,10 +10,6 @@ namespace {
 constexpr size_t kMaxGoneHandleCount = 65536;
 // One in this many parts of the write timeout is left for returning the result to the caller.
 constexpr int kResponseMarginDivisor = 20;
-// Divides `congestion_latency` for commits to saturated leaders. Their queue must stay so short
-// that a failover, or a leader that loses most of its processor time, still fits in the commit
-// reserve.
-constexpr int kSaturatedTargetDivisor = 4;
 
 }  // namespace
 
@@ -31,9 +27,7 @@ FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& dat
       storage_breaker_(runtime, "a quorum of storage nodes",
                        [this](Deadline deadline) { return probe_storage(deadline); }),
       all_partitions_window_(runtime, "saturated metadata nodes",
-                             options.data_path.congestion_latency,
-                             {{session.get_saturation(),
-                               options.data_path.congestion_latency / kSaturatedTargetDivisor}}) {}
+                             options.data_path.congestion_latency, &session.get_saturation()) {}
 
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
                                                  SetIdBits set_id_bits) {

@@ -189,14 +189,16 @@ class GroupClient::Call {
 
   // Prefers the leader, then nodes that are not suspected, then open connections, and rotates over
   // the others.
-  NodeId select_node() {
+  NodeId select_node(bool is_probe) {
     const bool prefers_leader = !options_.prefers_any_replica || attempt_count_ > 0;
     if (prefers_leader && attempt_count_ == 0 && group_.leader_id != 0 &&
         client_.cluster_view.find_node(group_.leader_id) != nullptr) {
       return group_.leader_id;
     }
     const proto::GroupRecord* record = client_.cluster_view.find_group(group_id_);
-    const Duration timeout = get_hedge_schedule().get_max_delay();
+    // A probe must not repeat the target of the previous one, however slow the group has been.
+    const Duration timeout =
+        is_probe ? HedgeSchedule::kMaxDelay : get_hedge_schedule().get_max_delay();
     NodeId best_id = 0;
     int best_cost = INT_MAX;
     for (int i = 0; record != nullptr && i < record->member_ids_size(); ++i) {
@@ -244,13 +246,17 @@ class GroupClient::Call {
   }
 
   // Without tokens, one call per group looks for a new leader and the others follow it. Retries
-  // then stay bounded however many calls are waiting.
+  // then stay bounded however many calls are waiting. With four failed voters only the fourth probe
+  // may get a response, so the period shrinks with the remaining time.
   bool try_start_probe(TimePoint now) {
-    if (now < std::max({last_attempt_time_ + get_probe_period(), group_.next_probe_time,
-                        client_.next_probe_time})) {
+    const Duration period =
+        std::min(get_probe_period(),
+                 std::max(HedgeSchedule::kMaxDelay, (deadline_ - now) / (kVoterCount / 2)));
+    if (now <
+        std::max({last_attempt_time_ + period, group_.next_probe_time, client_.next_probe_time})) {
       return false;
     }
-    group_.next_probe_time = now + get_probe_period();
+    group_.next_probe_time = now + period;
     client_.next_probe_time = now + kMinProbeInterval;
     return true;
   }
@@ -259,17 +265,19 @@ class GroupClient::Call {
     next_attempt_time_ = get_leader_silence_time();
     if (now < next_attempt_time_) return;
     bool follows_leader = false;
+    bool is_probe = false;
     if (attempt_count_ == 1 && outstanding_count_ == 1 && now < regular_hedge_time_) {
       next_attempt_time_ = regular_hedge_time_;
       if (!client_.follower_read_policy.try_acquire_token()) return;
     } else if (attempt_count_ > 0 && !client_.take_token()) {
       follows_leader = can_follow_leader(now);
-      if (!follows_leader && !try_start_probe(now)) {
+      is_probe = !follows_leader;
+      if (is_probe && !try_start_probe(now)) {
         next_attempt_time_ = now + runtime_.add_jitter(kMinProbeInterval);
         return;
       }
     }
-    const NodeId node_id = follows_leader ? group_.leader_id : select_node();
+    const NodeId node_id = follows_leader ? group_.leader_id : select_node(is_probe);
     if (node_id == 0 || attempt_count_ == kVoterCount / 2) client_.cluster_view.request_refresh();
     if (node_id == 0) {
       next_attempt_time_ = now + kMaxRetryDelay;

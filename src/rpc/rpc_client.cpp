@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/stripe_geometry.h"
 #include "io/task_scope.h"
 #include "rpc/frame_connection.h"
 
@@ -16,6 +17,8 @@ constexpr Duration kConnectTimeout = 5s;
 // After a failed connection attempt, requests fail at once for this long.
 constexpr Duration kReconnectDelay = 50ms;
 constexpr Duration kIdleTimeout = 60s;
+// A write does not wait for this many of its storage nodes.
+constexpr size_t kMaskedStorageNodeCount = kShardCount - kWriteQuorum;
 
 struct PendingCall {
   std::optional<Result<Envelope<Buffer>>> result;
@@ -134,7 +137,7 @@ class RpcClient::Channel {
   void handle_frame(Frame frame) {
     if (frame.header.kind == FrameKind::kOneWayRequest) return handle_notification(frame);
     if (frame.header.kind == FrameKind::kResponse) {
-      saturation_.record_response((frame.header.method_id & kSaturatedFlag) != 0);
+      saturation_.record_response(address_hash_, (frame.header.method_id & kSaturatedFlag) != 0);
     }
     const auto found = pending_calls_.find(frame.header.request_id);
     if (found == pending_calls_.end()) return;
@@ -167,6 +170,7 @@ class RpcClient::Channel {
   const NotificationHandlers& notification_handlers_;
   SaturationEstimate& saturation_;
   std::string address_;
+  const uint64_t address_hash_ = std::hash<std::string>{}(address_);
   Lane lane_;
   std::unique_ptr<FrameConnection> connection_;
   Callback discard_connection_{[this] { connection_.reset(); }};
@@ -202,7 +206,10 @@ struct RpcClient::State {
   Runtime& runtime;
   Network& network;
   NotificationHandlers notification_handlers;
-  std::vector<LaneState> lanes{kLaneCount, LaneState{SaturationEstimate(runtime)}};
+  // Indexed by Lane.
+  std::array<LaneState, kLaneCount> lanes{{{SaturationEstimate(runtime, kMaskedStorageNodeCount)},
+                                           {SaturationEstimate(runtime, kMaskedStorageNodeCount)},
+                                           {SaturationEstimate(runtime)}}};
   Callback idle_timer{[this] { close_idle_channels(); }};
 };
 

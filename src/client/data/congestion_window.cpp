@@ -8,10 +8,18 @@ namespace {
 
 // Limits the pause between two writes to seven times the latency.
 constexpr double kMinSize = 1.0 / 8;
-// A latency counts for that pause up to this multiple of a saturated target.
+// Divides the latency target while the nodes are saturated. Their queue must stay so short that a
+// failover, or a leader that loses most of its processor time, still fits in the commit reserve.
+constexpr int kSaturatedTargetDivisor = 4;
+// A latency counts for a pause up to this multiple of a saturated target.
 constexpr int kMaxBusyTimeFactor = 2;
 // When saturation begins, a window loses its unused part beyond this.
 constexpr double kMinInitialSaturatedSize = 2;
+// Saturation begins anew only after an interruption of this length. The estimate alternates with
+// every few responses while only some of the nodes are saturated.
+constexpr Duration kMinSaturationGap = 1s;
+// A window that saturation has limited is unlimited again after this long without congestion.
+constexpr Duration kResetDelay = 10s;
 // The latency target is the minimum times 1 + kTargetScale / sqrt(size), up to kMaxTargetFactor.
 constexpr double kTargetScale = 0.6;
 constexpr double kMaxTargetFactor = 1.8;
@@ -36,10 +44,6 @@ Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
 }
 
-Duration scale_target(Duration min_target, double size) {
-  return scale_duration(min_target, std::min(1 + kTargetScale / std::sqrt(size), kMaxTargetFactor));
-}
-
 }  // namespace
 
 CongestionWindow::Permit::~Permit() {
@@ -49,12 +53,11 @@ CongestionWindow::Permit::~Permit() {
 }
 
 CongestionWindow::CongestionWindow(Runtime& runtime, std::string resource_name,
-                                   Duration latency_target,
-                                   std::optional<SaturatedTarget> saturated_target)
+                                   Duration latency_target, const SaturationEstimate* saturation)
     : runtime_(runtime),
       resource_name_(std::move(resource_name)),
       min_latency_target_(latency_target),
-      saturated_target_(saturated_target),
+      saturation_(saturation),
       delayed_write_counter_(runtime.get_metrics().get_counter(
           "client_congestion_waits_total", "Times that a write waited for a congestion window")) {}
 
@@ -77,16 +80,27 @@ Task<Result<CongestionWindow::Permit>> CongestionWindow::acquire_permit(Deadline
                        resource_name_, timeout / 1ms, size_);
 }
 
-// The first late response would come only after all clients have filled the queue.
 void CongestionWindow::update_saturation() {
   const bool was_saturated = std::exchange(was_saturated_, is_saturated());
-  if (was_saturated || !was_saturated_ || min_latency_target_ == 0s) return;
-  size_ = std::min(size_, std::max(static_cast<double>(write_count_), kMinInitialSaturatedSize));
-  congestion_end_time_ = kNoDeadline;
+  if (min_latency_target_ == 0s || (!was_saturated_ && !reset_time_)) return;
+  const TimePoint now = runtime_.get_time();
+  if (!was_saturated_) {
+    // Only writes enlarge a window, so that of an idle client would refuse its next burst.
+    if (now < *reset_time_) return;
+    size_ = std::numeric_limits<double>::infinity();
+    return reset_time_.reset();
+  }
+  // The first late response would come only after all clients have filled the queue.
+  if (!was_saturated && now >= saturation_end_time_) {
+    size_ = std::min(size_, std::max(static_cast<double>(write_count_), kMinInitialSaturatedSize));
+    congestion_end_time_ = kNoDeadline;
+  }
+  saturation_end_time_ = now + kMinSaturationGap;
+  reset_time_ = now + kResetDelay;
 }
 
 bool CongestionWindow::is_saturated() const {
-  return saturated_target_ && saturated_target_->saturation.is_saturated();
+  return saturation_ != nullptr && saturation_->is_saturated();
 }
 
 bool CongestionWindow::has_capacity() const {
@@ -94,12 +108,12 @@ bool CongestionWindow::has_capacity() const {
 }
 
 Duration CongestionWindow::get_regular_target(double size) const {
-  return scale_target(min_latency_target_, size);
+  const double factor = std::min(1 + kTargetScale / std::sqrt(size), kMaxTargetFactor);
+  return scale_duration(min_latency_target_, factor);
 }
 
 Duration CongestionWindow::get_current_target(double size) const {
-  return scale_target(is_saturated() ? saturated_target_->latency_target : min_latency_target_,
-                      size);
+  return get_regular_target(size) / (is_saturated() ? kSaturatedTargetDivisor : 1);
 }
 
 void CongestionWindow::grant_permits() {
@@ -128,6 +142,9 @@ void CongestionWindow::adjust_size(InitialState initial, Duration latency,
   congestion_end_time_ = ratio >= kCongestedLatencyRatio
                              ? kNoDeadline
                              : std::min(congestion_end_time_, runtime_.get_time());
+  if (ratio >= kCongestedLatencyRatio && (reset_time_ || is_saturated())) {
+    reset_time_ = runtime_.get_time() + kResetDelay;
+  }
   // Linear in the latency, so that the mean reaches the target whatever the distribution.
   const double change = kGain * (1 - ratio) * std::min(used_size, 1.0);
   late_write_count_ = change < 0 ? late_write_count_ + 1 : 0;

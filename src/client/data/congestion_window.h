@@ -57,16 +57,11 @@ class CongestionWindow {
     InitialState initial_state_;
   };
 
-  // A lower latency target, for the time in which the resource's nodes report saturation. Latency
-  // alone cannot tell a queue from a slow network or disk.
-  struct SaturatedTarget {
-    const SaturationEstimate& saturation;
-    Duration latency_target;
-  };
-
-  // `latency_target` applies to a large window; 0 admits every write.
+  // `latency_target` applies to a large window; 0 admits every write. It is lower while
+  // `saturation`, which may be null, is reported: latency alone cannot tell a queue from a slow
+  // network or disk.
   CongestionWindow(Runtime& runtime, std::string resource_name, Duration latency_target,
-                   std::optional<SaturatedTarget> saturated_target = {});
+                   const SaturationEstimate* saturation = nullptr);
 
   // Waits for as long as the write can still be expected to end by `deadline`.
   // Errors: kOverloaded, only while recent latencies are near the target or above it.
@@ -90,11 +85,15 @@ class CongestionWindow {
   Runtime& runtime_;
   const std::string resource_name_;
   const Duration min_latency_target_;
-  const std::optional<SaturatedTarget> saturated_target_;
+  const SaturationEstimate* const saturation_;
   double size_ = std::numeric_limits<double>::infinity();
   uint64_t write_count_ = 0;
   // At the last call of acquire_permit().
   bool was_saturated_ = false;
+  // Until then, saturation counts as a continuation of the last one.
+  TimePoint saturation_end_time_;
+  // When the window becomes unlimited again. Set only after saturation has limited it.
+  std::optional<TimePoint> reset_time_;
   // Consecutive writes whose latency exceeded the target.
   uint64_t late_write_count_ = 0;
   // Since when all latencies have been well below the target; kNoDeadline if the last was not.

@@ -15,8 +15,6 @@ namespace {
 constexpr uint64_t kStripeOverheadBytes = 16 << 10;
 // The part of the write buffer that only small stripes use, so that they never queue behind large.
 constexpr uint64_t kSmallBufferDivisor = 4;
-// Divides `congestion_latency` while the storage nodes are saturated.
-constexpr int kSaturatedTargetDivisor = 4;
 
 uint64_t get_stripe_cost(uint64_t stripe_length) {
   return uint64_t{get_shard_length(stripe_length)} * kShardCount + kStripeOverheadBytes;
@@ -32,11 +30,8 @@ struct DataPath::Components {
   }
 
   CongestionWindow make_window(std::string name, Lane lane) const {
-    const Duration target = context.options.congestion_latency;
-    return {context.runtime,
-            std::move(name),
-            target,
-            {{context.rpc_client.get_saturation(lane), target / kSaturatedTargetDivisor}}};
+    return {context.runtime, std::move(name), context.options.congestion_latency,
+            &context.rpc_client.get_saturation(lane)};
   }
 
   Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode);

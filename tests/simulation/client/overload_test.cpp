@@ -109,7 +109,75 @@ TEST_F(SaturationTest, ReportsOfLeadersShortenTheirQueue) {
   EXPECT_GT(reported.success_count, 0.9 * silent.success_count);
 }
 
-using ClientOverloadTest = ClientFixture;
+class ClientOverloadTest : public ClientFixture {
+ protected:
+  double get_wait_count() {
+    return simulator.get_host("first").get_metrics().get_values()["client_congestion_waits_total"];
+  }
+
+  int find_leader_index(FileHandle handle) {
+    const auto is_leader = [&](int index) {
+      GroupHost& group_host = *cluster.find_node(index)->find_group_host();
+      return group_host.find_replica(get_inode_partition(handle.inode_id))->is_leader();
+    };
+    const std::vector<int> indexes = cluster.get_leader_indexes();
+    return indexes.at(std::ranges::find_if(indexes, is_leader) - indexes.begin());
+  }
+
+  void set_all_saturated(bool is_saturated) {
+    for (int i = 0; i < cluster.get_node_count(); ++i) {
+      cluster.get_host(i).set_saturated(is_saturated);
+    }
+  }
+};
+
+// A slow disk completes writes in batches, so such a node's responses are consecutive.
+TEST_F(ClientOverloadTest, TwoSaturatedStorageNodesDelayNoWrite) {
+  for (int i = 0; i < kStorageNodeCount; ++i) {
+    SimulatedHost& host = cluster.get_host(kMetadataNodeCount + i);
+    host.set_saturated(i < 2);
+    host.get_disk().set_injected_delay(i < 2 ? 60ms : 5ms);
+  }
+  OpenLoopLoad load(simulator.get_host("first"), [&] { return write_record(*first, file); });
+  EXPECT_EQ(load.run_for(500, 3s).get_error_count(), 0);
+  EXPECT_EQ(get_wait_count(), 0);
+}
+
+TEST_F(ClientOverloadTest, BurstLongAfterASaturationIsNotLimited) {
+  set_all_saturated(true);
+  for (int i = 0; i < 6; ++i) ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  set_all_saturated(false);
+  simulator.run_for(20s);
+  simulator.get_host("first").set_network_delay(50ms);
+  std::vector<Task<Result<void>>> writes;
+  std::ranges::generate_n(std::back_inserter(writes), 500,
+                          [&] { return write_record(*first, file); });
+  for (const auto& result : run(*first, run_all(std::move(writes)))) ASSERT_TRUE(is_ok(result));
+  EXPECT_EQ(get_wait_count(), 0);
+}
+
+TEST_F(ClientOverloadTest, OneSaturatedLeaderOfTwoDelaysFewWrites) {
+  std::array files{file, file};
+  for (int i = 0; get_inode_partition(files[1].inode_id) == get_inode_partition(file.inode_id);
+       ++i) {
+    const InodeId directory_id =
+        get_value(run(*second, second->create_directory(kRootInodeId, std::to_string(i))))
+            .handle.inode_id;
+    files[1] =
+        get_value(run(*second, second->create_file(directory_id, "file", CreateMode::kExclusive)))
+            .handle;
+  }
+  simulator.run_for(20s);
+  SimulatedHost& leader_host = cluster.get_host(find_leader_index(file));
+  ASSERT_NE(find_leader_index(files[0]), find_leader_index(files[1]));
+  leader_host.set_saturated(true);
+  leader_host.set_network_delay(20ms);
+  int write_count = 0;
+  OpenLoopLoad load(simulator.get_host("first"),
+                    [&] { return write_record(*first, files[++write_count % 2]); });
+  EXPECT_EQ(load.run_for(500, 6s).get_error_count(), 0);
+  EXPECT_LT(get_wait_count(), write_count / 100);
+}
 
 TEST_F(ClientOverloadTest, SlowCommitsAreLimitedOnlyWhileTheLeadersAreSaturated) {
   for (int i = 0; i < kMetadataNodeCount; ++i) cluster.get_host(i).set_saturated(true);

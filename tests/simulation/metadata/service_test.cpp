@@ -109,6 +109,34 @@ TEST_F(ServiceTest, ConcurrentAndLaterAttemptsOfACommitShareOneLogEntry) {
   EXPECT_EQ(get_metric("raft_proposals_total"), proposal_count + 1);
 }
 
+TEST_F(ServiceTest, AttemptOfACommitOutlastsAnEarlierOneThatIsNotCommitted) {
+  const proto::MutationRequest write = add_session(make_append(file, make_extent(1)), 5, 1, 1);
+  // Opens the connection to the leader.
+  for (int i = 0; i < 2; ++i) get_value(mutate(make_append(file, make_extent(1))));
+  const NodeId leader_id = find_leader(0);
+  const auto set_followers_paused = [&](bool is_paused) {
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+      if (node_id != leader_id) get_host(node_id).set_paused(is_paused);
+    }
+  };
+  const auto send_write = [&](Duration timeout) {
+    return get_client().group_client.call(0, kMutate, write, simulator.get_time() + timeout);
+  };
+  const auto send_first_write = [&]() -> Task<void> {
+    EXPECT_TRUE(is_error(co_await send_write(10ms), ErrorCode::kOutcomeUnknown));
+    co_await get_client().host.sleep_for(2ms);
+    set_followers_paused(false);
+  };
+  set_followers_paused(true);
+  const TimePoint start_time = simulator.get_time();
+  TaskScope scope(get_client().host);
+  scope.spawn(send_first_write());
+  simulator.run_for(1ms);
+  EXPECT_EQ(get_value(run(send_write(2s))).size(), 3);
+  EXPECT_GT(simulator.get_time() - start_time, 12ms);
+  EXPECT_LT(simulator.get_time() - start_time, 100ms);
+}
+
 TEST_F(ServiceTest, OpposingDirectoryMovesCannotBothSucceed) {
   const InodeId first_parent_id = create_directory(kRootInodeId, "first", 1);
   const InodeId second_parent_id = create_directory(kRootInodeId, "second", 2);

@@ -34,6 +34,26 @@ void pause_leader_and_three_followers(ReplicatedCluster& cluster, int rotation) 
   }
 }
 
+// From 16 concurrent calls, the retry budget does not cover their hedges.
+void expect_calls_to_survive_four_paused_voters(
+    const std::function<void(ReplicatedCluster&)>& prepare_cluster) {
+  for (const int call_count : {1, 16, 25, 64, 500}) {
+    for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
+      SCOPED_TRACE(fmt::format("call_count={} rotation={}", call_count, rotation));
+      ReplicatedCluster cluster;
+      cluster.insert_keys(30);
+      prepare_cluster(cluster);
+      pause_leader_and_three_followers(cluster, rotation);
+      std::vector<Task<Result<proto::KeyValueRecord>>> calls;
+      std::ranges::generate_n(std::back_inserter(calls), call_count,
+                              [&] { return insert_within_reserve(cluster); });
+      for (const auto& result : cluster.run_on_client(run_all(std::move(calls)))) {
+        ASSERT_TRUE(is_ok(result));
+      }
+    }
+  }
+}
+
 // On a saturated node, every further iteration of the loop would add its whole duration.
 TEST(GroupOverloadTest, ProposalsThatCommitTogetherEndInOneIteration) {
   ReplicatedCluster cluster;
@@ -74,34 +94,26 @@ TEST(GroupOverloadTest, CallIsNotHedgedWhileItsLeaderAnswersOthers) {
   EXPECT_EQ(cluster.get_retry_count(), retry_count);
 }
 
-TEST(GroupOverloadTest, CallAfterALatencySpikeSurvivesFourPausedVoters) {
-  for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
-    ReplicatedCluster cluster;
-    cluster.insert_keys(30);
-    cluster.client_host.set_network_delay(400ms);
-    cluster.insert_keys(3);
-    cluster.client_host.set_network_delay(0s);
-    cluster.simulator.run_for(1s);
-    pause_leader_and_three_followers(cluster, rotation);
-    EXPECT_TRUE(is_ok(cluster.run_on_client(insert_within_reserve(cluster))));
+TEST(GroupOverloadTest, CallsAfterALatencySpikeSurviveFourPausedVoters) {
+  for (const Duration delay : {120ms, 300ms, 400ms}) {
+    expect_calls_to_survive_four_paused_voters([&](ReplicatedCluster& cluster) {
+      cluster.client_host.set_network_delay(delay);
+      cluster.insert_keys(3);
+      cluster.client_host.set_network_delay(0s);
+      cluster.simulator.run_for(1s);
+    });
   }
 }
 
 TEST(GroupOverloadTest, CallsThatExhaustTheRetryBudgetSurviveFourPausedVoters) {
-  for (const int call_count : {16, 25, 64, 500}) {
-    for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
-      SCOPED_TRACE(fmt::format("call_count={} rotation={}", call_count, rotation));
-      ReplicatedCluster cluster;
-      cluster.insert_keys(30);
-      pause_leader_and_three_followers(cluster, rotation);
-      std::vector<Task<Result<proto::KeyValueRecord>>> calls;
-      std::ranges::generate_n(std::back_inserter(calls), call_count,
-                              [&] { return insert_within_reserve(cluster); });
-      for (const auto& result : cluster.run_on_client(run_all(std::move(calls)))) {
-        ASSERT_TRUE(is_ok(result));
-      }
-    }
-  }
+  expect_calls_to_survive_four_paused_voters([](ReplicatedCluster&) {});
+}
+
+TEST(GroupOverloadTest, CallsAfterReportsOfSaturationSurviveFourPausedVoters) {
+  expect_calls_to_survive_four_paused_voters([](ReplicatedCluster& cluster) {
+    cluster.get_host(cluster.find_leader()).set_saturated(true);
+    cluster.insert_keys(10);
+  });
 }
 
 TEST(GroupOverloadTest, HedgeAfterAnErrorLeavesTimeForFurtherReplicas) {
@@ -112,6 +124,19 @@ TEST(GroupOverloadTest, HedgeAfterAnErrorLeavesTimeForFurtherReplicas) {
     remaining_time -= schedule.get_later_delay(outstanding_count, remaining_time);
   }
   EXPECT_GE(remaining_time, 100ms);
+}
+
+TEST(GroupOverloadTest, AttemptAfterAnErrorIsHedgedEarlierThanAFirstAttempt) {
+  for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
+    ReplicatedCluster cluster;
+    cluster.get_host(cluster.find_leader()).set_saturated(true);
+    cluster.insert_keys(30);
+    cluster.get_host(cluster.get_followers()[rotation]).set_paused(true);
+    cluster.crash_node(cluster.find_leader());
+    const TimePoint start_time = cluster.simulator.get_time();
+    EXPECT_TRUE(is_ok(cluster.run_on_client(insert_within_reserve(cluster))));
+    EXPECT_LT(cluster.simulator.get_time() - start_time, GroupClientOptions().attempt_timeout);
+  }
 }
 
 TEST(GroupOverloadTest, SuddenDelayOfASaturatedLeaderCausesNoHedge) {

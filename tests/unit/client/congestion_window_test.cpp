@@ -93,14 +93,66 @@ TEST(CongestionWindowTest, StartOfSaturationLimitsTheWindowBeforeAnyWriteEnds) {
     Simulator simulator(1);
     SimulatedHost& host = simulator.get_host("client");
     SaturationEstimate saturation(host);
-    CongestionWindow window(host, "server", latency_target, {{saturation, latency_target / 4}});
+    CongestionWindow window(host, "server", latency_target, &saturation);
     const auto acquire_permit = [&] {
       return simulator.run_task(host, window.acquire_permit(host.get_time() + kWriteTimeout));
     };
     const std::array permits{acquire_permit(), acquire_permit(), acquire_permit()};
     for (const auto& permit : permits) EXPECT_TRUE(permit);
-    for (int i = 0; i < 10; ++i) saturation.record_response(true);
+    for (int i = 0; i < 10; ++i) saturation.record_response(1, true);
     EXPECT_EQ(has_error(acquire_permit(), ErrorCode::kOverloaded), latency_target != 0s);
+  }
+}
+
+class SaturatedWindowTest : public testing::Test {
+ protected:
+  Result<CongestionWindow::Permit> acquire_permit() {
+    return simulator.run_task(host, window.acquire_permit(host.get_time() + kWriteTimeout));
+  }
+
+  void report_saturation() {
+    for (int i = 0; i < 10; ++i) saturation.record_response(1, true);
+  }
+
+  Simulator simulator{1};
+  SimulatedHost& host = simulator.get_host("client");
+  SaturationEstimate saturation{host};
+  CongestionWindow window{host, "server", kLatencyTarget, &saturation};
+};
+
+TEST_F(SaturatedWindowTest, LimitEndsOnlyAfterATimeWithoutLateWrites) {
+  const Result<void> refusal = make_error(ErrorCode::kOverloaded, "the queue is full");
+  for (int i = 0; i < 6; ++i) {
+    const auto permit = acquire_permit();
+    ASSERT_TRUE(permit);
+    if (i == 0) report_saturation();
+    if (i > 0) EXPECT_TRUE(has_error(acquire_permit(), ErrorCode::kOverloaded));
+    permit->record_result(refusal, 0s);
+    simulator.run_for(6s);
+  }
+  simulator.run_for(5s);
+  const std::array permits{acquire_permit(), acquire_permit(), acquire_permit()};
+  for (const auto& permit : permits) EXPECT_TRUE(permit);
+}
+
+TEST_F(SaturatedWindowTest, PauseFollowsTheSaturatedTargetAndNotALongerLatency) {
+  report_saturation();
+  for (int i = 0; i < 2; ++i) {
+    const auto permit = acquire_permit();
+    ASSERT_TRUE(permit);
+    permit->record_result(Result<void>(make_error(ErrorCode::kOverloaded, "full")), i * 1s);
+  }
+  // The window is 1/4, and a pause of three times the regular target would last 1.9 s.
+  simulator.run_for(1s);
+  EXPECT_TRUE(acquire_permit());
+}
+
+TEST_F(SaturatedWindowTest, SharedWindowIgnoresFailuresWithoutSaturation) {
+  for (int i = 0; i < 3; ++i) {
+    const auto permit = acquire_permit();
+    ASSERT_TRUE(permit);
+    permit->record_result_if_saturated(Result<void>(make_error(ErrorCode::kOverloaded, "full")),
+                                       1s);
   }
 }
 
