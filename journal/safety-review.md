@@ -264,3 +264,29 @@ The journals and the disk probe keep their files open, and the cluster map's fil
 a far wider window: every flush opens a table file, and one failure makes the database refuse all writes. That failed the disk
 of an index, and stopped all replicas of a metadata node. Its background threads now wait for a descriptor. A read that
 has to open a table file still fails, because it can run on the event loop.
+
+## Saturation reports and one log entry per commit
+
+A model's review of `9547328..6096bb5`. It found no wrong answer and no loss of data. `6059f67` fixes four defects, each with a
+test that fails without it. The figures are from the simulator; the fixes' effect on a real overload is not measured.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| After a saturation report or a latency spike, 25 or more concurrent calls with only the commit reserve did not get past four paused voters | All of them `outcome_unknown`, in 1 or 2 of 8 choices of voters. Probes came every 200 ms, and a silent voter was suspected only after 400 ms | A probe skips voters that have been silent for 100 ms. Its period is a quarter of the remaining time, from 100 to 200 ms |
+| One saturated storage node counted as saturation, because it responds in batches and three consecutive flags exceed the threshold | Write p99 rose from 11.8 to 21.9 ms at 500 writes/s | The data lanes also need flags from three distinct nodes within 5 s |
+| With one saturated leader of two, the estimate alternated, and each onset cut the shared window to its writes in flight | The other partition's p99 rose from 1.0 to 18 ms | An onset counts only after 1 s without saturation |
+| Only writes enlarge a window, so an idle client kept a small one | 20 s after a saturation, a burst of 500 writes took 486 ms instead of 60 | Such a window is unlimited again after 10 s without saturation or a latency near the target |
+
+One saturated leader still counts as saturation, since no quorum masks it. While it leads, its latency is part of the mean that
+limits the client's writes to all partitions.
+
+| Read without a finding | Reason |
+|---|---|
+| A stored result in `propose_commit_once` | The tables hold only committed commands, and a commit's result never changes, so a deposed leader may return it. Applying a duplicate does the same lookup. An expired session goes through the log, and validation refuses `client_id` 0 |
+| The wait for an earlier attempt | The tables are fetched after it, so a snapshot cannot leave a dangling reference. Every exit of the earlier attempt, including cancellation, wakes the others, and one of them proposes |
+| Frames of `779ef9b` | Its clients ignore `method_id` in a response, and its servers send 0 |
+| The changed tests | The night test compares the same values over more intervals. The latency spike test kept its deadline and voters |
+
+Of 25 mutations of this code and the fixes, 4 passed the tests for that code, and each now fails one: a waiting attempt that gives up with
+the earlier one, a share that outlives its expiry, an early error that counts as a timeout, and a shared window that shrinks
+without saturation.

@@ -40,6 +40,19 @@ class ClientFixture : public testing::Test {
     return get_value(run(*second, second->create_file(kRootInodeId, name, mode))).handle;
   }
 
+  // Returns a new file that is not in the partition of `file`.
+  FileHandle create_file_in_other_partition() {
+    for (int i = 0;; ++i) {
+      const InodeId directory_id =
+          get_value(run(*second, second->create_directory(kRootInodeId, std::to_string(i))))
+              .handle.inode_id;
+      if (get_inode_partition(directory_id) == get_inode_partition(file.inode_id)) continue;
+      return get_value(
+                 run(*second, second->create_file(directory_id, "file", CreateMode::kExclusive)))
+          .handle;
+    }
+  }
+
   Result<WriteResult> append_text(Client& client, std::string_view text) {
     return run(client, client.write_file(file, kAppendOffset, Buffer::copy_from(text)));
   }

@@ -54,6 +54,16 @@ TEST_F(PartitionOverloadTest, ExcessWritesAreRefusedBeforeTheirShardsAreSent) {
   EXPECT_LT(measure_committed_ratio("fourth", 0s), 0.6);
 }
 
+TEST_F(PartitionOverloadTest, WritesToAnotherPartitionDoNotWait) {
+  const FileHandle other_file = create_file_in_other_partition();
+  OpenLoopLoad load(simulator.get_host("first"), [&] { return write_record(*first, file); });
+  for (int i = 0; i < 10; ++i) {
+    load.run_for(400, 1s);
+    ASSERT_TRUE(is_ok(run(*first, write_record(*first, other_file))));
+    EXPECT_LT(elapsed, 100ms);
+  }
+}
+
 // Clients that offer more requests than some of the nodes can receive.
 class SaturationTest : public ClientFixture {
  protected:
@@ -157,16 +167,8 @@ TEST_F(ClientOverloadTest, BurstLongAfterASaturationIsNotLimited) {
 }
 
 TEST_F(ClientOverloadTest, OneSaturatedLeaderOfTwoDelaysFewWrites) {
-  std::array files{file, file};
-  for (int i = 0; get_inode_partition(files[1].inode_id) == get_inode_partition(file.inode_id);
-       ++i) {
-    const InodeId directory_id =
-        get_value(run(*second, second->create_directory(kRootInodeId, std::to_string(i))))
-            .handle.inode_id;
-    files[1] =
-        get_value(run(*second, second->create_file(directory_id, "file", CreateMode::kExclusive)))
-            .handle;
-  }
+  const std::array files{file, create_file_in_other_partition()};
+  // Lets the leaders move to distinct nodes.
   simulator.run_for(20s);
   SimulatedHost& leader_host = cluster.get_host(find_leader_index(file));
   ASSERT_NE(find_leader_index(files[0]), find_leader_index(files[1]));

@@ -123,18 +123,22 @@ TEST_F(ServiceTest, AttemptOfACommitOutlastsAnEarlierOneThatIsNotCommitted) {
     return get_client().group_client.call(0, kMutate, write, simulator.get_time() + timeout);
   };
   const auto send_first_write = [&]() -> Task<void> {
-    EXPECT_TRUE(is_error(co_await send_write(10ms), ErrorCode::kOutcomeUnknown));
+    EXPECT_TRUE(is_error(co_await send_write(5ms), ErrorCode::kOutcomeUnknown));
     co_await get_client().host.sleep_for(2ms);
     set_followers_paused(false);
   };
+  const auto get_retry_count = [&] {
+    return get_client().host.get_metrics().get_values().at("group_call_retries_total");
+  };
+  const double retry_count = get_retry_count();
   set_followers_paused(true);
   const TimePoint start_time = simulator.get_time();
   TaskScope scope(get_client().host);
   scope.spawn(send_first_write());
   simulator.run_for(1ms);
   EXPECT_EQ(get_value(run(send_write(2s))).size(), 3);
-  EXPECT_GT(simulator.get_time() - start_time, 12ms);
-  EXPECT_LT(simulator.get_time() - start_time, 100ms);
+  EXPECT_GT(simulator.get_time() - start_time, 7ms);
+  EXPECT_EQ(get_retry_count(), retry_count);
 }
 
 TEST_F(ServiceTest, OpposingDirectoryMovesCannotBothSucceed) {

@@ -147,6 +147,18 @@ TEST_F(SaturatedWindowTest, PauseFollowsTheSaturatedTargetAndNotALongerLatency) 
   EXPECT_TRUE(acquire_permit());
 }
 
+TEST_F(SaturatedWindowTest, ErrorWithinTheSaturatedTargetIsNoTimeout) {
+  report_saturation();
+  for (int round = 0; round < 2; ++round) {
+    const std::array permits{acquire_permit(), acquire_permit()};
+    for (const auto& permit : permits) {
+      ASSERT_TRUE(permit);
+      permit->record_result(Result<void>(make_error(ErrorCode::kFileGone, "deleted")),
+                            kLatencyTarget / 4);
+    }
+  }
+}
+
 TEST_F(SaturatedWindowTest, SharedWindowIgnoresFailuresWithoutSaturation) {
   for (int i = 0; i < 3; ++i) {
     const auto permit = acquire_permit();

@@ -205,9 +205,11 @@ TEST_F(SimulatedRpcTest, ResponsesReportSaturationForTheirLaneUntilItExpires) {
   }
   simulator.run_for(6s);
   EXPECT_FALSE(saturation.is_saturated());
-  server_host.set_saturated(false);
-  ASSERT_TRUE(is_ok(call_echo()));
-  EXPECT_FALSE(saturation.is_saturated());
+  for (const bool is_saturated : {false, true}) {
+    server_host.set_saturated(is_saturated);
+    ASSERT_TRUE(is_ok(call_echo()));
+    EXPECT_FALSE(saturation.is_saturated());
+  }
 }
 
 TEST_F(SimulatedRpcTest, TwoSaturatedRespondersInFourteenAreNoSaturation) {
