@@ -120,7 +120,7 @@ struct RpcServer::State {
                             request.method_id);
     }
     if (!response) return connection.send_error(request.request_id, response.error());
-    const uint16_t flags = runtime.is_saturated() ? kSaturatedFlag : 0;
+    const uint16_t flags = reports_saturation && runtime.is_saturated() ? kSaturatedFlag : 0;
     connection.send_frame(
         {.kind = FrameKind::kResponse, .method_id = flags, .request_id = request.request_id},
         response->message, std::move(response->payload));
@@ -132,6 +132,7 @@ struct RpcServer::State {
   std::map<uint16_t, Registration> registrations;
   absl::btree_map<uint64_t, std::unique_ptr<FrameConnection>> connections;
   uint64_t last_connection_id = 0;
+  bool reports_saturation = false;
   prometheus::Gauge& connection_gauge =
       runtime.get_metrics().get_gauge("rpc_connections", "Open inbound connections");
   std::unique_ptr<Listener> listener;
@@ -142,6 +143,8 @@ RpcServer::RpcServer(Runtime& runtime, Network& network, NodeId node_id)
     : state_(std::make_unique<State>(runtime, network, node_id)) {}
 
 RpcServer::~RpcServer() = default;
+
+void RpcServer::enable_saturation_reports() { state_->reports_saturation = true; }
 
 Result<std::string> RpcServer::listen(const std::string& address) {
   QFS_ASSIGN_OR_RETURN(state_->listener,

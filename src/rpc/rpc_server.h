@@ -29,6 +29,8 @@ class RpcServer {
   RpcServer(Runtime& runtime, Network& network, NodeId node_id);
   ~RpcServer();
 
+  // Makes responses carry kSaturatedFlag while the runtime is saturated.
+  void enable_saturation_reports();
   // Returns the bound address.
   Result<std::string> listen(const std::string& address);
   // Closes all connections and cancels running handlers.

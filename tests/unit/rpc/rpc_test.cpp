@@ -196,6 +196,7 @@ class SimulatedRpcTest : public testing::Test {
 };
 
 TEST_F(SimulatedRpcTest, ResponsesReportSaturationForTheirLaneUntilItExpires) {
+  server.enable_saturation_reports();
   const SaturationEstimate& saturation = client.get_saturation(Lane::kLatency);
   for (const bool is_saturated : {false, true, false, true}) {
     server_host.set_saturated(is_saturated);
@@ -213,6 +214,7 @@ TEST_F(SimulatedRpcTest, ResponsesReportSaturationForTheirLaneUntilItExpires) {
 }
 
 TEST_F(SimulatedRpcTest, TwoSaturatedRespondersInFourteenAreNoSaturation) {
+  server.enable_saturation_reports();
   for (int i = 0; i < 140; ++i) {
     server_host.set_saturated(i % 14 < 2);
     ASSERT_TRUE(is_ok(call_echo()));
