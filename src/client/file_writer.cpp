@@ -33,8 +33,11 @@ Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t off
                                                  SetIdBits set_id_bits) {
   const TimePoint start_time = runtime_.get_time();
   const Duration timeout = options_.write_timeout - options_.write_timeout / kResponseMarginDivisor;
+  // If a saturated leader fails, the commit waits in its queue and then in its successor's.
+  const Duration queue_duration =
+      session_.get_peak_latency() * (session_.get_saturation().is_saturated() ? 2 : 1);
   const Duration commit_duration =
-      std::min(options_.commit_reserve + session_.get_peak_latency(), timeout * 3 / 4);
+      std::min(options_.commit_reserve + queue_duration, timeout * 3 / 4);
   const Write write{.handle = handle,
                     .offset = offset,
                     .data = std::move(data),
@@ -155,8 +158,8 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   commit.set_clears_set_id_bits(write.set_id_bits == SetIdBits::kClear);
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
 
-  Result<proto::MutationResponse> response =
-      co_await session_.send_mutation(std::move(request), write.commit_deadline);
+  Result<proto::MutationResponse> response = co_await session_.send_mutation(
+      std::move(request), write.commit_deadline, {.saturated_send_deadline = write.data_deadline});
   const Duration latency = runtime_.get_time() - start_time;
   permits.partition.record_result(response, latency,
                                   session_.has_refused_requests(get_inode_partition(inode_id)));

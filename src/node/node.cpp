@@ -52,8 +52,6 @@ Task<Result<void>> Node::start_roles() {
         std::bind_front(&SegmentDamageReporter::report_damage, &damage_reporter_));
   }
   if (options_.has_metadata_role) {
-    // Without this role a queue delays no commit, and a shorter one would only refuse more writes.
-    rpc_server_.enable_saturation_reports();
     metadata_.emplace(get_metadata_disk(), rpc_client_, rpc_server_, group_client_, view_,
                       get_node_id(), options_);
     const Result<void> started = co_await metadata_->get_host().start();

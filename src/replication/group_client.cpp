@@ -160,6 +160,7 @@ class GroupClient::Call {
       co_await attempt_ended_.wait(std::min(deadline_, next_attempt_time_));
     }
     if (result_) co_return std::move(*result_);
+    if (has_missed_send_deadline(runtime_.get_time())) co_return abandon_unsent_call();
     co_return make_deadline_error();
   }
 
@@ -174,9 +175,27 @@ class GroupClient::Call {
     return has_unknown_attempt_ || outstanding_count_ > connecting_count_;
   }
 
+  bool has_missed_send_deadline(TimePoint now) const {
+    return now > options_.saturated_send_deadline && !may_have_effect() &&
+           client_.get_saturation().is_saturated();
+  }
+
+  // The leader may have failed, so the next call starts with another replica.
+  Failure abandon_unsent_call() {
+    for (const Target& target : targets_) {
+      if (!target.is_outstanding) continue;
+      suspect_node(target.node_id);
+      if (group_.leader_id == target.node_id) group_.leader_id = 0;
+    }
+    return make_error(ErrorCode::kOverloaded,
+                      "group_id={} is saturated, and accepted none of {} attempts in time",
+                      group_id_, attempt_count_);
+  }
+
   // True if no attempt may have an effect yet, and one that is sent now would probably get no
   // response before the deadline.
   bool is_too_late(TimePoint now) const {
+    if (has_missed_send_deadline(now)) return true;
     const Duration peak_latency = options_.is_read_only ? 0s : client_.get_peak_latency();
     return !may_have_effect() &&
            deadline_ - now < std::max({kMinFinalAttemptMargin, peak_latency, connect_duration_});

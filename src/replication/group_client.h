@@ -32,6 +32,9 @@ struct GroupCallOptions {
   // The handler may take long, so a slow attempt is repeated only after `attempt_timeout`.
   bool is_long_running = false;
   Lane lane = Lane::kLatency;
+  // While the replicas are saturated, a call that has had no effect by then fails with kOverloaded.
+  // A leader that is too busy to accept a connection would not answer in the remaining time.
+  Deadline saturated_send_deadline = kNoDeadline;
 };
 
 // Calls handlers that were registered with GroupHost::register_handler(). It must outlive its

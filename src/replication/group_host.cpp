@@ -193,6 +193,8 @@ GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcSer
       rpc_server_(rpc_server),
       state_(std::make_unique<State>(runtime, disk, rpc_client, rpc_server, cluster_view, node_id,
                                      options, std::move(state_machine_factory))) {
+  // On a node without replicas a queue delays no commit, and a shorter one refuses more writes.
+  rpc_server.enable_saturation_reports();
   state_->register_handlers(rpc_server);
   register_handler<StateMachine>(
       kReplaceVoter, Routing::kLeaderEvenIfSuspended,

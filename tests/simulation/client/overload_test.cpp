@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "client/overload_retry.h"
 #include "client_fixture.h"
 #include "support/open_loop_load.h"
@@ -15,6 +17,10 @@ Task<Result<void>> write_and_count_immediate_error(Client& client, FileHandle fi
   const Result<void> result = co_await write_record(client, file);
   count += !result && client.get_runtime().get_time() == start_time;
   co_return result;
+}
+
+double get_wait_count(Simulator& simulator) {
+  return simulator.get_host("first").get_metrics().get_values()["client_congestion_waits_total"];
 }
 
 // A partition that commits about 100 writes per second, and storage nodes without a limit.
@@ -75,8 +81,10 @@ class SaturationTest : public ClientFixture {
     Duration queue_delay{0};
   };
 
-  Measurement overload_nodes(int first_index, int end_index, bool reports_saturation) {
-    for (int i = first_index; i < end_index; ++i) {
+  using ClientFixture::ClientFixture;
+
+  Measurement overload_nodes(const std::vector<int>& node_indexes, bool reports_saturation) {
+    for (const int i : node_indexes) {
       cluster.get_host(i).set_receive_duration(receive_duration);
       cluster.get_host(i).set_saturated(reports_saturation);
     }
@@ -91,7 +99,7 @@ class SaturationTest : public ClientFixture {
     for (int sample = 0; sample < kSampleCount; ++sample) {
       measurement.success_count += load.run_for(writes_per_second, 100ms).success_count;
       Duration delay{0};
-      for (int i = first_index; i < end_index; ++i) {
+      for (const int i : node_indexes) {
         delay = std::max(delay, cluster.get_host(i).enqueue_transmission());
       }
       measurement.queue_delay += delay / kSampleCount;
@@ -103,9 +111,46 @@ class SaturationTest : public ClientFixture {
   double writes_per_second = 1000;
 };
 
-TEST_F(SaturationTest, ReportsOfStorageNodesShortenTheirQueue) {
-  const Measurement silent = overload_nodes(kMetadataNodeCount, cluster.get_node_count(), false);
-  const Measurement reported = overload_nodes(kMetadataNodeCount, cluster.get_node_count(), true);
+// Every node stores shards and can have replicas.
+class SharedRolesSaturationTest : public SaturationTest {
+ protected:
+  SharedRolesSaturationTest()
+      : SaturationTest({.node_count = kShardCount + 2, .partition_count = 1}) {
+    const std::vector<int> leader_indexes = cluster.get_leader_indexes();
+    for (int i = 0; i < cluster.get_node_count(); ++i) {
+      if (std::ranges::count(leader_indexes, i) == 0) non_leader_indexes.push_back(i);
+    }
+  }
+
+  std::vector<int> non_leader_indexes;
+};
+
+// A slow disk completes writes in batches, so such a node's responses are consecutive.
+TEST_F(SharedRolesSaturationTest, TwoSaturatedStorageNodesDelayNoWrite) {
+  for (int i = 0; i < cluster.get_node_count(); ++i) {
+    const bool is_saturated = i == non_leader_indexes[0] || i == non_leader_indexes[1];
+    cluster.get_host(i).set_saturated(is_saturated);
+    cluster.get_host(i).get_disk().set_injected_delay(is_saturated ? 60ms : 5ms);
+  }
+  OpenLoopLoad load(simulator.get_host("first"), [&] { return write_record(*first, file); });
+  EXPECT_EQ(load.run_for(500, 3s).get_error_count(), 0);
+  EXPECT_EQ(get_wait_count(simulator), 0);
+}
+
+TEST_F(SaturationTest, SaturatedNodesWithoutTheMetadataRoleDelayNoWrite) {
+  for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
+    cluster.get_host(i).set_saturated(true);
+    cluster.get_host(i).set_network_delay(200ms);
+  }
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  OpenLoopLoad load(simulator.get_host("first"), [&] { return write_record(*first, file); });
+  EXPECT_EQ(load.run_for(200, 3s).get_error_count(), 0);
+  EXPECT_EQ(get_wait_count(simulator), 0);
+}
+
+TEST_F(SharedRolesSaturationTest, ReportsOfStorageNodesShortenTheirQueue) {
+  const Measurement silent = overload_nodes(non_leader_indexes, false);
+  const Measurement reported = overload_nodes(non_leader_indexes, true);
   EXPECT_LT(reported.queue_delay, silent.queue_delay / 2);
   EXPECT_GT(reported.success_count, 0.9 * silent.success_count);
 }
@@ -113,18 +158,16 @@ TEST_F(SaturationTest, ReportsOfStorageNodesShortenTheirQueue) {
 TEST_F(SaturationTest, ReportsOfLeadersShortenTheirQueue) {
   receive_duration = 1ms;
   writes_per_second = 2000;
-  const Measurement silent = overload_nodes(0, kMetadataNodeCount, false);
-  const Measurement reported = overload_nodes(0, kMetadataNodeCount, true);
+  std::vector<int> node_indexes(kMetadataNodeCount);
+  std::iota(node_indexes.begin(), node_indexes.end(), 0);
+  const Measurement silent = overload_nodes(node_indexes, false);
+  const Measurement reported = overload_nodes(node_indexes, true);
   EXPECT_LT(reported.queue_delay, silent.queue_delay / 2);
   EXPECT_GT(reported.success_count, 0.9 * silent.success_count);
 }
 
 class ClientOverloadTest : public ClientFixture {
  protected:
-  double get_wait_count() {
-    return simulator.get_host("first").get_metrics().get_values()["client_congestion_waits_total"];
-  }
-
   int find_leader_index(FileHandle handle) {
     const auto is_leader = [&](int index) {
       GroupHost& group_host = *cluster.find_node(index)->find_group_host();
@@ -141,18 +184,6 @@ class ClientOverloadTest : public ClientFixture {
   }
 };
 
-// A slow disk completes writes in batches, so such a node's responses are consecutive.
-TEST_F(ClientOverloadTest, TwoSaturatedStorageNodesDelayNoWrite) {
-  for (int i = 0; i < kStorageNodeCount; ++i) {
-    SimulatedHost& host = cluster.get_host(kMetadataNodeCount + i);
-    host.set_saturated(i < 2);
-    host.get_disk().set_injected_delay(i < 2 ? 60ms : 5ms);
-  }
-  OpenLoopLoad load(simulator.get_host("first"), [&] { return write_record(*first, file); });
-  EXPECT_EQ(load.run_for(500, 3s).get_error_count(), 0);
-  EXPECT_EQ(get_wait_count(), 0);
-}
-
 TEST_F(ClientOverloadTest, BurstLongAfterASaturationIsNotLimited) {
   set_all_saturated(true);
   for (int i = 0; i < 6; ++i) ASSERT_TRUE(is_ok(append_text(*first, "a")));
@@ -163,7 +194,7 @@ TEST_F(ClientOverloadTest, BurstLongAfterASaturationIsNotLimited) {
   std::ranges::generate_n(std::back_inserter(writes), 500,
                           [&] { return write_record(*first, file); });
   for (const auto& result : run(*first, run_all(std::move(writes)))) ASSERT_TRUE(is_ok(result));
-  EXPECT_EQ(get_wait_count(), 0);
+  EXPECT_EQ(get_wait_count(simulator), 0);
 }
 
 TEST_F(ClientOverloadTest, OneSaturatedLeaderOfTwoDelaysFewWrites) {
@@ -178,7 +209,7 @@ TEST_F(ClientOverloadTest, OneSaturatedLeaderOfTwoDelaysFewWrites) {
   OpenLoopLoad load(simulator.get_host("first"),
                     [&] { return write_record(*first, files[++write_count % 2]); });
   EXPECT_EQ(load.run_for(500, 6s).get_error_count(), 0);
-  EXPECT_LT(get_wait_count(), write_count / 100);
+  EXPECT_LT(get_wait_count(simulator), write_count / 100);
 }
 
 TEST_F(ClientOverloadTest, SlowCommitsAreLimitedOnlyWhileTheLeadersAreSaturated) {
@@ -229,6 +260,22 @@ TEST_F(ClientOverloadTest, SlowLeadersRaiseTheCommitReserveForAWhile) {
   simulator.run_for(6s);
   EXPECT_TRUE(is_ok(append_text(*first, "b")));
   EXPECT_EQ(read_text(*second), "aaaaab");
+}
+
+TEST_F(ClientOverloadTest, SaturatedLeadersLeaveLessTimeForTheShards) {
+  for (const bool is_saturated : {false, true}) {
+    set_all_saturated(is_saturated);
+    for (int i = 0; i < 10; ++i) ASSERT_TRUE(is_ok(append_text(*first, "a")));
+    const auto set_storage_delay = [&](Duration delay) {
+      for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
+        cluster.get_host(i).get_disk().set_injected_delay(delay);
+      }
+    };
+    set_storage_delay(700ms);
+    EXPECT_EQ(append_text(*first, "b").has_value(), !is_saturated);
+    set_storage_delay(0s);
+    simulator.run_for(10s);
+  }
 }
 
 TEST_F(ClientOverloadTest, SaturatedStorageNodesGiveOverloadedAndRarelyOpenTheCircuitBreaker) {

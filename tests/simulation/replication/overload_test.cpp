@@ -151,6 +151,36 @@ TEST(GroupOverloadTest, SuddenDelayOfASaturatedLeaderCausesNoHedge) {
   }
 }
 
+TEST(GroupOverloadTest, CallThatASaturatedLeaderDoesNotAcceptInTimeHasNoEffect) {
+  for (const bool is_saturated : {false, true}) {
+    ReplicatedCluster cluster;
+    const NodeId leader_id = cluster.find_leader();
+    ReadingClient client(cluster, "new_client");
+    const auto insert_with_send_deadline = [&](const std::string& key) {
+      proto::KeyValueRecord record;
+      record.set_key(key);
+      const Deadline send_deadline = cluster.simulator.get_time() + 10ms;
+      return cluster.simulator.run_task(
+          client.host, client.group_client.call(0, kInsert, record, cluster.get_deadline(),
+                                                {.saturated_send_deadline = send_deadline}));
+    };
+    // The client learns the leader from a follower, but can never connect to it.
+    cluster.simulator.block_link("new_client", cluster.get_host(leader_id).get_name());
+    for (const NodeId node_id : cluster.get_followers()) {
+      cluster.get_host(node_id).set_saturated(is_saturated);
+    }
+    for (int i = 0; i < 4; ++i) {
+      ASSERT_TRUE(is_ok(cluster.simulator.run_task(
+          client.host, client.group_client.call(0, kGetLeader, {}, cluster.get_deadline()))));
+    }
+    const auto first_result = insert_with_send_deadline("first");
+    EXPECT_TRUE(is_saturated ? is_error(first_result, ErrorCode::kOverloaded)
+                             : is_ok(first_result));
+    EXPECT_TRUE(is_ok(insert_with_send_deadline("second")));
+    EXPECT_EQ(cluster.look_up("first").has_value(), !is_saturated);
+  }
+}
+
 TEST(GroupOverloadTest, ConnectionThatOpensTooLateGivesADefiniteError) {
   ReplicatedCluster cluster;
   ReadingClient client(cluster, "new_client");
