@@ -100,8 +100,9 @@ void DescriptorWatch::update_registration(int operation) {
       operation, descriptor_, {.events = events_, .data = {.ptr = this}}, input_class_);
 }
 
-EventLoop::EventLoop(int backlog_event_count)
-    : Runtime(generate_seed()), state_(new State{.poller = Poller(backlog_event_count)}) {
+EventLoop::EventLoop(int backlog_event_count, Duration max_iteration_duration)
+    : Runtime(generate_seed()),
+      state_(new State{.poller = Poller(backlog_event_count, max_iteration_duration)}) {
   // Edge-triggered, so that these descriptors need not be read.
   state_->timer_watch.emplace(*this, state_->timer.get_number(), EPOLLIN | EPOLLET,
                               [this](uint32_t) { state_->timer_due_time = kNoDeadline; });

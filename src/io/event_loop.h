@@ -63,8 +63,10 @@ class EventLoop final : public Runtime {
  public:
   // With a backlog of ready descriptors, an iteration handles `backlog_event_count` of them, and
   // the share of each InputClass. Fewer shorten the wait of those classes, but timeouts can then
-  // expire ahead of input that is ready.
-  explicit EventLoop(int backlog_event_count = 256);
+  // expire ahead of input that is ready. While such iterations exceed `max_iteration_duration`, all
+  // counts but that of InputClass::kCompletion fall to as little as an eighth.
+  explicit EventLoop(int backlog_event_count = 256,
+                     Duration max_iteration_duration = Duration::max());
   ~EventLoop() override;
 
   // Runs work until stop(), on the calling thread unless offer_blocking_call() is used.

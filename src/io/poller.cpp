@@ -12,6 +12,8 @@ constexpr int kMinBacklogEventCount = 64;
 // A backlog of this duration counts as saturation for kSaturationPeriod.
 constexpr Duration kSaturatingBacklogDuration = 50ms;
 constexpr Duration kSaturationPeriod = 2s;
+// This many iterations of less than half the maximum duration raise the scale by one.
+constexpr int kShortIterationsPerStep = 4;
 
 Descriptor create_epoll_descriptor() {
   return Descriptor(throw_on_failure(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
@@ -34,8 +36,9 @@ int wait_for_events(const Descriptor& epoll, epoll_event* events, int max_count,
 
 }  // namespace
 
-Poller::Poller(int backlog_event_count)
+Poller::Poller(int backlog_event_count, Duration max_iteration_duration)
     : backlog_event_count_(backlog_event_count),
+      max_iteration_duration_(max_iteration_duration),
       all_descriptors_(create_epoll_descriptor()),
       // A handshake costs as much as several requests.
       shares_{{{InputClass::kConnectionSetup, 8, create_epoll_descriptor()},
@@ -65,16 +68,19 @@ void Poller::update_share(int operation, int descriptor, epoll_event event,
 }
 
 std::span<epoll_event> Poller::poll_events(bool may_block) {
-  const int max_count =
-      std::max(backlog_event_count_, backlog_start_time_ ? 0 : kMinBacklogEventCount);
+  const int max_count = backlog_start_time_ ? scale_event_count(backlog_event_count_)
+                                            : std::max(backlog_event_count_, kMinBacklogEventCount);
   int event_count = wait_for_events(all_descriptors_, events_.data(), max_count, may_block);
   if (event_count < max_count) {
     backlog_start_time_.reset();
   } else {
     record_backlog();
     for (const Share& share : shares_) {
-      event_count += wait_for_events(share.descriptors, &events_[event_count],
-                                     share.max_event_count, /*may_block=*/false);
+      const int share_count = share.input_class == InputClass::kCompletion
+                                  ? share.max_event_count
+                                  : scale_event_count(share.max_event_count);
+      event_count += wait_for_events(share.descriptors, &events_[event_count], share_count,
+                                     /*may_block=*/false);
     }
   }
   return std::span(events_).first(event_count);
@@ -82,10 +88,32 @@ std::span<epoll_event> Poller::poll_events(bool may_block) {
 
 void Poller::record_backlog() {
   const TimePoint now = std::chrono::steady_clock::now();
-  if (!backlog_start_time_) backlog_start_time_ = now;
+  if (backlog_start_time_) {
+    adjust_scale(now - last_backlog_time_);
+  } else {
+    backlog_start_time_ = now;
+    scale_ = kFullScale;
+  }
+  last_backlog_time_ = now;
   if (now - *backlog_start_time_ >= kSaturatingBacklogDuration) {
     saturation_end_time_ = now + kSaturationPeriod;
   }
+}
+
+// Work in progress needs several iterations, so it must not wait for much new work in each.
+void Poller::adjust_scale(Duration iteration_duration) {
+  if (iteration_duration > max_iteration_duration_) {
+    scale_ = std::max(scale_ / 2, 1);
+    short_iteration_count_ = 0;
+  } else if (iteration_duration < max_iteration_duration_ / 2 &&
+             ++short_iteration_count_ == kShortIterationsPerStep) {
+    scale_ = std::min(scale_ + 1, kFullScale);
+    short_iteration_count_ = 0;
+  }
+}
+
+int Poller::scale_event_count(int event_count) const {
+  return std::max(event_count * scale_ / kFullScale, 1);
 }
 
 }  // namespace quorumfs

@@ -18,7 +18,7 @@ namespace quorumfs {
 class Poller {
  public:
   // See EventLoop::EventLoop().
-  explicit Poller(int backlog_event_count);
+  Poller(int backlog_event_count, Duration max_iteration_duration);
 
   // Returns an epoll descriptor that is readable while any registered descriptor is ready.
   int get_number() const { return all_descriptors_.get_number(); }
@@ -43,14 +43,23 @@ class Poller {
 
   void update_share(int operation, int descriptor, epoll_event event, InputClass input_class);
   void record_backlog();
+  void adjust_scale(Duration iteration_duration);
+  int scale_event_count(int event_count) const;
+
+  static constexpr int kFullScale = 8;
 
   const int backlog_event_count_;
+  const Duration max_iteration_duration_;
   Descriptor all_descriptors_;
   // Polled only during a backlog.
   std::array<Share, 3> shares_;
   std::vector<epoll_event> events_;
   std::optional<TimePoint> backlog_start_time_;
   TimePoint saturation_end_time_;
+  TimePoint last_backlog_time_;
+  // From 1 to kFullScale: the part of its share that each class but kCompletion gets.
+  int scale_ = kFullScale;
+  int short_iteration_count_ = 0;
 };
 
 }  // namespace quorumfs

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "io/descriptor.h"
+#include "io/poller.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -62,6 +63,28 @@ TEST(EventLoopTest, EveryClassHasAShareOfEachIterationDuringABacklog) {
     EXPECT_GT(min_count, 0);
     EXPECT_LT(max_count, call_count / 10);
   }
+}
+
+TEST(PollerTest, LongIterationsReduceAllSharesButThatOfCompletions) {
+  Poller poller(/*backlog_event_count=*/8, /*max_iteration_duration=*/200ms);
+  std::deque<Descriptor> descriptors;
+  for (const InputClass input_class : {InputClass::kDefault, InputClass::kConnectionSetup,
+                                       InputClass::kControl, InputClass::kCompletion}) {
+    for (int i = 0; i < 100; ++i) {
+      poller.update_registration(EPOLL_CTL_ADD,
+                                 descriptors.emplace_back(eventfd(1, 0)).get_number(),
+                                 {.events = EPOLLIN}, input_class);
+    }
+  }
+  const auto poll_repeatedly = [&](int count, Duration interval) {
+    for (int i = 0; i < count; ++i) {
+      poller.poll_events(/*may_block=*/false);
+      std::this_thread::sleep_for(interval);
+    }
+    return poller.poll_events(/*may_block=*/false).size();
+  };
+  EXPECT_EQ(poll_repeatedly(4, 210ms), 1 + 1 + 6 + 64);
+  EXPECT_EQ(poll_repeatedly(1000, 0s), 8 + 8 + 48 + 64);
 }
 
 TEST(EventLoopTest, OnlyALastingBacklogCountsAsSaturation) {
