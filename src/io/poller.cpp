@@ -70,7 +70,9 @@ void Poller::update_share(int operation, int descriptor, epoll_event event,
 std::span<epoll_event> Poller::poll_events(bool may_block) {
   const int max_count = backlog_start_time_ ? scale_event_count(backlog_event_count_)
                                             : std::max(backlog_event_count_, kMinBacklogEventCount);
-  int event_count = wait_for_events(all_descriptors_, events_.data(), max_count, may_block);
+  // A blocking wait returns at least one event, which would continue a backlog with max_count=1.
+  int event_count = wait_for_events(all_descriptors_, events_.data(), max_count,
+                                    may_block && !backlog_start_time_);
   if (event_count < max_count) {
     backlog_start_time_.reset();
   } else {

@@ -29,7 +29,7 @@ class Poller {
   void change_class(int descriptor, epoll_event event, InputClass old_class, InputClass new_class);
 
   // The result is valid until the next call. It can have two events for a descriptor whose class is
-  // not kDefault.
+  // not kDefault. The call that ends a backlog can return no event, even with `may_block`.
   std::span<epoll_event> poll_events(bool may_block);
   // True for a while after a lasting backlog.
   bool is_saturated(TimePoint now) const { return now < saturation_end_time_; }

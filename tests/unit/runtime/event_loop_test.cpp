@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <csignal>
 #include <deque>
@@ -85,6 +86,28 @@ TEST(PollerTest, LongIterationsReduceAllSharesButThatOfCompletions) {
   };
   EXPECT_EQ(poll_repeatedly(4, 210ms), 1 + 1 + 6 + 64);
   EXPECT_EQ(poll_repeatedly(1000, 0s), 8 + 8 + 48 + 64);
+}
+
+// At the smallest scale, a single event fills an iteration.
+TEST(PollerTest, BacklogAtTheSmallestScaleEndsWhenNoDescriptorIsReady) {
+  Poller poller(/*backlog_event_count=*/8, /*max_iteration_duration=*/10ms);
+  std::deque<Descriptor> descriptors;
+  for (int i = 0; i < 100; ++i) {
+    poller.update_registration(EPOLL_CTL_ADD, descriptors.emplace_back(eventfd(1, 0)).get_number(),
+                               {.events = EPOLLIN}, InputClass::kDefault);
+  }
+  while (poller.poll_events(/*may_block=*/false).size() > 1) std::this_thread::sleep_for(20ms);
+  descriptors.clear();
+
+  const Descriptor timer(timerfd_create(CLOCK_MONOTONIC, 0));
+  poller.update_registration(EPOLL_CTL_ADD, timer.get_number(), {.events = EPOLLIN | EPOLLET},
+                             InputClass::kDefault);
+  const itimerspec setting{.it_value = {.tv_sec = 0, .tv_nsec = 500'000'000}};
+  for (int i = 0; i < 5; ++i) {
+    ASSERT_EQ(timerfd_settime(timer.get_number(), 0, &setting, nullptr), 0);
+    while (poller.poll_events(/*may_block=*/true).empty()) continue;
+  }
+  EXPECT_FALSE(poller.is_saturated(std::chrono::steady_clock::now()));
 }
 
 TEST(EventLoopTest, OnlyALastingBacklogCountsAsSaturation) {
