@@ -48,6 +48,7 @@ class Node {
 
   NodeId get_node_id() const { return identity_.node_id; }
   ClusterView& get_cluster_view() { return view_; }
+  RpcServer& get_rpc_server() { return rpc_server_; }
   // Null without the metadata role.
   GroupHost* find_group_host() { return metadata_ ? &metadata_->get_host() : nullptr; }
   // The disk of the Raft state.

@@ -155,6 +155,18 @@ TEST_F(SharedRolesSaturationTest, ReportsOfStorageNodesShortenTheirQueue) {
   EXPECT_GT(reported.success_count, 0.9 * silent.success_count);
 }
 
+// With shared roles, the flags of responses to other requests shorten the queue as well.
+TEST_F(SaturationTest, ReportsInShardResponsesAloneShortenTheQueue) {
+  std::vector<int> node_indexes(kStorageNodeCount);
+  std::iota(node_indexes.begin(), node_indexes.end(), kMetadataNodeCount);
+  for (const int i : node_indexes)
+    cluster.find_node(i)->get_rpc_server().enable_saturation_reports();
+  const Measurement silent = overload_nodes(node_indexes, false);
+  const Measurement reported = overload_nodes(node_indexes, true);
+  EXPECT_LT(reported.queue_delay, silent.queue_delay / 2);
+  EXPECT_GT(reported.success_count, 0.9 * silent.success_count);
+}
+
 TEST_F(SaturationTest, ReportsOfLeadersShortenTheirQueue) {
   receive_duration = 1ms;
   writes_per_second = 2000;
@@ -276,6 +288,23 @@ TEST_F(ClientOverloadTest, SaturatedLeadersLeaveLessTimeForTheShards) {
     set_storage_delay(0s);
     simulator.run_for(10s);
   }
+}
+
+TEST_F(ClientOverloadTest, CommitThatWasSentToASaturatedLeaderGetsNoDefiniteError) {
+  set_all_saturated(true);
+  for (int i = 0; i < 10; ++i) ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  block_responses_from_metadata("first");
+  EXPECT_TRUE(is_error(append_text(*first, "b"), ErrorCode::kOutcomeUnknown));
+  EXPECT_EQ(read_text(*second), "aaaaaaaaaab");
+}
+
+TEST_F(ClientOverloadTest, CommitWithoutAConnectionIsRefusedEarlyUnderSaturation) {
+  set_all_saturated(true);
+  for (int i = 0; i < 10; ++i) ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  for (int i = 0; i < kMetadataNodeCount; ++i) cluster.crash_node(i);
+  simulator.run_for(100ms);
+  EXPECT_TRUE(is_error(append_text(*first, "b"), ErrorCode::kOverloaded));
+  EXPECT_LT(elapsed, 1s);
 }
 
 TEST_F(ClientOverloadTest, SaturatedStorageNodesGiveOverloadedAndRarelyOpenTheCircuitBreaker) {

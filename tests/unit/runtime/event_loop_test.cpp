@@ -96,7 +96,11 @@ TEST(PollerTest, BacklogAtTheSmallestScaleEndsWhenNoDescriptorIsReady) {
     poller.update_registration(EPOLL_CTL_ADD, descriptors.emplace_back(eventfd(1, 0)).get_number(),
                                {.events = EPOLLIN}, InputClass::kDefault);
   }
-  while (poller.poll_events(/*may_block=*/false).size() > 1) std::this_thread::sleep_for(20ms);
+  for (int i = 0; i < 4; ++i) {
+    poller.poll_events(/*may_block=*/false);
+    std::this_thread::sleep_for(20ms);
+  }
+  ASSERT_EQ(poller.poll_events(/*may_block=*/false).size(), 1);
   descriptors.clear();
 
   const Descriptor timer(timerfd_create(CLOCK_MONOTONIC, 0));
