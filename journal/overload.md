@@ -189,7 +189,7 @@ three runs of 0.2.0.
 | Mutations before the new leader's first entry is applied | Built and removed without a measurement: a forwarded request arrives with that entry's acknowledgements anyway |
 | Marking a connection at its first commit | That commit still waited behind the shards, for over a second. The class now belongs to the method |
 
-### What remains
+### What remained
 
 The two clean runs above were too few. [The independent histories](history-checker.md) of the committed code had no unknown
 outcome on separate machines without failures, but 0 to 364 per scenario on one machine, and 17 of 18 runs of `ead9057` violated a
@@ -209,8 +209,7 @@ forwarded response counted in the peak latency; those two alone gave 33 unknown 
 | `overload_pause_2` | 0, 74 | 34,756, 12,993 |
 
 Five of seven runs passed, with no loss of goodput. It is not committed: as it stands it would throttle every client of a network
-whose commits take over 145 ms, and let one slow partition throttle the others. The next step is to feed that window only from
-responses of saturated leaders, which could say so in the leader hint, and then to measure its cost at the fleet's peak.
+whose commits take over 145 ms, and let one slow partition throttle the others. [Reports of saturation](#reports-of-saturation) are the sequel.
 
 ### What it costs
 
@@ -230,3 +229,82 @@ A node with both roles has a further connection per client that commits there. A
 writes in its first 3 to 5 s. While three voters are saturated, a dead leader is replaced after 300 to 450 ms instead of 60 to 90.
 
 A rolling upgrade from 0.2.0 under clients of both versions failed no write. A repeat of the 150-node run was planned, but the machines could not be started.
+
+## Reports of saturation
+
+The goal was to pass the checker's three overload scenarios. A run offers about 90,000 writes in 10 s. Machines differed by a factor of
+two to four in what the six cores could acknowledge, and slower ones failed more often, so only figures within a table compare.
+
+A repeat of the 80 ms shared window alone gave 0 to 399 unknown outcomes per run, so the seven runs above had been lucky. Traces of
+every slow call and every slow iteration showed why. The kernel balances poorly within six cores: one core had up to 19 runnable
+threads, a leader got a tenth of a core, and an iteration of 15 to 40 ms of processor time took 200 to 450 ms. In the first 3 s, TLS
+handshakes take about 30% of the nodes' time.
+
+### The client's side
+
+| Change | Evidence |
+|---|---|
+| A flag in responses, and a quarter of the latency target while it is set | Latency alone cannot tell a queue from a slow network. A trigger on the delay was not needed on separate machines |
+| The first hedge after 400 ms while saturated | Hedges are forwarded to the same slow leader. Without any, slow calls fell from about 400 to 60. With 400 ms, 12 of 12 runs passed, against 2 of 4 |
+| A cut of the windows when saturation begins | Without it, 1 of 18 and 1 of 6 runs failed. With it, the smallest margin to the deadline was 543 ms in 6 runs |
+| One log entry for all attempts of a commit | Not measured alone; a scenario test counts the entries |
+
+| Tried and dropped | Result |
+|---|---|
+| An eighth of the target for commits | Below the latency floor of a slow machine, so windows stayed at their minimum after the overload and violated `availability`. On 16 machines at 4,000 writes/s, 4,682 refusals against 2,275 |
+| Half of the target for commits | 32 to 73 unknown outcomes in 3 of 4 runs |
+| A window of at most one more than the writes in flight | 3,000 to 15,000 acknowledged writes |
+| Longer waits for a window, and CoDel | No fewer early refusals |
+| Lower scheduling priority for worker threads | No gain |
+| A window for creations (`9318f38`, removed in `6096bb5`) | Creations were 60% of the log entries, but the window only delayed them: all still succeeded. 4 of 4 runs passed with and without it; on a slower machine it had 5,875 and 7,233 writes against 7,933 |
+
+A review found that 16 concurrent calls spent their shared probes on the same paused voter, with no overload at all. An attempt now makes
+its node suspected before its call ends. [A second review](safety-review.md) found four more defects of timing.
+
+### Storage machines must not report it
+
+On 30 one-core storage machines with separate metadata machines, `6096bb5` against `779ef9b`, one run each:
+
+| Load | `779ef9b` | `6096bb5` |
+|---|---|---|
+| A ramp to 730 writes/s per node, about a million writes | 188 refused | 10,608 refused |
+| 1,520 new clients at 40,000 writes/s for 15 s | 351,028 refused | 403,855 refused |
+
+Neither had an unknown outcome, so the short queue there was pure cost. Its purpose is to leave processor time to a leader in the same
+process, so only nodes with replicas set the flag now. The runs' full reports were lost, and only these totals were kept.
+
+### The last unknown outcomes
+
+On a slower machine, `6096bb5` still failed 2 of 9 runs, with 4 and 11 unknown outcomes; `779ef9b` had 95 in one run. To get more
+failures per hour, the runs below were made two at a time on 16 cores each, where the nodes acknowledged only 2 to 11% of the writes.
+
+| Build | Runs with an unknown outcome | Commits of over 450 ms on the leader, median per run | What the traces showed |
+|---|---|---|---|
+| Before | 3 of 12 | 13 | Most commits had waited 400 ms for a connection to the leader, and then went through a follower with the rest |
+| Smaller shares in slow iterations, alone | 4 of 12 | 0 | The leader was fast again, but connections opened later still |
+| A send deadline, alone | 2 of 6 | 26 | Only leaders that took over 1.1 s |
+| A send deadline and a reserve of 1.3 s | 3 of 18 | 20 | The same. Two of the three, during a build, show only in the trace and violated no rule |
+| All three | 0 of 12 | 1 | The smallest margin was 91 ms |
+
+Each change alone gained nothing measurable, because each leaves one of two causes. Twelve runs bound the rate of failures only loosely, and
+no timing rule can cover a leader that gets no processor time at all. The independent check then found that a backlog at the smallest
+share never ended (`29c1fb2`); [its histories](history-checker.md) are the evidence for the final code.
+
+### The price
+
+Median (range) of three alternating runs on an idle VM. The overload rows are in `docs/performance.md`: 11% fewer writes, with p99 at
+553 ms instead of 881.
+
+| Workload | `779ef9b` | `29c1fb2` |
+|---|---|---|
+| 1 writer, p50 ms | 2.34 (2.18-2.47) | 2.31 (2.15-2.41) |
+| The same, p99 ms in pause cycles | 3.65 (3.52-3.78) | 3.56 (3.26-3.59) |
+| 64 writers, writes/s | 9,841 (7,675-10,682) | 10,505 (9,884-10,720) |
+| Creates/s | 3,528 (3,477-3,593) | 3,453 (3,446-3,594) |
+| 512 in flight, writes/s | 29,364 (29,284-30,466) | 28,300 (26,731-31,102) |
+| One log, appends/s | 54,424 (43,414-56,386) | 49,652 (43,757-55,045) |
+| 4 MiB, 1 and 8 writers, MB/s | 207 (184-210), 559 (535-622) | 201 (196-201), 574 (568-583) |
+
+Many clients pay more. With 400 clients on six cores and an eighth of the target, refusals began at 3,000 writes/s instead of 4,000, and
+goodput stayed at 4,400 where it had reached 6,600. On 16 machines with both roles, 4,000 writes/s from 512 clients had 2,275 refusals
+instead of 178. No promise is traded for speed, so this was accepted.
