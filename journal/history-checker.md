@@ -268,3 +268,53 @@ now waits for a group commit after verifying, and has a mode that corrupts fragm
 the strict upper bound and the usage total, and may lose one block per flipped bit. With an intact journal,
 an acknowledged deletion must survive a crash. The relaxed bound remains for journal corruption. 600 seeds
 of each mode pass.
+
+## After the reports of saturation
+
+A model that had not written them reviewed `7066fe0..3dfc8c4` and checked the promises again. No history had a wrong answer or a late write.
+
+**The review** found one defect. At the poller's smallest scale one event fills an iteration, so a blocking wait never ended the
+backlog, and a nearly idle node kept reporting saturation. `29c1fb2` fixes that. Of 20 mutations, 5 passed the overload tests,
+and `c88f942` adds tests for the first four:
+
+- Two made clients ignore the flags of shard responses. `ReportsOfStorageNodesShortenTheirQueue` caught both before it moved to
+  nodes with both roles, and neither afterwards. `TwoSaturatedStorageNodesDelayNoWrite` is as strict as before.
+- One refused a commit at its send deadline although it had been sent, which is a wrong answer. Another set no send deadline.
+- One keeps the poller's scale from one backlog to the next. It still has no test.
+
+**One machine.** Each cell is the generator's `outcome_unknown` and acknowledged writes. The host took 15% of the processor time in
+one sample. A light rehearsal of scripts, on 3 cores for 40 s, overlapped the start of the first row's `overload_pause_2`.
+
+| Commit | Run | `overload` | `overload_pause_2` | `overload_kill_2` | Recorders' violations |
+|---|---|---|---|---|---|
+| `3dfc8c4` | All 29 scenarios, seed 2 | 0; 620 | 0; 2,691 | 0; 2,204 | `starvation`, 11.7 s |
+| `3dfc8c4` | Seed 1 | 0; 3,801 | 0; 3,363 | 0; 1,728 | |
+| `3dfc8c4` | Seed 2 | 0; 1,828 | 2; 2,958 | 0; 1,442 | `starvation`, 12.5 s |
+| `3dfc8c4` | Seed 3 | 9; 2,552 | 0; 1,715 | 2; 2,408 | `starvation`, twice 10.1 s |
+| `3dfc8c4` | Seed 4 | 0; 2,396 | 0; 1,891 | 50; 1,416 | 1 `definite_result` |
+| `3dfc8c4` | Seed 5 | 0; 1,297 | 0; 3,882 | 0; 1,927 | `starvation`, 10.6 and 11.4 s |
+| `c88f942` | All 29 scenarios, seed 2 | 0; 1,749 | 0; 3,490 | 0; 1,905 | |
+
+60 of the 63 unknown outcomes fell in an overload's first two seconds, before any node failed. The six runs after the poller's fix
+had no violation, but they are too few to credit the fix.
+
+These rows have a tenth of the acknowledged writes of `ead9057`. To separate the machine from the code, `overload` alternated with 0.3.0:
+
+| Seed | 0.3.0 | `29c1fb2` |
+|---|---|---|
+| 1 | 11; 10,689 | 0; 1,438 |
+| 2 | 59; 6,813 | 0; 4,772 |
+| 3 | 57; 8,467, and one `starvation` | 0; 2,660 |
+
+So the machine was slower, and **the definite answers cost two thirds of the acknowledged writes** of this overload.
+
+**Separate machines**, with `29c1fb2`. `docs/testing.md` has the history. A fault lasted until 1.5 s after `status` was healthy, or 6 s for the partition.
+
+- All 239 unknown outcomes began within a second of the partition or of a power loss on all nodes.
+- The second overload was meant to lose two leaders, but one of them had just handed over its partition.
+- The 261 refusals after it coincide with leader changes in three partitions, during which writes took up to 0.63 s. The likely
+  cause is that windows stay limited until 10 s have passed without congestion. That was not confirmed.
+- In both overloads, fewer than 500 writes were acknowledged in the fifth second, and about 5,000 per second near the end.
+- Right after `backfill wait` had succeeded, `status` showed 2.6 KiB of debt and a lowest redundancy of 10. 20 s later it showed none and 14.
+  Two nodes had just returned, so the first report was probably old.
+- The run stayed in its first epoch, so reclamation was checked only on one machine.
