@@ -230,6 +230,24 @@ writes in its first 3 to 5 s. While three voters are saturated, a dead leader is
 
 A rolling upgrade from 0.2.0 under clients of both versions failed no write. A repeat of the 150-node run was planned, but the machines could not be started.
 
+### On 30 storage machines
+
+One run each of commit `edc4414`, and of 0.2.0 on the same machines. The metadata nodes are confined to one core, and
+1,520 new clients offer 40,000 writes/s from the first second (`--rate 5000 --clients 190 --warmup 0 --duration 20`).
+
+| Version | Seconds | Acknowledged writes/s | MB/s | p99 ms | Refused | `outcome_unknown` |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 0 to 5 | 6,844 | 13 | 4,162 | 103,375 | 5,112 |
+| `edc4414` | 0 to 5 | 2,478 | 12 | 1,745 | 135,987 | 0 |
+| 0.2.0 | 5 to 20 | 8,829 | 99 | 1,335 | 328,202 | 355 |
+| `edc4414` | 5 to 20 | 9,132 | 123 | 967 | 318,951 | 0 |
+
+The p99 includes the wait for a file's creation; no write call of `edc4414` took over 1.3 s. It acknowledges fewer writes
+while the clients connect, because handshakes and creations go ahead of shards.
+
+The ramp of [the fleet runs](../docs/fleet.md#the-peak), continued to 850 writes/s per node, had no failure up to 583. It reached 809 per node
+with 1.3% refused and no `outcome_unknown`. These machines were not those of that table, so the rates do not compare.
+
 ## Reports of saturation
 
 The goal was to pass the checker's three overload scenarios. A run offers about 90,000 writes in 10 s. Machines differed by a factor of
@@ -286,9 +304,9 @@ failures per hour, the runs below were made two at a time on 16 cores each, wher
 | A send deadline and a reserve of 1.3 s | 3 of 18 | 20 | The same. Two of the three, during a build, show only in the trace and violated no rule |
 | All three | 0 of 12 | 1 | The smallest margin was 91 ms |
 
-Each change alone gained nothing measurable, because each leaves one of two causes. Twelve runs bound the rate of failures only loosely, and
-no timing rule can cover a leader that gets no processor time at all. The independent check then found that a backlog at the smallest
-share never ended (`29c1fb2`); [its histories](history-checker.md) are the evidence for the final code.
+Each change alone gained nothing measurable, because each leaves one of two causes. Twelve runs were again too few:
+[the independent check](history-checker.md#after-the-reports-of-saturation) failed 7 of 18 while the host was slower still. It also found that a
+backlog at the smallest share never ended (`29c1fb2`). The six runs after that fix passed, but one of six later ones, two at a time, did not.
 
 ### The price
 
@@ -308,3 +326,14 @@ Median (range) of three alternating runs on an idle VM. The overload rows are in
 Many clients pay more. With 400 clients on six cores and an eighth of the target, refusals began at 3,000 writes/s instead of 4,000, and
 goodput stayed at 4,400 where it had reached 6,600. On 16 machines with both roles, 4,000 writes/s from 512 clients had 2,275 refusals
 instead of 178. No promise is traded for speed, so this was accepted.
+
+### What remains
+
+The scenarios fail far less often (17 of 18 runs before), but they do not pass reliably, and the flood of 512 new clients now gets a
+third of the acknowledged writes. Three causes are open.
+
+| Symptom | What is known | Next step |
+|---|---|---|
+| Low goodput, and `starvation` | In a starved run, 430 creations succeeded every second beside 100 to 200 writes. Only writes give way, so shards still took 550 ms, and the larger reserve leaves them 475 to 600. A timeout opens the storage circuit breaker for up to 8 s, and the window then falls to its minimum | Refuse creations too. A window for them that waits at most 0.44 s gave 4,143 to 6,800 writes against 1,828 to 4,122 in six alternating runs, but unknown outcomes in two runs against one. It was not committed, because it lets `open` fail and had no independent check |
+| Unknown outcomes in the first two seconds | 60 of 63. In one traced run with five, no slow commit had over 1 s to spend, so those writes probably began before their client had seen a flag | Apply the larger reserve when the commit is sent, not only when the write begins |
+| Refusals 9 to 15 s after an overload of separate machines | They coincide with transfers of leadership and writes of up to 0.63 s, on metadata nodes that were still confined to one core. The regular target of 350 ms would refuse at that latency too | Find why those leaders were slow |
