@@ -306,7 +306,7 @@ failures per hour, the runs below were made two at a time on 16 cores each, wher
 
 Each change alone gained nothing measurable, because each leaves one of two causes. Twelve runs were again too few:
 [the independent check](history-checker.md#after-the-reports-of-saturation) failed 7 of 18 while the host was slower still. It also found that a
-backlog at the smallest share never ended (`29c1fb2`). The six runs after that fix passed, but one of six later ones, two at a time, did not.
+backlog at the smallest share never ended (`29c1fb2`). The six runs after that fix passed, but 2 of 18 later ones, two at a time, did not.
 
 ### The price
 
@@ -323,6 +323,8 @@ Median (range) of three alternating runs on an idle VM. The overload rows are in
 | One log, appends/s | 54,424 (43,414-56,386) | 49,652 (43,757-55,045) |
 | 4 MiB, 1 and 8 writers, MB/s | 207 (184-210), 559 (535-622) | 201 (196-201), 574 (568-583) |
 
+A rolling upgrade from `779ef9b` under clients of both versions failed no write, and 300 simulation seeds from 42000 passed.
+
 Many clients pay more. With 400 clients on six cores and an eighth of the target, refusals began at 3,000 writes/s instead of 4,000, and
 goodput stayed at 4,400 where it had reached 6,600. On 16 machines with both roles, 4,000 writes/s from 512 clients had 2,275 refusals
 instead of 178. No promise is traded for speed, so this was accepted.
@@ -335,5 +337,5 @@ third of the acknowledged writes. Three causes are open.
 | Symptom | What is known | Next step |
 |---|---|---|
 | Low goodput, and `starvation` | In a starved run, 430 creations succeeded every second beside 100 to 200 writes. Only writes give way, so shards still took 550 ms, and the larger reserve leaves them 475 to 600. A timeout opens the storage circuit breaker for up to 8 s, and the window then falls to its minimum | Refuse creations too. A window for them that waits at most 0.44 s gave 4,143 to 6,800 writes against 1,828 to 4,122 in six alternating runs, but unknown outcomes in two runs against one. It was not committed, because it lets `open` fail and had no independent check |
-| Unknown outcomes in the first two seconds | 60 of 63. In one traced run with five, no slow commit had over 1 s to spend, so those writes probably began before their client had seen a flag | Apply the larger reserve when the commit is sent, not only when the write begins |
+| Unknown outcomes in the first two seconds | 60 of 63. In one traced run, no slow commit had over 1 s to spend, so those writes probably began before their client had seen a flag. In another, two commits had 1.4 s and their leader handled none slowly, so all attempts probably waited behind the reduced shares | Apply the larger reserve when the commit is sent, and give commits a class apart from creations and lookups |
 | Refusals 9 to 15 s after an overload of separate machines | They coincide with transfers of leadership and writes of up to 0.63 s, on metadata nodes that were still confined to one core. The regular target of 350 ms would refuse at that latency too | Find why those leaders were slow |
