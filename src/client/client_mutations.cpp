@@ -32,6 +32,17 @@ std::vector<EntryName> get_changed_entries(const proto::MutationRequest& request
   }
 }
 
+// Returns what `request` can change of the values that leases cover.
+std::vector<DirectoryCache::Key> get_leased_keys(const proto::MutationRequest& request) {
+  if (request.has_set_attributes()) return {{request.set_attributes().inode_id(), ""}};
+  std::vector<DirectoryCache::Key> keys;
+  if (request.has_rename_entry() || request.remove_entry().is_directory()) {
+    for (const EntryName& entry : get_changed_entries(request))
+      keys.emplace_back(entry.directory_id, entry.name);
+  }
+  return keys;
+}
+
 // Returns whether `request` is known to change a directory, which may wait for other leases.
 bool may_wait_for_leases(const DirectoryCache& cache, const proto::MutationRequest& request) {
   if (request.has_rename_entry()) {
@@ -121,9 +132,11 @@ Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
     proto::MutationRequest request) {
   // A mutation that is cancelled or unanswered may have changed any directory.
   absl::Cleanup invalidate_cache = [this] { directory_cache.invalidate_all(); };
-  Result<proto::MutationResponse> response = co_await session.send_mutation(
-      request, get_operation_deadline(),
-      {.is_long_running = may_wait_for_leases(directory_cache, request)});
+  const GroupCallOptions call_options{.is_long_running =
+                                          may_wait_for_leases(directory_cache, request)};
+  const DirectoryCache::PendingChange pending_change(directory_cache, get_leased_keys(request));
+  Result<proto::MutationResponse> response =
+      co_await session.send_mutation(request, get_operation_deadline(), call_options);
   if (!has_error(response, ErrorCode::kOutcomeUnknown)) std::move(invalidate_cache).Cancel();
   if (response) {
     update_directory_cache(directory_cache, request, *response);

@@ -27,12 +27,26 @@ void insert_leased(Table& table, Key key, const Value& value, TimePoint now) {
 
 }  // namespace
 
+DirectoryCache::PendingChange::PendingChange(DirectoryCache& cache, std::vector<Key> keys)
+    : cache_(cache), keys_(std::move(keys)) {
+  for (const Key& key : keys_) ++cache_.pending_change_counts_[key];
+}
+
+DirectoryCache::PendingChange::~PendingChange() {
+  for (const Key& key : keys_) {
+    if (--cache_.pending_change_counts_[key] == 0) cache_.pending_change_counts_.erase(key);
+  }
+}
+
 std::optional<DirectoryCache::Entry> DirectoryCache::find_entry(InodeId parent_id,
                                                                 const std::string& name) const {
-  return find_leased(entries_, std::pair(parent_id, name), runtime_.get_time());
+  const Key key(parent_id, name);
+  if (pending_change_counts_.contains(key)) return std::nullopt;
+  return find_leased(entries_, key, runtime_.get_time());
 }
 
 std::optional<FileAttributes> DirectoryCache::find_attributes(InodeId directory_id) const {
+  if (pending_change_counts_.contains(Key(directory_id, ""))) return std::nullopt;
   return find_leased(attributes_, directory_id, runtime_.get_time());
 }
 

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "client/file_types.h"
 #include "io/runtime.h"
@@ -11,7 +12,7 @@
 namespace quorumfs {
 
 // Directories' entries in their parents, and their attributes, for as long as they are leased.
-// Leases hold off other clients only, so the owner must report its own mutations.
+// Leases need not hold off their own client, so the owner must report its own mutations.
 class DirectoryCache {
  public:
   // Identifies the moment before a request for a lease was sent.
@@ -22,6 +23,22 @@ class DirectoryCache {
   struct Entry {
     InodeId inode_id = 0;
     TimePoint lease_expiry;
+  };
+
+  // An entry is named by its parent and name, and a directory's attributes by an empty name.
+  using Key = std::pair<InodeId, std::string>;
+
+  // Hides cached values while a mutation of them is in progress. Other clients see it from its
+  // commit, which precedes the response. Must not outlive the cache.
+  class PendingChange {
+   public:
+    PendingChange(DirectoryCache& cache, std::vector<Key> keys);
+    PendingChange(const PendingChange&) = delete;
+    ~PendingChange();
+
+   private:
+    DirectoryCache& cache_;
+    const std::vector<Key> keys_;
   };
 
   explicit DirectoryCache(Runtime& runtime) : runtime_(runtime) {}
@@ -46,7 +63,8 @@ class DirectoryCache {
  private:
   Runtime& runtime_;
   uint64_t invalidation_count_ = 0;
-  absl::flat_hash_map<std::pair<InodeId, std::string>, Entry> entries_;
+  absl::flat_hash_map<Key, int> pending_change_counts_;
+  absl::flat_hash_map<Key, Entry> entries_;
   absl::flat_hash_map<InodeId, FileAttributes> attributes_;
 };
 

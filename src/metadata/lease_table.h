@@ -19,9 +19,10 @@ class LeaseTable {
 
   // Returns the duration to tell the client, which is 0 if no lease was granted.
   Duration grant_lease(InodeId directory_id, uint64_t client_id, TimePoint now);
-  // Returns when the leases have ended that other clients than `client_id` hold on the directories
-  // that `steps` change.
-  TimePoint get_expiry_time(const StepList& steps, uint64_t client_id) const;
+  // Returns when the leases have ended on the directories that `steps` change. Those of `client_id`
+  // count only on a directory that another client has used recently: a kernel keeps a leased entry
+  // until its own change returns, and the other client could see that change first.
+  TimePoint get_expiry_time(const StepList& steps, uint64_t client_id, TimePoint now) const;
 
  private:
   struct Holders {

@@ -31,7 +31,8 @@ Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& contex
   PartitionLeader* leader = context.find_leader(replica.get_group_id());
   if (leader == nullptr) co_return make_error(ErrorCode::kOutcomeUnknown, "leadership has moved");
   const TimePoint now = context.runtime.get_time();
-  const TimePoint expiry_time = leader->get_leases().get_expiry_time(response.steps(), client_id);
+  const TimePoint expiry_time =
+      leader->get_leases().get_expiry_time(response.steps(), client_id, now);
   if (expiry_time > now) response.set_lease_wait_ns(Duration(expiry_time - now).count());
   co_return response;
 }

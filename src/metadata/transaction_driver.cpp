@@ -114,7 +114,8 @@ Task<proto::PartitionCommand> TransactionDriver::wait_for_leases(const Record& r
   const proto::Transaction& transaction = record.transaction();
   const uint64_t client_id = transaction.request().session().client_id();
   co_await runtime_.sleep_until(
-      std::max(lease_expiry_time, leases_.get_expiry_time(transaction.steps(), client_id)));
+      std::max(lease_expiry_time,
+               leases_.get_expiry_time(transaction.steps(), client_id, runtime_.get_time())));
   co_return command;
 }
 

@@ -54,6 +54,49 @@ TEST_F(ClientNamespaceTest, OwnChangesReplaceLeasedDirectories) {
   EXPECT_EQ(get_value(resolve(*second, "z/b/c")).handle, directory);
 }
 
+class PendingChangeTest : public ClientNamespaceTest {
+ protected:
+  // `second` has fresh leases and applies `change`, but gets no response.
+  template <typename T>
+  void start_change(Task<T> change, std::optional<T>& result, TaskScope& scope) {
+    simulator.run_for(3s);
+    for (int i = 0; i < 2; ++i) ASSERT_TRUE(is_ok(resolve(*second, "a/b/c")));
+    block_responses_from_metadata("second");
+    scope.spawn(detail::store_result(std::move(change), result));
+    simulator.run_for(100ms);
+    ASSERT_FALSE(result.has_value());
+  }
+};
+
+TEST_F(PendingChangeTest, ClientDoesNotSeeTheOldNameOnceOthersHaveSeenItsRename) {
+  std::optional<Result<void>> result;
+  TaskScope scope(second->get_runtime());
+  start_change(second->rename_entry(kRootInodeId, "a", kRootInodeId, "z"), result, scope);
+  ASSERT_TRUE(is_error(resolve(*first, "a"), ErrorCode::kNotFound));
+  simulator.unblock_all_links();
+  EXPECT_TRUE(is_error(resolve(*second, "a"), ErrorCode::kNotFound));
+}
+
+TEST_F(PendingChangeTest, ClientDoesNotSeeTheOldModeOnceOthersHaveSeenItsChange) {
+  std::optional<Result<FileAttributes>> result;
+  TaskScope scope(second->get_runtime());
+  start_change(second->set_attributes(directory, {.mode = 0700}), result, scope);
+  ASSERT_EQ(get_value(resolve(*first, "a/b/c")).mode, S_IFDIR | 0700);
+  simulator.unblock_all_links();
+  EXPECT_EQ(get_value(resolve(*second, "a/b/c")).mode, S_IFDIR | 0700);
+}
+
+// A kernel uses the entry until `lease_expiry`, unless its own rename has returned.
+TEST_F(ClientNamespaceTest, RenameOfASharedDirectoryWaitsForTheRenamingClientsLease) {
+  simulator.run_for(3s);
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(is_ok(resolve(*first, "a")));
+  simulator.run_for(700ms);
+  const TimePoint lease_expiry = get_value(resolve(*second, "a")).lease_expiry;
+  ASSERT_GT(lease_expiry, simulator.get_time() + 800ms);
+  ASSERT_TRUE(is_ok(run(*second, second->rename_entry(kRootInodeId, "a", kRootInodeId, "z"))));
+  EXPECT_GT(simulator.get_time(), lease_expiry);
+}
+
 TEST_F(ClientNamespaceTest, IsolatedClientDoesNotSeeADirectoryAfterItsRename) {
   simulator.run_for(2s);
   ASSERT_TRUE(is_ok(resolve(*first, "a")));

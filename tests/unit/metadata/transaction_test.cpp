@@ -164,18 +164,23 @@ TEST(LeaseTableTest, ChangeWaitsForOtherClientsAndForAnEarlierLeader) {
   LeaseTable::StepList steps;
   proto::DirectoryEntry& entry = *steps.Add()->mutable_old_entry();
   entry.set_inode_id(5);
-  EXPECT_LT(leases.get_expiry_time(steps, 1), start_time);
+  EXPECT_LT(leases.get_expiry_time(steps, 1, start_time), start_time);
   entry.set_file_type(S_IFDIR);
-  EXPECT_GT(leases.get_expiry_time(steps, 1), start_time + 1s);
+  EXPECT_GT(leases.get_expiry_time(steps, 1, start_time), start_time + 1s);
 
   EXPECT_EQ(leases.grant_lease(5, 1, start_time + 10s), 1s);
-  EXPECT_LT(leases.get_expiry_time(steps, 1), start_time + 10s);
+  EXPECT_LT(leases.get_expiry_time(steps, 1, start_time + 10s), start_time + 10s);
+  EXPECT_GT(leases.get_expiry_time(steps, 2, start_time + 10s), start_time + 11s);
+
+  // The changing client's own lease counts while the directory is shared.
   leases.grant_lease(5, 2, start_time + 10900ms);
   leases.grant_lease(5, 1, start_time + 11100ms);
   leases.grant_lease(5, 1, start_time + 11200ms);
-  EXPECT_GT(leases.get_expiry_time(steps, 1), start_time + 11900ms);
-  EXPECT_LT(leases.get_expiry_time(steps, 1), start_time + 12s);
-  EXPECT_GT(leases.get_expiry_time(steps, 2), start_time + 12200ms);
+  for (const uint64_t client_id : {1, 2}) {
+    EXPECT_GT(leases.get_expiry_time(steps, client_id, start_time + 11200ms), start_time + 12200ms);
+  }
+  leases.grant_lease(5, 1, start_time + 13100ms);
+  EXPECT_LT(leases.get_expiry_time(steps, 1, start_time + 13100ms), start_time + 13100ms);
 }
 
 }  // namespace
