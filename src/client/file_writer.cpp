@@ -32,18 +32,13 @@ FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& dat
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
                                                  SetIdBits set_id_bits) {
   const TimePoint start_time = runtime_.get_time();
-  const Duration timeout = options_.write_timeout - options_.write_timeout / kResponseMarginDivisor;
-  // If a saturated leader fails, the commit waits in its queue and then in its successor's.
-  const Duration queue_duration =
-      session_.get_peak_latency() * (session_.get_saturation().is_saturated() ? 2 : 1);
-  const Duration commit_duration =
-      std::min(options_.commit_reserve + queue_duration, timeout * 3 / 4);
+  const Deadline deadline = start_time + get_timeout();
   const Write write{.handle = handle,
                     .offset = offset,
                     .data = std::move(data),
                     .set_id_bits = set_id_bits,
-                    .data_deadline = start_time + timeout - commit_duration,
-                    .commit_deadline = start_time + timeout};
+                    .data_deadline = deadline - get_commit_reserve(),
+                    .commit_deadline = deadline};
 
   Result<WriteResult> result = co_await execute_write(write);
   if (result) {
@@ -57,6 +52,17 @@ Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t off
                    {{"error", std::string(get_error_name(result.error().code))}})
       .Increment();
   co_return result;
+}
+
+Duration FileWriter::get_timeout() const {
+  return options_.write_timeout - options_.write_timeout / kResponseMarginDivisor;
+}
+
+Duration FileWriter::get_commit_reserve() const {
+  // If a saturated leader fails, the commit waits in its queue and then in its successor's.
+  const Duration queue_duration =
+      session_.get_peak_latency() * (session_.get_saturation().is_saturated() ? 2 : 1);
+  return std::min(options_.commit_reserve + queue_duration, get_timeout() * 3 / 4);
 }
 
 void FileWriter::remember_file_gone(FileHandle handle) {
@@ -143,8 +149,13 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
       co_await session_.wait_until_settled(get_inode_partition(inode_id), write.data_deadline));
   QFS_CO_RETURN_IF_ERROR(check_file_exists(write.handle));
   const TimePoint start_time = runtime_.get_time();
-  if (start_time > write.data_deadline) {
-    co_return make_error(ErrorCode::kUnavailable,
+  // The saturation may have begun after the write.
+  const bool is_saturated = session_.get_saturation().is_saturated();
+  const Deadline send_deadline =
+      is_saturated ? std::min(write.data_deadline, write.commit_deadline - get_commit_reserve())
+                   : write.data_deadline;
+  if (start_time > send_deadline) {
+    co_return make_error(is_saturated ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
                          "the shards of the write to inode {} left less than commit_reserve_ms",
                          inode_id);
   }
@@ -159,7 +170,7 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
 
   Result<proto::MutationResponse> response = co_await session_.send_mutation(
-      std::move(request), write.commit_deadline, {.saturated_send_deadline = write.data_deadline});
+      std::move(request), write.commit_deadline, {.saturated_send_deadline = send_deadline});
   const Duration latency = runtime_.get_time() - start_time;
   permits.partition.record_result(response, latency,
                                   session_.has_refused_requests(get_inode_partition(inode_id)));

@@ -50,6 +50,8 @@ class FileWriter {
     CongestionWindow::Permit all_partitions;
   };
 
+  Duration get_timeout() const;
+  Duration get_commit_reserve() const;
   Result<void> validate_write(const Write& write) const;
   Result<void> check_file_exists(FileHandle handle) const;
   Task<Result<WriteResult>> execute_write(const Write& write);

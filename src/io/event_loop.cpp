@@ -20,6 +20,7 @@ namespace quorumfs {
 namespace {
 
 constexpr std::array kTerminationSignals{SIGINT, SIGTERM};
+constexpr int kDeferredSliceLength = 6;
 
 uint64_t generate_seed() {
   std::random_device device;
@@ -47,6 +48,7 @@ void record_signal(int) {
 struct EventLoop::State {
   Poller poller;
   std::span<epoll_event> undispatched_events;
+  IntrusiveList<WorkItem> deferred_items;
 
   // When run_due_work() has to run next, and when `timer` expires.
   TimePoint wakeup_time = kNoDeadline;
@@ -141,7 +143,7 @@ void EventLoop::run_as_follower() {
 bool EventLoop::run_as_leader() {
   const CurrentGuard guard(*this);
   while (!state_->is_stop_requested.exchange(false)) {
-    const bool is_idle = state_->wakeup_time > get_time();
+    const bool is_idle = state_->wakeup_time > get_time() && state_->deferred_items.empty();
     if (is_idle) arm_timer();
     // A leader that slept here would keep the threads whose calls return from completing them.
     const bool releases_idle_loop = state_->offered_call || state_->threads->has_running_calls();
@@ -153,6 +155,7 @@ bool EventLoop::run_as_leader() {
     }
     state_->wakeup_time = kNoDeadline;
     run_due_work();
+    run_deferred_items();
   }
   delegate_offered_call();
   state_->threads->stop_followers();
@@ -192,7 +195,8 @@ void EventLoop::delegate_offered_call() {
 
 // Returns false if there is no event.
 bool EventLoop::poll_events(bool may_block) {
-  state_->undispatched_events = state_->poller.poll_events(may_block);
+  state_->undispatched_events =
+      state_->poller.poll_events(may_block, !state_->deferred_items.empty());
   return !state_->undispatched_events.empty();
 }
 
@@ -202,6 +206,17 @@ void EventLoop::dispatch_events() {
     const epoll_event event = events.front();
     events = events.subspan(1);
     if (auto* watch = static_cast<DescriptorWatch*>(event.data.ptr)) watch->handler_(event.events);
+  }
+}
+
+// Timers and output run after every slice, so a slow iteration does not delay Raft's heartbeats.
+void EventLoop::run_deferred_items() {
+  IntrusiveList<WorkItem>& items = state_->deferred_items;
+  for (int slice_count = 0; !items.empty() && state_->poller.admits_deferred_slice(slice_count);
+       ++slice_count) {
+    for (int i = 0; !items.empty() && i < kDeferredSliceLength; ++i) schedule(items.front());
+    state_->wakeup_time = kNoDeadline;
+    run_due_work();
   }
 }
 
@@ -269,6 +284,10 @@ void EventLoop::handle_termination_signals(std::function<void()> handler) {
 TimePoint EventLoop::get_time() const { return std::chrono::steady_clock::now(); }
 
 bool EventLoop::is_saturated() const { return state_->poller.is_saturated(get_time()); }
+
+bool EventLoop::has_backlog() const { return state_->poller.has_backlog(); }
+
+void EventLoop::schedule_deferred(WorkItem& item) { state_->deferred_items.push_back(item); }
 
 int64_t EventLoop::get_wall_time_ns() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();

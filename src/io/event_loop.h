@@ -63,8 +63,9 @@ class EventLoop final : public Runtime {
  public:
   // With a backlog of ready descriptors, an iteration handles `backlog_event_count` of them, and
   // the share of each InputClass. Fewer shorten the wait of those classes, but timeouts can then
-  // expire ahead of input that is ready. While such iterations exceed `max_iteration_duration`, all
-  // counts but that of InputClass::kCompletion fall to as little as an eighth.
+  // expire ahead of input that is ready. While such iterations exceed `max_iteration_duration`, the
+  // counts of kDefault, kConnectionSetup and deferred items fall to as little as an eighth. After
+  // half of it, an iteration starts no further slice of deferred items.
   explicit EventLoop(int backlog_event_count = 256,
                      Duration max_iteration_duration = Duration::max());
   ~EventLoop() override;
@@ -107,6 +108,8 @@ class EventLoop final : public Runtime {
   TimePoint get_time() const override;
   int64_t get_wall_time_ns() const override;
   bool is_saturated() const override;
+  bool has_backlog() const override;
+  void schedule_deferred(WorkItem& item) override;
 
  private:
   friend class DescriptorWatch;
@@ -119,6 +122,7 @@ class EventLoop final : public Runtime {
   void delegate_offered_call();
   bool poll_events(bool may_block);
   void dispatch_events();
+  void run_deferred_items();
   void arm_timer();
   void run_posted_functions();
   Task<void> stop_after(Task<void> task);

@@ -21,7 +21,7 @@ enum class InputClass {
   kConnectionSetup,
   // Includes shards, whose timeout is a definite error.
   kDefault,
-  // Other requests. A commit that is late has an unknown outcome.
+  // Other requests. Those that are not urgent wait again after they have been read.
   kControl,
   // Input that ends accepted work: Raft messages, responses to requests of kControl, and disk
   // completions.

@@ -40,10 +40,11 @@ Poller::Poller(int backlog_event_count, Duration max_iteration_duration)
     : backlog_event_count_(backlog_event_count),
       max_iteration_duration_(max_iteration_duration),
       all_descriptors_(create_epoll_descriptor()),
-      // A handshake costs as much as several requests.
-      shares_{{{InputClass::kConnectionSetup, 8, create_epoll_descriptor()},
-               {InputClass::kControl, 48, create_epoll_descriptor()},
-               {InputClass::kCompletion, 64, create_epoll_descriptor()}}} {
+      // A handshake costs as much as several requests. Reading kControl costs little, because the
+      // requests that may wait are deferred.
+      shares_{{{InputClass::kConnectionSetup, 8, /*is_scaled=*/true, create_epoll_descriptor()},
+               {InputClass::kControl, 128, /*is_scaled=*/false, create_epoll_descriptor()},
+               {InputClass::kCompletion, 64, /*is_scaled=*/false, create_epoll_descriptor()}}} {
   int capacity = std::max(backlog_event_count, kMinBacklogEventCount);
   for (const Share& share : shares_) capacity += share.max_event_count;
   events_.resize(capacity);
@@ -67,25 +68,31 @@ void Poller::update_share(int operation, int descriptor, epoll_event event,
   if (share != shares_.end()) control_epoll(share->descriptors, operation, descriptor, event);
 }
 
-std::span<epoll_event> Poller::poll_events(bool may_block) {
+std::span<epoll_event> Poller::poll_events(bool may_block, bool has_deferred_items) {
   const int max_count = backlog_start_time_ ? scale_event_count(backlog_event_count_)
                                             : std::max(backlog_event_count_, kMinBacklogEventCount);
   // A blocking wait returns at least one event, which would continue a backlog with max_count=1.
   int event_count = wait_for_events(all_descriptors_, events_.data(), max_count,
                                     may_block && !backlog_start_time_);
-  if (event_count < max_count) {
+  if (event_count < max_count && !has_deferred_items) {
     backlog_start_time_.reset();
   } else {
     record_backlog();
     for (const Share& share : shares_) {
-      const int share_count = share.input_class == InputClass::kCompletion
-                                  ? share.max_event_count
-                                  : scale_event_count(share.max_event_count);
+      const int share_count =
+          share.is_scaled ? scale_event_count(share.max_event_count) : share.max_event_count;
       event_count += wait_for_events(share.descriptors, &events_[event_count], share_count,
                                      /*may_block=*/false);
     }
   }
   return std::span(events_).first(event_count);
+}
+
+// The scale follows only in the next iteration, which is too late for the first of a backlog.
+bool Poller::admits_deferred_slice(int slice_count) const {
+  return slice_count == 0 ||
+         (slice_count < scale_ &&
+          std::chrono::steady_clock::now() - last_backlog_time_ < max_iteration_duration_ / 2);
 }
 
 void Poller::record_backlog() {
@@ -105,7 +112,8 @@ void Poller::record_backlog() {
 // Work in progress needs several iterations, so it must not wait for much new work in each.
 void Poller::adjust_scale(Duration iteration_duration) {
   if (iteration_duration > max_iteration_duration_) {
-    scale_ = std::max(scale_ / 2, 1);
+    scale_ =
+        std::max(static_cast<int>(scale_ / (1 + iteration_duration / max_iteration_duration_)), 1);
     short_iteration_count_ = 0;
   } else if (iteration_duration < max_iteration_duration_ / 2 &&
              ++short_iteration_count_ == kShortIterationsPerStep) {

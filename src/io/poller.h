@@ -30,7 +30,11 @@ class Poller {
 
   // The result is valid until the next call. It can have two events for a descriptor whose class is
   // not kDefault. The call that ends a backlog can return no event, even with `may_block`.
-  std::span<epoll_event> poll_events(bool may_block);
+  // `has_deferred_items` continues a backlog, however few descriptors are ready.
+  std::span<epoll_event> poll_events(bool may_block, bool has_deferred_items = false);
+  bool has_backlog() const { return backlog_start_time_.has_value(); }
+  // Returns whether this iteration may run more deferred items after `slice_count` slices of them.
+  bool admits_deferred_slice(int slice_count) const;
   // True for a while after a lasting backlog.
   bool is_saturated(TimePoint now) const { return now < saturation_end_time_; }
 
@@ -38,6 +42,7 @@ class Poller {
   struct Share {
     InputClass input_class;
     int max_event_count;
+    bool is_scaled;
     Descriptor descriptors;
   };
 
@@ -57,7 +62,7 @@ class Poller {
   std::optional<TimePoint> backlog_start_time_;
   TimePoint saturation_end_time_;
   TimePoint last_backlog_time_;
-  // From 1 to kFullScale: the part of its share that each class but kCompletion gets.
+  // From 1 to kFullScale: the part of its share that new work gets.
   int scale_ = kFullScale;
   int short_iteration_count_ = 0;
 };

@@ -77,6 +77,8 @@ class Runtime {
 
   // True if input has recently been arriving faster than the loop handles it.
   virtual bool is_saturated() const { return false; }
+  // True while there is more input than one iteration of the loop handles.
+  virtual bool has_backlog() const { return false; }
 
   Metrics& get_metrics() { return metrics_; }
 
@@ -87,6 +89,9 @@ class Runtime {
   // Runs `item` once no other work is ready, before the loop waits. This forms batches without
   // adding delay. Does nothing if `item` is scheduled already.
   void schedule_when_idle(WorkItem& item);
+  // Runs `item` after the deferred items before it. An iteration runs a limited number of them, and
+  // a backlog lasts until none is left. `item` must not be scheduled already.
+  virtual void schedule_deferred(WorkItem& item) { schedule(item); }
 
   SleepAwaiter sleep_until(TimePoint due_time);
   SleepAwaiter sleep_for(Duration duration);

@@ -235,7 +235,16 @@ Task<void> SegmentMonitor::start_wait(uint64_t wait_id) {
   co_await request_checks(segment_ids);
 }
 
+// Hundreds of checks start together and get their answers together. In one iteration of a saturated
+// loop, they would delay commits and heartbeats.
+Task<void> SegmentMonitor::yield_if_saturated() {
+  if (!context_.runtime.is_saturated()) co_return;
+  const auto slot = co_await iteration_slots_.acquire();
+  co_await context_.runtime.yield();
+}
+
 Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {
+  co_await yield_if_saturated();
   TrackedSegment& segment = segments_.at(segment_id);
   segment.is_check_requested = false;
   segment.due_time = kNoDeadline;
@@ -265,7 +274,9 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   // Both are read before the probe: it then sees every write that the seal or the wait covers.
   const bool is_closed = record->is_sealed() || epochs_.is_segment_closed(segment_id);
   const uint64_t wait_generation = waits_.get_generation();
-  SegmentAssessment assessment(*record, co_await prober_.probe_segment(record->layout()));
+  SegmentSnapshot snapshot = co_await prober_.probe_segment(record->layout());
+  co_await yield_if_saturated();
+  SegmentAssessment assessment(*record, std::move(snapshot));
   std::optional<proto::SegmentRecord> current = context_.table.find_segment(segment_id);
   if (!current || !has_same_locations(*record, *current)) co_return kImmediateDelay;
 

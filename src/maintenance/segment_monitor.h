@@ -59,6 +59,7 @@ class SegmentMonitor {
   Task<void> check_closed_segments();
   Task<void> start_wait(uint64_t wait_id);
 
+  Task<void> yield_if_saturated();
   Task<void> run_check(SegmentId segment_id, CheckQueue& queue);
   // Returns the delay until the next check, or nullopt if the segment needs none.
   Task<std::optional<Duration>> check_segment(SegmentId segment_id, SegmentHealth& health);
@@ -81,6 +82,7 @@ class SegmentMonitor {
   TimePoint tick_origin_;
   RebuildScheduler scheduler_;
   RebuildPlanner planner_;
+  Semaphore iteration_slots_{32};
   TaskScope tasks_;
 };
 

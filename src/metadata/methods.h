@@ -37,10 +37,13 @@ inline int get_page_length(uint32_t limit, uint32_t max_length) {
   return limit == 0 ? max_length : std::min(limit, max_length);
 }
 
+// A commit that is late has an unknown outcome. Other operations have a longer timeout.
+inline bool is_commit(const proto::MutationRequest& request) { return request.has_commit_write(); }
+
 // Every error but kUnavailable, kOverloaded, kOutcomeUnknown and kSessionExpired is the final
 // result of the sequence.
-inline constexpr Method<proto::MutationRequest, proto::MutationResponse> kMutate{400, "mutate",
-                                                                                 Access::kClient};
+inline constexpr Method<proto::MutationRequest, proto::MutationResponse> kMutate{
+    400, "mutate", Access::kClient, InputClass::kControl, is_commit};
 
 // Reads go to the partition of the directory or inode that they name. Any replica serves them.
 inline constexpr Method<proto::LookupRequest, proto::LookupResponse> kLookup{401, "lookup",

@@ -137,7 +137,7 @@ struct GroupClient::State {
 class GroupClient::Call {
  public:
   Call(State& client, GroupId group_id, const Attempt& attempt, Deadline deadline,
-       GroupCallOptions options)
+       GroupCallOptions options, bool is_urgent)
       : client_(client),
         runtime_(client.runtime),
         group_id_(group_id),
@@ -145,6 +145,7 @@ class GroupClient::Call {
         attempt_(attempt),
         deadline_(deadline),
         options_(options),
+        is_urgent_(is_urgent),
         attempts_(runtime_) {
     if (group_.routing_header.empty()) group_.routing_header = encode_routing_header({group_id});
     client.token_count = std::min(kMaxTokenCount, client.token_count + kTokensPerCall);
@@ -250,6 +251,13 @@ class GroupClient::Call {
     return group_.last_response_time + hedge_delay_;
   }
 
+  // A saturated node defers this call, and a hedge would only lengthen the same queue.
+  bool is_probably_deferred(TimePoint now) const {
+    return !is_urgent_ && outstanding_count_ > 0 && client_.get_saturation().is_saturated() &&
+           now - last_attempt_time_ <
+               HedgeSchedule::get_deferred_delay(deadline_ - last_attempt_time_);
+  }
+
   Duration get_probe_period() const { return client_.options.attempt_timeout / 2; }
 
   // True if another call has been answered since this one's last attempt, by a leader that does not
@@ -283,6 +291,10 @@ class GroupClient::Call {
   void start_attempt_if_allowed(TimePoint now) {
     next_attempt_time_ = get_leader_silence_time();
     if (now < next_attempt_time_) return;
+    if (is_probably_deferred(now) && !can_follow_leader(now)) {
+      next_attempt_time_ = now + HedgeSchedule::kMaxDelay;
+      return;
+    }
     bool follows_leader = false;
     bool is_probe = false;
     if (attempt_count_ == 1 && outstanding_count_ == 1 && now < regular_hedge_time_) {
@@ -448,6 +460,8 @@ class GroupClient::Call {
   const Attempt& attempt_;
   const Deadline deadline_;
   const GroupCallOptions options_;
+  // See Method::is_urgent.
+  const bool is_urgent_;
   // In the order of their first attempts.
   absl::InlinedVector<Target, 4> targets_;
   int attempt_count_ = 0;
@@ -496,8 +510,9 @@ bool GroupClient::has_refused_calls(GroupId group_id) const {
 }
 
 Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& attempt,
-                                             Deadline deadline, GroupCallOptions options) {
-  Call call(*state_, group_id, attempt, deadline, options);
+                                             Deadline deadline, GroupCallOptions options,
+                                             bool is_urgent) {
+  Call call(*state_, group_id, attempt, deadline, options, is_urgent);
   co_return co_await call.run();
 }
 

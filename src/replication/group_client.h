@@ -64,7 +64,8 @@ class GroupClient {
       response = std::move(envelope.message);
       co_return std::move(envelope.payload);
     };
-    QFS_CO_RETURN_IF_ERROR(co_await run_attempts(group_id, attempt, deadline, options));
+    QFS_CO_RETURN_IF_ERROR(co_await run_attempts(group_id, attempt, deadline, options,
+                                                 method.is_urgent_request(request)));
     co_return std::move(*response);
   }
 
@@ -85,7 +86,7 @@ class GroupClient {
   using Attempt = std::function<Task<Result<Buffer>>(Peer, Buffer)>;
 
   Task<Result<void>> run_attempts(GroupId group_id, const Attempt& attempt, Deadline deadline,
-                                  GroupCallOptions options);
+                                  GroupCallOptions options, bool is_urgent);
 
   RpcClient& rpc_client_;
   std::unique_ptr<State> state_;

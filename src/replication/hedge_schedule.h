@@ -13,6 +13,7 @@ struct HedgeSchedule {
   static constexpr int kMeanLatencyFactor = 4;
   // Applies unless the group's latency is more than half of it.
   static constexpr Duration kMaxDelay = 100ms;
+  static constexpr Duration kMaxDeferredDelay = 3s;
 
   // Stays above the mean latency of a saturated group, whose calls would otherwise all be hedged.
   Duration get_max_delay() const {
@@ -29,6 +30,11 @@ struct HedgeSchedule {
     const int remaining_count = kVoterCount / 2 + 1 - outstanding_count;
     if (remaining_count <= 1) return delay;
     return std::min(delay, std::max(kMaxDelay, remaining_time / remaining_count));
+  }
+
+  // Returns the least delay after an attempt that a saturated node may have deferred.
+  static Duration get_deferred_delay(Duration remaining_time) {
+    return std::min<Duration>(remaining_time / (kVoterCount / 2), kMaxDeferredDelay);
   }
 
   Duration get_doubled_delay(int doubling_count) const {

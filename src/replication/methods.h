@@ -36,6 +36,7 @@ inline constexpr Method<proto::RecoverGroupRequest, proto::Empty> kRecoverGroup{
 inline constexpr Method<proto::RaftBatch, proto::Empty> kDeliverRaftBatch{
     310, "deliver_raft_batch", Access::kNode, InputClass::kCompletion};
 inline constexpr Method<proto::ForwardProposalRequest, proto::Empty> kForwardProposal{
-    311, "forward_proposal", Access::kNode};
+    311, "forward_proposal", Access::kNode, InputClass::kControl,
+    [](const proto::ForwardProposalRequest& request) { return !request.is_background(); }};
 
 }  // namespace quorumfs

@@ -29,6 +29,7 @@ class FrameConnection final : private Stream::Receiver {
 
   // Does nothing if the stream has `input_class` or a later one. Requires attach_stream().
   void raise_input_class(InputClass input_class);
+  InputClass get_input_class() const { return input_class_; }
 
   void send_frame(const FrameHeader& header, std::string_view message, Buffer payload);
   void send_error(uint64_t request_id, const Error& error);

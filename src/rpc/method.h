@@ -21,11 +21,17 @@ struct Method {
   using Request = RequestType;
   using Response = ResponseType;
 
+  bool is_urgent_request(const Request& request) const {
+    return is_urgent != nullptr && is_urgent(request);
+  }
+
   uint16_t id;
   const char* name;
   Access required_access;
   // A connection has the highest class of the requests that it has carried.
   InputClass input_class = InputClass::kControl;
+  // During a backlog, a request on a connection of kControl is deferred unless this returns true.
+  bool (*is_urgent)(const Request&) = nullptr;
 };
 
 // A Protocol Buffers message and raw bytes that travel beside it without being parsed.

@@ -25,8 +25,24 @@ struct RpcServer::State {
     const char* name;
     Access required_access;
     InputClass input_class;
+    UrgencyTest is_urgent;
     RawHandler handler;
     size_t running_request_bytes = 0;
+  };
+
+  // The deferred requests of one connection. They start together, so that their responses can
+  // share a system call.
+  struct DeferredBatch final : WorkItem {
+    DeferredBatch(State& owner, uint64_t id) : server(owner), connection_id(id) {}
+
+    void run() override {
+      for (Task<void>& task : tasks) server.scope.spawn(std::move(task));
+      server.deferred_batches.erase(uint64_t{connection_id});
+    }
+
+    State& server;
+    const uint64_t connection_id;
+    std::vector<Task<void>> tasks;
   };
 
   State(Runtime& owner_runtime, Network& owner_network, NodeId owner_node_id)
@@ -91,9 +107,16 @@ struct RpcServer::State {
       context.deadline = runtime.get_time() + frame.header.timeout_ms * 1ms;
     }
     (*registration)->running_request_bytes += get_request_cost(frame.header);
-    scope.spawn(
+    const bool is_deferred = runtime.has_backlog() &&
+                             connection.get_input_class() == InputClass::kControl &&
+                             !(*registration)->is_urgent(frame.message);
+    Task<void> task =
         run_handler(connection_id, frame.header, **registration,
-                    (*registration)->handler(std::move(frame.message), std::move(context))));
+                    (*registration)->handler(std::move(frame.message), std::move(context)));
+    if (!is_deferred) return scope.spawn(std::move(task));
+    const auto [batch, is_new] = deferred_batches.try_emplace(connection_id, *this, connection_id);
+    batch->second.tasks.push_back(std::move(task));
+    if (is_new) runtime.schedule_deferred(batch->second);
   }
 
   static size_t get_request_cost(const FrameHeader& header) {
@@ -131,6 +154,7 @@ struct RpcServer::State {
   NodeId node_id;
   std::map<uint16_t, Registration> registrations;
   absl::btree_map<uint64_t, std::unique_ptr<FrameConnection>> connections;
+  std::map<uint64_t, DeferredBatch> deferred_batches;
   uint64_t last_connection_id = 0;
   bool reports_saturation = false;
   prometheus::Gauge& connection_gauge =
@@ -156,6 +180,7 @@ Result<std::string> RpcServer::listen(const std::string& address) {
 
 void RpcServer::stop() {
   state_->listener.reset();
+  state_->deferred_batches.clear();
   state_->scope.cancel_all();
   state_->connections.clear();
 }
@@ -174,11 +199,13 @@ bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id
 }
 
 void RpcServer::register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                                     InputClass input_class, RawHandler handler) {
-  const bool is_new = state_->registrations
-                          .emplace(method_id, State::Registration{name, required_access,
-                                                                  input_class, std::move(handler)})
-                          .second;
+                                     InputClass input_class, UrgencyTest is_urgent,
+                                     RawHandler handler) {
+  const bool is_new =
+      state_->registrations
+          .emplace(method_id, State::Registration{name, required_access, input_class,
+                                                  std::move(is_urgent), std::move(handler)})
+          .second;
   QFS_CHECK(is_new);
 }
 

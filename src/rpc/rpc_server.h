@@ -21,8 +21,9 @@ struct RequestContext {
   uint64_t connection_id = 0;
 };
 
-// Runs one task per request, started in arrival order. Requests beyond a memory limit are refused
-// with kOverloaded. Call stop() before destroying anything that a handler uses.
+// Runs one task per request, started in arrival order, except that a backlog defers some requests;
+// see Method::is_urgent. Requests beyond a memory limit are refused with kOverloaded. Call stop()
+// before destroying anything that a handler uses.
 class RpcServer {
  public:
   // Refuses requests that are addressed to another id than `node_id`.
@@ -42,6 +43,12 @@ class RpcServer {
   void register_handler(Method<Request, Response> method, Handler handler) {
     register_raw_handler(
         method.id, method.name, method.required_access, method.input_class,
+        [method](const Buffer& message) {
+          Request request;
+          return method.is_urgent != nullptr &&
+                 request.ParseFromArray(message.data(), static_cast<int>(message.size())) &&
+                 method.is_urgent(request);
+        },
         [handler = std::move(handler)](Buffer message, RequestContext context) -> RawTask {
           Request request;
           if (!request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
@@ -69,10 +76,11 @@ class RpcServer {
  private:
   using RawTask = Task<Result<Envelope<std::string>>>;
   using RawHandler = std::function<RawTask(Buffer, RequestContext)>;
+  using UrgencyTest = std::function<bool(const Buffer&)>;
   struct State;
 
   void register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                            InputClass input_class, RawHandler handler);
+                            InputClass input_class, UrgencyTest is_urgent, RawHandler handler);
   bool send_raw_notification(uint64_t connection_id, uint16_t method_id, std::string_view message);
 
   std::unique_ptr<State> state_;

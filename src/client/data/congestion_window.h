@@ -35,6 +35,8 @@ class CongestionWindow {
         : window_(std::exchange(other.window_, nullptr)), initial_state_(other.initial_state_) {}
     ~Permit();
 
+    bool is_duty_cycle() const { return initial_state_.size < 1; }
+
     // Adjusts the window to the `latency` with which the resource produced `result`.
     // `is_retrying_refusals` means that other requests are waiting for a retry after kOverloaded.
     template <typename T>

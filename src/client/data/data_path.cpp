@@ -111,10 +111,16 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
                          data.size(), kMaxWriteLength);
   }
   std::optional<CongestionWindow::Permit> permit;
-  if (mode == WriteMode::kQuorum) {
+  // The probes of many clients would keep saturated nodes saturated.
+  const bool is_paced_probe =
+      mode == WriteMode::kProbe &&
+      components_->context.rpc_client.get_saturation(Lane::kSmallData).is_saturated();
+  if (mode == WriteMode::kQuorum || is_paced_probe) {
     QFS_CO_ASSIGN_OR_RETURN(auto granted, co_await components_->admit_write(data.size(), deadline));
     permit.emplace(std::move(granted));
   }
+  // A probe would take one of the window's rare turns, so the next write serves as the probe.
+  if (is_paced_probe && permit->is_duty_cycle()) co_return std::vector<proto::Extent>();
   // Later stripes queue behind the first, so only its latency shows the load of the nodes.
   const auto record_first_result = [&, start_time = runtime.get_time()](const auto& extent) {
     if (permit) permit->record_result(extent, runtime.get_time() - start_time);

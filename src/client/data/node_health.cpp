@@ -24,6 +24,8 @@ constexpr Duration kOpenConnectionPeriod = 30s;
 constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kMinProbeInterval = 50ms;
 constexpr Duration kMaxProbeInterval = 1s;
+// For slow nodes while the nodes are saturated, when every client probes the same few.
+constexpr Duration kSaturatedProbeInterval = 4s;
 constexpr Duration kProbingPeriod = 1min;
 // Consecutive timely probes that make a slow node healthy.
 constexpr int kRecoveryProbeCount = 2;
@@ -165,7 +167,11 @@ Task<void> NodeHealthTable::probe_until_healthy(NodeHealth& node, Lane lane) {
     if (node.condition == NodeCondition::kHealthy) break;
     if (node.condition == NodeCondition::kSlow && timely_count >= kRecoveryProbeCount) break;
     if (timely_count > 0) interval = kMinProbeInterval;
-    co_await probe_requested_.wait(runtime.get_time() + runtime.add_jitter(interval));
+    const bool is_queue_likely = node.condition == NodeCondition::kSlow &&
+                                 context_.rpc_client.get_saturation(lane).is_saturated();
+    co_await probe_requested_.wait(
+        runtime.get_time() +
+        runtime.add_jitter(is_queue_likely ? kSaturatedProbeInterval : interval));
     interval = std::min(2 * interval, kMaxProbeInterval);
   }
   if (node.condition == NodeCondition::kSlow &&

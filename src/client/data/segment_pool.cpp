@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kIdlePeriod = 1min;
 constexpr Duration kMaintenanceInterval = 1s;
-constexpr Duration kOpenTimeout = 2s;
+// Exceeds the queue of a saturated leader, which a repeated request would join at its end.
+constexpr Duration kOpenTimeout = 6s;
 // Segments whose members are merely slow are replaced at this mean interval, in bursts of at most
 // this many. In a saturated cluster every node is slow now and then, and new segments only add
 // load.

@@ -77,7 +77,7 @@ class SaturationTest : public ClientFixture {
 
   struct Measurement {
     int success_count = 0;
-    // The mean wait in the longest receive queue.
+    // The mean wait in the longest receive queue after `masked_node_count` longer ones.
     Duration queue_delay{0};
   };
 
@@ -98,17 +98,18 @@ class SaturationTest : public ClientFixture {
     Measurement measurement;
     for (int sample = 0; sample < kSampleCount; ++sample) {
       measurement.success_count += load.run_for(writes_per_second, 100ms).success_count;
-      Duration delay{0};
-      for (const int i : node_indexes) {
-        delay = std::max(delay, cluster.get_host(i).enqueue_transmission());
-      }
-      measurement.queue_delay += delay / kSampleCount;
+      std::vector<Duration> delays;
+      delays.reserve(node_indexes.size());
+      for (const int i : node_indexes) delays.push_back(cluster.get_host(i).enqueue_transmission());
+      std::ranges::sort(delays, std::greater());
+      measurement.queue_delay += delays[masked_node_count] / kSampleCount;
     }
     return measurement;
   }
 
   Duration receive_duration = 2ms;
   double writes_per_second = 1000;
+  int masked_node_count = 0;
 };
 
 // Every node stores shards and can have replicas.
@@ -148,11 +149,13 @@ TEST_F(SaturationTest, SaturatedNodesWithoutTheMetadataRoleDelayNoWrite) {
   EXPECT_EQ(get_wait_count(simulator), 0);
 }
 
+// The limits are absolute, because without reports the leadership moves to an overloaded node.
 TEST_F(SharedRolesSaturationTest, ReportsOfStorageNodesShortenTheirQueue) {
-  const Measurement silent = overload_nodes(non_leader_indexes, false);
+  // No write waits for these nodes, so no window limits their queues.
+  masked_node_count = kShardCount - kWriteQuorum;
   const Measurement reported = overload_nodes(non_leader_indexes, true);
-  EXPECT_LT(reported.queue_delay, silent.queue_delay / 2);
-  EXPECT_GT(reported.success_count, 0.9 * silent.success_count);
+  EXPECT_LT(reported.queue_delay, DataPathOptions().congestion_latency / 2);
+  EXPECT_GT(reported.success_count, 5s / receive_duration);
 }
 
 // With shared roles, the flags of responses to other requests shorten the queue as well.
@@ -187,6 +190,12 @@ class ClientOverloadTest : public ClientFixture {
     };
     const std::vector<int> indexes = cluster.get_leader_indexes();
     return indexes.at(std::ranges::find_if(indexes, is_leader) - indexes.begin());
+  }
+
+  void set_storage_disk_delay(Duration delay) {
+    for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
+      cluster.get_host(i).get_disk().set_injected_delay(delay);
+    }
   }
 
   void set_all_saturated(bool is_saturated) {
@@ -278,14 +287,26 @@ TEST_F(ClientOverloadTest, SaturatedLeadersLeaveLessTimeForTheShards) {
   for (const bool is_saturated : {false, true}) {
     set_all_saturated(is_saturated);
     for (int i = 0; i < 10; ++i) ASSERT_TRUE(is_ok(append_text(*first, "a")));
-    const auto set_storage_delay = [&](Duration delay) {
-      for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
-        cluster.get_host(i).get_disk().set_injected_delay(delay);
-      }
-    };
-    set_storage_delay(700ms);
+    set_storage_disk_delay(700ms);
     EXPECT_EQ(append_text(*first, "b").has_value(), !is_saturated);
-    set_storage_delay(0s);
+    set_storage_disk_delay(0s);
+    simulator.run_for(10s);
+  }
+}
+
+TEST_F(ClientOverloadTest, SaturationThatBeginsDuringAWriteRaisesItsCommitReserve) {
+  for (const bool is_saturated : {false, true}) {
+    ASSERT_TRUE(is_ok(append_text(*first, "a")));
+    set_storage_disk_delay(750ms);
+    std::optional<Result<void>> result;
+    TaskScope scope(first->get_runtime());
+    scope.spawn(detail::store_result(write_record(*first, file), result));
+    simulator.run_for(10ms);
+    set_all_saturated(is_saturated);
+    for (int i = 0; i < 10; ++i) ASSERT_TRUE(is_ok(run(*first, first->get_attributes(file))));
+    ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 2s));
+    EXPECT_TRUE(is_saturated ? is_error(*result, ErrorCode::kOverloaded) : is_ok(*result));
+    set_storage_disk_delay(0s);
     simulator.run_for(10s);
   }
 }

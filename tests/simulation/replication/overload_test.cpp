@@ -151,6 +151,46 @@ TEST(GroupOverloadTest, SuddenDelayOfASaturatedLeaderCausesNoHedge) {
   }
 }
 
+Task<Result<proto::KeyValueRecord>> call_deferrable_method(ReplicatedCluster& cluster) {
+  return cluster.group_client.call(0, kGetLeader, {}, cluster.simulator.get_time() + 10s);
+}
+
+TEST(GroupOverloadTest, CallThatASaturatedLeaderMayHaveDeferredIsNotHedgedForSeconds) {
+  for (const bool is_saturated : {false, true}) {
+    ReplicatedCluster cluster;
+    cluster.get_host(cluster.find_leader()).set_saturated(is_saturated);
+    cluster.insert_keys(30);
+    const double retry_count = cluster.get_retry_count();
+    cluster.client_host.set_network_delay(2s);
+    EXPECT_TRUE(is_ok(cluster.run_on_client(call_deferrable_method(cluster))));
+    EXPECT_EQ(cluster.get_retry_count() == retry_count, is_saturated);
+  }
+}
+
+TEST(GroupOverloadTest, DeferrableCallSurvivesFourPausedVoters) {
+  for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
+    ReplicatedCluster cluster;
+    cluster.get_host(cluster.find_leader()).set_saturated(true);
+    cluster.insert_keys(30);
+    pause_leader_and_three_followers(cluster, rotation);
+    EXPECT_TRUE(is_ok(cluster.run_on_client(call_deferrable_method(cluster))));
+  }
+}
+
+TEST(GroupOverloadTest, DeferrableCallFollowsAnUrgentOneToTheNewLeader) {
+  ReplicatedCluster cluster;
+  cluster.get_host(cluster.find_leader()).set_saturated(true);
+  cluster.insert_keys(30);
+  cluster.get_host(cluster.find_leader()).set_paused(true);
+  std::vector<Task<Result<proto::KeyValueRecord>>> calls;
+  calls.push_back(call_deferrable_method(cluster));
+  calls.push_back(insert_within_reserve(cluster));
+  const TimePoint start_time = cluster.simulator.get_time();
+  for (const auto& result : cluster.run_on_client(run_all(std::move(calls))))
+    EXPECT_TRUE(is_ok(result));
+  EXPECT_LT(cluster.simulator.get_time() - start_time, 1s);
+}
+
 TEST(GroupOverloadTest, CallThatASaturatedLeaderDoesNotAcceptInTimeHasNoEffect) {
   for (const bool is_saturated : {false, true}) {
     ReplicatedCluster cluster;

@@ -122,6 +122,39 @@ TEST(InputClassTest, ControlRequestsOvertakeABacklogOfDefaultRequests) {
             kClientCount / 20);
 }
 
+TEST(InputClassTest, UrgentRequestsOvertakeDeferredOnesOnTheSameConnections) {
+  constexpr Method<proto::Extent, proto::Extent> kUpdate{
+      3, "update", Access::kClient, InputClass::kControl,
+      [](const proto::Extent& request) { return request.length() > 0; }};
+  constexpr int kClientCount = 300;
+  EventLoop loop(/*backlog_event_count=*/8);
+  RpcServer server(loop, loop.get_network(), kServerId);
+  std::vector<bool> urgency_flags;
+  server.register_handler(kUpdate, [&](proto::Extent request, RequestContext context) {
+    urgency_flags.push_back(kUpdate.is_urgent(request));
+    return handle_echo(std::move(request), std::move(context));
+  });
+  const Peer peer{get_value(server.listen("127.0.0.1:0")), kServerId};
+  std::deque<RpcClient> clients;
+  for (int i = 0; i < kClientCount; ++i) clients.emplace_back(loop, loop.get_network());
+
+  // The first round opens the connections.
+  for (int round = 0; round < 2; ++round) {
+    urgency_flags.clear();
+    std::vector<Task<Result<proto::Extent>>> calls;
+    for (RpcClient& client : clients) {
+      for (const int length : {0, 0, 0, 1}) {
+        proto::Extent request;
+        request.set_length(length);
+        calls.push_back(client.call(peer, kUpdate, request, loop.get_time() + 30s));
+      }
+    }
+    for (const auto& result : loop.run_task(run_all(std::move(calls)))) ASSERT_TRUE(is_ok(result));
+  }
+  ASSERT_EQ(urgency_flags.size(), 4 * kClientCount);
+  EXPECT_EQ(std::count(urgency_flags.end() - kClientCount, urgency_flags.end(), true), 0);
+}
+
 TEST_P(SecureRpcTest, OversizedRequestIsRefusedLocally) {
   EXPECT_TRUE(is_error(call_with_key(node_key, kEcho, Buffer::allocate(kMaxPayloadBytes + 1)),
                        ErrorCode::kTooLarge));

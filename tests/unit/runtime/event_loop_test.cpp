@@ -66,12 +66,12 @@ TEST(EventLoopTest, EveryClassHasAShareOfEachIterationDuringABacklog) {
   }
 }
 
-TEST(PollerTest, LongIterationsReduceAllSharesButThatOfCompletions) {
+TEST(PollerTest, LongIterationsReduceTheSharesOfNewWork) {
   Poller poller(/*backlog_event_count=*/8, /*max_iteration_duration=*/200ms);
   std::deque<Descriptor> descriptors;
   for (const InputClass input_class : {InputClass::kDefault, InputClass::kConnectionSetup,
                                        InputClass::kControl, InputClass::kCompletion}) {
-    for (int i = 0; i < 100; ++i) {
+    for (int i = 0; i < 200; ++i) {
       poller.update_registration(EPOLL_CTL_ADD,
                                  descriptors.emplace_back(eventfd(1, 0)).get_number(),
                                  {.events = EPOLLIN}, input_class);
@@ -84,8 +84,53 @@ TEST(PollerTest, LongIterationsReduceAllSharesButThatOfCompletions) {
     }
     return poller.poll_events(/*may_block=*/false).size();
   };
-  EXPECT_EQ(poll_repeatedly(4, 210ms), 1 + 1 + 6 + 64);
-  EXPECT_EQ(poll_repeatedly(1000, 0s), 8 + 8 + 48 + 64);
+  EXPECT_EQ(poll_repeatedly(4, 210ms), 1 + 1 + 128 + 64);
+  EXPECT_TRUE(poller.admits_deferred_slice(0));
+  EXPECT_FALSE(poller.admits_deferred_slice(1));
+  EXPECT_EQ(poll_repeatedly(1000, 0s), 8 + 8 + 128 + 64);
+
+  // A new backlog starts at the full scale.
+  ASSERT_EQ(poll_repeatedly(1, 1700ms), 8 + 1 + 128 + 64);
+  for (const Descriptor& descriptor : descriptors) {
+    eventfd_t value = 0;
+    eventfd_read(descriptor.get_number(), &value);
+  }
+  ASSERT_EQ(poll_repeatedly(0, 0s), 0);
+  for (const Descriptor& descriptor : descriptors) eventfd_write(descriptor.get_number(), 1);
+  EXPECT_EQ(poll_repeatedly(0, 0s), 64 + 8 + 128 + 64);
+}
+
+// Defers `item_count` items that each take `item_duration`. Returns how many ran in each iteration.
+std::vector<int> run_deferred_items(EventLoop& loop, int item_count, Duration item_duration) {
+  std::vector<int> item_counts;
+  const Descriptor descriptor(eventfd(1, 0));
+  const auto watch =
+      loop.watch_descriptor(descriptor.get_number(), [&] { item_counts.push_back(0); });
+  std::deque<Callback> items;
+  int next_index = 0;
+  for (int index = 0; index < item_count; ++index) {
+    loop.schedule_deferred(items.emplace_back([&, index] {
+      EXPECT_EQ(next_index++, index);
+      EXPECT_TRUE(loop.has_backlog());
+      ++item_counts.back();
+      std::this_thread::sleep_for(item_duration);
+      if (next_index == item_count) loop.stop();
+    }));
+  }
+  loop.run();
+  return item_counts;
+}
+
+TEST(EventLoopTest, DeferredItemsRunInOrderAndInLimitedNumbers) {
+  EventLoop loop;
+  EXPECT_EQ(run_deferred_items(loop, 100, 0s), std::vector({48, 48, 4}));
+  loop.run_task(sleep_for(loop, 0s));
+  EXPECT_FALSE(loop.has_backlog());
+}
+
+TEST(EventLoopTest, SlowDeferredItemsEndTheFirstIterationOfABacklog) {
+  EventLoop loop(/*backlog_event_count=*/8, /*max_iteration_duration=*/40ms);
+  EXPECT_EQ(run_deferred_items(loop, 18, 5ms), std::vector({6, 6, 6}));
 }
 
 // At the smallest scale, a single event fills an iteration.
