@@ -29,6 +29,11 @@ void insert_leased(Table& table, Key key, const Value& value, TimePoint now) {
 
 DirectoryCache::PendingChange::PendingChange(DirectoryCache& cache, std::vector<Key> keys)
     : cache_(cache), keys_(std::move(keys)) {
+  // Removing, replacing or moving an entry also changes the attributes of its directory.
+  for (size_t i = 0, key_count = keys_.size(); i < key_count; ++i) {
+    const auto found = cache_.entries_.find(keys_[i]);
+    if (found != cache_.entries_.end()) keys_.emplace_back(found->second.inode_id, "");
+  }
   for (const Key& key : keys_) ++cache_.pending_change_counts_[key];
 }
 

@@ -38,7 +38,7 @@ class DirectoryCache {
 
    private:
     DirectoryCache& cache_;
-    const std::vector<Key> keys_;
+    std::vector<Key> keys_;
   };
 
   explicit DirectoryCache(Runtime& runtime) : runtime_(runtime) {}

@@ -12,7 +12,7 @@ namespace quorumfs {
 // Errors: kConflict (another cluster); kNotPermitted (the node was removed); kAlreadyExists (a
 // process at another address has the same id); kInvalidArgument.
 inline constexpr Method<proto::HeartbeatRequest, proto::ClusterMapUpdate> kHeartbeat{
-    600, "heartbeat", Access::kNode};
+    600, "heartbeat", Access::kNode, InputClass::kControl, kAlwaysUrgent};
 // Returns an epoch above every epoch that was announced before the call.
 inline constexpr Method<proto::Empty, proto::RaiseEpochResponse> kRaiseEpoch{601, "raise_epoch",
                                                                              Access::kNode};

@@ -15,12 +15,12 @@ LeaseTable::LeaseTable(Duration lease_duration, TimePoint now)
     : lease_duration_(lease_duration),
       holding_duration_(lease_duration + lease_duration / 20),
       inherited_expiry_time_(now + holding_duration_),
-      rotation_time_(now + holding_duration_) {}
+      rotation_time_(now + 2 * holding_duration_) {}
 
 Duration LeaseTable::grant_lease(InodeId directory_id, uint64_t client_id, TimePoint now) {
   if (now >= rotation_time_) {
     previous_holders_ = std::exchange(current_holders_, {});
-    rotation_time_ = now + holding_duration_;
+    rotation_time_ = now + 2 * holding_duration_;
   }
   if (lease_duration_ <= Duration::zero() || current_holders_.size() >= kMaxLeasedDirectoryCount) {
     return Duration::zero();

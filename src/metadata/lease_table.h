@@ -37,7 +37,7 @@ class LeaseTable {
   // `lease_duration_` with a margin for clock rate drift.
   Duration holding_duration_;
   TimePoint inherited_expiry_time_;
-  // Grants go to the current map. The previous one is dropped once its leases have ended.
+  // Grants go to the current map. The previous one is dropped once none of its grants is recent.
   HolderMap current_holders_;
   HolderMap previous_holders_;
   TimePoint rotation_time_;

@@ -37,13 +37,16 @@ inline int get_page_length(uint32_t limit, uint32_t max_length) {
   return limit == 0 ? max_length : std::min(limit, max_length);
 }
 
-// A commit that is late has an unknown outcome. Other operations have a longer timeout.
-inline bool is_commit(const proto::MutationRequest& request) { return request.has_commit_write(); }
+// A commit that is late has an unknown outcome. The client's next commit waits for the abort that
+// settles it. Other operations have a longer timeout.
+inline bool is_commit_or_abort(const proto::MutationRequest& request) {
+  return request.has_commit_write() || request.has_abort_mutation();
+}
 
 // Every error but kUnavailable, kOverloaded, kOutcomeUnknown and kSessionExpired is the final
 // result of the sequence.
 inline constexpr Method<proto::MutationRequest, proto::MutationResponse> kMutate{
-    400, "mutate", Access::kClient, InputClass::kControl, is_commit};
+    400, "mutate", Access::kClient, InputClass::kControl, is_commit_or_abort};
 
 // Reads go to the partition of the directory or inode that they name. Any replica serves them.
 inline constexpr Method<proto::LookupRequest, proto::LookupResponse> kLookup{401, "lookup",
@@ -58,8 +61,9 @@ inline constexpr Method<proto::GetExtendedAttributesRequest, proto::GetExtendedA
     kGetExtendedAttributes{405, "get_extended_attributes", Access::kClient};
 inline constexpr Method<proto::TestFileLockRequest, proto::TestFileLockResponse> kTestFileLock{
     406, "test_file_lock", Access::kClient};
+// Urgent, because late renewals fail the writes to locked files.
 inline constexpr Method<proto::RenewLocksRequest, proto::RenewLocksResponse> kRenewLocks{
-    407, "renew_locks", Access::kClient};
+    407, "renew_locks", Access::kClient, InputClass::kControl, kAlwaysUrgent};
 inline constexpr Method<proto::Empty, proto::PartitionStatistics> kGetPartitionStatistics{
     408, "get_partition_statistics", Access::kClient};
 

@@ -34,6 +34,9 @@ struct Method {
   bool (*is_urgent)(const Request&) = nullptr;
 };
 
+// For Method::is_urgent.
+inline constexpr auto kAlwaysUrgent = [](const auto&) { return true; };
+
 // A Protocol Buffers message and raw bytes that travel beside it without being parsed.
 template <typename Message>
 struct Envelope {

@@ -44,6 +44,12 @@ class SimulatedHost final : public Runtime {
   // Simulated hosts have no processor limit, so a test has to declare this.
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   bool is_saturated() const override { return is_saturated_; }
+  // With a positive `delay`, the host has a backlog in which each deferred item waits that long.
+  void set_deferral_delay(Duration delay) { deferral_delay_ = delay; }
+  bool has_backlog() const override { return deferral_delay_ > Duration(0); }
+  void schedule_deferred(WorkItem& item) override {
+    schedule_at(item, get_time() + deferral_delay_);
+  }
 
   // Counts the calls of Stream::send(), each of which would be a system call.
   void count_send() { ++send_count_; }
@@ -64,6 +70,7 @@ class SimulatedHost final : public Runtime {
   TimePoint next_wakeup_time_ = kNoDeadline;
   Duration wall_clock_offset_{0};
   Duration network_delay_{0};
+  Duration deferral_delay_{0};
   Duration receive_duration_{0};
   TimePoint receive_queue_end_time_;
   std::unique_ptr<SimulatedNetwork> network_;

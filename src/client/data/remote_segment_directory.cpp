@@ -45,7 +45,7 @@ Task<Result<SegmentId>> RemoteSegmentDirectory::open_segment(SegmentNodes nodes,
     const TimePoint start_time = runtime_.get_time();
     if (!co_await attempt_finished.wait(
             std::min(deadline, start_time + kFirstOpenHedgeDelay * (1 << i))) &&
-        group_client_.get_saturation().is_saturated()) {
+        !result && group_client_.get_saturation().is_saturated()) {
       co_await attempt_finished.wait(std::min(deadline, start_time + kSaturatedOpenHedgeDelay));
     }
   }

@@ -86,6 +86,16 @@ TEST_F(PendingChangeTest, ClientDoesNotSeeTheOldModeOnceOthersHaveSeenItsChange)
   EXPECT_EQ(get_value(resolve(*second, "a/b/c")).mode, S_IFDIR | 0700);
 }
 
+TEST_F(PendingChangeTest, ClientDoesNotSeeADirectoryOnceOthersHaveSeenItsRemoval) {
+  const InodeId parent_id = get_value(resolve(*second, "a/b")).handle.inode_id;
+  std::optional<Result<void>> result;
+  TaskScope scope(second->get_runtime());
+  start_change(second->remove_directory(parent_id, "c"), result, scope);
+  ASSERT_TRUE(is_error(run(*first, first->get_attributes(directory)), ErrorCode::kFileGone));
+  simulator.unblock_all_links();
+  EXPECT_TRUE(is_error(run(*second, second->get_attributes(directory)), ErrorCode::kFileGone));
+}
+
 // A kernel uses the entry until `lease_expiry`, unless its own rename has returned.
 TEST_F(ClientNamespaceTest, RenameOfASharedDirectoryWaitsForTheRenamingClientsLease) {
   simulator.run_for(3s);

@@ -1,7 +1,10 @@
 #include <numeric>
 
+#include "client/data/remote_segment_directory.h"
+#include "client/lock_manager.h"
 #include "client/overload_retry.h"
 #include "client_fixture.h"
+#include "metadata/partition.h"
 #include "support/open_loop_load.h"
 
 namespace quorumfs {
@@ -149,13 +152,15 @@ TEST_F(SaturationTest, SaturatedNodesWithoutTheMetadataRoleDelayNoWrite) {
   EXPECT_EQ(get_wait_count(simulator), 0);
 }
 
-// The limits are absolute, because without reports the leadership moves to an overloaded node.
+// The limits are absolute, because overload_nodes() gives no baseline here: overloaded voters that
+// are not marked as saturated replace their leader with one of themselves. With only the flags in
+// responses disabled, the delay is about 400 ms and about 3,300 writes succeed.
 TEST_F(SharedRolesSaturationTest, ReportsOfStorageNodesShortenTheirQueue) {
   // No write waits for these nodes, so no window limits their queues.
   masked_node_count = kShardCount - kWriteQuorum;
   const Measurement reported = overload_nodes(non_leader_indexes, true);
   EXPECT_LT(reported.queue_delay, DataPathOptions().congestion_latency / 2);
-  EXPECT_GT(reported.success_count, 5s / receive_duration);
+  EXPECT_GT(reported.success_count, 3000);
 }
 
 // With shared roles, the flags of responses to other requests shorten the queue as well.
@@ -355,6 +360,109 @@ TEST_F(ClientOverloadTest, RetriedAppendsApplyOnce) {
                           [&] { return retry_while_overloaded(client->get_runtime(), append); });
   for (const auto& result : run(*client, run_all(std::move(writes)))) EXPECT_TRUE(is_ok(result));
   EXPECT_EQ(read_text(*second), "aaaaa");
+}
+
+TEST_F(ClientOverloadTest, SegmentOpenIsHedgedLaterWhileTheLeadersAreSaturated) {
+  GroupClient group_client(first->get_rpc_client(), first->get_cluster_view());
+  RemoteSegmentDirectory directory(first->get_runtime(), group_client, first->get_cluster_view());
+  SegmentNodes nodes;
+  for (int i = 0; i < kShardCount; ++i) {
+    nodes[i] = cluster.find_node(kMetadataNodeCount + i)->get_node_id();
+  }
+  const auto count_segments = [&] {
+    size_t segment_count = 0;
+    for (const PartitionId partition_id : {0, 1}) {
+      const auto replica = cluster.find_node(0)->find_group_host()->find_replica(partition_id);
+      auto& partition = dynamic_cast<Partition&>(replica->get_state_machine());
+      segment_count += partition.get_segment_table().list_segments(0, 100).size();
+    }
+    return segment_count;
+  };
+  // Returns how many segments one call opens if its responses take `delay`.
+  const auto open_segment = [&](Duration delay) {
+    for (int i = 0; i < 10; ++i) get_value(run(*first, first->get_attributes(file)));
+    const size_t initial_count = count_segments();
+    for (int i = 0; i < kMetadataNodeCount; ++i) cluster.get_host(i).set_deferral_delay(delay);
+    get_value(run(*first, directory.open_segment(nodes, 0, simulator.get_time() + 20s)));
+    for (int i = 0; i < kMetadataNodeCount; ++i) cluster.get_host(i).set_deferral_delay(0s);
+    simulator.run_for(2 * delay);
+    return count_segments() - initial_count;
+  };
+  EXPECT_GT(open_segment(1s), 1);
+  set_all_saturated(true);
+  EXPECT_EQ(open_segment(1s), 1);
+  EXPECT_GT(open_segment(4s), 1);
+}
+
+// Metadata nodes whose deferred requests wait longer than the shortest timeouts of their callers.
+class DeferralTest : public ClientOverloadTest {
+ protected:
+  void start_backlog(Duration deferral_delay) {
+    set_all_saturated(true);
+    for (int i = 0; i < kMetadataNodeCount; ++i) {
+      cluster.get_host(i).set_deferral_delay(deferral_delay);
+    }
+  }
+};
+
+TEST_F(DeferralTest, CommitsOvertakeOtherRequests) {
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  start_backlog(1500ms);
+  EXPECT_TRUE(is_ok(append_text(*first, "b")));
+  EXPECT_LT(elapsed, 100ms);
+  EXPECT_TRUE(is_ok(run(*first, first->create_file(kRootInodeId, "new", CreateMode::kExclusive))));
+  EXPECT_GE(elapsed, 1500ms);
+}
+
+TEST_F(DeferralTest, WritesUnderALockContinue) {
+  ASSERT_TRUE(is_ok(run(
+      *first, first->get_lock_manager().set_lock(file.inode_id, {.type = LockType::kExclusive}))));
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  start_backlog(1500ms);
+  for (int i = 0; i < 20; ++i) {
+    simulator.run_for(1s);
+    ASSERT_TRUE(is_ok(append_text(*first, "a"))) << "write " << i;
+  }
+}
+
+TEST_F(DeferralTest, WritesResumeAfterAnUnknownOutcome) {
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  start_backlog(1500ms);
+  block_responses_from_metadata("first");
+  ASSERT_TRUE(is_error(append_text(*first, "b"), ErrorCode::kOutcomeUnknown));
+  simulator.unblock_all_links();
+  simulator.run_for(10s);
+  EXPECT_TRUE(is_ok(append_text(*first, "c")));
+}
+
+TEST_F(DeferralTest, NodesStayUp) {
+  start_backlog(5s);
+  const ClusterView& view = cluster.find_node(0)->get_cluster_view();
+  const auto is_any_node_down = [&] {
+    return std::ranges::any_of(view.get_map()->nodes(), [](const proto::NodeRecord& node) {
+      return node.state() != proto::NODE_STATE_UP;
+    });
+  };
+  EXPECT_FALSE(simulator.run_until(is_any_node_down, 20s));
+}
+
+// Nodes that share no group exchange no Raft messages, so their connections remain of kControl.
+TEST(LargeClusterDeferralTest, TransactionsBetweenPartitionsSucceed) {
+  Simulator simulator(1);
+  SimulatedCluster cluster(simulator, {.node_count = 40, .partition_count = 4});
+  const auto client = cluster.connect_client("client");
+  simulator.run_for(20s);
+  for (int i = 0; i < cluster.get_node_count(); ++i) {
+    cluster.get_host(i).set_saturated(true);
+    cluster.get_host(i).set_deferral_delay(2s);
+  }
+  InodeId parent_id = kRootInodeId;
+  for (int i = 0; i < 20; ++i) {
+    const Result<FileAttributes> directory = simulator.run_task(
+        simulator.get_host("client"), client->create_directory(parent_id, "child"));
+    ASSERT_TRUE(is_ok(directory)) << "depth " << i;
+    parent_id = directory->handle.inode_id;
+  }
 }
 
 // Storage nodes whose rate of requests is limited and varies, as on shared hosts.

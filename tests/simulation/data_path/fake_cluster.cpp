@@ -13,6 +13,7 @@ FakeStorageNode::FakeStorageNode(SimulatedHost& host, NodeId node_id)
 
 void FakeStorageNode::start() {
   server_ = std::make_unique<RpcServer>(host, host.get_network(), node_id);
+  server_->enable_saturation_reports();
   server_->register_handler(kWriteShard, [this](auto request, RequestContext context) {
     return handle_write(std::move(request), std::move(context.payload));
   });

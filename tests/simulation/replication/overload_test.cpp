@@ -151,8 +151,9 @@ TEST(GroupOverloadTest, SuddenDelayOfASaturatedLeaderCausesNoHedge) {
   }
 }
 
-Task<Result<proto::KeyValueRecord>> call_deferrable_method(ReplicatedCluster& cluster) {
-  return cluster.group_client.call(0, kGetLeader, {}, cluster.simulator.get_time() + 10s);
+Task<Result<proto::KeyValueRecord>> call_deferrable_method(ReplicatedCluster& cluster,
+                                                           Duration timeout = 10s) {
+  return cluster.group_client.call(0, kGetLeader, {}, cluster.simulator.get_time() + timeout);
 }
 
 TEST(GroupOverloadTest, CallThatASaturatedLeaderMayHaveDeferredIsNotHedgedForSeconds) {
@@ -173,7 +174,8 @@ TEST(GroupOverloadTest, DeferrableCallSurvivesFourPausedVoters) {
     cluster.get_host(cluster.find_leader()).set_saturated(true);
     cluster.insert_keys(30);
     pause_leader_and_three_followers(cluster, rotation);
-    EXPECT_TRUE(is_ok(cluster.run_on_client(call_deferrable_method(cluster))));
+    // The timeout ends before the client's estimate of saturation expires.
+    EXPECT_TRUE(is_ok(cluster.run_on_client(call_deferrable_method(cluster, 4s))));
   }
 }
 

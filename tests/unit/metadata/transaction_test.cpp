@@ -183,5 +183,19 @@ TEST(LeaseTableTest, ChangeWaitsForOtherClientsAndForAnEarlierLeader) {
   EXPECT_LT(leases.get_expiry_time(steps, 1, start_time + 13100ms), start_time + 13100ms);
 }
 
+TEST(LeaseTableTest, DirectoryIsSharedForTwoLeaseDurationsAfterAnotherClientsUse) {
+  LeaseTable::StepList steps;
+  proto::DirectoryEntry& entry = *steps.Add()->mutable_old_entry();
+  entry.set_inode_id(5);
+  entry.set_file_type(S_IFDIR);
+  for (TimePoint use_time(110s); use_time < TimePoint(114s); use_time += 100ms) {
+    LeaseTable leases(1s, TimePoint(100s));
+    for (TimePoint now(105s); now <= use_time + 2s; now += 100ms) {
+      leases.grant_lease(5, now == use_time ? 2 : 1, now);
+    }
+    ASSERT_GT(leases.get_expiry_time(steps, 1, use_time + 2s), use_time + 3s);
+  }
+}
+
 }  // namespace
 }  // namespace quorumfs
