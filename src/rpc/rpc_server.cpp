@@ -25,24 +25,23 @@ struct RpcServer::State {
     const char* name;
     Access required_access;
     InputClass input_class;
-    UrgencyTest is_urgent;
     RawHandler handler;
     size_t running_request_bytes = 0;
   };
 
-  // The deferred requests of one connection. They start together, so that their responses can
+  // The deferred requests of one connection. They resume together, so that their responses can
   // share a system call.
   struct DeferredBatch final : WorkItem {
     DeferredBatch(State& owner, uint64_t id) : server(owner), connection_id(id) {}
 
     void run() override {
-      for (Task<void>& task : tasks) server.scope.spawn(std::move(task));
+      requests.notify_all();
       server.deferred_batches.erase(uint64_t{connection_id});
     }
 
     State& server;
     const uint64_t connection_id;
-    std::vector<Task<void>> tasks;
+    WaitQueue requests;
   };
 
   State(Runtime& owner_runtime, Network& owner_network, NodeId owner_node_id)
@@ -101,22 +100,18 @@ struct RpcServer::State {
     const Result<Registration*> registration = find_registration(frame.header, access);
     if (!registration) return respond(connection_id, frame.header, Failure(registration.error()));
     connection.raise_input_class((*registration)->input_class);
-    RequestContext context{
-        .payload = std::move(frame.payload), .access = access, .connection_id = connection_id};
+    RequestContext context{.payload = std::move(frame.payload),
+                           .access = access,
+                           .connection_id = connection_id,
+                           .is_deferrable = runtime.has_backlog() &&
+                                            connection.get_input_class() == InputClass::kControl};
     if (frame.header.timeout_ms != 0) {
       context.deadline = runtime.get_time() + frame.header.timeout_ms * 1ms;
     }
     (*registration)->running_request_bytes += get_request_cost(frame.header);
-    const bool is_deferred = runtime.has_backlog() &&
-                             connection.get_input_class() == InputClass::kControl &&
-                             !(*registration)->is_urgent(frame.message);
-    Task<void> task =
+    scope.spawn(
         run_handler(connection_id, frame.header, **registration,
-                    (*registration)->handler(std::move(frame.message), std::move(context)));
-    if (!is_deferred) return scope.spawn(std::move(task));
-    const auto [batch, is_new] = deferred_batches.try_emplace(connection_id, *this, connection_id);
-    batch->second.tasks.push_back(std::move(task));
-    if (is_new) runtime.schedule_deferred(batch->second);
+                    (*registration)->handler(std::move(frame.message), std::move(context))));
   }
 
   static size_t get_request_cost(const FrameHeader& header) {
@@ -180,9 +175,16 @@ Result<std::string> RpcServer::listen(const std::string& address) {
 
 void RpcServer::stop() {
   state_->listener.reset();
-  state_->deferred_batches.clear();
   state_->scope.cancel_all();
+  state_->deferred_batches.clear();
   state_->connections.clear();
+}
+
+WaitQueue::Awaiter RpcServer::defer_request(uint64_t connection_id) {
+  const auto [batch, is_new] =
+      state_->deferred_batches.try_emplace(connection_id, *state_, connection_id);
+  if (is_new) state_->runtime.schedule_deferred(batch->second);
+  return batch->second.requests.wait();
 }
 
 bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id,
@@ -199,13 +201,11 @@ bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id
 }
 
 void RpcServer::register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                                     InputClass input_class, UrgencyTest is_urgent,
-                                     RawHandler handler) {
-  const bool is_new =
-      state_->registrations
-          .emplace(method_id, State::Registration{name, required_access, input_class,
-                                                  std::move(is_urgent), std::move(handler)})
-          .second;
+                                     InputClass input_class, RawHandler handler) {
+  const bool is_new = state_->registrations
+                          .emplace(method_id, State::Registration{name, required_access,
+                                                                  input_class, std::move(handler)})
+                          .second;
   QFS_CHECK(is_new);
 }
 

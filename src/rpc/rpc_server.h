@@ -6,6 +6,7 @@
 #include "common/result.h"
 #include "io/network.h"
 #include "io/runtime.h"
+#include "io/sync.h"
 #include "io/task.h"
 #include "rpc/method.h"
 
@@ -19,6 +20,8 @@ struct RequestContext {
   Access access = Access::kNode;
   // For send_notification(). A newer connection has a higher id.
   uint64_t connection_id = 0;
+  // The request arrived during a backlog, on a connection of InputClass::kControl.
+  bool is_deferrable = false;
 };
 
 // Runs one task per request, started in arrival order, except that a backlog defers some requests;
@@ -43,17 +46,14 @@ class RpcServer {
   void register_handler(Method<Request, Response> method, Handler handler) {
     register_raw_handler(
         method.id, method.name, method.required_access, method.input_class,
-        [method](const Buffer& message) {
-          Request request;
-          return method.is_urgent != nullptr &&
-                 request.ParseFromArray(message.data(), static_cast<int>(message.size())) &&
-                 method.is_urgent(request);
-        },
-        [handler = std::move(handler)](Buffer message, RequestContext context) -> RawTask {
+        [this, method, handler = std::move(handler)](Buffer message,
+                                                     RequestContext context) -> RawTask {
           Request request;
           if (!request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
             co_return make_error(ErrorCode::kProtocolError, "malformed {}", request.GetTypeName());
           }
+          if (context.is_deferrable && !method.is_urgent_request(request))
+            co_await defer_request(context.connection_id);
           QFS_CO_ASSIGN_OR_RETURN(auto response,
                                   co_await handler(std::move(request), std::move(context)));
           if constexpr (std::is_same_v<decltype(response), Response>) {
@@ -76,11 +76,11 @@ class RpcServer {
  private:
   using RawTask = Task<Result<Envelope<std::string>>>;
   using RawHandler = std::function<RawTask(Buffer, RequestContext)>;
-  using UrgencyTest = std::function<bool(const Buffer&)>;
   struct State;
 
   void register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                            InputClass input_class, UrgencyTest is_urgent, RawHandler handler);
+                            InputClass input_class, RawHandler handler);
+  WaitQueue::Awaiter defer_request(uint64_t connection_id);
   bool send_raw_notification(uint64_t connection_id, uint16_t method_id, std::string_view message);
 
   std::unique_ptr<State> state_;
