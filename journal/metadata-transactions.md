@@ -56,3 +56,23 @@ The last two need a rename over three partitions, and the workload kept the repl
 With that changed, one seed of six caught the first and none the second: the window is shorter than a client's round
 trip. A scenario now inspects the leaders' state after every simulator event, and catches both. 400 seeds of the
 earlier workload passed without a planted bug.
+
+## The renaming client's own lease
+
+An overload history was not linearizable. A mount's rename of a directory took 2.3 s. A library client saw the old name gone, and 60 ms later another
+thread on the renaming mount still read a file through it, before the rename had returned. Renames waited only for other clients' leases, and
+the renaming client invalidated its cache at the response. The window is normally about a millisecond; a slow leader had made it at least 120 ms.
+The flaw is as old as the leases.
+
+| Option | Verdict |
+|---|---|
+| Always wait for the own lease | Every `rmdir` of `rm -r` would take a second |
+| Hide the cached values during the change | Chosen. It is complete for the library, but does not reach the kernel's entries |
+| Invalidate the kernel's entry first | The notification needs the parent's lock, which the rename holds |
+| No kernel cache for directories | A request per path component |
+| Wait for the own lease if another client has had one in the last 2 s | Chosen. Such a change mostly waits anyway |
+| Keep the transaction's locks against other clients until the own lease ends | Complete, but it needs a new transaction state on every participant |
+
+A client that has not used the directory for 2 s can therefore still see a mount's change before that mount's other threads do. No promise covers a
+call that has not returned, but the history checker is stricter than that and would report it. A review found two gaps in the first fix:
+a pending `rmdir` did not hide the directory's attributes, and the table forgot other clients after 1.05 s.

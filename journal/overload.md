@@ -329,7 +329,7 @@ Many clients pay more. With 400 clients on six cores and an eighth of the target
 goodput stayed at 4,400 where it had reached 6,600. On 16 machines with both roles, 4,000 writes/s from 512 clients had 2,275 refusals
 instead of 178. No promise is traded for speed, so this was accepted.
 
-### What remains
+### What remained of it
 
 The scenarios fail far less often (17 of 18 runs before), but they do not pass reliably, and the flood of 512 new clients now gets a
 third of the acknowledged writes. Three causes are open.
@@ -339,3 +339,89 @@ third of the acknowledged writes. Three causes are open.
 | Low goodput, and `starvation` | In a starved run, 430 creations succeeded every second beside 100 to 200 writes. Only writes give way, so shards still took 550 ms, and the larger reserve leaves them 475 to 600. A timeout opens the storage circuit breaker for up to 8 s, and the window then falls to its minimum | Refuse creations too. A window for them that waits at most 0.44 s gave 4,143 to 6,800 writes against 1,828 to 4,122 in six alternating runs, but unknown outcomes in two runs against one. It was not committed, because it lets `open` fail and had no independent check |
 | Unknown outcomes in the first two seconds | 60 of 63. In one traced run, no slow commit had over 1 s to spend, so those writes probably began before their client had seen a flag. In another, two commits had 1.4 s and their leader handled none slowly, so all attempts probably waited behind the reduced shares | Apply the larger reserve when the commit is sent, and give commits a class apart from creations and lookups |
 | Refusals 9 to 15 s after an overload of separate machines | They coincide with transfers of leadership and writes of up to 0.63 s, on metadata nodes that were still confined to one core. The regular target of 350 ms would refuse at that latency too | Find why those leaders were slow |
+
+## Commits ahead of requests
+
+A trace joined each commit's attempts on the client with its arrival and end on the leader. The slowest commits had waited 760 to
+1,060 ms **in the leader's socket**, and were then handled in 60 ms. The reduced share of 6 connections per iteration had made iterations short, but
+500 connections were ready with lookups and creations. A class per connection cannot help, because one connection carries all three. So the node
+now reads those connections promptly and queues the requests that can wait.
+
+Ordinary runs failed too rarely to compare anything. A real-time process that spun for a fixed part of each millisecond on each of the nodes' six
+cores made a slow host on demand. "Stolen" below is that part. At 30%, `41cc477` collapsed: 186 to 349 acknowledged writes of 85,000. At 45%, the
+background load alone saturates the nodes, and neither it nor the first change passed any of six runs. Runs were made two at a time, on 16 cores each.
+
+### Each change
+
+| Stolen | Build, cumulative | Runs | With a violation | Acknowledged writes | Smallest margin of a commit, ms |
+|---|---|---|---|---|---|
+| 0 | `41cc477` | 6 | 0 | 9,525-14,428 | 196 |
+| 0 | Deferred requests | 6 | 0 | 9,443-13,636 | 655 |
+| 30% | `41cc477` | 2 | 2 | 186-349 | 0 |
+| 30% | Deferred requests | 2 | 2 | 101-244 | 0 |
+| 30% | Late hedges of deferred requests; urgent openings of segments | 2 | 2 | 296-1,767 | 193 |
+| 30% | Paced probes | 16 | 2 | 2,414-6,211 | 438 |
+| 33% | Slices with a time limit; the changes of directory leases | 8 | 1 | 1,199-4,690 | 84 |
+| 33% | Openings deferred again; the reserve checked at the commit; backfill checks that yield; a write as the probe | 12 | 3 | 2,119-5,908 | 0 in one run, otherwise 245 |
+| 30% | `8a566b9` | 6 | 3 | 1,850-2,756 | Not traced |
+
+Deferral alone fixed the tail but not the collapse, which was amplification. Counts of requests per second in a collapsed run:
+
+| Request | Needed | Received | Cause |
+|---|---|---|---|
+| Creations | 430 | 2,000-6,000 | Hedges to followers, which forwarded them |
+| Openings of segments | About 350 | 1,500-2,900 | Hedges to four partitions and their followers, and a timeout shorter than the queue |
+| Shards | 0, as no write was admitted | 6,000-11,000 | 512 circuit breakers, each with a 14-shard probe per second, and probes of slow nodes |
+
+The last row of the first table has no unknown outcome and no starvation. Its violations are 16 refusals, either 4 s before the
+overload while its clients connected, or within 2.7 s after the time for recovery.
+
+### Tried and dropped
+
+| Variant | Result |
+|---|---|
+| Half instead of a quarter of the latency target | 4,042-8,180 writes against 2,802-5,003, but one starvation and a margin of 9 ms in 6 runs |
+| The same for the window of all partitions only, without its cut | No more writes, and violations in 4 of 12 runs against 3 |
+| 24 instead of 8 connections for shards; 16 instead of 48 deferred; both | Violations in 3, 1 and 1 of 4 runs, against 0 |
+| Urgent openings of segments | 128 of them probably made the first iteration of a backlog 25 ms long, which was 380 ms at a thirteenth of a core. The followers then elected another leader. Runs with and without did not differ clearly |
+| Backfill checks as deferred items | They prolonged backlogs, so the background load alone counted as saturation: refusals outside the overload in 6 of 12 runs |
+
+A review by a model that had not written the code gave the simulator a deferral delay, and found four requests whose timeouts
+were shorter than the queue: lock renewals, aborts, heartbeats and transaction branches. They are urgent now. It also showed the cost of late hedges:
+with two stopped nodes in a saturated cluster, 6 of 16 seeds refused 3 to 16 writes, against none with early hedges. Those errors are
+definite, and the amplification was worse, so that stays.
+
+`ReportsOfStorageNodesShortenTheirQueue` failed after these changes. It also failed for about half of 16 seeds of the old code: its
+reference run moved the leader to an overloaded node, and left its queues to the second run. It now has absolute limits. The review
+confirmed that it fails for each of three reverts of the mechanism, and raised its floor of writes.
+
+### What deferral costs
+
+Median (range) of three alternating runs on an idle VM. The first four rows are of `e9deb17`, which parsed each commit twice during a backlog and had
+44,155 appends/s to one log against 49,339. The host delayed its runs four times as long.
+
+| Workload | `41cc477` | `8a566b9` |
+|---|---|---|
+| 1 writer, p50 ms | 2.41 (2.34-2.70) | 2.51 (2.38-2.61) |
+| The same, p99 ms in pause cycles | 3.72 (3.59-4.01) | 3.78 (3.46-3.92) |
+| 64 writers, writes/s | 10,101 (7,026-10,101) | 9,441 (8,966-10,012) |
+| 4 MiB, 1 and 8 writers, MB/s | 199 (198-217), 583 (549-621) | 182 (177-206), 564 (529-599) |
+| Creates/s | 3,473 (3,453-3,505) | 3,589 (3,492-3,753) |
+| 512 in flight, writes/s | 29,353 (28,400-33,121) | 29,237 (27,333-30,175) |
+| One log, appends/s | 50,853 (50,843-52,358) | 50,146 (49,364-52,285) |
+| 20,000 writes/s offered to 8 cores, p99 ms | 233 (207-238) | **369 (326-414)** |
+| The same, refused | 0-0.01% | **1.1% (0.3-1.8)** |
+| 40,000 offered, writes/s | 27,867 (25,819-30,413) | 26,855 (26,841-27,155) |
+| The same, p99 ms | 516 (471-561) | **598 (590-598)** |
+
+The loss at the edge of capacity is real, and its cause is not known. A guess is that deferred requests prolong backlogs, so nodes report saturation earlier.
+A busier machine showed no difference between the two commits, nor without the time limit of slices, the faster reduction of shares or the slower probes.
+
+### What remains
+
+| Symptom | What is known | Next step |
+|---|---|---|
+| 3 unknown outcomes in one of the last 18 runs with stolen time | A leader was paused in the third second. The clients had no connection to another voter, and handshakes waited 700 ms behind those of shard connections | Send such a hedge over an open shard connection |
+| A few refusals at a sustainable load | A brief saturation cuts a window to 2, and a write then waits only 118 to 230 ms | Tell a brief saturation from a lasting one, without losing the cut at the start of a flood |
+| Refusals 9 to 15 s after an overload of separate machines | Probably the same. These changes have not run on separate machines | Repeat that history |
+| Deferred requests run after their deadline, and share the memory limit of commits | Suspected in the review. It needs about 130,000 deferred mutations | Drop them at their deadline |
