@@ -318,3 +318,27 @@ So the machine was slower, and **the definite answers cost two thirds of the ack
 - Right after `backfill wait` had succeeded, `status` showed 2.6 KiB of debt and a lowest redundancy of 10. 20 s later it showed none and 14.
   Two nodes had just returned, so the first report was probably old.
 - The run stayed in its first epoch, so reclamation was checked only on one machine.
+
+## After deferred requests
+
+A model that had not written the code checked `8a566b9` on one machine, and reran nothing. `docs/testing.md` has the 27 runs: seeds 730419, 84101 to 84109,
+84201 to 84209, 85101 to 85104 and 85201 to 85204. The full run's 13 unknown outcomes were in `kill_all`, `pause_half` and `one_way_partition`, which allow them.
+The longest gap between a client's acknowledged writes was 8.8 s, against the limit of 10.
+
+The host acknowledged 11,000 to 21,000 generated writes per run, about five times as many as in the previous check, and `41cc477` also passed six such runs on it.
+So these runs alone do not show the gain; [those with stolen processor time](overload.md#each-change) do.
+
+Its own checks:
+
+| Check | Result |
+|---|---|
+| Writes under `flock` in an overload | No lock was lost in 1,903 competing attempts, and all 48 files held exactly the acknowledged appends |
+| Rename, move, replacement, `rmdir` and `chmod` of directories under readers: 848 trials, some with paused leaders | No read that began after the call had returned saw the old state |
+| The old state after another client saw the new one, during the call | Library: 0 of 427. Mount, with other clients reading continuously: 0 of 160. Mount, with no other client: 34 of 130, for at most 4.2 ms. Mount, with one 1.35 s earlier: 7 of 131, all moves that took 0.8 to 2.6 s |
+| `rm -r` of 211 directories on a mount | 2.2 s alone, 4.3 to 4.8 s right after another mount's walk, and a second per directory while that walk repeats |
+
+It has no evidence for power loss, several machines, or refusals later than 6 s after an overload.
+
+The simulation passed 300 seeds from 43000. ThreadSanitizer reported nothing in 756 tests, which ran beside that simulation. One of them failed:
+`ScanOverDeletedKeysDoesNotWaitForAStalledWrite` needs two scans to end within a stall of a few seconds on the real clock, and the stall ended first.
+Its code has not changed. Nodes and clients of `41cc477` and `8a566b9` ran a verified load together in both combinations.
