@@ -14,8 +14,7 @@ namespace quorumfs {
 // The test service. An insertion is urgent, like a commit. A key is inserted once; the response's
 // value is the number of its insertion.
 inline constexpr Method<proto::KeyValueRecord, proto::KeyValueRecord> kInsert{
-    900, "insert", Access::kClient, InputClass::kControl,
-    [](const proto::KeyValueRecord&) { return true; }};
+    900, "insert", Access::kClient, InputClass::kControl, kAlwaysUrgent};
 // Returns the insertion number after a read barrier, or fails with kNotFound.
 inline constexpr Method<proto::KeyValueRecord, proto::KeyValueRecord> kLookUp{901, "look_up",
                                                                               Access::kClient};
