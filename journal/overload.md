@@ -373,6 +373,10 @@ Deferral alone fixed the tail but not the collapse, which was amplification. Cou
 | Openings of segments | About 350 | 1,500-2,900 | Hedges to four partitions and their followers, and a timeout shorter than the queue |
 | Shards | 0, as no write was admitted | 6,000-11,000 | 512 circuit breakers, each with a 14-shard probe per second, and probes of slow nodes |
 
+At 20%, goodput is that of the slow hosts of [the earlier check](history-checker.md#after-the-reports-of-saturation). `41cc477` failed one of two runs there, with 170 acknowledged
+writes and 3 unknown outcomes. `8a566b9` acknowledged 1,813 to 7,073 with no unknown outcome, but **failed 3 of 12 runs**: one refusal 0.8 s before an overload, one 1.5 s after
+the time for recovery, and three clients starved for 10.4 to 14.2 s with two nodes paused. The starvation was not traced. So the scenarios would probably still fail at times on such a host.
+
 The last row of the first table has no unknown outcome and no starvation. Its violations are 16 refusals, either 4 s before the
 overload while its clients connected, or within 2.7 s after the time for recovery.
 
@@ -422,6 +426,7 @@ A busier machine showed no difference between the two commits, nor without the t
 | Symptom | What is known | Next step |
 |---|---|---|
 | 3 unknown outcomes in one of the last 18 runs with stolen time | A leader was paused in the third second. The clients had no connection to another voter, and handshakes waited 700 ms behind those of shard connections | Send such a hedge over an open shard connection |
+| Starvation for up to 14 s | In earlier traces, the window was at its minimum, and each rare turn got only 8 to 11 shards in time | Avoid saturated leaders when placing segments |
 | A few refusals at a sustainable load | A brief saturation cuts a window to 2, and a write then waits only 118 to 230 ms | Tell a brief saturation from a lasting one, without losing the cut at the start of a flood |
 | Refusals 9 to 15 s after an overload of separate machines | Probably the same. These changes have not run on separate machines | Repeat that history |
 | Deferred requests run after their deadline, and share the memory limit of commits | Suspected in the review. It needs about 130,000 deferred mutations | Drop them at their deadline |
