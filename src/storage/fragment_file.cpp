@@ -30,6 +30,14 @@ uint64_t get_page_offset(uint64_t block_offset) {
   return block_offset / kBlockLength * kPageLength;
 }
 
+// Returns 0 if there is no file.
+Result<uint64_t> get_file_size(Disk& disk, FragmentKey key) {
+  Result<std::shared_ptr<File>> file = disk.open_file(get_file_path(key), {});
+  if (has_error(file, ErrorCode::kNotFound)) return 0;
+  QFS_RETURN_IF_ERROR(file);
+  return (*file)->get_size();
+}
+
 // A sync that was attempted and failed must not be retried, even after kNoSpace.
 Result<void> classify_sync_result(Result<void> result) {
   if (!result && result.error().code != ErrorCode::kUnavailable) {
@@ -107,11 +115,14 @@ Result<void> FragmentFileWriter::sync_files() {
 }
 
 Result<uint64_t> get_fragment_file_end(Disk& disk, FragmentKey key) {
-  Result<std::shared_ptr<File>> file = disk.open_file(get_file_path(key), {});
-  if (has_error(file, ErrorCode::kNotFound)) return 0;
-  QFS_RETURN_IF_ERROR(file);
-  QFS_ASSIGN_OR_RETURN(const uint64_t size, (*file)->get_size());
+  QFS_ASSIGN_OR_RETURN(const uint64_t size, get_file_size(disk, key));
   return (size + kPageLength - 1) / kPageLength * kBlockLength;
+}
+
+Result<RangeSet> find_absent_blocks(Disk& disk, FragmentKey key, const RangeSet& blocks) {
+  if (blocks.empty()) return RangeSet();
+  QFS_ASSIGN_OR_RETURN(const uint64_t size, get_file_size(disk, key));
+  return blocks.get_difference(RangeSet({0, size / kPageLength * kBlockLength}));
 }
 
 Result<void> sync_fragment_file(Disk& disk, FragmentKey key) {

@@ -48,6 +48,10 @@ inline bool is_retryable_write_error(const Error& error) {
 // Returns the end of the last block that the file has a page for, or 0 if there is no file.
 Result<uint64_t> get_fragment_file_end(Disk& disk, FragmentKey key);
 
+// Returns those of `blocks` whose page does not end within the file, or all if there is no file.
+// A write to a later page hides the loss, so writers call this first.
+Result<RangeSet> find_absent_blocks(Disk& disk, FragmentKey key, const RangeSet& blocks);
+
 // Makes whatever an earlier process wrote to the file durable. Succeeds if there is no file.
 Result<void> sync_fragment_file(Disk& disk, FragmentKey key);
 

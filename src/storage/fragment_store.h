@@ -46,6 +46,10 @@ class FragmentStore {
   // Takes as long as a small write and fails like one, but stores nothing.
   Task<Result<void>> probe_write_path(SpaceClass space_class, Deadline deadline);
   RangeSet get_durable_ranges(const Fragment& fragment) const;
+  // Drops the blocks that a deleted or truncated file lacks, and reports them as damaged.
+  Task<Result<void>> verify_file_lengths(std::vector<FragmentPointer> fragments);
+  // Returns the number of deleted or truncated files that were found since open().
+  uint64_t get_lost_file_count() const { return lost_file_count_; }
 
   // Returns the verified concatenation of `ranges`.
   // Errors: kRangeMissing; kCorruption, after the damaged blocks were dropped; kIoError, which
@@ -105,6 +109,10 @@ class FragmentStore {
                                      FragmentIndex::Batch& batch);
   Task<void> measure_free_space();
 
+  // fragment_store_verification.cpp
+  void drop_absent_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
+  Task<void> verify_files_periodically();
+
   // fragment_store_recovery.cpp
   Result<void> recover(NodeId node_id);
   Result<void> replay_record(const JournalRecord& record, std::set<FragmentKey>& synced_files);
@@ -124,6 +132,7 @@ class FragmentStore {
   std::optional<Error> failure_;
   // The fragments for which report_if_still_unreadable() runs.
   std::set<FragmentKey> unreadable_fragments_;
+  uint64_t lost_file_count_ = 0;
 
   // The fragments that differ from their rows in the index.
   std::vector<FragmentPointer> dirty_fragments_;

@@ -99,6 +99,10 @@ Task<Result<void>> FragmentStore::write_checkpoint() {
 Task<Result<bool>> FragmentStore::store_snapshots(std::span<const FragmentPointer> fragments,
                                                   std::span<const FragmentSnapshot> snapshots,
                                                   FragmentIndex::Batch& batch) {
+  const uint64_t lost_file_count = lost_file_count_;
+  // An error would recur in the writes, which can tell whether it is a failure of the disk.
+  std::ignore = co_await verify_file_lengths({fragments.begin(), fragments.end()});
+  if (lost_file_count_ != lost_file_count) co_return false;
   std::vector<RangeSet> damaged_blocks(snapshots.size());
   for (size_t first = 0; first < snapshots.size(); first += kFragmentsPerWorkerCall) {
     QFS_CO_RETURN_IF_ERROR(co_await disk_.run([&]() -> Result<void> {

@@ -30,6 +30,7 @@ Result<std::unique_ptr<FragmentStore>> FragmentStore::open(Runtime& runtime, Dis
   QFS_RETURN_IF_ERROR(store->recover(node_id));
   store->tasks_.spawn(store->run_checkpoints());
   store->tasks_.spawn(store->watch_journal());
+  store->tasks_.spawn(store->verify_files_periodically());
   return store;
 }
 

@@ -170,9 +170,14 @@ Task<void> FragmentStore::run_direct_writer(FragmentPointer fragment) {
   while (!fragment->get_queued_blocks().empty() && !get_failure()) {
     const DirectWrite write = fragment->take_direct_write();
     const uint64_t drop_count = fragment->get_drop_count();
-    const bool is_new_file = fragment->get_file_blocks().empty();
+    const RangeSet file_blocks = fragment->get_file_blocks();
+    const bool is_new_file = file_blocks.empty();
     std::optional<uint64_t> file_end = fragment->initial_file_end;
     const Result<void> result = co_await disk_.run([&]() -> Result<void> {
+      if (find_absent_blocks(disk_, key, file_blocks) != RangeSet()) {
+        return make_error(ErrorCode::kUnavailable, "the file of fragment {} may lack stored blocks",
+                          format_fragment_key(key));
+      }
       FragmentFileWriter writer(disk_);
       QFS_RETURN_IF_ERROR(writer.write_blocks(key, write.blocks, write.pieces, is_new_file));
       QFS_RETURN_IF_ERROR(writer.sync_files());
@@ -185,7 +190,7 @@ Task<void> FragmentStore::run_direct_writer(FragmentPointer fragment) {
     if (result && fragment->get_drop_count() == drop_count) {
       fragment->add_file_blocks(write.blocks);
     } else if (result || is_retryable_write_error(result.error())) {
-      // The bytes are still pending, so a checkpoint makes them durable.
+      // The bytes are still pending, so a checkpoint makes them durable. It drops absent blocks.
       request_checkpoint();
     } else {
       record_failure(result.error());

@@ -41,6 +41,28 @@ class Scrubber {
     co_return co_await store_.store_scrub_progress(progress_);
   }
 
+  // Reads one block of each file, and scrubs the fragments for which that fails. This finds files
+  // that were overwritten while the node was stopped, long before a pass reaches them.
+  Task<Result<void>> sample_fragments() {
+    for (SegmentId first_segment_id = 0;;) {
+      QFS_CO_ASSIGN_OR_RETURN(
+          const std::vector<FragmentKey> keys,
+          co_await store_.list_fragments(first_segment_id, UINT64_MAX, kListingLimit));
+      QFS_CO_ASSIGN_OR_RETURN(const auto fragments, co_await store_.load_fragments(keys));
+      for (const FragmentPointer& fragment : fragments) {
+        if (fragment->get_file_blocks().empty()) continue;
+        const RangeSet block(get_block_at(fragment->get_file_blocks().begin()->begin));
+        if (has_error(co_await store_.read_ranges(fragment, block, CacheMode::kBypassPageCache),
+                      ErrorCode::kCorruption)) {
+          QFS_CO_RETURN_IF_ERROR(co_await scrub_fragment(fragment->get_key()));
+        }
+        co_await rate_limiter_.acquire_bytes(kMinChargedLength);
+      }
+      if (keys.size() < kListingLimit) co_return Result<void>();
+      first_segment_id = keys.back().segment_id;
+    }
+  }
+
  private:
   Task<Result<void>> scrub_remaining_fragments() {
     TimePoint next_store_time = runtime_.get_time() + kProgressInterval;
@@ -94,6 +116,9 @@ class Scrubber {
 Task<void> run_scrubber(Runtime& runtime, FragmentStore& store, RateLimiter& rate_limiter,
                         Duration interval) {
   Scrubber scrubber(runtime, store, rate_limiter);
+  if (const Result<void> result = co_await scrubber.sample_fragments(); !result) {
+    QFS_LOG_WARNING("sampling of fragments was interrupted: {}", format_error(result.error()));
+  }
   // Leaves the disk to recovery and backfill after a start.
   co_await runtime.sleep_for(runtime.add_jitter(std::min<Duration>(interval, 10min)));
   while (!store.get_failure()) {

@@ -1,6 +1,7 @@
 #include "storage/storage_service.h"
 
 #include "common/log.h"
+#include "io/concurrent_loop.h"
 #include "storage/batches.h"
 #include "storage/disk_set.h"
 #include "storage/methods.h"
@@ -73,6 +74,18 @@ Result<RangeSet> parse_ranges(const proto::RangeList& list) {
   return ranges;
 }
 
+Task<Result<void>> verify_file_lengths(const DiskSet& disks,
+                                       const std::vector<LocatedFragment>& fragments) {
+  const auto& stores = disks.get_stores();
+  co_return co_await run_until_error(stores.size(), stores.size(), [&](size_t index) {
+    std::vector<FragmentPointer> store_fragments;
+    for (const LocatedFragment& located : fragments) {
+      if (located.store == stores[index].get()) store_fragments.push_back(located.fragment);
+    }
+    return stores[index]->verify_file_lengths(std::move(store_fragments));
+  });
+}
+
 class DiskStorageService final : public StorageService {
  public:
   DiskStorageService(Runtime& runtime, RpcClient& client, ClusterView& view,
@@ -132,7 +145,9 @@ class DiskStorageService final : public StorageService {
 
   StorageStatus get_status() const override {
     StorageStatus status{.disk_count = disk_count_, .failed_disk_count = disk_count_};
+    uint64_t lost_file_count = 0;
     for (const auto& store : disks_.get_stores()) {
+      lost_file_count += store->get_lost_file_count();
       if (store->get_failure()) continue;
       const DiskSpace& space = store->get_space();
       --status.failed_disk_count;
@@ -144,7 +159,7 @@ class DiskStorageService final : public StorageService {
     }
     status.is_full = status.available_bytes == 0;
     // The value stays odd, and so is never 0.
-    status.incarnation = first_incarnation_ + 2 * status.failed_disk_count;
+    status.incarnation = first_incarnation_ + 2 * (status.failed_disk_count + lost_file_count);
     return status;
   }
 
@@ -206,6 +221,7 @@ class DiskStorageService final : public StorageService {
     for (const auto& batch : split_into_batches(keys, kLookupBatchSize)) {
       QFS_CO_ASSIGN_OR_RETURN(const std::vector<LocatedFragment> fragments,
                               co_await disks_.locate_fragments(batch));
+      QFS_CO_RETURN_IF_ERROR(co_await verify_file_lengths(disks_, fragments));
       for (const LocatedFragment& located : fragments) {
         const RangeSet ranges = located.store->get_durable_ranges(*located.fragment);
         range_count += ranges.get_ranges().size();

@@ -27,7 +27,8 @@ struct StorageStatus {
   bool is_reserve_exhausted = true;
   uint32_t disk_count = 0;
   uint32_t failed_disk_count = 0;
-  // Random, and new after every start or loss of a disk: the node may hold less than it did.
+  // Random, and new after every start or loss of a disk or file: the node may hold less than
+  // before.
   uint64_t incarnation = 0;
 };
 

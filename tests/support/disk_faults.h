@@ -17,4 +17,9 @@ inline void flip_bit(Disk& disk, const std::string& path, uint64_t offset) {
   get_value(file->sync());
 }
 
+// Durably shortens the file `path` to at most `length` bytes.
+inline void truncate_file(Disk& disk, const std::string& path, uint64_t length) {
+  get_value(disk.replace_file(path, get_value(disk.read_whole_file(path)).substr(0, length)));
+}
+
 }  // namespace quorumfs

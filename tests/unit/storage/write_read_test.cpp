@@ -73,6 +73,8 @@ TEST_F(WriteReadTest, BytesAreNotReportedOrAcknowledgedBeforeTheirSync) {
   }
   EXPECT_EQ(get_durable_ranges(), RangeSet({0, 100}));
   simulator.run_for(3s);
+  // The fragment has a file by now, whose length the query reads.
+  get_disk().set_injected_delay(0s);
   EXPECT_EQ(get_durable_ranges(), RangeSet({0, 100'000}));
 }
 

@@ -1,0 +1,73 @@
+#include <gmock/gmock.h>
+
+#include "storage_cluster.h"
+#include "support/disk_faults.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Range kTenBlocks{0, 10 * kBlockLength};
+
+class LostFileTest : public testing::Test, public StorageCluster {
+ protected:
+  LostFileTest() {
+    get_value(start_node());
+    get_value(write(kTenBlocks));
+    wait_for_checkpoint();
+  }
+
+  const std::string path_ = get_fragment_path(kKey);
+};
+
+TEST_F(LostFileTest, DeletedFileIsNotDurableAndChangesTheIncarnation) {
+  const uint64_t incarnation = get_status().incarnation;
+  get_value(get_disk().remove_file(path_));
+  EXPECT_EQ(get_durable_ranges(), RangeSet());
+  EXPECT_THAT(damaged_segments, testing::ElementsAre(kKey.segment_id));
+  EXPECT_NE(get_status().incarnation, incarnation);
+}
+
+TEST_F(LostFileTest, TruncatedFileKeepsOnlyItsWholePagesAndIsRewritable) {
+  stop_node();
+  truncate_file(get_disk(), path_, 4 * kPageLength - 1);
+  get_value(start_node());
+  EXPECT_EQ(get_durable_ranges(), RangeSet({0, 3 * kBlockLength}));
+  get_value(write(kTenBlocks));
+  restart_after_power_loss();
+  EXPECT_TRUE(is_ok(read(kTenBlocks)));
+}
+
+TEST_F(LostFileTest, DeletedFileIsReportedWithoutAnyRequest) {
+  get_value(get_disk().remove_file(path_));
+  wait_for_checkpoint();
+  EXPECT_THAT(damaged_segments, testing::ElementsAre(kKey.segment_id));
+}
+
+TEST_F(LostFileTest, DirectWriteDoesNotHideADeletion) {
+  get_value(get_disk().remove_file(path_));
+  const Range range{kTenBlocks.end, 40 * kBlockLength};
+  get_value(write(range));
+  EXPECT_EQ(get_durable_ranges(), RangeSet(range));
+}
+
+TEST_F(LostFileTest, CheckpointDoesNotHideADeletion) {
+  const Range range{kTenBlocks.end, 12 * kBlockLength};
+  get_value(write(range));
+  stop_node();
+  get_value(get_disk().remove_file(path_));
+  options.scrub_bytes_per_second = 0;
+  get_value(start_node());
+  simulator.run_for(1s);
+  EXPECT_EQ(get_durable_ranges(), RangeSet(range));
+}
+
+TEST_F(LostFileTest, FileOverwrittenWhileTheNodeIsStoppedIsDroppedAfterTheStart) {
+  stop_node();
+  get_value(get_disk().replace_file(path_, std::string(10 * kPageLength, 'x')));
+  get_value(start_node());
+  simulator.run_for(1s);
+  EXPECT_EQ(get_durable_ranges(), RangeSet());
+}
+
+}  // namespace
+}  // namespace quorumfs
