@@ -1,30 +1,11 @@
 """Checks the Promela models exhaustively with spin, and that each flawed variant is detected."""
 
-import re
-import subprocess
-from pathlib import Path
-
 import pytest
+
+from spin_runner import find_violation
 
 SETTLEMENT = "intent_settlement.pml"
 ORDERING = "intent_ordering.pml"
-
-
-def find_violation(model_name, definitions, output_directory):
-    """Returns the assertion that a counterexample violates, or None after a complete search."""
-    def run_command(*command):
-        return subprocess.check_output(command, cwd=output_directory, text=True)
-
-    run_command("spin", *(f"-D{definition}" for definition in definitions.split()), "-a",
-                Path(__file__).parent / model_name)
-    run_command("cc", "-O1", "-w", "-DSAFETY", "-o", "pan", "pan.c")
-    output = run_command("./pan", "-m100000", "-w22", "-n")
-    print(output)
-    assert "max search depth too small" not in output
-    if violation := re.search(r"assertion violated (\w+)", output):
-        return violation[1]
-    assert "errors: 0" in output and "Search not completed" not in output
-    return None
 
 
 @pytest.mark.parametrize("model_name, definitions", [
