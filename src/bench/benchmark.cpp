@@ -153,8 +153,9 @@ Task<Result<void>> Benchmark::create_directories() {
   std::vector<std::string> paths = directories_.get_paths();
   std::ranges::shuffle(paths, loop_.get_random_engine());
   std::vector<Result<void>> results(paths.size());
-  const auto create_directory = [&](Worker&, Target& client, size_t index) -> Task<void> {
-    results[index] = co_await client.create_directories(paths[index]);
+  // The auditor creates them, so that the measured clients have sent no mutation before the load.
+  const auto create_directory = [&](Worker& worker, Target&, size_t index) -> Task<void> {
+    results[index] = co_await worker.auditor->create_directories(paths[index]);
   };
   // The first call creates the root, and fails early if the target is unusable.
   co_await get_workers().process_items(1, 1, create_directory);

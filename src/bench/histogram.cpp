@@ -45,6 +45,7 @@ uint64_t Histogram::get_quantile_us(double quantile) const {
 
 void to_json(nlohmann::json& json, const Histogram& histogram) {
   json = {{"count", histogram.count_},
+          {"min_us", histogram.get_quantile_us(0)},
           {"p50_us", histogram.get_quantile_us(0.5)},
           {"p99_us", histogram.get_quantile_us(0.99)},
           {"p999_us", histogram.get_quantile_us(0.999)},

@@ -29,6 +29,7 @@ class NightWorkload {
     if (options_.retention_seconds > 0) periodic_tasks.spawn(expire_files());
     if (options_.client_crash_interval_seconds > 0) periodic_tasks.spawn(crash_clients());
     co_await generate_arrivals();
+    for (const auto& machine : machines_) record_write_gap(*machine);
     co_await periodic_tasks.join();
     for (const auto& machine : machines_) co_await machine->scope.join();
     co_await auditor_scope_.join();
@@ -43,10 +44,12 @@ class NightWorkload {
   // One client and the jobs that run on it.
   struct Machine {
     Machine(Runtime& runtime, Target& target, size_t log_count)
-        : client(target), logs(log_count), scope(runtime) {}
+        : client(target), logs(log_count), gap_start_time(runtime.get_time()), scope(runtime) {}
 
     Target& client;
     std::vector<LogSlot> logs;
+    // The time of the last acknowledged write, or of the client's start.
+    TimePoint gap_start_time;
     TaskScope scope;
   };
 
@@ -71,12 +74,26 @@ class NightWorkload {
     machines_[index]->scope.spawn(open_logs(*machines_[index]));
   }
 
+  // Records the time since the client's previous acknowledged write, without the warm-up.
+  void record_write_gap(Machine& machine) {
+    const TimePoint now = loop_.get_time();
+    const TimePoint gap_start_time = std::exchange(machine.gap_start_time, now);
+    if (now < worker_.start_time) return;
+    worker_.recorder.record_success("write_gap", std::max(gap_start_time, worker_.start_time));
+  }
+
+  // Returns the writes per second of the whole process.
+  double get_write_rate(TimePoint time) const {
+    const double seconds = std::max(0.0, to_seconds(time - worker_.start_time));
+    return seconds < options_.step_second ? options_.rate + options_.ramp * seconds
+                                          : options_.rate_after_step;
+  }
+
   Task<void> generate_arrivals() {
     TimePoint arrival_time = loop_.get_time();
     for (uint64_t arrival_count = 1;; ++arrival_count) {
       if (arrival_count % kMaxArrivalsWithoutYield == 0) co_await loop_.yield();
-      const double seconds = std::max(0.0, to_seconds(arrival_time - worker_.start_time));
-      const double write_rate = (options_.rate + options_.ramp * seconds) / worker_.worker_count;
+      const double write_rate = get_write_rate(arrival_time) / worker_.worker_count;
       arrival_time += draw_interval(write_rate * kArrivalsPerWrite);
       // Arrivals that are due start without a suspension, so a busy loop cannot lower the rate.
       if (arrival_time > loop_.get_time()) co_await worker_.load_stopped.wait(arrival_time);
@@ -120,7 +137,7 @@ class NightWorkload {
       }
     }
     const std::shared_ptr<TrackedFile> log = slot.file;
-    (void)co_await log->write_next_record(arrival_time);
+    if (co_await log->write_next_record(arrival_time)) record_write_gap(machine);
     if (draw_event(1.0 / kMeanAppendsPerLog)) (void)co_await replace_log(machine, slot, log.get());
   }
 
@@ -130,10 +147,10 @@ class NightWorkload {
     const std::shared_ptr<TrackedFile> file = make_file(kind);
     Result<void> result = co_await file->create(machine.client, arrival_time);
     if (result && &kind == &kCache && draw_event(options_.scratch_fraction)) {
-      co_await write_scratch_file(*file, write_count);
+      co_await write_scratch_file(machine, *file, write_count);
       co_return;
     }
-    if (result) result = co_await write_records(*file, write_count);
+    if (result) result = co_await write_records(machine, *file, write_count);
     worker_.recorder.record_result("whole_file", arrival_time, result, file->get_size());
     if (result && draw_event(options_.read_fraction) &&
         auditor_scope_.get_task_count() < kMaxTasksPerClient) {
@@ -141,21 +158,22 @@ class NightWorkload {
     }
   }
 
-  Task<Result<void>> write_records(TrackedFile& file, uint32_t write_count) {
+  Task<Result<void>> write_records(Machine& machine, TrackedFile& file, uint32_t write_count) {
     for (uint32_t i = 0; i < write_count; ++i) {
       QFS_CO_RETURN_IF_ERROR(co_await file.write_next_record(loop_.get_time()));
+      record_write_gap(machine);
     }
     co_return Result<void>{};
   }
 
   // The delete races with the second half of the writes. If they all succeed, one more follows it.
-  Task<void> write_scratch_file(TrackedFile& file, uint32_t write_count) {
-    if (!co_await write_records(file, write_count / 2)) co_return;
+  Task<void> write_scratch_file(Machine& machine, TrackedFile& file, uint32_t write_count) {
+    if (!co_await write_records(machine, file, write_count / 2)) co_return;
     std::vector<Task<Result<void>>> tasks;
-    tasks.push_back(write_records(file, write_count - write_count / 2 - 1));
+    tasks.push_back(write_records(machine, file, write_count - write_count / 2 - 1));
     tasks.push_back(file.remove(*worker_.auditor));
     const std::vector<Result<void>> results = co_await run_all(std::move(tasks));
-    if (results.front()) (void)co_await write_records(file, 1);
+    if (results.front()) (void)co_await write_records(machine, file, 1);
   }
 
   // Reads from the last record to the first, so that read-ahead hides no latency.

@@ -3,6 +3,8 @@
 // writes of one cache file or frame follow each other, as a render job's do.
 #pragma once
 
+#include <cmath>
+
 #include "bench/directory_set.h"
 #include "bench/worker.h"
 
@@ -12,6 +14,9 @@ struct NightOptions {
   // Writes per second of this process at second 0, and their increase per second.
   double rate = 200;
   double ramp = 0;
+  // From `step_second` on, `rate_after_step` replaces that rate.
+  double step_second = INFINITY;
+  double rate_after_step = 100;
   uint32_t logs_per_client = 4;
   // The share of cache files that another client deletes while they are written.
   double scratch_fraction = 0.1;

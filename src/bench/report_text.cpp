@@ -34,8 +34,9 @@ std::string format_operations(const PhaseSummary& summary) {
     for (const auto& [error_name, count] : statistics.errors) {
       error_text += fmt::format(" {} {},", count, error_name);
     }
-    error_text +=
-        fmt::format(" max {:.3f} ms\n", to_milliseconds(statistics.error_latency.get_max_us()));
+    error_text += fmt::format(" min {:.3f} ms, max {:.3f} ms\n",
+                              to_milliseconds(statistics.error_latency.get_quantile_us(0)),
+                              to_milliseconds(statistics.error_latency.get_max_us()));
   }
   return text + error_text;
 }

@@ -51,6 +51,9 @@ Task<Result<void>> TrackedFile::write_next_record(TimePoint intended_start,
       recorder.record_success("small_write", intended_start, record.size());
     }
   }
+  if (has_error(result, ErrorCode::kOverloaded) || has_error(result, ErrorCode::kUnavailable)) {
+    recorder.record_result("write_refusal", call_time, result);
+  }
   if (result && must_fail) {
     recorder.get_verification().add_failure(fmt::format(
         "{}: write {} succeeded after the delete was acknowledged", expected_.path, sequence));

@@ -20,6 +20,8 @@ Task<Result<void>> start_night_load(Benchmark& benchmark, NightOptions options);
 
 // One phase, "night".
 Task<Result<void>> run_night(Benchmark& benchmark, NightScenarioOptions options);
+// The phases "overload" at `load.rate` and "recovery" at `load.rate_after_step`.
+Task<Result<void>> run_overload(Benchmark& benchmark, NightScenarioOptions options);
 // Alternates the phases "healthy" and "slow", so that a drift in speed affects both alike.
 Task<Result<void>> run_stragglers(Benchmark& benchmark, NightScenarioOptions options);
 

@@ -8,11 +8,11 @@ namespace {
 
 const CLI::Range kDurationRange(1, 7 * 24 * 3600);
 const CLI::Range kSecondsRange(0.0, 86'400.0);
+const CLI::Range kRateRange(0.01, 1e7);
 const CLI::Range kFractionRange(0.0, 1.0);
 
 void add_rate_option(CLI::App& app, NightOptions& load) {
-  app.add_option("--rate", load.rate, "Writes per second of this process")
-      ->check(CLI::Range(0.01, 1e7));
+  app.add_option("--rate", load.rate, "Writes per second of this process")->check(kRateRange);
 }
 
 class NightCommand : public ScenarioCommand {
@@ -59,6 +59,19 @@ class NightCommand : public ScenarioCommand {
   }
 
   NightScenarioOptions night_;
+};
+
+class OverloadCommand final : public NightCommand {
+  void add_load_options(CLI::App& app) override {
+    NightCommand::add_load_options(app);
+    app.add_option("--recovery-rate", night_.load.rate_after_step,
+                   "Writes per second of this process in the second phase")
+        ->check(kRateRange);
+  }
+
+  Task<Result<void>> run_scenario(Benchmark& benchmark) override {
+    return run_overload(benchmark, night_);
+  }
 };
 
 class StragglersCommand final : public NightCommand {
@@ -158,6 +171,8 @@ class CleanupCommand final : public ScenarioCommand {
 
 const CommandRegistration<NightCommand> kNight{
     "bench night", "Open-loop log appends, caches, frames and deletes, all verified"};
+const CommandRegistration<OverloadCommand> kOverload{
+    "bench overload", "A night at an excessive rate, then at a sustainable one"};
 const CommandRegistration<StragglersCommand> kStragglers{
     "bench stragglers", "Compare a night's latency with and without slow nodes"};
 const CommandRegistration<BackfillCommand> kBackfill{
