@@ -25,9 +25,10 @@ constexpr size_t kConcurrentSweepCount = 16;
 
 FragmentSweeper::FragmentSweeper(const LeaderContext& context)
     : context_(context), tasks_(context.runtime) {
-  // These nodes may have missed the deletions of earlier leaders.
+  // A node that is not up may have missed the deletions of earlier leaders.
+  const bool has_stale_locations = context.table.get_header().has_stale_locations();
   for (const proto::NodeRecord& node : context.view.get_map()->nodes()) {
-    if (node.has_storage_role() && node.state() != proto::NODE_STATE_UP) {
+    if (node.has_storage_role() && (has_stale_locations || node.state() != proto::NODE_STATE_UP)) {
       request_sweep(node.node_id());
     }
   }
@@ -162,17 +163,9 @@ Task<void> FragmentSweeper::drain_queue(NodeId node_id) {
 }
 
 Task<Result<SegmentId>> FragmentSweeper::sweep_page(NodeId node_id, SegmentId start_id) {
-  if (!context_.is_node_up(node_id)) {
-    co_return make_error(ErrorCode::kNotSent, "node_id={:#x} is not up", node_id);
-  }
-  proto::ListFragmentsRequest request;
-  request.set_owner_partition(context_.get_partition_id());
-  request.set_start_segment_id(start_id);
-  request.set_limit(kPageLength);
   QFS_CO_ASSIGN_OR_RETURN(
       const proto::ListFragmentsResponse page,
-      co_await context_.rpc_client.call(*context_.view.find_peer(node_id), kListFragments, request,
-                                        context_.runtime.get_time() + kCallTimeout));
+      co_await list_and_adopt_fragments(context_, node_id, start_id, kPageLength));
   std::vector<proto::FragmentId> orphans;
   for (const proto::FragmentId& fragment : page.fragments()) {
     if (is_orphan(node_id, fragment)) orphans.push_back(fragment);

@@ -3,6 +3,7 @@
 #include "client/data/remote_segment_directory.h"
 #include "maintenance/methods.h"
 #include "maintenance/reclaimer.h"
+#include "maintenance/segment_adoption.h"
 #include "metadata/segment_methods.h"
 #include "metadata/segment_service.h"
 
@@ -40,9 +41,12 @@ struct MaintenanceService::State {
     auto* partition = dynamic_cast<Partition*>(&replica.get_state_machine());
     if (partition == nullptr) co_return;
     co_await view.get_change_queue().wait_until([&] { return view.get_map()->nodes_size() > 0; });
-    PartitionMaintenance maintenance({replica.get_runtime(), rpc_client, group_client, view,
-                                      options, replica, *partition, partition->get_segment_table()},
-                                     data_path, partitions);
+    const LeaderContext context{
+        replica.get_runtime(),         rpc_client, group_client, view, options, replica, *partition,
+        partition->get_segment_table()};
+    // Otherwise repair would rebuild fragments that have only moved.
+    if (context.table.get_header().has_stale_locations()) co_await adopt_all_locations(context);
+    PartitionMaintenance maintenance(context, data_path, partitions);
     co_await std::suspend_always();
   }
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kCallTimeout = 10s;
 constexpr size_t kConcurrentCallCount = 64;
+constexpr uint32_t kPageLength = 256;
 
 // Returns at most one location per node.
 Task<proto::SegmentLayout> find_locations(const LeaderContext& context, SegmentId segment_id) {
@@ -35,6 +36,41 @@ Task<proto::SegmentLayout> find_locations(const LeaderContext& context, SegmentI
   };
   co_await run_with_concurrency(map->nodes().size(), kConcurrentCallCount, query_node);
   co_return layout;
+}
+
+// A node keeps its recorded location if it lists that fragment, because it may have only one (B1).
+std::vector<proto::SegmentUpdate> plan_adoptions(const SegmentTable& table, NodeId node_id,
+                                                 const proto::ListFragmentsResponse& page) {
+  std::map<SegmentId, LocationList> listed_locations;
+  for (const proto::FragmentId& fragment : page.fragments()) {
+    if (fragment.shard_index() >= kShardCount) continue;
+    *listed_locations[fragment.segment_id()].Add() = make_location(fragment.shard_index(), node_id);
+  }
+  std::vector<proto::SegmentUpdate> updates;
+  for (const auto& [segment_id, locations] : listed_locations) {
+    const std::optional<proto::SegmentRecord> record = table.find_segment(segment_id);
+    if (!record || std::ranges::any_of(locations, [&](const auto& location) {
+          return contains_location(record->layout().locations(), location);
+        })) {
+      continue;
+    }
+    const auto adopted = std::ranges::find_if(locations, [&](const auto& location) {
+      return !contains_location(record->retired_locations(), location);
+    });
+    if (adopted == locations.end()) continue;
+    *updates.emplace_back(make_segment_update(segment_id)).mutable_adopt_location() = *adopted;
+  }
+  return updates;
+}
+
+Task<Result<void>> adopt_node_locations(const LeaderContext& context, NodeId node_id) {
+  for (SegmentId start_id = 0;;) {
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::ListFragmentsResponse page,
+        co_await list_and_adopt_fragments(context, node_id, start_id, kPageLength));
+    if (!page.has_more() || page.fragments().empty()) co_return Result<void>();
+    start_id = page.fragments().rbegin()->segment_id() + 1;
+  }
 }
 
 }  // namespace
@@ -62,6 +98,45 @@ Task<Result<void>> adopt_segment(const LeaderContext& context, SegmentId segment
   QFS_LOG_WARNING("segment_id={:016x}: recreated the record from {} shard indexes", segment_id,
                   found_count);
   co_return Result<void>();
+}
+
+Task<Result<proto::ListFragmentsResponse>> list_and_adopt_fragments(const LeaderContext& context,
+                                                                    NodeId node_id,
+                                                                    SegmentId start_id,
+                                                                    uint32_t limit) {
+  if (!context.is_node_up(node_id)) {
+    co_return make_error(ErrorCode::kNotSent, "node_id={:#x} is not up", node_id);
+  }
+  proto::ListFragmentsRequest request;
+  request.set_owner_partition(context.get_partition_id());
+  request.set_start_segment_id(start_id);
+  request.set_limit(limit);
+  QFS_CO_ASSIGN_OR_RETURN(
+      proto::ListFragmentsResponse page,
+      co_await context.rpc_client.call(*context.view.find_peer(node_id), kListFragments, request,
+                                       context.runtime.get_time() + kCallTimeout));
+  QFS_CO_RETURN_IF_ERROR(
+      co_await context.propose_updates(plan_adoptions(context.table, node_id, page)));
+  co_return page;
+}
+
+Task<void> adopt_all_locations(const LeaderContext& context) {
+  const auto map = context.view.get_map();
+  bool have_all_nodes_answered = true;
+  const auto scan_node = [&](size_t index) -> Task<void> {
+    const proto::NodeRecord& node = map->nodes(static_cast<int>(index));
+    if (!node.has_storage_role()) co_return;
+    const Result<void> result = co_await adopt_node_locations(context, node.node_id());
+    if (result) co_return;
+    have_all_nodes_answered = false;
+    QFS_LOG_WARNING("partition {}: the fragments of {} stay unknown until it answers: {}",
+                    context.get_partition_id(), node.name(), format_error(result.error()));
+  };
+  co_await run_with_concurrency(map->nodes().size(), kConcurrentCallCount, scan_node);
+  if (!have_all_nodes_answered) co_return;
+  proto::SegmentUpdate update;
+  update.mutable_confirm_locations();
+  (void)co_await context.propose_update(std::move(update));
 }
 
 }  // namespace quorumfs

@@ -17,6 +17,9 @@ constexpr char kPendingTag = 'p';    // segment id -> empty
 constexpr char kMarkTag = 'm';       // segment id -> log index of the request
 constexpr char kCandidateTag = 'c';  // segment id -> empty
 
+// Every shard index needs a location. This id is in no cluster map, so it counts as a removed node.
+constexpr NodeId get_placeholder_node(uint32_t shard_index) { return UINT64_MAX - shard_index; }
+
 }  // namespace
 
 bool is_segment_pending(const proto::SegmentRecord& record) {
@@ -46,6 +49,16 @@ void SegmentTable::raise_epoch(Epoch epoch) {
   header.set_epoch(epoch);
   header.set_next_counter(0);
   store_.put_record(encode_key(kHeaderTag), header);
+}
+
+void SegmentTable::invalidate_locations() {
+  proto::SegmentTableHeader header = get_header();
+  header.set_has_stale_locations(true);
+  store_.put_record(encode_key(kHeaderTag), header);
+  for (auto& [node_id, node] : get_nodes()) {
+    node.clear_verified_incarnation();
+    store_.put_record(encode_key(kNodeTag, node_id), node);
+  }
 }
 
 void SegmentTable::set_pending_observer(std::function<void(SegmentId)> observer) {
@@ -173,6 +186,11 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
     header.set_sweep_start_id(update.set_sweep_start_id());
     return store_.put_record(encode_key(kHeaderTag), header);
   }
+  if (update.has_confirm_locations()) {
+    proto::SegmentTableHeader header = get_header();
+    header.set_has_stale_locations(false);
+    return store_.put_record(encode_key(kHeaderTag), header);
+  }
   const SegmentId segment_id = update.segment_id();
   if (update.has_adopt_segment() && is_reclaimed(segment_id)) {
     return insert_segment(segment_id, update.adopt_segment().locations(), log_index);
@@ -182,6 +200,10 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
   switch (update.change_case()) {
     case proto::SegmentUpdate::kAddLocation:
       add_location(*record, update.add_location());
+      break;
+    case proto::SegmentUpdate::kAdoptLocation:
+      adopt_location(*record, update.adopt_location());
+      record->set_damage_stamp(log_index);
       break;
     case proto::SegmentUpdate::kSeal:
       seal_segment(*record, update.seal());
@@ -211,7 +233,7 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
       return;
   }
   store_segment(*record);
-  if (update.has_report_damage() && pending_observer_) pending_observer_(segment_id);
+  if (record->damage_stamp() == log_index && pending_observer_) pending_observer_(segment_id);
 }
 
 void SegmentTable::add_location(proto::SegmentRecord& record,
@@ -226,6 +248,30 @@ void SegmentTable::add_location(proto::SegmentRecord& record,
     locations.erase(existing);
   }
   *locations.Add() = location;
+}
+
+void SegmentTable::adopt_location(proto::SegmentRecord& record,
+                                  const proto::FragmentLocation& location) {
+  if (contains_location(record.layout().locations(), location) ||
+      contains_location(record.retired_locations(), location)) {
+    return;
+  }
+  const std::optional<uint32_t> dropped_index = drop_location(record, location.node_id());
+  if (dropped_index && get_primary_node(record.layout(), *dropped_index) == 0) {
+    add_location(record, make_location(*dropped_index, get_placeholder_node(*dropped_index)));
+  }
+  drop_location(record, get_placeholder_node(location.shard_index()));
+  add_location(record, location);
+}
+
+std::optional<uint32_t> SegmentTable::drop_location(proto::SegmentRecord& record, NodeId node_id) {
+  LocationList& locations = *record.mutable_layout()->mutable_locations();
+  const auto location = std::ranges::find(locations, node_id, &proto::FragmentLocation::node_id);
+  if (location == locations.end()) return std::nullopt;
+  const uint32_t shard_index = location->shard_index();
+  locations.erase(location);
+  remove_node_index_entry(node_id, record.layout().segment_id());
+  return shard_index;
 }
 
 void SegmentTable::seal_segment(proto::SegmentRecord& record,

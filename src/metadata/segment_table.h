@@ -33,8 +33,12 @@ class SegmentTable final : public StateMachine {
 
   // Part of applying a command: makes every later id have `epoch` or a higher one.
   void raise_epoch(Epoch epoch);
+  // Part of applying a command: records that fragments may have moved or been lost without a change
+  // of this table.
+  void invalidate_locations();
 
-  // `observer` is called from apply_command() when a segment is opened or reported as damaged.
+  // `observer` is called from apply_command() when a segment is opened, is reported as damaged
+  // or adopts a location.
   void set_pending_observer(std::function<void(SegmentId)> observer);
 
   std::optional<proto::SegmentRecord> find_segment(SegmentId segment_id) const;
@@ -62,6 +66,9 @@ class SegmentTable final : public StateMachine {
   void insert_segment(SegmentId segment_id, const LocationList& locations, uint64_t log_index);
   void apply_update(const proto::SegmentUpdate& update, uint64_t log_index);
   void add_location(proto::SegmentRecord& record, const proto::FragmentLocation& location);
+  void adopt_location(proto::SegmentRecord& record, const proto::FragmentLocation& location);
+  // Returns the shard index of the location that `node_id` had, if any.
+  std::optional<uint32_t> drop_location(proto::SegmentRecord& record, NodeId node_id);
   void seal_segment(proto::SegmentRecord& record, const proto::SegmentUpdate::Seal& seal);
   void record_usage(proto::SegmentRecord& record, const proto::SegmentUpdate::Usage& usage);
   void delete_segment(const proto::SegmentRecord& record);

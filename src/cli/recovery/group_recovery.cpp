@@ -87,7 +87,8 @@ Task<Result<void>> recover_partition(ClusterConnection& cluster, PartitionId par
   QFS_CO_RETURN_IF_ERROR(
       co_await cluster.rpc_client.call(replicas.front().peer, kRecoverGroup, request,
                                        cluster.get_deadline(kRecoveryRequestTimeout)));
-  co_return co_await promote_replicas(cluster, partition_id, replicas);
+  QFS_CO_RETURN_IF_ERROR(co_await promote_replicas(cluster, partition_id, replicas));
+  co_return co_await wait_for_locations(cluster, partition_id);
 }
 
 Task<Result<void>> recover_controller(ClusterConnection& cluster, std::string new_node_address) {

@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "cluster/map_records.h"
+#include "maintenance/methods.h"
 #include "replication/methods.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kAdoptionTimeout = 10min;
 
 // A large snapshot takes long, so this waits for as long as the node is up.
 Task<Result<void>> promote_replica(ClusterConnection& cluster, GroupId group_id, NodeId node_id) {
@@ -58,6 +60,13 @@ Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id
   for (const ReachableReplica& replica : replicas) {
     QFS_CO_RETURN_IF_ERROR(co_await promote_replica(cluster, group_id, replica.peer.node_id));
   }
+  co_return {};
+}
+
+// The leader starts its maintenance, which serves this method, after the adoption.
+Task<Result<void>> wait_for_locations(ClusterConnection& cluster, PartitionId partition_id) {
+  QFS_CO_RETURN_IF_ERROR(co_await cluster.group_client.call(
+      partition_id, kGetMaintenanceStatus, {}, cluster.get_deadline(kAdoptionTimeout)));
   co_return {};
 }
 

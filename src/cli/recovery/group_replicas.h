@@ -22,4 +22,8 @@ std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, G
 Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id,
                                     std::vector<ReachableReplica> replicas);
 
+// Waits until the leader of a restored or recovered partition has adopted the fragment locations
+// of the storage nodes that are up.
+Task<Result<void>> wait_for_locations(ClusterConnection& cluster, PartitionId partition_id);
+
 }  // namespace quorumfs

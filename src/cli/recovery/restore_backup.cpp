@@ -42,7 +42,9 @@ class BackupRestoration {
     QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(cluster_.view, [this](PartitionId id) {
       return promote_replicas(cluster_, id, imports_[id].replicas);
     }));
-    co_return co_await resume_partitions();
+    QFS_CO_RETURN_IF_ERROR(co_await resume_partitions());
+    co_return co_await run_for_all_partitions(
+        cluster_.view, [this](PartitionId id) { return wait_for_locations(cluster_, id); });
   }
 
  private:

@@ -146,5 +146,31 @@ TEST_F(SegmentTableTest, MarkRequestedDuringAMarkSurvivesItsResult) {
   EXPECT_THAT(table_.list_mark_requests(0, 10), IsEmpty());
 }
 
+TEST_F(SegmentTableTest, AdoptionFollowsTwoNodesThatExchangedShardIndexes) {
+  const SegmentId segment_id = open_segment(1);
+  seal_segment(get_record(segment_id));
+  apply_update(segment_id,
+               [](auto& update) { *update.mutable_adopt_location() = make_location(0, 2); });
+  EXPECT_GT(get_primary_node(get_record(segment_id).layout(), 1), kSpareNodeId);
+  apply_update(segment_id,
+               [](auto& update) { *update.mutable_adopt_location() = make_location(1, 1); });
+
+  const proto::SegmentLayout layout = get_record(segment_id).layout();
+  EXPECT_EQ(layout.locations_size(), kShardCount);
+  EXPECT_EQ(get_primary_node(layout, 0), 2);
+  EXPECT_EQ(get_primary_node(layout, 1), 1);
+  EXPECT_EQ(table_.get_nodes().size(), kShardCount);
+  EXPECT_THAT(table_.list_pending_segments(0, 10), ElementsAre(segment_id));
+}
+
+TEST_F(SegmentTableTest, RetiredLocationIsNotAdopted) {
+  const SegmentId segment_id = open_segment(1);
+  add_location(segment_id, 0, kSpareNodeId);
+  seal_segment(get_record(segment_id));
+  apply_update(segment_id,
+               [](auto& update) { *update.mutable_adopt_location() = make_location(0, 1); });
+  EXPECT_EQ(get_primary_node(get_record(segment_id).layout(), 0), kSpareNodeId);
+}
+
 }  // namespace
 }  // namespace quorumfs
