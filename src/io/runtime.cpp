@@ -62,7 +62,7 @@ void Runtime::run_due_work() {
   while (!ready_items_.empty() || !idle_items_.empty()) {
     WorkItem& item = ready_items_.empty() ? idle_items_.front() : ready_items_.front();
     item.cancel();
-    item.run();
+    run_work_item(item);
   }
   is_running_work_ = false;
   if (!timers_.empty()) notify_work_added(timers_.begin()->due_time_);

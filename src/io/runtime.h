@@ -112,6 +112,8 @@ class Runtime {
   // Asks the implementation to call run_due_work() at `due_time` or earlier. TimePoint::min()
   // means as soon as possible.
   virtual void request_wakeup(TimePoint due_time) = 0;
+  // A simulation adds the processor time of `item`.
+  virtual void run_work_item(WorkItem& item) { item.run(); }
   // Runs expired timers, then ready and idle work until there is none.
   void run_due_work();
 

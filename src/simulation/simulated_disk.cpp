@@ -73,6 +73,7 @@ class SimulatedDisk::SimulatedFile final : public File {
         end - data_->current.size() > disk_.get_usage()->available_bytes) {
       return make_error(ErrorCode::kNoSpace, "write: No space left on device");
     }
+    disk_.queue_.enqueue_operation(disk_.runtime_.get_time(), bytes.size());
     overwrite_bytes(data_->current, offset, bytes);
     data_->unsynced_writes.push_back({offset, std::string(bytes)});
     return {};
@@ -258,7 +259,8 @@ Task<void> SimulatedDisk::run_on_worker(std::function<void()> function) {
 
 Task<void> SimulatedDisk::wait_for_latency() {
   co_await runtime_.sleep_for(runtime_.add_jitter(kHalfOperationLatency) +
-                              get_injected_delay() / 2);
+                              get_injected_delay() / 2 +
+                              queue_.enqueue_operation(runtime_.get_time(), 0));
 }
 
 Result<void> SimulatedDisk::count_operation() {

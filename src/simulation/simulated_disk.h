@@ -6,6 +6,7 @@
 
 #include "io/disk.h"
 #include "io/runtime.h"
+#include "simulation/simulated_resource.h"
 
 namespace quorumfs {
 
@@ -42,6 +43,8 @@ class SimulatedDisk final : public Disk {
   // Reads that overlap [begin, end) of the file at `path` fail with kIoError, until the next call.
   void fail_file_reads(const std::string& path, uint64_t begin, uint64_t end);
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  // Every operation, and the bytes of every write, wait in this queue.
+  SimulatedResource& get_queue() { return queue_; }
   // Until `end_time`, a run() that removes a file neither returns nor frees the file's space.
   void stall_removals(TimePoint end_time) { removal_stall_end_time_ = end_time; }
 
@@ -62,6 +65,7 @@ class SimulatedDisk final : public Disk {
   Result<void> count_operation();
 
   Runtime& runtime_;
+  SimulatedResource queue_;
   Contents contents_;
   // The directory entries that are durable.
   std::map<std::string, std::shared_ptr<SimulatedFileData>> synced_files_;

@@ -1,5 +1,7 @@
 #include "simulation/simulated_network.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <deque>
 
@@ -22,6 +24,11 @@ Duration draw_latency(SimulatedHost& source) {
   return latency;
 }
 
+void consume_transfer_time(SimulatedHost& host, size_t byte_count) {
+  const SimulatedHost::ProcessorCosts& costs = host.get_processor_costs();
+  host.consume_processor_time(costs.system_call + costs.kibibyte * byte_count / 1024);
+}
+
 class SimulatedStream final : public Stream {
  public:
   SimulatedStream(SimulatedHost& host, SimulatedHost& remote_host)
@@ -40,9 +47,15 @@ class SimulatedStream final : public Stream {
 
   void send(std::span<const Buffer> buffers) override {
     host_.count_send();
+    size_t byte_count = 0;
+    for (const Buffer& buffer : buffers) byte_count += buffer.size();
+    consume_transfer_time(host_, byte_count);
     if (peer_ == nullptr) return;
+    const TimePoint now = host_.get_time();
     const TimePoint arrival_time =
-        host_.get_time() + draw_latency(host_) + remote_host_.enqueue_transmission();
+        now + draw_latency(host_) +
+        std::max(host_.get_outbound_link().enqueue_operation(now, byte_count),
+                 remote_host_.get_inbound_link().enqueue_operation(now, byte_count));
     for (const Buffer& buffer : buffers) peer_->add_input({arrival_time, buffer});
   }
 
@@ -75,6 +88,8 @@ class SimulatedStream final : public Stream {
 
   void deliver_input() {
     const TimePoint now = host_.get_time();
+    size_t byte_count = 0;
+    const absl::Cleanup consume_time = [&] { consume_transfer_time(host_, byte_count); };
     while (receiver_ != nullptr && !input_.empty()) {
       const TimePoint arrival_time = input_.front().arrival_time;
       if (arrival_time > now) return host_.schedule_at(delivery_, arrival_time);
@@ -89,6 +104,7 @@ class SimulatedStream final : public Stream {
             ->handle_close({ErrorCode::kNoResponse, "connection closed by peer"});
       }
       input_bytes_ -= bytes->size();
+      byte_count += bytes->size();
       receiver_->handle_bytes(bytes->get_view());
     }
   }
@@ -123,17 +139,24 @@ class SimulatedNetwork::SimulatedListener final : public Listener {
 
   void add_connection(std::unique_ptr<Stream> stream) {
     backlog_.push_back(std::move(stream));
-    network_.host_.schedule(accept_);
+    if (!accept_.is_scheduled()) network_.host_.schedule(accept_);
   }
 
  private:
+  // One handshake per iteration, because its thread shares the processor with the event loop.
+  void accept_connection() {
+    SimulatedHost& host = network_.host_;
+    host.consume_processor_time(host.get_processor_costs().handshake);
+    handler_(std::move(backlog_.front()));
+    backlog_.pop_front();
+    if (!backlog_.empty()) host.schedule_at(accept_, host.get_time());
+  }
+
   SimulatedNetwork& network_;
   std::string port_;
   AcceptHandler handler_;
-  std::vector<std::unique_ptr<Stream>> backlog_;
-  Callback accept_{[this] {
-    for (std::unique_ptr<Stream>& stream : std::exchange(backlog_, {})) handler_(std::move(stream));
-  }};
+  std::deque<std::unique_ptr<Stream>> backlog_;
+  Callback accept_{[this] { accept_connection(); }};
 };
 
 Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(std::string address) {
@@ -142,7 +165,8 @@ Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(std::string addr
   SimulatedHost* remote_host = simulator.find_host(address.substr(0, colon_index));
   if (remote_host == nullptr) co_return make_error(ErrorCode::kNotSent, "host not found");
   co_await host_.sleep_for(draw_latency(host_) + draw_latency(*remote_host) +
-                           remote_host->enqueue_transmission());
+                           host_.get_outbound_link().enqueue_operation(host_.get_time(), 0) +
+                           remote_host->get_inbound_link().enqueue_operation(host_.get_time(), 0));
   while (simulator.is_link_blocked(host_.get_name(), remote_host->get_name()) ||
          simulator.is_link_blocked(remote_host->get_name(), host_.get_name())) {
     co_await host_.sleep_for(1s);
@@ -150,6 +174,7 @@ Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(std::string addr
   const auto& listeners = static_cast<SimulatedNetwork&>(remote_host->get_network()).listeners_;
   const auto found = listeners.find(address.substr(colon_index + 1));
   if (found == listeners.end()) co_return make_error(ErrorCode::kNotSent, "Connection refused");
+  host_.consume_processor_time(host_.get_processor_costs().handshake);
   auto local_stream = std::make_unique<SimulatedStream>(host_, *remote_host);
   auto remote_stream = std::make_unique<SimulatedStream>(*remote_host, host_);
   local_stream->connect_peer(*remote_stream);

@@ -31,12 +31,19 @@ void SimulatedHost::set_paused(bool is_paused) {
   request_wakeup(TimePoint::min());
 }
 
-Duration SimulatedHost::enqueue_transmission() {
-  receive_queue_end_time_ = std::max(receive_queue_end_time_, get_time()) + receive_duration_;
-  return receive_queue_end_time_ - get_time();
+void SimulatedHost::consume_processor_time(Duration duration) {
+  processor_time_ += duration;
+  busy_end_time_ = get_time() + duration;
 }
 
-TimePoint SimulatedHost::get_time() const { return simulator_.get_time(); }
+void SimulatedHost::run_work_item(WorkItem& item) {
+  consume_processor_time(processor_costs_.work_item);
+  item.run();
+}
+
+TimePoint SimulatedHost::get_time() const {
+  return std::max(simulator_.get_time(), busy_end_time_);
+}
 
 int64_t SimulatedHost::get_wall_time_ns() const {
   return (get_time().time_since_epoch() + kWallTimeAtStart + wall_clock_offset_).count();

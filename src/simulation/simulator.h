@@ -20,6 +20,16 @@ class SimulatedNetwork;
 // One machine: a Runtime, a network interface and disks. Its addresses are "<name>:<port>".
 class SimulatedHost final : public Runtime {
  public:
+  // The processor time of each operation. The host does nothing else meanwhile.
+  struct ProcessorCosts {
+    Duration work_item{0};
+    // Of one send or receive, and of each KiB that it transfers.
+    Duration system_call{0};
+    Duration kibibyte{0};
+    // On each side of a new connection.
+    Duration handshake{0};
+  };
+
   SimulatedHost(Simulator& simulator, std::string name);
   ~SimulatedHost() override;
 
@@ -36,10 +46,14 @@ class SimulatedHost final : public Runtime {
   // Adds `delay` to everything that this host sends.
   void set_network_delay(Duration delay) { network_delay_ = delay; }
   Duration get_network_delay() const { return network_delay_; }
-  // Each transmission to this host takes `duration` in one queue, which limits their rate.
-  void set_receive_duration(Duration duration) { receive_duration_ = duration; }
-  // Adds a transmission that is sent now to that queue, and returns its time there.
-  Duration enqueue_transmission();
+  // The two directions of the network interface.
+  SimulatedResource& get_outbound_link() { return outbound_link_; }
+  SimulatedResource& get_inbound_link() { return inbound_link_; }
+
+  ProcessorCosts& get_processor_costs() { return processor_costs_; }
+  // Advances this host's clock ahead of the simulator's. It next runs once that has caught up.
+  void consume_processor_time(Duration duration);
+  Duration get_processor_time() const { return processor_time_; }
 
   // Simulated hosts have no processor limit, so a test has to declare this.
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
@@ -60,6 +74,7 @@ class SimulatedHost final : public Runtime {
 
  private:
   void request_wakeup(TimePoint due_time) override;
+  void run_work_item(WorkItem& item) override;
   void handle_wakeup(TimePoint wakeup_time);
 
   Simulator& simulator_;
@@ -71,8 +86,11 @@ class SimulatedHost final : public Runtime {
   Duration wall_clock_offset_{0};
   Duration network_delay_{0};
   Duration deferral_delay_{0};
-  Duration receive_duration_{0};
-  TimePoint receive_queue_end_time_;
+  ProcessorCosts processor_costs_;
+  Duration processor_time_{0};
+  TimePoint busy_end_time_;
+  SimulatedResource outbound_link_;
+  SimulatedResource inbound_link_;
   std::unique_ptr<SimulatedNetwork> network_;
   std::map<int, std::unique_ptr<SimulatedDisk>> disks_;
 };

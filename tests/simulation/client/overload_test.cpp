@@ -88,7 +88,7 @@ class SaturationTest : public ClientFixture {
 
   Measurement overload_nodes(const std::vector<int>& node_indexes, bool reports_saturation) {
     for (const int i : node_indexes) {
-      cluster.get_host(i).set_receive_duration(receive_duration);
+      cluster.get_host(i).get_inbound_link().set_limits({.operation_duration = receive_duration});
       cluster.get_host(i).set_saturated(reports_saturation);
     }
     SimulatedHost& host = simulator.get_host("clients");
@@ -103,7 +103,9 @@ class SaturationTest : public ClientFixture {
       measurement.success_count += load.run_for(writes_per_second, 100ms).success_count;
       std::vector<Duration> delays;
       delays.reserve(node_indexes.size());
-      for (const int i : node_indexes) delays.push_back(cluster.get_host(i).enqueue_transmission());
+      for (const int i : node_indexes)
+        delays.push_back(
+            cluster.get_host(i).get_inbound_link().enqueue_operation(simulator.get_time(), 0));
       std::ranges::sort(delays, std::greater());
       measurement.queue_delay += delays[masked_node_count] / kSampleCount;
     }
@@ -336,7 +338,7 @@ TEST_F(ClientOverloadTest, CommitWithoutAConnectionIsRefusedEarlyUnderSaturation
 TEST_F(ClientOverloadTest, SaturatedStorageNodesGiveOverloadedAndRarelyOpenTheCircuitBreaker) {
   ASSERT_TRUE(is_ok(append_text(*first, "a")));
   for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
-    cluster.get_host(i).set_receive_duration(100ms);
+    cluster.get_host(i).get_inbound_link().set_limits({.operation_duration = 100ms});
   }
   int immediate_error_count = 0;
   OpenLoopLoad load(simulator.get_host("first"), [&] {
@@ -487,7 +489,8 @@ TEST(LoadedClusterTest, DefencesAgainstSlowNodesAddLittleLoad) {
   const auto run_load = [&](Duration duration) {
     for (Duration elapsed = 0s; elapsed < duration; elapsed += 50ms) {
       for (int i = kVoterCount; i < cluster.get_node_count(); ++i) {
-        cluster.get_host(i).set_receive_duration(host.add_jitter(1ms));
+        cluster.get_host(i).get_inbound_link().set_limits(
+            {.operation_duration = host.add_jitter(1ms)});
       }
       ASSERT_EQ(load.run_for(kWritesPerSecond, 50ms).get_error_count(), 0);
     }
