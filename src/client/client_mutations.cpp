@@ -136,7 +136,7 @@ Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
                                           may_wait_for_leases(directory_cache, request)};
   const DirectoryCache::PendingChange pending_change(directory_cache, get_leased_keys(request));
   Result<proto::MutationResponse> response =
-      co_await session.send_mutation(request, get_operation_deadline(), call_options);
+      co_await lock_manager.send_mutation(request, get_operation_deadline(), call_options);
   if (!has_error(response, ErrorCode::kOutcomeUnknown)) std::move(invalidate_cache).Cancel();
   if (response) {
     update_directory_cache(directory_cache, request, *response);

@@ -142,9 +142,6 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
                                                      std::vector<proto::Extent> extents,
                                                      const CommitPermits& permits) {
   const InodeId inode_id = write.handle.inode_id;
-  if (lock_manager_.has_locks(inode_id)) {
-    QFS_CO_RETURN_IF_ERROR(co_await lock_manager_.confirm_locks(inode_id, write.data_deadline));
-  }
   QFS_CO_RETURN_IF_ERROR(
       co_await session_.wait_until_settled(get_inode_partition(inode_id), write.data_deadline));
   QFS_CO_RETURN_IF_ERROR(check_file_exists(write.handle));
@@ -169,7 +166,7 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   commit.set_clears_set_id_bits(write.set_id_bits == SetIdBits::kClear);
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
 
-  Result<proto::MutationResponse> response = co_await session_.send_mutation(
+  Result<proto::MutationResponse> response = co_await lock_manager_.send_mutation(
       std::move(request), write.commit_deadline, {.saturated_send_deadline = send_deadline});
   const Duration latency = runtime_.get_time() - start_time;
   permits.partition.record_result(response, latency,

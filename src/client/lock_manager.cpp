@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "common/log.h"
-
 namespace quorumfs {
 namespace {
 
@@ -33,6 +31,31 @@ FileLock to_file_lock(const proto::FileLock& message, uint64_t client_id) {
           .end = message.end(),
           .is_flock = message.is_flock(),
           .process_id = message.client_id() == client_id ? message.process_id() : 0};
+}
+
+proto::MutationRequest make_lock_request(InodeId inode_id, const FileLock& lock,
+                                         uint64_t client_id) {
+  proto::MutationRequest request;
+  request.mutable_set_file_lock()->set_inode_id(inode_id);
+  *request.mutable_set_file_lock()->mutable_lock() = to_lock_message(lock, client_id);
+  return request;
+}
+
+void add_required_owner(proto::MutationRequest& request, std::pair<uint64_t, bool> owner_key) {
+  proto::FileLockOwner& owner = *request.add_required_lock_owners();
+  owner.set_owner(owner_key.first);
+  owner.set_is_flock(owner_key.second);
+}
+
+// Removes the range of `lock` from its owner. Returns true if that was the owner's last.
+bool remove_range(std::map<std::pair<uint64_t, bool>, RangeSet>& owner_ranges,
+                  const FileLock& lock) {
+  const auto found = owner_ranges.find({lock.owner, lock.is_flock});
+  if (found == owner_ranges.end()) return false;
+  found->second.remove(Range{lock.begin, lock.end});
+  if (!found->second.empty()) return false;
+  owner_ranges.erase(found);
+  return true;
 }
 
 }  // namespace
@@ -65,120 +88,110 @@ Task<Result<std::optional<FileLock>>> LockManager::find_conflict(InodeId inode_i
   co_return to_file_lock(response.conflicting_lock(), session_.get_client_id());
 }
 
-bool LockManager::has_locks(InodeId inode_id) const {
-  const auto partition = partitions_.find(get_inode_partition(inode_id));
-  if (partition == partitions_.end()) return false;
-  const auto holder = partition->second.holders.lower_bound({inode_id, 0, false});
-  return holder != partition->second.holders.end() && std::get<0>(holder->first) == inode_id;
+Task<Result<proto::MutationResponse>> LockManager::send_mutation(proto::MutationRequest request,
+                                                                 Deadline deadline,
+                                                                 GroupCallOptions options) {
+  const std::optional<FileHandle> handle = find_mutated_handle(request);
+  const auto found = handle ? inodes_.find(handle->inode_id) : inodes_.end();
+  if (found == inodes_.end()) return session_.send_mutation(std::move(request), deadline, options);
+  return send_under_locks(found->second, std::move(request), deadline, options);
 }
 
-bool LockManager::has_lost_locks(InodeId inode_id) const {
-  if (!has_locks(inode_id)) return false;
-  const auto& holders = partitions_.at(get_inode_partition(inode_id)).holders;
-  return std::any_of(holders.lower_bound({inode_id, 0, false}),
-                     holders.upper_bound({inode_id, UINT64_MAX, true}),
-                     [](const auto& holder) { return holder.second.is_lost; });
-}
-
-Task<Result<void>> LockManager::confirm_locks(InodeId inode_id, Deadline deadline) {
-  const PartitionId partition_id = get_inode_partition(inode_id);
-  QFS_CO_RETURN_IF_ERROR(co_await wait_for_lease(partition_id, deadline));
-  if (!has_lost_locks(inode_id)) co_return Result<void>{};
-
-  // Locks also end with their file.
-  proto::GetAttributesRequest request;
-  request.add_inode_ids(inode_id);
-  QFS_CO_ASSIGN_OR_RETURN(
-      const proto::GetAttributesResponse response,
-      co_await session_.send_query(partition_id, kGetAttributes, std::move(request), deadline));
-  if (response.attributes().empty() || response.attributes(0).link_count() == 0) {
-    co_return make_error(ErrorCode::kFileGone, "inode {} was deleted", inode_id);
+Task<Result<proto::MutationResponse>> LockManager::send_under_locks(
+    std::shared_ptr<const InodeLocks> locks, proto::MutationRequest request, Deadline deadline,
+    GroupCallOptions options) {
+  while (true) {
+    request.clear_required_lock_owners();
+    for (const auto& [owner_key, ranges] : locks->granted_ranges) {
+      add_required_owner(request, owner_key);
+    }
+    const uint64_t released_owner_count = locks->released_owner_count;
+    Result<proto::MutationResponse> response =
+        co_await session_.send_mutation(request, deadline, options);
+    // A concurrent unlock can overtake the mutation, which is then ordered after that unlock.
+    if (!has_error(response, ErrorCode::kLockLost) ||
+        locks->released_owner_count == released_owner_count) {
+      co_return response;
+    }
   }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "a lock on inode {} expired; unlock or close the file before writing",
-                       inode_id);
+}
+
+LockManager::InodeLocks& LockManager::begin_request(InodeId inode_id) {
+  std::shared_ptr<InodeLocks>& locks = inodes_[inode_id];
+  if (!locks) locks = std::make_shared<InodeLocks>();
+  ++locks->request_count;
+  const PartitionId partition_id = get_inode_partition(inode_id);
+  if (renewed_partition_ids_.insert(partition_id).second) scope_.spawn(renew_locks(partition_id));
+  return *locks;
+}
+
+void LockManager::end_request(InodeId inode_id) {
+  InodeLocks& locks = *inodes_.at(inode_id);
+  if (--locks.request_count == 0 && locks.requested_ranges.empty()) inodes_.erase(inode_id);
 }
 
 Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline) {
-  const PartitionId partition_id = get_inode_partition(inode_id);
-  PartitionLocks& partition = partitions_[partition_id];
-  if (!co_await partition.changed.wait_until([&] { return partition.pending_release_count == 0; },
-                                             deadline)) {
-    co_return make_error(ErrorCode::kUnavailable, "partition {} has not confirmed an unlock",
-                         partition_id);
+  InodeLocks& locks = begin_request(inode_id);
+  const absl::Cleanup finish_request = [&] { end_request(inode_id); };
+  const auto permit = co_await locks.request_mutex.acquire(1, deadline);
+  if (!permit) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "an earlier lock request on inode {} is unanswered", inode_id);
   }
-  // A renewal reports only whether any lock is left, so a new lock could hide the loss of others.
-  QFS_CO_RETURN_IF_ERROR(co_await wait_for_lease(partition_id, deadline));
 
-  bool is_granted = false;
-  absl::Cleanup record_holder = [&] {
-    Holder& holder = partition.holders[{inode_id, lock.owner, lock.is_flock}];
-    holder.ranges.add(Range{lock.begin, lock.end});
-    if (is_granted && !holder.grant_time) holder.grant_time = runtime_.get_time();
-    if (!std::exchange(partition.is_renewing, true)) scope_.spawn(renew_locks(partition_id));
-  };
-  Result<void> result = co_await send_lock(inode_id, lock, deadline);
-  is_granted = result.has_value();
-  if (!is_granted && !has_error(result, ErrorCode::kOutcomeUnknown)) {
-    std::move(record_holder).Cancel();
+  const OwnerKey owner_key{lock.owner, lock.is_flock};
+  const Range range{lock.begin, lock.end};
+  proto::MutationRequest request = make_lock_request(inode_id, lock, session_.get_client_id());
+  // Otherwise the new lock would hide the expiry of the owner's earlier ones.
+  if (locks.granted_ranges.contains(owner_key)) add_required_owner(request, owner_key);
+  absl::Cleanup record_request = [&] { locks.requested_ranges[owner_key].add(range); };
+  const Result<proto::MutationResponse> response =
+      co_await session_.send_mutation(std::move(request), deadline);
+  if (!response) {
+    if (!has_error(response, ErrorCode::kOutcomeUnknown)) std::move(record_request).Cancel();
+    co_return Failure(response.error());
   }
-  co_return result;
+  locks.granted_ranges[owner_key].add(range);
+  co_return Result<void>{};
 }
 
 Task<Result<void>> LockManager::release_lock(InodeId inode_id, FileLock lock, Deadline deadline) {
-  const PartitionId partition_id = get_inode_partition(inode_id);
-  PartitionLocks& partition = partitions_[partition_id];
-  const auto holder = partition.holders.find({inode_id, lock.owner, lock.is_flock});
-  if (holder == partition.holders.end()) co_return Result<void>{};
-  holder->second.ranges.remove(Range{lock.begin, lock.end});
-  if (holder->second.ranges.empty()) partition.holders.erase(holder);
-
-  ++partition.pending_release_count;
-  scope_.spawn(deliver_release(inode_id, lock));
-  if (!co_await partition.changed.wait_until([&] { return partition.pending_release_count == 0; },
-                                             deadline)) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "partition {} has not confirmed the unlock of inode {}", partition_id,
-                         inode_id);
-  }
-  co_return Result<void>{};
+  if (!inodes_.contains(inode_id)) co_return Result<void>{};
+  const auto delivered = std::make_shared<Event>();
+  scope_.spawn(deliver_release(inode_id, lock, delivered));
+  if (co_await delivered->wait(deadline)) co_return Result<void>{};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "partition {} has not confirmed the unlock of inode {}",
+                       get_inode_partition(inode_id), inode_id);
 }
 
-Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock) {
-  while (is_transient_failure(
-      co_await send_lock(inode_id, lock, runtime_.get_time() + options_.operation_timeout))) {
-    co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock,
+                                        std::shared_ptr<Event> delivered) {
+  InodeLocks& locks = begin_request(inode_id);
+  const absl::Cleanup finish_request = [&] { end_request(inode_id); };
+  const auto permit = co_await locks.request_mutex.acquire();
+  if (locks.requested_ranges.contains({lock.owner, lock.is_flock})) {
+    remove_range(locks.requested_ranges, lock);
+    if (remove_range(locks.granted_ranges, lock)) ++locks.released_owner_count;
+    const proto::MutationRequest request =
+        make_lock_request(inode_id, lock, session_.get_client_id());
+    while (is_transient_failure(co_await session_.send_mutation(
+        request, runtime_.get_time() + options_.operation_timeout))) {
+      co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+    }
   }
-  PartitionLocks& partition = partitions_[get_inode_partition(inode_id)];
-  --partition.pending_release_count;
-  partition.changed.notify_all();
+  delivered->set();
 }
 
-Task<Result<void>> LockManager::send_lock(InodeId inode_id, FileLock lock, Deadline deadline) {
-  proto::MutationRequest request;
-  request.mutable_set_file_lock()->set_inode_id(inode_id);
-  *request.mutable_set_file_lock()->mutable_lock() =
-      to_lock_message(lock, session_.get_client_id());
-  QFS_CO_RETURN_IF_ERROR(co_await session_.send_mutation(std::move(request), deadline));
-  co_return Result<void>{};
-}
-
-Task<Result<void>> LockManager::wait_for_lease(PartitionId partition_id, Deadline deadline) {
-  PartitionLocks& partition = partitions_[partition_id];
-  if (!co_await partition.changed.wait_until(
-          [&] { return !partition.is_renewing || runtime_.get_time() < partition.lease_expiry; },
-          deadline)) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "partition {} has not renewed this client's locks", partition_id);
-  }
-  co_return Result<void>{};
+bool LockManager::has_locks_in_partition(PartitionId partition_id) const {
+  return std::ranges::any_of(
+      inodes_, [&](const auto& inode) { return get_inode_partition(inode.first) == partition_id; });
 }
 
 Task<void> LockManager::renew_locks(PartitionId partition_id) {
-  PartitionLocks& partition = partitions_[partition_id];
   proto::RenewLocksRequest request;
   request.set_client_id(session_.get_client_id());
-  while (!partition.holders.empty()) {
+  while (has_locks_in_partition(partition_id)) {
     const TimePoint send_time = runtime_.get_time();
     const Result<proto::RenewLocksResponse> response = co_await session_.send_query(
         partition_id, kRenewLocks, request, send_time + kRenewalTimeout);
@@ -186,19 +199,10 @@ Task<void> LockManager::renew_locks(PartitionId partition_id) {
       co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
       continue;
     }
-    for (auto& [key, holder] : partition.holders) {
-      if (response->holds_locks()) break;
-      if (holder.is_lost || !holder.grant_time || *holder.grant_time > send_time) continue;
-      holder.is_lost = true;
-      QFS_LOG_WARNING("a lock on inode {} has expired or ended with its file", std::get<0>(key));
-    }
     const Duration timeout = std::chrono::milliseconds(response->timeout_ms());
-    partition.lease_expiry = send_time + timeout * 3 / 4;
-    partition.changed.notify_all();
     co_await runtime_.sleep_until(send_time + std::max(timeout / 4, kRetryDelay));
   }
-  partition.is_renewing = false;
-  partition.changed.notify_all();
+  renewed_partition_ids_.erase(partition_id);
 }
 
 }  // namespace quorumfs

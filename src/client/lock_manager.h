@@ -1,8 +1,9 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
-#include <tuple>
+#include <set>
 
 #include "client/client_options.h"
 #include "client/file_types.h"
@@ -12,58 +13,62 @@
 namespace quorumfs {
 
 // A client's advisory locks. It renews them in the background; a partition releases the locks of
-// a client that stops renewing. If that happens to a live client, its writes to the file fail
-// until each affected owner has unlocked, because another client may hold the lock by then.
+// a client that stops renewing. If that happens to a live client, the partition refuses its changes
+// of the file until each affected owner has unlocked, because another client may hold the lock.
 class LockManager {
  public:
   LockManager(Runtime& runtime, MetadataSession& session, const ClientOptions& options);
 
   // Acquires, converts or releases a lock, without waiting for a conflicting one. A release that
-  // fails with kUnavailable is completed in the background. Errors: kWouldBlock, kFileGone.
+  // fails with kUnavailable is completed in the background.
+  // Errors: kWouldBlock, kFileGone, kLockLost (the owner's earlier locks on the inode have
+  // expired).
   Task<Result<void>> set_lock(InodeId inode_id, FileLock lock);
   // Returns a lock that conflicts with `lock`, after waiting up to `wait_duration` for there to be
   // none.
   Task<Result<std::optional<FileLock>>> find_conflict(InodeId inode_id, FileLock lock,
                                                       Duration wait_duration = {});
 
-  bool has_locks(InodeId inode_id) const;
-  // True from when a lock is known to have expired until its holder releases it.
-  bool has_lost_locks(InodeId inode_id) const;
-  // Succeeds if this client's locks on the inode are still in force.
-  // Errors: kUnavailable (lost, or not confirmed by `deadline`), kFileGone.
-  Task<Result<void>> confirm_locks(InodeId inode_id, Deadline deadline);
+  // Like MetadataSession::send_mutation(), on the condition that this client's locks on the changed
+  // inode are still held when the mutation is applied. Errors: also kLockLost.
+  Task<Result<proto::MutationResponse>> send_mutation(proto::MutationRequest request,
+                                                      Deadline deadline,
+                                                      GroupCallOptions options = {});
 
  private:
-  // Inode, owner and is_flock.
-  using HolderKey = std::tuple<InodeId, uint64_t, bool>;
-  struct Holder {
-    // Includes ranges whose acquisition had an unknown outcome.
-    RangeSet ranges;
-    // When the oldest of `ranges` was granted. Absent until one certainly was.
-    std::optional<TimePoint> grant_time;
-    bool is_lost = false;
-  };
-  struct PartitionLocks {
-    std::map<HolderKey, Holder> holders;
-    bool is_renewing = false;
-    // The partition keeps the locks of `holders` that are not lost until at least then.
-    TimePoint lease_expiry;
-    // The order of a release and a later acquisition matters, so releases in progress delay those.
-    size_t pending_release_count = 0;
-    WaitQueue changed;
+  // FileLock::owner and FileLock::is_flock.
+  using OwnerKey = std::pair<uint64_t, bool>;
+  using OwnerRanges = std::map<OwnerKey, RangeSet>;
+  struct InodeLocks {
+    // What the callers were told that they hold.
+    OwnerRanges granted_ranges;
+    // Also includes the acquisitions that were cancelled or had an unknown outcome.
+    OwnerRanges requested_ranges;
+    // How often an owner has left `granted_ranges`.
+    uint64_t released_owner_count = 0;
+    // One lock request at a time, so that each knows the result of the one before it.
+    Semaphore request_mutex{1};
+    // The requests that hold or await `request_mutex`.
+    size_t request_count = 0;
   };
 
+  InodeLocks& begin_request(InodeId inode_id);
+  void end_request(InodeId inode_id);
   Task<Result<void>> acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline);
   Task<Result<void>> release_lock(InodeId inode_id, FileLock lock, Deadline deadline);
-  Task<void> deliver_release(InodeId inode_id, FileLock lock);
-  Task<Result<void>> send_lock(InodeId inode_id, FileLock lock, Deadline deadline);
-  Task<Result<void>> wait_for_lease(PartitionId partition_id, Deadline deadline);
+  Task<void> deliver_release(InodeId inode_id, FileLock lock, std::shared_ptr<Event> delivered);
+  Task<Result<proto::MutationResponse>> send_under_locks(std::shared_ptr<const InodeLocks> locks,
+                                                         proto::MutationRequest request,
+                                                         Deadline deadline,
+                                                         GroupCallOptions options);
+  bool has_locks_in_partition(PartitionId partition_id) const;
   Task<void> renew_locks(PartitionId partition_id);
 
   Runtime& runtime_;
   MetadataSession& session_;
   const ClientOptions& options_;
-  std::map<PartitionId, PartitionLocks> partitions_;
+  std::map<InodeId, std::shared_ptr<InodeLocks>> inodes_;
+  std::set<PartitionId> renewed_partition_ids_;
   TaskScope scope_;
 };
 

@@ -37,6 +37,7 @@ namespace quorumfs {
   X(kBusy, 26, "busy", EBUSY)                                                              \
   X(kBadHandle, 27, "bad_handle", EBADF)                                                   \
   X(kInterrupted, 28, "interrupted", EINTR)                                                \
+  X(kLockLost, 29, "lock_lost", EIO)                                                       \
   /* Transport errors. kNotSent: the peer did not and will not execute the request. */     \
   /* kNoResponse: the deadline passed or the connection broke; the peer may execute it. */ \
   X(kNotSent, 40, "not_sent", EIO)                                                         \

@@ -1,6 +1,5 @@
 #include "fuse/write_buffer.h"
 
-#include "client/lock_manager.h"
 #include "client/overload_retry.h"
 #include "common/stripe_geometry.h"
 
@@ -12,6 +11,10 @@ constexpr size_t kMaxRunBytes = 2 * kMaxStripeLength;
 constexpr size_t kMaxQueuedRunCount = 8;
 // Memory is reserved in steps of at least this, so that tiny writes need few permits.
 constexpr uint64_t kMinReservationBytes = 16 << 10;
+
+bool is_retryable(ErrorCode code) {
+  return code == ErrorCode::kOverloaded || code == ErrorCode::kUnavailable;
+}
 
 }  // namespace
 
@@ -55,12 +58,6 @@ WriteBuffer::Run* WriteBuffer::find_extensible_run(uint64_t offset, size_t size,
   return is_extensible ? &run : nullptr;
 }
 
-bool WriteBuffer::is_retryable(ErrorCode code) const {
-  // A lost lock also gives kUnavailable. Its writes must not succeed once the lock is released.
-  return (code == ErrorCode::kOverloaded || code == ErrorCode::kUnavailable) &&
-         !client_.get_lock_manager().has_lost_locks(handle_.inode_id);
-}
-
 Task<void> WriteBuffer::commit_runs() {
   while (!queued_runs_.empty()) {
     Run run = std::move(queued_runs_.front());
@@ -69,7 +66,7 @@ Task<void> WriteBuffer::commit_runs() {
     const Result<WriteResult> result = co_await retry_write(
         client_.get_runtime(),
         [&] { return client_.write_file(handle_, run.offset, data, run.set_id_bits); },
-        [this](ErrorCode code) { return is_retryable(code); });
+        is_retryable);
     if (!result) {
       error_ = result.error();
       queued_runs_.clear();

@@ -34,7 +34,6 @@ class WriteBuffer {
   };
 
   Run* find_extensible_run(uint64_t offset, size_t size, SetIdBits set_id_bits);
-  bool is_retryable(ErrorCode code) const;
   Task<void> commit_runs();
 
   Client& client_;

@@ -54,7 +54,7 @@ struct EventLoop::State {
   TimePoint wakeup_time = kNoDeadline;
   TimePoint timer_due_time = kNoDeadline;
   Descriptor timer{
-      throw_on_failure(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")};
+      throw_on_failure(::timerfd_create(BootClock::kId, TFD_CLOEXEC), "timerfd_create")};
   std::optional<DescriptorWatch> timer_watch;
 
   std::atomic<bool> is_stop_requested = false;
@@ -281,7 +281,7 @@ void EventLoop::handle_termination_signals(std::function<void()> handler) {
   for (const int signal_number : kTerminationSignals) std::signal(signal_number, record_signal);
 }
 
-TimePoint EventLoop::get_time() const { return std::chrono::steady_clock::now(); }
+TimePoint EventLoop::get_time() const { return BootClock::now(); }
 
 bool EventLoop::is_saturated() const { return state_->poller.is_saturated(get_time()); }
 

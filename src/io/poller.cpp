@@ -90,13 +90,12 @@ std::span<epoll_event> Poller::poll_events(bool may_block, bool has_deferred_ite
 
 // The scale follows only in the next iteration, which is too late for the first of a backlog.
 bool Poller::admits_deferred_slice(int slice_count) const {
-  return slice_count == 0 ||
-         (slice_count < scale_ &&
-          std::chrono::steady_clock::now() - last_backlog_time_ < max_iteration_duration_ / 2);
+  return slice_count == 0 || (slice_count < scale_ &&
+                              BootClock::now() - last_backlog_time_ < max_iteration_duration_ / 2);
 }
 
 void Poller::record_backlog() {
-  const TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint now = BootClock::now();
   if (backlog_start_time_) {
     adjust_scale(now - last_backlog_time_);
   } else {

@@ -23,6 +23,7 @@ std::string encode_partition_command(const proto::PartitionCommand& command);
 std::string encode_segment_command(std::string_view command);
 // Returns the first command after a partition has lost the end of its log or was restored from a
 // backup. It skips the ids, and refuses the sessions and segments, of all epochs below `epoch`.
+// It releases all file locks, because their records may be older than what their clients know.
 std::string encode_fence_command(Epoch epoch);
 
 std::string encode_success(const google::protobuf::MessageLite& response);

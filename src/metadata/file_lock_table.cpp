@@ -97,6 +97,20 @@ std::optional<proto::FileLock> FileLockTable::find_conflict(InodeId inode_id,
   return find_conflict_in(load_locks(inode_id), lock);
 }
 
+bool FileLockTable::has_required_locks(InodeId inode_id,
+                                       const proto::MutationRequest& request) const {
+  std::set<std::pair<uint64_t, bool>> missing_owners;
+  for (const proto::FileLockOwner& owner : request.required_lock_owners()) {
+    missing_owners.emplace(owner.owner(), owner.is_flock());
+  }
+  const proto::FileLockList list = load_locks(inode_id);
+  for (const proto::FileLock& lock : list.locks()) {
+    if (lock.client_id() != request.session().client_id()) continue;
+    missing_owners.erase({lock.owner(), lock.is_flock()});
+  }
+  return missing_owners.empty();
+}
+
 Result<void> FileLockTable::set_lock(proto::InodeRecord& inode, const proto::FileLock& lock) {
   if (lock.type() == proto::LOCK_TYPE_UNLOCKED && !inode.has_file_locks()) return {};
   const InodeId inode_id = inode.attributes().inode_id();
@@ -134,6 +148,10 @@ void FileLockTable::release_client_locks(InodeTable& inodes, uint64_t client_id)
     }
     store_locks(*inode, old_list, new_list);
   }
+}
+
+void FileLockTable::release_all_locks(InodeTable& inodes) {
+  while (!holders_.empty()) release_client_locks(inodes, holders_.begin()->first);
 }
 
 }  // namespace quorumfs

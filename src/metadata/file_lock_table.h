@@ -18,6 +18,8 @@ class FileLockTable {
 
   // Returns a lock of another owner that prevents `lock`.
   std::optional<proto::FileLock> find_conflict(InodeId inode_id, const proto::FileLock& lock) const;
+  // Returns whether each of `request.required_lock_owners` holds a lock on the inode.
+  bool has_required_locks(InodeId inode_id, const proto::MutationRequest& request) const;
   // The clients that hold locks, each with its number of locked inodes.
   const std::map<uint64_t, size_t>& get_holders() const { return holders_; }
 
@@ -26,6 +28,7 @@ class FileLockTable {
   void release_inode_locks(proto::InodeRecord& inode);
   // Releases the client's locks on a bounded number of inodes.
   void release_client_locks(InodeTable& inodes, uint64_t client_id);
+  void release_all_locks(InodeTable& inodes);
 
  private:
   proto::FileLockList load_locks(InodeId inode_id) const;

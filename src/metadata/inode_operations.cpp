@@ -43,6 +43,17 @@ uint64_t get_retention_order(int64_t time_ns) { return std::max<int64_t>(time_ns
 
 }  // namespace
 
+Result<void> check_required_locks(PartitionTables& tables, const proto::MutationRequest& request) {
+  if (request.required_lock_owners().empty()) return {};
+  const std::optional<FileHandle> handle = find_mutated_handle(request);
+  if (!handle || tables.file_locks.has_required_locks(handle->inode_id, request)) return {};
+  QFS_RETURN_IF_ERROR(find_writable_file(tables, handle->inode_id, handle->generation));
+  return make_error(
+      ErrorCode::kLockLost,
+      "a lock on inode_id={} has expired; unlock or close the file before changing it",
+      handle->inode_id);
+}
+
 Result<proto::MutationResponse> commit_write(PartitionTables& tables,
                                              const proto::CommitWrite& request, int64_t time_ns) {
   QFS_ASSIGN_OR_RETURN(proto::InodeRecord* const inode,

@@ -6,6 +6,9 @@
 
 namespace quorumfs {
 
+// Checks `request.required_lock_owners`. Errors: kLockLost, or kFileGone if that applies too.
+Result<void> check_required_locks(PartitionTables& tables, const proto::MutationRequest& request);
+
 Result<proto::MutationResponse> commit_write(PartitionTables& tables,
                                              const proto::CommitWrite& request, int64_t time_ns);
 Result<proto::MutationResponse> allocate_range(PartitionTables& tables,

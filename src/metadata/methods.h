@@ -28,6 +28,9 @@ inline constexpr size_t kMaxSessionResultCount = 65536;
 // Returns the partition that must receive `request`: that of the (source) directory for operations
 // on entries, and that of the inode otherwise. An AbortMutation goes where its mutation went.
 PartitionId get_mutation_partition(const proto::MutationRequest& request);
+// Returns the inode that `request` changes, unless it is an abort or an operation on entries. The
+// generation is 0 if the operation accepts any.
+std::optional<FileHandle> find_mutated_handle(const proto::MutationRequest& request);
 
 // Returns whether a lookup with `includes_extents` returns extents of this inode.
 bool has_lookup_extents(const proto::InodeAttributes& attributes);
@@ -61,7 +64,7 @@ inline constexpr Method<proto::GetExtendedAttributesRequest, proto::GetExtendedA
     kGetExtendedAttributes{405, "get_extended_attributes", Access::kClient};
 inline constexpr Method<proto::TestFileLockRequest, proto::TestFileLockResponse> kTestFileLock{
     406, "test_file_lock", Access::kClient};
-// Urgent, because late renewals fail the writes to locked files.
+// Urgent, because late renewals lose locks.
 inline constexpr Method<proto::RenewLocksRequest, proto::RenewLocksResponse> kRenewLocks{
     407, "renew_locks", Access::kClient, InputClass::kControl, kAlwaysUrgent};
 inline constexpr Method<proto::Empty, proto::PartitionStatistics> kGetPartitionStatistics{

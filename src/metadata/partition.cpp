@@ -95,6 +95,7 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kFenceEpoch:
       fence_earlier_epochs(tables.header, command.fence_epoch());
       segment_table_.raise_epoch(command.fence_epoch());
+      if (command.releases_file_locks()) tables.file_locks.release_all_locks(tables.inodes);
       return encode_empty_success();
     case Command::kSwapExtents:
       return encode_result(swap_extents(tables, command.swap_extents()));
@@ -164,6 +165,7 @@ std::string Partition::begin_transaction(const Command& command) {
 Result<proto::MutationResponse> Partition::apply_inode_mutation(const Request& request,
                                                                 int64_t time_ns) {
   PartitionTables& tables = state_->tables;
+  QFS_RETURN_IF_ERROR(check_required_locks(tables, request));
   switch (request.operation_case()) {
     case Request::kCommitWrite:
       ++applied_commit_count_;

@@ -63,13 +63,6 @@ Task<void> PartitionLeader::collect_garbage() {
   }
 }
 
-bool PartitionLeader::renew_file_locks(uint64_t client_id) {
-  if (!partition_.get_tables().file_locks.get_holders().contains(client_id)) return false;
-  LockHolder& holder = lock_holders_[client_id];
-  holder.renewal_time = runtime_.get_time();
-  return !holder.has_expired;
-}
-
 // A holder that this leader has not heard from yet gets the whole timeout.
 Task<void> PartitionLeader::expire_file_locks() {
   const auto holds_locks = [this](uint64_t client_id) {
@@ -80,13 +73,13 @@ Task<void> PartitionLeader::expire_file_locks() {
     co_await runtime_.sleep_for(kExpiryInterval);
     const TimePoint now = runtime_.get_time();
     // This process was paused, so renewals may be waiting in its sockets.
-    if (now - sleep_start_time > 2 * kExpiryInterval) lock_holders_.clear();
-    std::erase_if(lock_holders_, [&](const auto& holder) { return !holds_locks(holder.first); });
+    if (now - sleep_start_time > 2 * kExpiryInterval) lock_renewal_times_.clear();
+    std::erase_if(lock_renewal_times_,
+                  [&](const auto& holder) { return !holds_locks(holder.first); });
     std::vector<uint64_t> expired_ids;
     for (const auto& [client_id, inode_count] : partition_.get_tables().file_locks.get_holders()) {
-      LockHolder& holder = lock_holders_.try_emplace(client_id, LockHolder{now}).first->second;
-      holder.has_expired = now - holder.renewal_time > context_.options.lock_timeout;
-      if (holder.has_expired) expired_ids.push_back(client_id);
+      const TimePoint renewal_time = lock_renewal_times_.try_emplace(client_id, now).first->second;
+      if (now - renewal_time > context_.options.lock_timeout) expired_ids.push_back(client_id);
     }
     for (const uint64_t client_id : expired_ids) {
       QFS_LOG_INFO("partition {}: releasing the file locks of client {:x} after its timeout",
@@ -94,7 +87,7 @@ Task<void> PartitionLeader::expire_file_locks() {
       proto::PartitionCommand command;
       command.set_release_locks_client_id(client_id);
       while (holds_locks(client_id)) co_await propose_cleanup(command, Priority::kForeground);
-      lock_holders_.erase(client_id);
+      lock_renewal_times_.erase(client_id);
     }
   }
 }

@@ -23,15 +23,12 @@ class PartitionLeader {
 
   LeaseTable& get_leases() { return leases_; }
   SpillPolicy& get_spill_policy() { return spill_policy_; }
-  // Postpones the release of the client's locks. Returns false if it holds none or is losing them.
-  bool renew_file_locks(uint64_t client_id);
+  // Postpones the release of the client's locks.
+  void renew_file_locks(uint64_t client_id) {
+    lock_renewal_times_[client_id] = runtime_.get_time();
+  }
 
  private:
-  struct LockHolder {
-    TimePoint renewal_time;
-    bool has_expired = false;
-  };
-
   Task<void> collect_garbage();
   Task<void> expire_file_locks();
   Task<void> expire_retained_files();
@@ -48,7 +45,7 @@ class PartitionLeader {
   LeaseTable leases_;
   SpillPolicy spill_policy_;
   TransactionDriver transaction_driver_;
-  std::map<uint64_t, LockHolder> lock_holders_;
+  std::map<uint64_t, TimePoint> lock_renewal_times_;
 };
 
 }  // namespace quorumfs

@@ -141,8 +141,8 @@ Task<Result<proto::RenewLocksResponse>> handle_renew_locks(ServiceContext& conte
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   PartitionLeader* leader = context.find_leader(replica.get_group_id());
   if (leader == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
+  leader->renew_file_locks(request.client_id());
   proto::RenewLocksResponse response;
-  response.set_holds_locks(leader->renew_file_locks(request.client_id()));
   response.set_timeout_ms(context.options.lock_timeout / 1ms);
   co_return response;
 }

@@ -71,10 +71,10 @@ void run_node(const std::string& journal_path, const Descriptor& upstream,
 double measure_median_us(const Descriptor& leader, Round round) {
   std::vector<Duration> durations;
   for (int i = 0; i < kSampleCount; ++i) {
-    const TimePoint start_time = std::chrono::steady_clock::now();
+    const TimePoint start_time = BootClock::now();
     send_message(leader, round);
     receive_message(leader);
-    durations.push_back(std::chrono::steady_clock::now() - start_time);
+    durations.push_back(BootClock::now() - start_time);
   }
   std::ranges::sort(durations);
   return to_seconds(durations[kSampleCount / 2]) * 1e6;

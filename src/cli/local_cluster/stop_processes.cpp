@@ -23,9 +23,9 @@ const StoppingProcess* signal_and_wait(const std::vector<StoppingProcess>& proce
       if (entry.process) entry.process->send_signal(signal_number);
     }
   }
-  const Deadline deadline = std::chrono::steady_clock::now() + timeout;
+  const Deadline deadline = BootClock::now() + timeout;
   for (const StoppingProcess& entry : processes) {
-    const Duration remaining = deadline - std::chrono::steady_clock::now();
+    const Duration remaining = deadline - BootClock::now();
     if (entry.process && !entry.process->wait_for_exit(remaining)) return &entry;
   }
   return nullptr;

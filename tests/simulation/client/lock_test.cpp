@@ -11,6 +11,13 @@ class ClientLockTest : public ClientFixture {
                client.get_lock_manager().set_lock(file.inode_id, {.owner = owner, .type = type}));
   }
 
+  // Pauses `first` until its locks have expired.
+  void expire_first_client() {
+    simulator.get_host("first").set_paused(true);
+    simulator.run_for(2 * lock_timeout);
+    simulator.get_host("first").set_paused(false);
+  }
+
   const Duration lock_timeout = MetadataOptions().lock_timeout;
 };
 
@@ -52,14 +59,81 @@ TEST_F(ClientLockTest, UnlockThatFailsDuringAnOutageIsCompletedLater) {
 TEST_F(ClientLockTest, NewLockDoesNotHideTheLossOfAnOldOne) {
   ASSERT_TRUE(is_ok(set_lock(*first, LockType::kShared)));
   simulator.run_for(1s);
-  simulator.get_host("first").set_paused(true);
-  simulator.run_for(2 * lock_timeout);
-  simulator.get_host("first").set_paused(false);
+  expire_first_client();
   ASSERT_TRUE(is_ok(set_lock(*first, LockType::kShared, 2)));
-  EXPECT_TRUE(is_error(append_text(*first, "refused"), ErrorCode::kUnavailable));
+  EXPECT_TRUE(is_error(append_text(*first, "refused"), ErrorCode::kLockLost));
   ASSERT_TRUE(is_ok(set_lock(*first, LockType::kUnlocked)));
   EXPECT_TRUE(is_ok(append_text(*first, "a")));
   EXPECT_EQ(read_text(*second), "a");
+}
+
+TEST_F(ClientLockTest, LockRequestThatSpansTheExpiryDoesNotHideIt) {
+  const FileHandle other_file = create_file("other");
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
+  simulator.run_for(100ms);
+  block_requests_to_metadata("first");
+  simulator.run_for(7s);
+  std::optional<Result<void>> other_result;
+  TaskScope scope(first->get_runtime());
+  scope.spawn(detail::store_result(
+      first->get_lock_manager().set_lock(other_file.inode_id, {.type = LockType::kExclusive}),
+      other_result));
+  simulator.run_for(5s);
+  ASSERT_TRUE(is_ok(set_lock(*second, LockType::kExclusive)));
+  ASSERT_TRUE(is_ok(append_text(*second, "second")));
+
+  simulator.unblock_all_links();
+  ASSERT_TRUE(simulator.run_until([&] { return other_result.has_value(); }, 10s));
+  ASSERT_TRUE(is_ok(*other_result));
+  EXPECT_TRUE(is_error(append_text(*first, "first"), ErrorCode::kLockLost));
+  EXPECT_EQ(read_text(*second), "second");
+}
+
+TEST_F(ClientLockTest, LostLockFencesEveryMutationOfItsInode) {
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
+  expire_first_client();
+  ASSERT_TRUE(is_ok(append_text(*second, "second")));
+
+  constexpr ErrorCode kExpected = ErrorCode::kLockLost;
+  EXPECT_TRUE(is_error(run(*first, first->set_attributes(file, {.size = 0})), kExpected));
+  EXPECT_TRUE(is_error(run(*first, first->set_attributes(file, {.mode = 0})), kExpected));
+  EXPECT_TRUE(
+      is_error(run(*first, first->allocate_range(file, 0, 6, {.clears_range = true})), kExpected));
+  EXPECT_TRUE(is_error(run(*first, first->set_extended_attribute(file.inode_id, "user.a", "b")),
+                       kExpected));
+  EXPECT_TRUE(is_error(set_lock(*first, LockType::kExclusive), kExpected));
+  EXPECT_TRUE(is_error(append_text(*first, "first"), kExpected));
+  EXPECT_EQ(read_text(*second), "second");
+}
+
+TEST_F(ClientLockTest, WriteThatIsConcurrentWithAnUnlockIsOrderedAfterIt) {
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kShared)));
+  expire_first_client();
+  simulator.run_for(5s);
+  block_responses_from_metadata("first");
+  std::optional<Result<WriteResult>> write_result;
+  std::optional<Result<void>> unlock_result;
+  TaskScope scope(first->get_runtime());
+  scope.spawn(detail::store_result(first->write_file(file, kAppendOffset, Buffer::copy_from("b")),
+                                   write_result));
+  simulator.run_for(50ms);
+  scope.spawn(detail::store_result(first->get_lock_manager().set_lock(file.inode_id, {.owner = 1}),
+                                   unlock_result));
+  simulator.run_for(1ms);
+  simulator.unblock_all_links();
+  ASSERT_TRUE(simulator.run_until([&] { return write_result && unlock_result; }, 10s));
+  EXPECT_TRUE(is_ok(*write_result));
+  EXPECT_EQ(read_text(*second), "ab");
+}
+
+TEST_F(ClientLockTest, WriteUnderALostLockOfARecreatedFileGivesFileGone) {
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
+  expire_first_client();
+  create_file("file", CreateMode::kRecreate);
+  EXPECT_TRUE(
+      is_error(run(*first, first->set_attributes(file, {.size = 1})), ErrorCode::kFileGone));
+  EXPECT_TRUE(is_error(append_text(*first, "a"), ErrorCode::kFileGone));
 }
 
 TEST_F(ClientLockTest, WriteUnderTheLockOfADeletedFileGivesFileGone) {

@@ -68,7 +68,7 @@ TEST_F(WriteBufferTest, WriteUnderALostLockIsNotRepeated) {
   add_append("a");
   simulator.run_for(3s);
   get_value(run(*first, locks.set_lock(file.inode_id, {.type = LockType::kUnlocked})));
-  EXPECT_TRUE(is_error(flush_writes(), ErrorCode::kUnavailable));
+  EXPECT_TRUE(is_error(flush_writes(), ErrorCode::kLockLost));
   EXPECT_EQ(read_text(*second), "");
 }
 

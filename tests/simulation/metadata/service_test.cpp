@@ -23,12 +23,16 @@ class ServiceTest : public testing::Test, public MetadataCluster {
     }
   }
 
+  // Returns whether the client still holds a lock.
   bool renew_locks(int client_index) {
     MetadataClient& client = get_client(client_index);
     proto::RenewLocksRequest request;
     request.set_client_id(client.client_id);
-    return get_value(run(client.read(kRootInodeId, kRenewLocks, request), client_index))
-        .holds_locks();
+    get_value(run(client.read(kRootInodeId, kRenewLocks, request), client_index));
+    proto::MutationRequest change;
+    change.mutable_set_attributes()->set_inode_id(file.inode_id());
+    change.add_required_lock_owners()->set_owner(1);
+    return mutate(change, client_index).has_value();
   }
 
   const proto::PartitionStatistics& get_statistics(PartitionId partition_id = 0) {

@@ -97,6 +97,19 @@ TEST_F(SessionTest, FenceRefusesEarlierEpochsAndSkipsTheirInodeIds) {
   EXPECT_EQ(get_value(response).attributes().inode_id(), make_inode_id(0, 3 << 24));
 }
 
+TEST_F(SessionTest, FenceReleasesFileLocks) {
+  get_value(mutate(make_lock(file.inode_id(), proto::LOCK_TYPE_EXCLUSIVE)));
+  proto::MutationRequest change;
+  change.mutable_set_attributes()->set_inode_id(file.inode_id());
+  change.add_required_lock_owners()->set_owner(1);
+  EXPECT_TRUE(is_ok(mutate(change)));
+  EXPECT_TRUE(is_error(mutate(change, kClientId + 1), ErrorCode::kLockLost));
+
+  get_partition().apply_command(encode_fence_command(3), {});
+  EXPECT_TRUE(
+      is_error(apply_mutation(add_session(change, kClientId, 9, 9, 3)), ErrorCode::kLockLost));
+}
+
 TEST_F(SessionTest, SnapshotInstallationDropsUnflushedState) {
   get_partition().flush_to_store();
   const MemoryGroupStore snapshot = store.contents;

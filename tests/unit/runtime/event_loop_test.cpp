@@ -156,7 +156,7 @@ TEST(PollerTest, BacklogAtTheSmallestScaleEndsWhenNoDescriptorIsReady) {
     ASSERT_EQ(timerfd_settime(timer.get_number(), 0, &setting, nullptr), 0);
     while (poller.poll_events(/*may_block=*/true).empty()) continue;
   }
-  EXPECT_FALSE(poller.is_saturated(std::chrono::steady_clock::now()));
+  EXPECT_FALSE(poller.is_saturated(BootClock::now()));
 }
 
 TEST(EventLoopTest, OnlyALastingBacklogCountsAsSaturation) {
