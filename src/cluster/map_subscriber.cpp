@@ -1,5 +1,6 @@
 #include "cluster/map_subscriber.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "cluster/map_records.h"
@@ -14,6 +15,7 @@ constexpr Duration kResponseTimeout = 3s;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kMinRefreshInterval = 200ms;
+constexpr Duration kPrefetchRetryDelay = 30s;
 constexpr int kMaxRandomDrawCount = 8;
 
 Task<void> discard_result(Task<bool> task) { co_await task; }
@@ -93,6 +95,7 @@ Task<void> MapSubscriber::fetch_first_map() {
 Task<void> MapSubscriber::run_long_polls() {
   co_await fetch_first_map();
   scope_.spawn(serve_refresh_requests());
+  scope_.spawn(prefetch_node_addresses());
   Duration retry_delay = kMinRetryDelay;
   for (uint64_t failure_count = 0;;) {
     const Peer source = choose_source(failure_count++ % 2 == 1);
@@ -113,6 +116,24 @@ Task<void> MapSubscriber::serve_refresh_requests() {
     co_await view_.get_refresh_queue().wait();
     requests.spawn(discard_result(fetch_map(choose_source(false), 0s)));
     co_await runtime_.sleep_for(runtime_.add_jitter(kMinRefreshInterval));
+  }
+}
+
+// One lookup at a time, because thousands of clients may start together.
+Task<void> MapSubscriber::prefetch_node_addresses() {
+  absl::flat_hash_set<std::string> resolved_addresses;
+  while (true) {
+    const std::shared_ptr<const proto::ClusterMap> map = view_.get_map();
+    Deadline retry_time = kNoDeadline;
+    for (const proto::NodeRecord& node : map->nodes()) {
+      if (resolved_addresses.contains(node.address())) continue;
+      if (co_await rpc_client_.get_network().prefetch_address(node.address())) {
+        resolved_addresses.insert(node.address());
+      } else {
+        retry_time = runtime_.get_time() + kPrefetchRetryDelay;
+      }
+    }
+    if (view_.get_map() == map) co_await view_.get_change_queue().wait(retry_time);
   }
 }
 

@@ -16,6 +16,7 @@ enum class MapSource { kAnyNode, kControllerReplica };
 // Keeps a ClusterView current from construction to destruction, with one long poll to a random
 // node. ClusterView::request_refresh() makes it ask another node too, at a limited rate. The seeds
 // are used until the first map arrives, and whenever the nodes of the map do not answer.
+// It also looks up the host name of every node, so that a first connection needs no DNS server.
 class MapSubscriber {
  public:
   MapSubscriber(RpcClient& rpc_client, ClusterView& view, std::vector<std::string> seed_addresses,
@@ -32,6 +33,7 @@ class MapSubscriber {
   Task<void> fetch_first_map();
   Task<void> run_long_polls();
   Task<void> serve_refresh_requests();
+  Task<void> prefetch_node_addresses();
 
   Runtime& runtime_;
   RpcClient& rpc_client_;

@@ -17,6 +17,9 @@ class DelayedNetwork final : public Network {
   Duration get_delay() const { return delay_; }
 
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override;
+  Task<bool> prefetch_address(std::string address) override {
+    return transport_.prefetch_address(std::move(address));
+  }
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler handler) override;
 

@@ -7,9 +7,12 @@
 
 #include "common/buffer.h"
 #include "common/result.h"
+#include "common/time.h"
 #include "io/task.h"
 
 namespace quorumfs {
+
+class EventLoop;
 
 // What the peer of a connection has proved that it may do.
 enum class Access { kNone, kClient, kNode };
@@ -71,6 +74,11 @@ class Stream {
   virtual std::string get_remote_address() const = 0;
   // A network without authentication trusts every peer.
   virtual Access get_peer_access() const { return Access::kNode; }
+
+  // Move an accepted TCP or TLS stream, before start_receiving(), to another thread's loop. Each is
+  // called on the loop concerned. Between the calls, any thread may destroy the stream.
+  virtual void detach_from_loop() { QFS_CHECK(false); }
+  virtual void attach_to_loop(EventLoop& loop) { QFS_CHECK(false); }
 };
 
 // Accepts connections until it is destroyed.
@@ -79,6 +87,9 @@ class Listener {
   virtual ~Listener() = default;
   // Returns host:port, with the assigned port if port 0 was requested.
   virtual std::string get_address() const = 0;
+  // Leaves new connections in the kernel's listen backlog, if there is one, for `duration`.
+  // Replaces an earlier pause, so a `duration` of 0 ends it.
+  virtual void pause_accepting(Duration duration) {}
 };
 
 // Addresses are host:port.
@@ -94,6 +105,9 @@ class Network {
   virtual Task<Result<std::unique_ptr<Stream>>> connect_for_bulk(std::string address) {
     return connect(std::move(address));
   }
+  // Looks up the host name of `address`, so that a later connect() succeeds without DNS. Returns
+  // false if the lookup failed.
+  virtual Task<bool> prefetch_address(std::string address) { co_return true; }
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                                    AcceptHandler handler) = 0;
 };

@@ -19,7 +19,7 @@ Result<std::vector<SocketAddress>> resolve_address(const std::string& address, b
   addrinfo* entries = nullptr;
   if (const int code =
           ::getaddrinfo(host.c_str(), std::to_string(parsed->port).c_str(), &hints, &entries)) {
-    return make_error(ErrorCode::kNotFound, "{}", ::gai_strerror(code));
+    return make_error(ErrorCode::kNotFound, "DNS lookup failed: {}", ::gai_strerror(code));
   }
   std::vector<SocketAddress> addresses;
   for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {

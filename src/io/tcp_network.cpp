@@ -6,11 +6,12 @@
 #include <sys/epoll.h>
 
 #include <deque>
+#include <limits>
 #include <system_error>
 
 #include "common/log.h"
-#include "io/blocking_pool.h"
 #include "io/descriptor.h"
+#include "io/host_resolver.h"
 #include "io/socket_address.h"
 
 namespace quorumfs {
@@ -19,11 +20,16 @@ namespace {
 constexpr size_t kReceiveBufferBytes = 256 << 10;
 constexpr size_t kMaxBuffersPerSend = 256;
 // Closing a connection whose bytes stay unacknowledged for this long bounds how long TCP's
-// exponential backoff delays traffic after a partition heals.
+// exponential backoff delays traffic after a partition heals. It also applies to a peer whose
+// receive window stays closed, so a receiver must not leave a socket unread for this long.
 constexpr int kUnacknowledgedTimeoutMs = 3000;
 constexpr int kKeepAliveIdleSeconds = 60;
 constexpr Duration kAcceptRetryDelay = 100ms;
-constexpr size_t kMaxResolverThreadCount = 4;
+// The kernel repeats a lost SYN only after 1 s, which is a shard's whole timeout. Each further
+// attempt gets this much more time.
+constexpr Duration kConnectAttemptTimeout = 200ms;
+// The kernel reduces it to net.core.somaxconn.
+constexpr int kListenBacklog = std::numeric_limits<int>::max();
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
 std::string get_error_message(int errno_value) {
@@ -34,21 +40,21 @@ void set_socket_option(const Descriptor& socket, int level, int name, int value)
   ::setsockopt(socket.get_number(), level, name, &value, sizeof value);
 }
 
-// What the sockets of one loop share. Receivers do not keep bytes, so one buffer serves all.
-struct SocketContext {
-  EventLoop& loop;
-  Buffer receive_buffer = Buffer::allocate(kReceiveBufferBytes);
-};
+// Accepted sockets inherit these options from the listening socket.
+Descriptor create_socket(const SocketAddress& address) {
+  Descriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
+  if (socket.get_number() < 0) return socket;
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  return socket;
+}
 
 class TcpStream final : public Stream {
  public:
-  TcpStream(SocketContext& context, Descriptor socket, const SocketAddress& remote_address)
-      : context_(context), remote_address_(remote_address), socket_(std::move(socket)) {
-    set_socket_option(*socket_, IPPROTO_TCP, TCP_NODELAY, 1);
-    set_socket_option(*socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
-    set_socket_option(*socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
-    set_socket_option(*socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
-  }
+  TcpStream(EventLoop& loop, Descriptor socket, const SocketAddress& remote_address)
+      : loop_(&loop), remote_address_(remote_address), socket_(std::move(socket)) {}
 
   void start_receiving(Receiver& receiver) override {
     receiver_ = &receiver;
@@ -71,12 +77,22 @@ class TcpStream final : public Stream {
   size_t get_queued_bytes() const override { return queued_bytes_; }
   std::string get_remote_address() const override { return format_socket_address(remote_address_); }
 
+  void detach_from_loop() override {
+    watch_.reset();
+    close_socket_.cancel();
+  }
+
+  void attach_to_loop(EventLoop& loop) override {
+    loop_ = &loop;
+    if (receiver_ != nullptr) update_watch();
+  }
+
  private:
   void update_watch() {
     const uint32_t events = (receiver_ ? EPOLLIN : 0U) | (is_sending_blocked_ ? EPOLLOUT : 0U);
     if (watch_) return watch_->set_events(events);
     watch_.emplace(
-        context_.loop, socket_->get_number(), events,
+        *loop_, socket_->get_number(), events,
         [this](uint32_t ready_events) { handle_events(ready_events); },
         InputClass::kConnectionSetup);
   }
@@ -88,7 +104,8 @@ class TcpStream final : public Stream {
 
   // One read per iteration: the watch is level-triggered, so no read has to end in EAGAIN.
   void receive_bytes() {
-    Buffer& input = context_.receive_buffer;
+    // Receivers do not keep bytes, so one buffer serves all streams of a thread.
+    thread_local Buffer input = Buffer::allocate(kReceiveBufferBytes);
     const ssize_t size = ::recv(socket_->get_number(), input.get_mutable_data(), input.size(), 0);
     if (size > 0) return receiver_->handle_bytes({input.data(), static_cast<size_t>(size)});
     if (size < 0 && errno == EAGAIN) return;
@@ -96,7 +113,7 @@ class TcpStream final : public Stream {
                       size == 0 ? "connection closed by peer" : get_error_message(errno)};
     is_closed_ = true;
     drop_output();
-    context_.loop.schedule(close_socket_);
+    loop_->schedule(close_socket_);
     std::exchange(receiver_, nullptr)->handle_close(error);
   }
 
@@ -136,7 +153,7 @@ class TcpStream final : public Stream {
     queued_bytes_ = 0;
   }
 
-  SocketContext& context_;
+  EventLoop* loop_;
   SocketAddress remote_address_;
   std::optional<Descriptor> socket_;
   std::optional<DescriptorWatch> watch_;
@@ -153,8 +170,8 @@ class TcpStream final : public Stream {
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(SocketContext& context, Descriptor socket, Network::AcceptHandler handler)
-      : context_(context), socket_(std::move(socket)), handler_(std::move(handler)) {}
+  TcpListener(EventLoop& loop, Descriptor socket, Network::AcceptHandler handler)
+      : loop_(loop), socket_(std::move(socket)), handler_(std::move(handler)) {}
 
   std::string get_address() const override {
     SocketAddress address;
@@ -162,55 +179,63 @@ class TcpListener final : public Listener {
     return format_socket_address(address);
   }
 
+  void pause_accepting(Duration duration) override {
+    if (!resume_accepting_.is_scheduled()) watch_.set_events(0);
+    loop_.schedule_at(resume_accepting_, loop_.get_time() + duration);
+  }
+
  private:
   void accept_connections() {
-    for (int i = 0; i < kMaxAcceptsPerIteration; ++i) {
+    for (int i = 0; i < kMaxAcceptsPerIteration && !resume_accepting_.is_scheduled(); ++i) {
       SocketAddress peer;
       Descriptor socket(
           ::accept4(socket_.get_number(), peer.get_pointer(), &peer.length, kSocketFlags));
       if (socket.get_number() < 0) return handle_accept_error(errno);
-      handler_(std::make_unique<TcpStream>(context_, std::move(socket), peer));
+      handler_(std::make_unique<TcpStream>(loop_, std::move(socket), peer));
     }
   }
 
   void handle_accept_error(int errno_value) {
     if (errno_value == EAGAIN || errno_value == ECONNABORTED) return;
     QFS_LOG_WARNING("cannot accept on {}: {}", get_address(), get_error_message(errno_value));
-    watch_.set_events(0);
-    context_.loop.schedule_at(resume_accepting_, context_.loop.get_time() + kAcceptRetryDelay);
+    pause_accepting(kAcceptRetryDelay);
   }
 
   static constexpr int kMaxAcceptsPerIteration = 16;
 
-  SocketContext& context_;
+  EventLoop& loop_;
   Descriptor socket_;
   Network::AcceptHandler handler_;
-  DescriptorWatch watch_{context_.loop, socket_.get_number(), EPOLLIN,
+  DescriptorWatch watch_{loop_, socket_.get_number(), EPOLLIN,
                          [this](uint32_t) { accept_connections(); }, InputClass::kConnectionSetup};
   Callback resume_accepting_{[this] { watch_.set_events(EPOLLIN); }};
 };
 
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(EventLoop& loop)
-      : context_{loop}, resolver_threads_(loop, kMaxResolverThreadCount) {}
+  explicit TcpNetwork(EventLoop& loop) : loop_(loop) {}
 
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
-    Result<std::vector<SocketAddress>> targets = resolve_address(address, /*may_block=*/false);
-    if (has_error(targets, ErrorCode::kInvalidArgument)) co_return Failure(targets.error());
-    if (!targets) {
-      targets = co_await resolver_threads_.run_call(
-          [address] { return resolve_address(address, /*may_block=*/true); });
-    }
-    if (!targets) co_return make_error(ErrorCode::kNotSent, "{}", targets.error().message);
+    QFS_CO_ASSIGN_OR_RETURN(
+        std::vector<SocketAddress> targets,
+        co_await HostResolver::get_process_instance().resolve_for_connect(loop_, address));
     int errno_value = 0;
-    for (const SocketAddress& target : *targets) {
-      Descriptor socket(::socket(target.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
-      errno_value = socket.get_number() < 0 ? errno : co_await connect_socket(socket, target);
-      if (errno_value == 0)
-        co_return std::make_unique<TcpStream>(context_, std::move(socket), target);
+    for (int attempt_count = 1; !targets.empty(); ++attempt_count) {
+      const SocketAddress target = targets.front();
+      targets.erase(targets.begin());
+      Descriptor socket = create_socket(target);
+      errno_value =
+          socket.get_number() < 0
+              ? errno
+              : co_await connect_socket(socket, target, attempt_count * kConnectAttemptTimeout);
+      if (errno_value == 0) co_return std::make_unique<TcpStream>(loop_, std::move(socket), target);
+      if (errno_value == EINPROGRESS) targets.push_back(target);
     }
     co_return make_error(ErrorCode::kNotSent, "{}", get_error_message(errno_value));
+  }
+
+  Task<bool> prefetch_address(std::string address) override {
+    return HostResolver::get_process_instance().prefetch_address(loop_, std::move(address));
   }
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
@@ -222,34 +247,33 @@ class TcpNetwork final : public Network {
     if (has_error(targets, ErrorCode::kInvalidArgument)) return Failure(targets.error());
     if (!targets) return make_listen_error(targets.error().message);
     const SocketAddress& target = targets->front();
-    Descriptor socket(::socket(target.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
+    Descriptor socket = create_socket(target);
     if (socket.get_number() < 0) return make_listen_error(get_error_message(errno));
     set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
     if (::bind(socket.get_number(), target.get_pointer(), target.length) != 0 ||
-        ::listen(socket.get_number(), SOMAXCONN) != 0) {
+        ::listen(socket.get_number(), kListenBacklog) != 0) {
       return make_listen_error(get_error_message(errno));
     }
-    return std::make_unique<TcpListener>(context_, std::move(socket), std::move(handler));
+    return std::make_unique<TcpListener>(loop_, std::move(socket), std::move(handler));
   }
 
  private:
-  // Returns an errno value, or 0.
-  Task<int> connect_socket(const Descriptor& socket, const SocketAddress& target) {
+  // Returns an errno value, or 0. EINPROGRESS means that `timeout` has passed.
+  Task<int> connect_socket(const Descriptor& socket, const SocketAddress& target,
+                           Duration timeout) {
     if (::connect(socket.get_number(), target.get_pointer(), target.length) == 0) co_return 0;
     if (errno != EINPROGRESS) co_return errno;
     Event has_ended;
     const DescriptorWatch watch(
-        context_.loop, socket.get_number(), EPOLLOUT, [&](uint32_t) { has_ended.set(); },
+        loop_, socket.get_number(), EPOLLOUT, [&](uint32_t) { has_ended.set(); },
         InputClass::kConnectionSetup);
-    co_await has_ended.wait();
-    int errno_value = 0;
-    socklen_t length = sizeof errno_value;
-    ::getsockopt(socket.get_number(), SOL_SOCKET, SO_ERROR, &errno_value, &length);
-    co_return errno_value;
+    co_await has_ended.wait(loop_.get_time() + timeout);
+    // A repeated call returns the result, also one that a busy loop has not polled yet.
+    if (::connect(socket.get_number(), target.get_pointer(), target.length) == 0) co_return 0;
+    co_return errno == EALREADY ? EINPROGRESS : errno;
   }
 
-  SocketContext context_;
-  BlockingPool resolver_threads_;
+  EventLoop& loop_;
 };
 
 }  // namespace

@@ -199,6 +199,50 @@ class ThreadedStream final : public Stream {
   std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();
 };
 
+// Accepts connections on its own thread, and moves the streams that its network reports to the
+// owner's loop.
+class ThreadedListener final : public Listener {
+ public:
+  ThreadedListener(const NetworkFactory& create_network, Network::AcceptHandler handler)
+      : network_(create_network(loop_)),
+        handler_(std::make_shared<Network::AcceptHandler>(std::move(handler))) {}
+
+  ~ThreadedListener() override {
+    loop_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  Result<void> start_listening(EventLoop& owner_loop, const std::string& address) {
+    QFS_ASSIGN_OR_RETURN(listener_, network_->listen(address, [this, &owner_loop](auto stream) {
+      move_stream(std::move(stream), owner_loop);
+    }));
+    address_ = listener_->get_address();
+    thread_ = std::thread([this] { loop_.run(); });
+    return {};
+  }
+
+  std::string get_address() const override { return address_; }
+
+ private:
+  void move_stream(std::unique_ptr<Stream> stream, EventLoop& owner_loop) {
+    stream->detach_from_loop();
+    owner_loop.post([&owner_loop, weak_handler = std::weak_ptr(handler_),
+                     detached = std::make_shared<std::unique_ptr<Stream>>(std::move(stream))] {
+      const auto handler = weak_handler.lock();
+      if (!handler) return;
+      (*detached)->attach_to_loop(owner_loop);
+      (*handler)(std::move(*detached));
+    });
+  }
+
+  EventLoop loop_;
+  std::unique_ptr<Network> network_;
+  const std::shared_ptr<Network::AcceptHandler> handler_;
+  std::unique_ptr<Listener> listener_;
+  std::string address_;
+  std::thread thread_;
+};
+
 class ThreadedNetwork final : public Network {
  public:
   ThreadedNetwork(EventLoop& loop, size_t thread_count, NetworkFactory create_network,
@@ -225,7 +269,13 @@ class ThreadedNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler handler) override {
-    return network_->listen(address, std::move(handler));
+    auto listener = std::make_unique<ThreadedListener>(create_network_, std::move(handler));
+    QFS_RETURN_IF_ERROR(listener->start_listening(loop_, address));
+    return listener;
+  }
+
+  Task<bool> prefetch_address(std::string address) override {
+    return network_->prefetch_address(std::move(address));
   }
 
  private:

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "io/delayed_network.h"
 #include "io/event_loop.h"
+#include "io/threaded_network.h"
 #include "node/metrics_endpoint.h"
 #include "node/node.h"
 #include "rpc/secure_network.h"
@@ -83,14 +84,15 @@ Result<void> run_node_process(const NodeConfig& config) {
     return make_error(ErrorCode::kInvalidArgument, "key_file {} is a client key, not the node key",
                       config.key_file);
   }
-  DelayedNetwork delayed_network(loop, loop.get_network());
-  const std::unique_ptr<Network> network = create_secure_network(
-      loop, config.options.allow_fault_injection ? delayed_network : loop.get_network(), key,
-      config.encrypt);
+  const std::unique_ptr<Network> network =
+      create_threaded_network(loop, /*thread_count=*/0, [&](EventLoop& network_loop) {
+        return create_secure_network(network_loop, network_loop.get_network(), key, config.encrypt);
+      });
+  DelayedNetwork delayed_network(loop, *network);
 
   NodeEnvironment environment{
       .runtime = loop,
-      .network = *network,
+      .network = config.options.allow_fault_injection ? delayed_network : *network,
       .seed_addresses = config.seeds,
       .set_network_delay = [&](Duration delay) { delayed_network.set_delay(delay); },
       .update_process_metrics = [&] { update_process_metrics(loop.get_metrics()); }};

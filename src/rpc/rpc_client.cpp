@@ -220,6 +220,8 @@ RpcClient::RpcClient(Runtime& runtime, Network& network)
 
 RpcClient::~RpcClient() = default;
 
+Network& RpcClient::get_network() { return state_->network; }
+
 bool RpcClient::is_connected(const Peer& peer, Lane lane) const {
   const auto& channels = state_->get_lane(lane).channels;
   const auto found = channels.find(peer.address);

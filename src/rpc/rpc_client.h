@@ -79,6 +79,7 @@ class RpcClient {
   }
 
   Runtime& get_runtime() { return runtime_; }
+  Network& get_network();
 
  private:
   class Channel;

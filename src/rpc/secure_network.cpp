@@ -1,5 +1,8 @@
 #include "rpc/secure_network.h"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <map>
 
 #include "common/log.h"
@@ -9,24 +12,22 @@
 namespace quorumfs {
 namespace {
 
-// Peers without a key hold at most this many connections; the oldest makes room for a new one.
-constexpr size_t kMaxPendingHandshakes = 1024;
+// Peers without a key hold at most this many connections, and a quarter of the descriptor limit.
+// Further ones wait in the listen backlog until a handshake ends, or the oldest has had
+// kContendedHandshakeTimeout and is replaced.
+constexpr size_t kMaxPendingHandshakes = 4096;
+constexpr Duration kContendedHandshakeTimeout = 2s;
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kRefusalLogInterval = 1s;
 
 class SecureListener final : public Listener {
  public:
-  SecureListener(Runtime& runtime, const ClusterKey& key, bool encrypt,
-                 Network::AcceptHandler handler)
-      : runtime_(runtime),
-        key_(key),
-        encrypt_(encrypt),
-        handler_(std::move(handler)),
-        scope_(runtime) {}
+  SecureListener(Runtime& runtime, const TlsSettings& settings, Network::AcceptHandler handler)
+      : runtime_(runtime), settings_(settings), handler_(std::move(handler)), scope_(runtime) {}
 
   Result<void> start_listening(Network& transport, const std::string& address) {
     QFS_ASSIGN_OR_RETURN(listener_, transport.listen(address, [this](auto stream) {
-      scope_.spawn(authenticate_peer(std::move(stream)));
+      start_handshake(std::move(stream));
     }));
     return {};
   }
@@ -34,19 +35,35 @@ class SecureListener final : public Listener {
   std::string get_address() const override { return listener_->get_address(); }
 
  private:
-  Task<void> authenticate_peer(std::unique_ptr<Stream> transport) {
-    if (pending_handshakes_.size() >= kMaxPendingHandshakes) {
+  struct PendingHandshake {
+    TlsStream* stream;
+    TimePoint start_time;
+  };
+
+  bool is_at_handshake_limit() const { return pending_handshakes_.size() == handshake_limit_; }
+
+  void start_handshake(std::unique_ptr<Stream> transport) {
+    if (is_at_handshake_limit()) {
       pending_handshakes_.extract(pending_handshakes_.begin())
           .mapped()
-          ->abort_handshake({ErrorCode::kOverloaded, "too many pending TLS handshakes"});
+          .stream->abort_handshake({ErrorCode::kOverloaded, "too many pending TLS handshakes"});
     }
     auto stream = std::make_unique<TlsStream>(runtime_, std::move(transport),
-                                              TlsStream::Role::kAccepting, key_, encrypt_);
-    const uint64_t handshake_id = ++last_handshake_id_;
-    pending_handshakes_[handshake_id] = stream.get();
+                                              TlsStream::Role::kAccepting, settings_);
+    const TimePoint now = runtime_.get_time();
+    pending_handshakes_[++last_handshake_id_] = {stream.get(), now};
+    scope_.spawn(authenticate_peer(last_handshake_id_, std::move(stream)));
+    if (is_at_handshake_limit()) {
+      const Duration oldest_age = now - pending_handshakes_.begin()->second.start_time;
+      listener_->pause_accepting(kContendedHandshakeTimeout - oldest_age);
+    }
+  }
+
+  Task<void> authenticate_peer(uint64_t handshake_id, std::unique_ptr<TlsStream> stream) {
     const Result<void> result =
         co_await stream->complete_handshake(runtime_.get_time() + kHandshakeTimeout);
-    pending_handshakes_.erase(handshake_id);
+    const bool was_at_limit = is_at_handshake_limit();
+    if (pending_handshakes_.erase(handshake_id) > 0 && was_at_limit) listener_->pause_accepting(0s);
     if (result) co_return handler_(std::move(stream));
     if (result.error().code != ErrorCode::kNoResponse && runtime_.get_time() >= next_log_time_) {
       next_log_time_ = runtime_.get_time() + kRefusalLogInterval;
@@ -56,10 +73,11 @@ class SecureListener final : public Listener {
   }
 
   Runtime& runtime_;
-  ClusterKey key_;
-  bool encrypt_;
+  TlsSettings settings_;
   Network::AcceptHandler handler_;
-  std::map<uint64_t, TlsStream*> pending_handshakes_;
+  const size_t handshake_limit_ =
+      std::min<size_t>(kMaxPendingHandshakes, ::sysconf(_SC_OPEN_MAX) / 4);
+  std::map<uint64_t, PendingHandshake> pending_handshakes_;
   uint64_t last_handshake_id_ = 0;
   TimePoint next_log_time_;
   std::unique_ptr<Listener> listener_;
@@ -69,24 +87,28 @@ class SecureListener final : public Listener {
 class SecureNetwork final : public Network {
  public:
   SecureNetwork(Runtime& runtime, Network& transport, const ClusterKey& key, bool encrypt)
-      : runtime_(runtime), transport_(transport), key_(key), encrypt_(encrypt) {}
+      : runtime_(runtime), transport_(transport), settings_{.key = key, .encrypt = encrypt} {}
 
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
     QFS_CO_ASSIGN_OR_RETURN(auto transport, co_await transport_.connect(std::move(address)));
     auto stream = std::make_unique<TlsStream>(runtime_, std::move(transport),
-                                              TlsStream::Role::kConnecting, key_, encrypt_);
+                                              TlsStream::Role::kConnecting, settings_);
     QFS_CO_RETURN_IF_ERROR(co_await stream->complete_handshake(kNoDeadline));
     co_return std::move(stream);
   }
 
+  Task<bool> prefetch_address(std::string address) override {
+    return transport_.prefetch_address(std::move(address));
+  }
+
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler handler) override {
-    if (key_.access != Access::kNode) {
+    if (settings_.key.access != Access::kNode) {
       return make_error(ErrorCode::kUnauthenticated,
                         "listening on {} requires the node key, but key_file is a client key",
                         address);
     }
-    auto listener = std::make_unique<SecureListener>(runtime_, key_, encrypt_, std::move(handler));
+    auto listener = std::make_unique<SecureListener>(runtime_, settings_, std::move(handler));
     QFS_RETURN_IF_ERROR(listener->start_listening(transport_, address));
     return listener;
   }
@@ -94,8 +116,7 @@ class SecureNetwork final : public Network {
  private:
   Runtime& runtime_;
   Network& transport_;
-  ClusterKey key_;
-  bool encrypt_;
+  TlsSettings settings_;
 };
 
 }  // namespace

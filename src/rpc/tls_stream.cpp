@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "io/event_loop.h"
+
 namespace quorumfs {
 namespace {
 
@@ -57,24 +59,25 @@ struct TlsCallbacks {
                             unsigned char* secret, unsigned) {
     TlsStream& stream = get_stream(session);
     const std::string_view name =
-        stream.key_.access == Access::kNode ? kNodeIdentity : kClientIdentity;
+        stream.settings_.key.access == Access::kNode ? kNodeIdentity : kClientIdentity;
     *std::ranges::copy(name, identity).out = '\0';
-    stream.peer_access_ = stream.key_.access;
-    return std::ranges::copy(stream.key_.secret, secret).out - secret;
+    stream.peer_access_ = stream.settings_.key.access;
+    return std::ranges::copy(stream.settings_.key.secret, secret).out - secret;
   }
 
   // OpenSSL fails the handshake unless the peer proves the key that its identity names.
   static unsigned find_key(SSL* session, const char* identity, unsigned char* secret, unsigned) {
     if (identity == nullptr || (identity != kNodeIdentity && identity != kClientIdentity)) return 0;
     TlsStream& stream = get_stream(session);
-    const ClusterKey key = identity == kNodeIdentity ? stream.key_ : derive_client_key(stream.key_);
+    const ClusterKey key =
+        identity == kNodeIdentity ? stream.settings_.key : derive_client_key(stream.settings_.key);
     stream.peer_access_ = key.access;
     return std::ranges::copy(key.secret, secret).out - secret;
   }
 
   static int select_protocol(SSL* session, const unsigned char** name, unsigned char* name_length,
                              const unsigned char* offered, unsigned offered_length, void*) {
-    const auto supported = get_protocol_list(get_stream(session).encrypt_);
+    const auto supported = get_protocol_list(get_stream(session).settings_.encrypt);
     const int result =
         SSL_select_next_proto(const_cast<unsigned char**>(name), name_length, supported.data(),
                               supported.size(), offered, offered_length);
@@ -85,10 +88,12 @@ struct TlsCallbacks {
     static SSL_CTX* const context = [] {
       SSL_CTX* new_context = SSL_CTX_new(TLS_method());
       QFS_CHECK(new_context != nullptr);
-      SSL_CTX_set_min_proto_version(new_context, TLS1_3_VERSION);
-      SSL_CTX_set_ciphersuites(new_context, "TLS_AES_128_GCM_SHA256");
-      // The system may prefer P-384, whose handshake blocks the event loop 25 times as long.
-      SSL_CTX_set1_groups_list(new_context, "X25519");
+      // These replace the values of the system's openssl.cnf.
+      QFS_CHECK(SSL_CTX_set_min_proto_version(new_context, TLS1_3_VERSION) == 1);
+      QFS_CHECK(SSL_CTX_set_max_proto_version(new_context, TLS1_3_VERSION) == 1);
+      QFS_CHECK(SSL_CTX_set_ciphersuites(new_context, "TLS_AES_128_GCM_SHA256") == 1);
+      // The system may prefer P-384, whose handshake takes 25 times as long.
+      QFS_CHECK(SSL_CTX_set1_groups_list(new_context, "X25519") == 1);
       SSL_CTX_set_num_tickets(new_context, 0);
       SSL_CTX_set_session_cache_mode(new_context, SSL_SESS_CACHE_OFF);
       SSL_CTX_set_mode(new_context, SSL_MODE_RELEASE_BUFFERS);
@@ -115,10 +120,9 @@ struct TlsCallbacks {
 };
 
 TlsStream::TlsStream(Runtime& runtime, std::unique_ptr<Stream> transport, Role role,
-                     const ClusterKey& key, bool encrypt)
-    : runtime_(runtime),
-      key_(key),
-      encrypt_(encrypt),
+                     const TlsSettings& settings)
+    : runtime_(&runtime),
+      settings_(settings),
       session_(SSL_new(TlsCallbacks::get_context()), SSL_free),
       transport_(std::move(transport)) {
   BIO* bio = BIO_new(TlsCallbacks::get_bio_method());
@@ -131,7 +135,7 @@ TlsStream::TlsStream(Runtime& runtime, std::unique_ptr<Stream> transport, Role r
     SSL_set_accept_state(session_.get());
     return;
   }
-  const auto protocols = get_protocol_list(encrypt);
+  const auto protocols = get_protocol_list(settings.encrypt);
   SSL_set_alpn_protos(session_.get(), protocols.data(), protocols.size());
   // No certificate is trusted, so a server that does not use the key fails verification.
   SSL_set_verify(session_.get(), SSL_VERIFY_PEER, nullptr);
@@ -148,6 +152,7 @@ Task<Result<void>> TlsStream::complete_handshake(Deadline deadline) {
 }
 
 void TlsStream::advance_handshake() {
+  ERR_clear_error();
   const int result = SSL_do_handshake(session_.get());
   flush_output();
   if (result != 1) {
@@ -167,9 +172,14 @@ void TlsStream::advance_handshake() {
   handshake_ended_.set();
 }
 
+void TlsStream::attach_to_loop(EventLoop& loop) {
+  runtime_ = &loop;
+  transport_->attach_to_loop(loop);
+}
+
 void TlsStream::start_receiving(Stream::Receiver& receiver) {
   receiver_ = &receiver;
-  runtime_.schedule(backlog_delivery_);
+  runtime_->schedule(backlog_delivery_);
 }
 
 void TlsStream::handle_bytes(std::string_view bytes) {
@@ -189,7 +199,7 @@ void TlsStream::handle_close(const Error& error) {
   if (close_error_) return;
   close_error_ = error;
   handshake_ended_.set();
-  if (receiver_ != nullptr) runtime_.schedule(backlog_delivery_);
+  if (receiver_ != nullptr) runtime_->schedule(backlog_delivery_);
 }
 
 void TlsStream::deliver_backlog() {
@@ -206,6 +216,8 @@ void TlsStream::deliver_backlog() {
 void TlsStream::deliver_input() {
   if (!session_) return receiver_->handle_bytes(input_);
   std::array<char, kRecordBytes> plain_text;
+  // SSL_get_error() would report an error that other code has left in this thread's queue.
+  ERR_clear_error();
   while (!input_.empty()) {
     const int size = SSL_read(session_.get(), plain_text.data(), plain_text.size());
     if (size > 0) {
@@ -245,7 +257,11 @@ void TlsStream::send(std::span<const Buffer> buffers) {
 
 void TlsStream::encrypt_bytes(std::string_view bytes) {
   if (close_error_) return;
-  if (SSL_write(session_.get(), bytes.data(), static_cast<int>(bytes.size())) <= 0) {
+  const bool is_key_exhausted = record_count_ >= settings_.max_records_per_key;
+  if (is_key_exhausted) record_count_ = 0;
+  record_count_ += (bytes.size() + kRecordBytes - 1) / kRecordBytes;
+  if ((is_key_exhausted && SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) ||
+      SSL_write(session_.get(), bytes.data(), static_cast<int>(bytes.size())) <= 0) {
     handle_close({ErrorCode::kProtocolError, "TLS record: " + take_openssl_error()});
   }
 }

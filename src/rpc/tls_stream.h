@@ -11,14 +11,21 @@
 
 namespace quorumfs {
 
+struct TlsSettings {
+  ClusterKey key;
+  bool encrypt = true;
+  // RFC 8446, section 5.5, allows 2^24.5 full AES-GCM records under one key.
+  uint64_t max_records_per_key = 1 << 23;
+};
+
 // TLS 1.3 with a pre-shared key over another Stream. ALPN negotiates whether the bytes after the
 // handshake are encrypted.
 class TlsStream final : public Stream, private Stream::Receiver {
  public:
   enum class Role { kConnecting, kAccepting };
 
-  TlsStream(Runtime& runtime, std::unique_ptr<Stream> transport, Role role, const ClusterKey& key,
-            bool encrypt);
+  TlsStream(Runtime& runtime, std::unique_ptr<Stream> transport, Role role,
+            const TlsSettings& settings);
 
   // Must succeed before the stream is used. Errors: kUnauthenticated, or the transport's.
   Task<Result<void>> complete_handshake(Deadline deadline);
@@ -33,6 +40,8 @@ class TlsStream final : public Stream, private Stream::Receiver {
   }
   std::string get_remote_address() const override { return transport_->get_remote_address(); }
   Access get_peer_access() const override { return peer_access_; }
+  void detach_from_loop() override { transport_->detach_from_loop(); }
+  void attach_to_loop(EventLoop& loop) override;
 
  private:
   friend struct TlsCallbacks;
@@ -46,9 +55,8 @@ class TlsStream final : public Stream, private Stream::Receiver {
   void reserve_output(size_t size);
   void flush_output();
 
-  Runtime& runtime_;
-  ClusterKey key_;
-  bool encrypt_;
+  Runtime* runtime_;
+  TlsSettings settings_;
   Access peer_access_ = Access::kNone;
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
   // Transport bytes that OpenSSL has not read yet.
@@ -57,6 +65,8 @@ class TlsStream final : public Stream, private Stream::Receiver {
   std::string backlog_;
   Buffer output_;
   size_t output_size_ = 0;
+  // Sent under the current key.
+  uint64_t record_count_ = 0;
   std::optional<Error> close_error_;
   Event handshake_ended_;
   Stream::Receiver* receiver_ = nullptr;

@@ -6,3 +6,10 @@ target_link_libraries(partition_benchmark PRIVATE quorumfs_metadata CLI11::CLI11
 add_executable(replicated_round_benchmark replicated_round_benchmark.cpp)
 target_compile_options(replicated_round_benchmark PRIVATE ${quorumfs_warnings})
 target_link_libraries(replicated_round_benchmark PRIVATE quorumfs_io CLI11::CLI11)
+
+add_executable(connection_benchmark connection_benchmark.cpp)
+target_compile_options(connection_benchmark PRIVATE ${quorumfs_warnings})
+target_link_libraries(connection_benchmark PRIVATE quorumfs_rpc CLI11::CLI11)
+if(NOT QUORUMFS_SANITIZERS)
+  target_link_libraries(connection_benchmark PRIVATE ${mimalloc_library})
+endif()

@@ -191,17 +191,6 @@ TEST_P(SecureRpcTest, BadFramesGetErrorAndServerKeepsWorking) {
   EXPECT_TRUE(is_ok(call_with_key(node_key, kEcho)));
 }
 
-TEST_P(SecureRpcTest, OldestSilentConnectionMakesRoomForAuthenticatedPeer) {
-  std::vector<std::unique_ptr<Stream>> streams(1025);
-  for (auto& stream : streams) {
-    stream = get_value(loop.run_task(loop.get_network().connect(peer.address)));
-  }
-  RecordingReceiver receiver;
-  streams.front()->start_receiving(receiver);
-  EXPECT_TRUE(loop.run_task(receiver.closed.wait(loop.get_time() + 5s)));
-  EXPECT_TRUE(is_ok(call_with_key(node_key, kEcho)));
-}
-
 TEST_P(SecureRpcTest, PortInUseIsNamed) {
   RpcServer second_server(loop, *server_network, kServerId);
   const Result<std::string> result = second_server.listen(peer.address);

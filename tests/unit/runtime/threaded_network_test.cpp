@@ -80,9 +80,10 @@ class ThreadedNetworkTest : public testing::Test {
 };
 
 TEST_F(ThreadedNetworkTest, ThreadsStartOnDemandUpToTheLimit) {
-  EXPECT_EQ(network_count, 1);
+  // The networks of `loop` and of the listener's thread.
+  EXPECT_EQ(network_count, 2);
   for (int i = 0; i < 4; ++i) connect_client();
-  EXPECT_EQ(network_count, 3);
+  EXPECT_EQ(network_count, 4);
 }
 
 TEST_F(ThreadedNetworkTest, OrdinaryStreamUsesAThreadOnlyIfAllStreamsAreThreaded) {
