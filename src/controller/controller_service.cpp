@@ -5,6 +5,7 @@
 #include "controller/methods.h"
 #include "controller/node_administration.h"
 #include "controller/replica_mover.h"
+#include "controller/replica_placement.h"
 #include "io/task_scope.h"
 
 namespace quorumfs {
@@ -81,6 +82,23 @@ Task<Result<proto::MapVersionResponse>> handle_remove_node(GroupClient& group_cl
       replica, controller,
       [&](const proto::ClusterMap& map, proto::MapChange& change) {
         return plan_removal(map, node_id, segment_count, change);
+      },
+      deadline);
+}
+
+Task<Result<proto::MapVersionResponse>> handle_replace_down_voters(ControllerOptions options,
+                                                                   Replica& replica,
+                                                                   Controller& controller,
+                                                                   Deadline deadline) {
+  co_return co_await change_current_map(
+      replica, controller,
+      [&](proto::ClusterMap map, proto::MapChange& change) -> Result<void> {
+        for (proto::NodeRecord& node : *map.mutable_nodes()) {
+          if (node.state() == proto::NODE_STATE_DOWN) node.set_state(proto::NODE_STATE_DEAD);
+        }
+        for (auto& group : plan_replica_moves(map, options))
+          *change.add_groups() = std::move(group);
+        return {};
       },
       deadline);
 }
@@ -167,6 +185,11 @@ void ControllerService::register_with(GroupHost& group_host) {
       [this](Replica& replica, Controller& controller, auto request, RequestContext context) {
         return handle_remove_node(group_client_, replica, controller, request.node_id(),
                                   context.deadline);
+      });
+  group_host.register_handler<Controller>(
+      kReplaceDownVoters, Routing::kLeader,
+      [this](Replica& replica, Controller& controller, auto, RequestContext context) {
+        return handle_replace_down_voters(options_, replica, controller, context.deadline);
       });
   group_host.register_handler<Controller>(kRetainData, Routing::kLeader, &handle_retain_data);
   group_host.register_handler<Controller>(kGetRetention, Routing::kAnyReplica,

@@ -23,6 +23,10 @@ inline constexpr Method<proto::DrainNodeRequest, proto::MapVersionResponse> kDra
 // Errors: kBusy if the node is up and not drained, or a group needs it to regain its quorum.
 inline constexpr Method<proto::RemoveNodeRequest, proto::MapVersionResponse> kRemoveNode{
     603, "remove_node", Access::kNode};
+// Starts to move replicas away from the nodes that are down, as if they were dead, up to
+// `max_replica_moves` at a time. Repeat it to start the remaining moves.
+inline constexpr Method<proto::Empty, proto::MapVersionResponse> kReplaceDownVoters{
+    612, "replace_down_voters", Access::kClient};
 // Returns the sums over the storage nodes that are not dead, in raw bytes, about a second old.
 inline constexpr Method<proto::Empty, proto::StorageUsage> kGetClusterUsage{
     604, "get_cluster_usage", Access::kClient};

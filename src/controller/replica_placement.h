@@ -7,11 +7,11 @@
 #include "common/result.h"
 #include "controller/options.h"
 #include "proto/cluster.pb.h"
+#include "raft/membership.h"
 
 namespace quorumfs {
 
-// Every voter that restarts needs five others before it votes.
-inline constexpr int kColdStartVoterCount = kVoterCount / 2 + 2;
+inline constexpr int kColdStartVoterCount = raft::get_cold_start_voter_count(kVoterCount);
 
 // Returns version 1 of a map of `nodes`. Each group has nine members, spread first over racks and
 // then evenly over the nodes that have the metadata role.

@@ -21,6 +21,7 @@ Consensus::Consensus(NodeId node_id, Options options, DurableState state, StartM
 }
 
 void Consensus::handle_message(NodeId sender_id, const Message& message) {
+  if (conflict_index_ != 0) return;
   const proto::RaftMessageType type = message.type();
   if ((type == proto::RAFT_PRE_VOTE || type == proto::RAFT_RECOVERY_POLL) && has_live_leader()) {
     return;
@@ -89,6 +90,7 @@ void Consensus::demote_until(TimePoint end_time) {
 }
 
 bool Consensus::install_snapshot(const proto::SnapshotMetadata& snapshot) {
+  if (conflict_index_ != 0) return false;
   // A replica must not know of a commit from a term above its own; see append_entries().
   if (snapshot.source_term() > get_term()) enter_term(snapshot.source_term());
   const LogPosition position{snapshot.last_term(), snapshot.last_index()};
@@ -103,6 +105,7 @@ bool Consensus::install_snapshot(const proto::SnapshotMetadata& snapshot) {
 }
 
 void Consensus::advance() {
+  if (conflict_index_ != 0) return;
   if (!leader_) {
     if (context_.now >= election_time_) handle_election_timeout();
     advance_recovery();
@@ -170,6 +173,7 @@ void Consensus::take_messages(std::vector<OutgoingMessage>& messages) {
 
 // Read retries need no timer, because heartbeats cause calls of advance().
 TimePoint Consensus::get_next_deadline() const {
+  if (conflict_index_ != 0) return kNoDeadline;
   if (leader_) return leader_->get_next_deadline();
   return recovery_poll_ ? std::min(election_time_, recovery_poll_->get_next_deadline())
                         : election_time_;

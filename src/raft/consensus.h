@@ -64,6 +64,9 @@ class Consensus {
   Leader* get_leader() { return leader_ ? &*leader_ : nullptr; }
   const Leader* get_leader() const { return leader_ ? &*leader_ : nullptr; }
   bool is_recovering() const { return is_recovering_; }
+  // Not 0 once a leader's log has been found to lack the committed entry at this index, which takes
+  // more than two old disks. The replica then sends nothing, and its log no longer changes.
+  uint64_t get_conflict_index() const { return conflict_index_; }
   // True if the leader no longer has the entries that this replica lacks.
   bool needs_snapshot() const { return needs_snapshot_; }
   ConfirmedRead get_confirmed_read() const { return confirmed_read_; }
@@ -94,6 +97,9 @@ class Consensus {
 
   // follower.cpp
   void handle_append(NodeId sender_id, const Message& request);
+  // Returns true, and sets `conflict_index_`, if a leader's entry at `position` contradicts a
+  // committed one.
+  bool detect_conflict(LogPosition position);
   bool append_entries(const Message& request);
   void advance_follower();
   Message& add_append_response(NodeId leader_id, uint64_t sequence, uint64_t log_index);
@@ -119,6 +125,7 @@ class Consensus {
   NodeId leader_id_ = 0;
   std::optional<Leader> leader_;
   FollowerState follower_;
+  uint64_t conflict_index_ = 0;
   bool needs_snapshot_ = false;
   bool is_saturated_ = false;
 

@@ -50,6 +50,7 @@ Result<void> DurableState::replay_write(const proto::RaftWrite& write) {
   }
   advance_commit_index(std::min(write.commit_index(), log_.get_last_index()));
   written_index_ = durable_index_ = log_.get_last_index();
+  written_commit_index_ = commit_index_;
   return {};
 }
 
@@ -93,7 +94,11 @@ void DurableState::reset_log(LogPosition base, Membership membership) {
 
 std::optional<proto::RaftWrite> DurableState::take_write() {
   const bool has_entries = written_index_ < log_.get_last_index();
-  if (!has_entries && written_vote_version_ == vote_version_) return std::nullopt;
+  // Otherwise a restart would also have to poll the previous membership.
+  const bool commits_membership = written_commit_index_ < log_.get_membership_index() &&
+                                  log_.get_membership_index() <= commit_index_;
+  if (!has_entries && !commits_membership && written_vote_version_ == vote_version_)
+    return std::nullopt;
   proto::RaftWrite write;
   write.set_term(term_);
   write.set_voted_for(voted_for_);
@@ -102,7 +107,8 @@ std::optional<proto::RaftWrite> DurableState::take_write() {
     written_index_ =
         log_.encode_entries(written_index_ + 1, kMaxWriteBytes, *write.mutable_entries());
   }
-  write.set_commit_index(std::min(commit_index_, written_index_));
+  written_commit_index_ = std::min(commit_index_, written_index_);
+  write.set_commit_index(written_commit_index_);
   written_vote_version_ = vote_version_;
   outstanding_writes_.push_back({vote_version_, written_index_});
   return write;

@@ -28,7 +28,7 @@ class DurableState {
   bool is_vote_durable() const { return durable_vote_version_ == vote_version_; }
 
   void set_vote(uint64_t term, NodeId voted_for);
-  // The commit index needs no write of its own; it is saved with the next one.
+  // The commit index is saved with the next write. It causes one only if it commits a membership.
   void advance_commit_index(uint64_t index) { commit_index_ = std::max(commit_index_, index); }
   // Returns the entry's index.
   uint64_t append(LogEntry entry);
@@ -61,6 +61,7 @@ class DurableState {
   uint64_t written_vote_version_ = 0;
   uint64_t durable_vote_version_ = 0;
   uint64_t written_index_ = 0;
+  uint64_t written_commit_index_ = 0;
   uint64_t durable_index_ = 0;
   std::deque<OutstandingWrite> outstanding_writes_;
 };

@@ -126,8 +126,6 @@ void Consensus::handle_vote(NodeId sender_id, const Message& request) {
 void Consensus::handle_recovery_poll(NodeId sender_id, const Message& request) {
   Message& response = context_.add_message(sender_id, proto::RAFT_RECOVERY_POLL_RESPONSE);
   response.set_sequence(request.sequence());
-  response.set_is_recovering(is_recovering_ ||
-                             get_log().get_last_position() < get_required_position());
   set_log_position(response, get_log().get_last_position());
   for (Membership& membership : get_log().get_memberships_from(get_commit_index())) {
     *response.add_memberships() = std::move(membership);

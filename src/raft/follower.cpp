@@ -35,6 +35,7 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
   }
 
   if (!append_entries(request)) {
+    if (conflict_index_ != 0) return become_follower();
     needs_snapshot_ = request.offers_snapshot();
     const uint64_t last_index = get_log().get_last_index();
     const uint64_t resend_index =
@@ -51,7 +52,22 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
   }
 }
 
+bool Consensus::detect_conflict(LogPosition position) {
+  if (position.index > get_commit_index()) return false;
+  // Of a discarded entry, only an upper bound of its term is known.
+  const LogPosition base = get_log().get_base();
+  if (position.index < base.index ? position.term > base.term : !get_log().contains(position)) {
+    conflict_index_ = position.index;
+  }
+  return conflict_index_ != 0;
+}
+
 bool Consensus::append_entries(const Message& request) {
+  if (detect_conflict(get_log_position(request)) ||
+      (request.offers_snapshot() &&
+       detect_conflict({request.term(), request.term_start_index()}))) {
+    return false;
+  }
   DurableState& state = context_.state;
   // These entries were committed in this term or an earlier one, so the leader has them.
   follower_.match_index = std::max(follower_.match_index, get_commit_index());
@@ -61,6 +77,7 @@ bool Consensus::append_entries(const Message& request) {
   if (!entries) return false;
   for (LogEntry& entry : *entries) {
     ++index;
+    if (detect_conflict({entry.term, index})) return false;
     if (index <= follower_.match_index || get_log().contains({entry.term, index})) continue;
     if (index <= get_log().get_last_index()) state.truncate(index);
     state.append(std::move(entry));

@@ -311,6 +311,7 @@ void Leader::send_append(Follower& follower, bool includes_entries, bool needs_r
   message.set_is_active(is_active_);
   message.set_typical_round_trip_us(context_.timeouts.get_typical_round_trip() / 1us);
   message.set_offers_snapshot(previous_index >= follower.next_index);
+  if (message.offers_snapshot()) message.set_term_start_index(first_index_);
   if (includes_entries) {
     const uint64_t last_index = log_.encode_entries(
         follower.next_index, context_.options.max_batch_bytes, *message.mutable_entries());
@@ -359,6 +360,19 @@ std::vector<NodeId> Leader::get_healthy_voters() const {
   std::vector<NodeId> node_ids{context_.node_id};
   for (const Follower& follower : followers_) {
     if (follower.is_voter && is_healthy(follower)) node_ids.push_back(follower.node_id);
+  }
+  return node_ids;
+}
+
+std::vector<NodeId> Leader::get_confirmed_members(uint64_t index, uint64_t sequence) const {
+  std::vector<NodeId> node_ids;
+  if (context_.state.get_durable_index() >= index) node_ids.push_back(context_.node_id);
+  for (const Follower& follower : followers_) {
+    if (!follower.is_recovering && follower.match_index >= index &&
+        follower.acknowledged_sequence >= sequence &&
+        follower.silent_time <= context_.timeouts.get_election_timeout()) {
+      node_ids.push_back(follower.node_id);
+    }
   }
   return node_ids;
 }

@@ -55,6 +55,11 @@ class Leader {
   bool is_group_slow() const;
   // Returns the voters, this one included, that respond and keep up.
   std::vector<NodeId> get_healthy_voters() const;
+  // The sequence of the next appends.
+  uint64_t get_next_sequence() const { return sequence_ + 1; }
+  // Returns the recovered members, this one included, that hold the entries up to `index` durably,
+  // have answered the appends with `sequence`, and still respond.
+  std::vector<NodeId> get_confirmed_members(uint64_t index, uint64_t sequence) const;
   // Returns the healthy voters that are willing to lead, best first.
   std::vector<NodeId> get_transfer_targets() const;
 

@@ -22,6 +22,16 @@ inline int get_quorum_size(const Membership& membership) {
   return membership.voter_ids_size() / 2 + 1;
 }
 
+// The number of other voters that a restarted replica must poll. With the replica and one of them
+// on old disks, the rest still intersect every quorum. With an even number of voters, one fewer
+// would cover this membership, but not a next one that the replica has forgotten.
+constexpr int get_poll_size(int voter_count) { return voter_count / 2 + 2; }
+
+// The number of voters that must run after all have restarted.
+constexpr int get_cold_start_voter_count(int voter_count) {
+  return std::min(voter_count, get_poll_size(voter_count) + 1);
+}
+
 inline Membership make_membership(std::span<const NodeId> voter_ids) {
   Membership membership;
   membership.mutable_voter_ids()->Assign(voter_ids.begin(), voter_ids.end());

@@ -1,7 +1,5 @@
 #include "raft/recovery_poll.h"
 
-#include <set>
-
 namespace quorumfs::raft {
 
 RecoveryPoll::RecoveryPoll(Context& context, uint64_t first_sequence, uint64_t fenced_term)
@@ -22,33 +20,55 @@ void RecoveryPoll::start_phase() {
 
 void RecoveryPoll::handle_response(NodeId sender_id, const Message& response) {
   if (response.sequence() != sequence_ || response.term() < fenced_term_) return;
-  responses_[sender_id] = {response.is_recovering(), get_log_position(response)};
-  if (get_log_position(response) > highest_position_ && response.memberships_size() > 0) {
+  responses_[sender_id] = get_log_position(response);
+  // Of two equal logs, the one with fewer memberships has the higher commit index.
+  const bool is_newer = get_log_position(response) == highest_position_
+                            ? response.memberships_size() < std::ssize(memberships_)
+                            : get_log_position(response) > highest_position_;
+  if (is_newer && response.memberships_size() > 0) {
     highest_position_ = get_log_position(response);
     memberships_.assign(response.memberships().begin(), response.memberships().end());
   }
 }
 
-// A voter that is recovering too may have an old disk as well. Its response counts, or a cold start
-// could never finish, but only after the remaining voters have had time to respond.
-bool RecoveryPoll::is_phase_complete() const {
-  const bool has_waited = context_.now - phase_start_time_ >= context_.options.election_timeout;
-  return std::ranges::all_of(memberships_, [&](const Membership& membership) {
-    int other_count = 0;
-    int response_count = 0;
-    int trusted_count = 0;
-    for (const NodeId voter_id : membership.voter_ids()) {
-      if (voter_id == context_.node_id) continue;
-      ++other_count;
-      const auto response = responses_.find(voter_id);
-      if (response == responses_.end()) continue;
-      ++response_count;
-      trusted_count += has_waited || !response->second.is_recovering;
-    }
-    // With an even number of voters, one response fewer would cover this membership's quorums, but
-    // not those of a next membership that this replica has forgotten.
-    return response_count == other_count || trusted_count >= get_quorum_size(membership);
+// Includes learners, because this replica may have forgotten their promotion.
+std::set<NodeId> RecoveryPoll::get_silent_members() const {
+  std::set<NodeId> node_ids;
+  for (const Membership& membership : memberships_) {
+    node_ids.insert(membership.voter_ids().begin(), membership.voter_ids().end());
+    node_ids.insert(membership.learner_ids().begin(), membership.learner_ids().end());
+  }
+  std::erase_if(node_ids, [&](NodeId node_id) {
+    return node_id == context_.node_id || responses_.contains(node_id);
   });
+  return node_ids;
+}
+
+// A voter that is recovering too counts, or a cold start could never finish. An empty one does not:
+// it is known to lack its entries. If every voter has responded, there is nothing more to learn.
+bool RecoveryPoll::has_enough_responses(const Membership& membership) const {
+  int silent_count = 0;
+  int log_count = 0;
+  for (const NodeId voter_id : membership.voter_ids()) {
+    if (voter_id == context_.node_id) continue;
+    const auto response = responses_.find(voter_id);
+    if (response == responses_.end()) {
+      ++silent_count;
+    } else if (response->second.index != 0) {
+      ++log_count;
+    }
+  }
+  return silent_count == 0 || log_count >= get_poll_size(membership.voter_ids_size());
+}
+
+// Waiting for the remaining members also protects against more than two old disks, unless the
+// network hides the intact ones.
+bool RecoveryPoll::is_phase_complete() const {
+  if (get_silent_members().empty()) return true;
+  return context_.now - phase_start_time_ >= context_.options.election_timeout &&
+         std::ranges::all_of(memberships_, [&](const Membership& membership) {
+           return has_enough_responses(membership);
+         });
 }
 
 // A responder that has turned out not to be a voter is ignored: it could not be elected, so no
@@ -56,8 +76,8 @@ bool RecoveryPoll::is_phase_complete() const {
 LogPosition RecoveryPoll::get_highest_voter_position() const {
   LogPosition position;
   for (const Membership& membership : memberships_) {
-    for (const auto& [node_id, response] : responses_) {
-      if (is_voter(membership, node_id)) position = std::max(position, response.log_position);
+    for (const auto& [node_id, last_position] : responses_) {
+      if (is_voter(membership, node_id)) position = std::max(position, last_position);
     }
   }
   return position;
@@ -77,13 +97,8 @@ std::optional<RecoveryPoll::Bounds> RecoveryPoll::advance() {
 }
 
 void RecoveryPoll::send_requests() {
-  std::set<NodeId> voter_ids;
-  for (const Membership& membership : memberships_) {
-    voter_ids.insert(membership.voter_ids().begin(), membership.voter_ids().end());
-  }
-  for (const NodeId voter_id : voter_ids) {
-    if (voter_id == context_.node_id || responses_.contains(voter_id)) continue;
-    context_.add_message(voter_id, proto::RAFT_RECOVERY_POLL).set_sequence(sequence_);
+  for (const NodeId node_id : get_silent_members()) {
+    context_.add_message(node_id, proto::RAFT_RECOVERY_POLL).set_sequence(sequence_);
   }
   send_time_ = context_.now + context_.options.heartbeat_interval;
 }

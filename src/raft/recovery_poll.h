@@ -2,14 +2,15 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "raft/context.h"
 
 namespace quorumfs::raft {
 
 // Lets a restarted replica, whose disk may be old, learn a bound on what it promised before, when
-// the group has no leader. It asks enough other voters that one of them was in every quorum that
-// this replica was in (5 of the other 8), twice:
+// the group has no leader. It asks enough other voters that, even if one of them has an old disk
+// too, an intact one was in every quorum that this replica was in (6 of the other 8), twice:
 //
 // 1. For their highest term T. This replica cannot have voted in a term above T + 1, because a
 //    candidate first needs pre-votes from a quorum that is in the term before its own.
@@ -33,13 +34,10 @@ class RecoveryPoll {
   TimePoint get_next_deadline() const { return send_time_; }
 
  private:
-  struct Response {
-    bool is_recovering = false;
-    LogPosition log_position;
-  };
-
   void start_phase();
   LogPosition get_highest_voter_position() const;
+  std::set<NodeId> get_silent_members() const;
+  bool has_enough_responses(const Membership& membership) const;
   bool is_phase_complete() const;
   void send_requests();
 
@@ -48,8 +46,8 @@ class RecoveryPoll {
   uint64_t fenced_term_;
   TimePoint send_time_;
   TimePoint phase_start_time_;
-  // Those of the current phase.
-  std::map<NodeId, Response> responses_;
+  // The last log position of each responder in the current phase.
+  std::map<NodeId, LogPosition> responses_;
   // Those of the most recent log so far; this replica's own may be old.
   LogPosition highest_position_;
   std::vector<Membership> memberships_;

@@ -4,6 +4,7 @@
 #include "replication/methods.h"
 #include "replication/read_scheduler.h"
 #include "replication/replica_set.h"
+#include "replication/replication_check.h"
 #include "replication/snapshot_server.h"
 #include "replication/voter_replacement.h"
 #include "rpc/error_record.h"
@@ -174,6 +175,11 @@ void GroupHost::State::update_gauges() {
   set_gauge("raft_leaderless_replicas", "Replicas that know no leader",
             std::ranges::count_if(
                 all_replicas, [](const auto& item) { return item.second->get_leader_id() == 0; }));
+  set_gauge("raft_conflicting_replicas",
+            "Replicas that stopped because a leader lacks committed entries",
+            std::ranges::count_if(all_replicas, [](const auto& item) {
+              return item.second->get_consensus().get_conflict_index() != 0;
+            }));
   set_gauge("raft_disk_failed", "1 after a disk error has stopped this node's replicas",
             storage.get_failure().has_value());
 }
@@ -201,6 +207,12 @@ GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcSer
       [this](Replica& replica, StateMachine&, auto request, RequestContext context) {
         return replace_voter(static_cast<RaftReplica&>(replica), state_->environment,
                              std::move(request), context.deadline);
+      });
+  register_handler<StateMachine>(
+      kCheckReplication, Routing::kLeaderEvenIfSuspended,
+      [](Replica& replica, StateMachine&, auto mark,
+         RequestContext) -> Task<Result<proto::CheckReplicationResponse>> {
+        co_return check_replication(static_cast<RaftReplica&>(replica), std::move(mark));
       });
   register_handler<StateMachine>(
       kPauseProposals, Routing::kLeader,

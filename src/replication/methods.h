@@ -21,6 +21,10 @@ inline constexpr Method<proto::ReplaceVoterRequest, proto::ReplaceVoterResponse>
 // Addressed to a group through GroupClient.
 inline constexpr Method<proto::PauseProposalsRequest, proto::PauseProposalsResponse>
     kPauseProposals{305, "pause_proposals", Access::kNode};
+// Addressed to a group through GroupClient. The first request is empty, and each later one repeats
+// the mark of the previous response.
+inline constexpr Method<proto::ReplicationMark, proto::CheckReplicationResponse> kCheckReplication{
+    307, "check_replication", Access::kClient};
 
 // Addressed to a node that the cluster map names as a member of the group. After an import or a
 // recovery, kReplaceVoter promotes each of the other members.

@@ -245,6 +245,12 @@ proto::ReplicaStatus RaftReplica::get_status() const {
   status.set_commit_index(consensus_.get_commit_index());
   status.set_applied_index(applied_index_);
   *status.mutable_membership() = log.get_membership();
+  for (const raft::Membership& membership : log.get_memberships_from(status.commit_index())) {
+    status.set_cold_start_voter_count(
+        std::max<uint32_t>(status.cold_start_voter_count(),
+                           raft::get_cold_start_voter_count(membership.voter_ids_size())));
+  }
+  status.set_conflict_index(consensus_.get_conflict_index());
   if (is_stopped()) {
     status.set_role("stopped");
     return status;

@@ -73,12 +73,33 @@ void ReplicaSet::deliver_message(NodeId sender_id, const proto::RaftMessage& mes
   if (found == replicas_.end()) return environment_.cluster_view.request_refresh();
   const uint64_t lineage = found->second->get_descriptor().lineage();
   if (message.lineage() == lineage) {
+    const raft::Consensus& consensus = found->second->get_consensus();
+    if (consensus.get_conflict_index() != 0) return;
     found->second->handle_message(sender_id, message);
+    if (consensus.get_conflict_index() != 0) {
+      tasks_.spawn(stop_conflicting_replica(found->second, sender_id));
+    }
   } else if (message.lineage() > lineage && !found->second->is_stopped()) {
     QFS_LOG_WARNING("group_id={}: lineage={} of node_id={:016x} supersedes this replica",
                     message.group_id(), message.lineage(), sender_id);
     start_empty_replica(message.group_id(), message.lineage());
   }
+}
+
+// The replica may have the only copy of the lost entries, so it is saved before the next checkpoint
+// frees its journal records.
+Task<void> ReplicaSet::stop_conflicting_replica(std::shared_ptr<RaftReplica> replica,
+                                                NodeId leader_id) {
+  const raft::Consensus& consensus = replica->get_consensus();
+  QFS_LOG_ERROR(
+      "group_id={}: stopping the replica, because the leader node_id={:016x} of term={} lacks the "
+      "committed entries from index={} to commit_index={}",
+      replica->get_group_id(), leader_id, consensus.get_term(), consensus.get_conflict_index(),
+      consensus.get_commit_index());
+  const auto lock = co_await storage_.lock_descriptors();
+  if (replica->is_stopped()) co_return;
+  replica->stop();
+  if (co_await replica->write_descriptor()) std::ignore = co_await storage_.flush_store();
 }
 
 void ReplicaSet::avoid_leadership() {

@@ -45,6 +45,7 @@ class ReplicaSet {
   uint64_t get_next_lineage(const RaftReplica& replica) const;
   static Task<void> erase_replaced_replica(std::shared_ptr<RaftReplica> old_replica,
                                            std::shared_ptr<RaftReplica> new_replica);
+  Task<void> stop_conflicting_replica(std::shared_ptr<RaftReplica> replica, NodeId leader_id);
   Task<Result<void>> delete_replica(GroupId group_id);
   Task<void> follow_cluster_map();
   Task<void> run_checkpoints();

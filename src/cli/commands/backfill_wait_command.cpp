@@ -42,7 +42,8 @@ class BackfillWaitCommand final : public ClusterCommand {
 };
 
 const CommandRegistration<BackfillWaitCommand> kRegistration{
-    "backfill wait", "Wait until every acknowledged write has 14 durable shards on live nodes"};
+    "backfill wait",
+    "Wait until every acknowledged write and its metadata survive any 4 node losses"};
 
 }  // namespace
 }  // namespace quorumfs

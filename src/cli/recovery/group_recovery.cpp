@@ -6,7 +6,6 @@
 #include "cluster/methods.h"
 #include "controller/controller.h"
 #include "controller/methods.h"
-#include "controller/replica_placement.h"
 #include "io/run_all_to_completion.h"
 #include "metadata/command_codec.h"
 #include "replication/methods.h"
@@ -25,7 +24,9 @@ Result<void> check_majority_is_lost(GroupId group_id,
   const auto voter_count = std::ranges::count_if(replicas, [](const ReachableReplica& replica) {
     return std::ranges::count(replica.status.membership().voter_ids(), replica.peer.node_id) > 0;
   });
-  if (!has_leader && voter_count < kColdStartVoterCount) return {};
+  if (!has_leader &&
+      (voter_count == 0 || voter_count < replicas.front().status.cold_start_voter_count()))
+    return {};
   return make_error(ErrorCode::kBusy, "{} needs no recovery: {} of its voters answer{}",
                     get_group_name(group_id), voter_count, has_leader ? ", and one leads" : "");
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "maintenance/methods.h"
+#include "maintenance/operations/voter_wait.h"
 #include "maintenance/partition_calls.h"
 
 namespace quorumfs {
@@ -17,7 +18,7 @@ constexpr Duration kMaxPollInterval = 250ms;
 bool has_lost_node(const proto::ClusterMap& earlier_map, const ClusterView& view) {
   return std::ranges::any_of(earlier_map.nodes(), [&](const proto::NodeRecord& earlier) {
     const proto::NodeRecord* node = view.find_node(earlier.node_id());
-    return earlier.has_storage_role() && earlier.state() == proto::NODE_STATE_UP &&
+    return earlier.state() == proto::NODE_STATE_UP &&
            (node == nullptr || node->state() != proto::NODE_STATE_UP ||
             node->incarnation() != earlier.incarnation());
   });
@@ -30,11 +31,16 @@ class BackfillWait {
       : group_client_(group_client), view_(view), report_progress_(std::move(report_progress)) {}
 
   Task<bool> run() {
-    // A segment that was complete early in a long wait may have lost a node since.
+    // A segment or group that was complete early in a long wait may have lost a node since.
     std::shared_ptr<const proto::ClusterMap> map;
     do {
       map = view_.get_map();
       co_await wait_for_all_partitions();
+      // Second, so that it covers the records of relocated fragments.
+      co_await wait_for_voters(group_client_, view_, [this](std::string reason) {
+        progress_ = {0, std::move(reason)};
+        report_progress_(progress_);
+      });
     } while (has_lost_node(*map, view_));
     co_return true;
   }

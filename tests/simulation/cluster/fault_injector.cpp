@@ -12,6 +12,8 @@
 namespace quorumfs {
 namespace {
 
+constexpr int kQuorumSize = kVoterCount / 2 + 1;
+
 enum class TransientFault {
   kStopNodes,
   kPowerLoss,
@@ -55,14 +57,39 @@ void FaultInjector::stop_nodes(int count) {
   }
 }
 
-void FaultInjector::stop_partition_majority() {
+std::vector<int> FaultInjector::draw_partition_members() {
   const PartitionId partition_id = draw_below(SimulatedCluster::Options().partition_count);
-  int remaining_count = kVoterCount / 2 + 1;
-  for (const int index : draw_nodes(cluster_.get_node_count())) {
-    if (!cluster_.find_node(index)->find_group_host()->find_replica(partition_id)) continue;
-    cluster_.crash_node(index);
-    if (--remaining_count == 0) return;
+  std::vector<int> indexes = draw_nodes(cluster_.get_node_count());
+  std::erase_if(indexes, [&](int index) {
+    return !cluster_.find_node(index)->find_group_host()->find_replica(partition_id);
+  });
+  return indexes;
+}
+
+void FaultInjector::stop_partition_majority() {
+  const std::vector<int> indexes = draw_partition_members();
+  for (const int index : std::span(indexes).first(kQuorumSize)) cluster_.crash_node(index);
+}
+
+void FaultInjector::roll_back_two_voters() {
+  const std::vector<int> indexes = draw_partition_members();
+  const std::span<const int> quorum = std::span(indexes).first(kQuorumSize);
+  std::map<int, SimulatedDisk::Contents> old_contents;
+  for (const int index : quorum.first(2)) {
+    old_contents[index] = cluster_.get_host(index).get_disk().copy_durable_contents();
   }
+  run_without_nodes(std::span(indexes).subspan(kQuorumSize));
+  for (auto& [index, contents] : old_contents) {
+    cluster_.crash_node(index);
+    cluster_.get_host(index).get_disk().restore_contents(std::move(contents));
+  }
+  run_without_nodes(quorum.subspan(2));
+}
+
+void FaultInjector::run_without_nodes(std::span<const int> indexes) {
+  heal_cluster();
+  for (const int index : indexes) simulator_.isolate_host(cluster_.get_host(index).get_name());
+  run_for_random_time(6s);
 }
 
 void FaultInjector::inject_transient_fault() {

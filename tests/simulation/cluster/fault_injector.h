@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "simulation/cluster/workload.h"
@@ -19,6 +20,9 @@ class FaultInjector {
   void stop_nodes(int count);
   // Crashes five members of one partition. Requires that all nodes run.
   void stop_partition_majority();
+  // Lets five members of one partition commit alone, rolls two of them back, and isolates the other
+  // three. Requires that all nodes run.
+  void roll_back_two_voters();
   // Injects one fault that destroys no synced data, with no limit on its extent.
   void inject_transient_fault();
   // Wipes, rolls back or corrupts the disks of `count` nodes.
@@ -29,6 +33,10 @@ class FaultInjector {
   uint64_t draw_below(uint64_t bound) { return simulator_.get_random_engine()() % bound; }
 
  private:
+  // Returns the nodes of one partition in random order.
+  std::vector<int> draw_partition_members();
+  // Ends all transient faults, isolates the nodes `indexes`, and runs for a random time.
+  void run_without_nodes(std::span<const int> indexes);
   void fail_store_reads(int index);
   void partition_network(bool is_one_way);
 

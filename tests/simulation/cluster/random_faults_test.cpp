@@ -49,6 +49,13 @@ TEST_P(ClusterSimulationTest, TwoDamagedDisksLoseNoAcknowledgedWrite) {
   scenario.verify_final_state();
 }
 
+TEST_P(ClusterSimulationTest, TwoRolledBackVotersLoseNoCommitDuringNetworkPartition) {
+  scenario.simulator.run_for(1s);
+  scenario.faults.roll_back_two_voters();
+  scenario.faults.heal_cluster();
+  scenario.verify_final_state();
+}
+
 TEST_P(ClusterSimulationTest, ElevenRunningNodesAcknowledgeNoWrite) {
   scenario.simulator.run_for(2s);
   const std::vector<int> indexes =

@@ -75,8 +75,7 @@ void Scenario::verify_final_state() {
 void Scenario::verify_after_four_losses() {
   wait_until_backfilled();
   workload.verify_files();
-  // Restarted voters need a moment to count again.
-  simulator.run_for(5s);
+  EXPECT_EQ(cluster.sum_metric("raft_conflicting_replicas"), 0);
   for (const int index : faults.draw_nodes(4)) cluster.crash_node(index);
   workload.verify_files();
   faults.heal_cluster();

@@ -203,6 +203,8 @@ void RaftCluster::check_safety(NodeId node_id) {
   Node& node = get_node(node_id);
   const Consensus& consensus = *node.consensus;
   const Log& log = consensus.get_log();
+  require(consensus.get_conflict_index() == 0, "a leader lacks index {}, which node {} committed",
+          consensus.get_conflict_index(), node_id);
   if (consensus.get_role() == Role::kLeader) {
     const std::pair leader(node_id, node.start_count);
     const auto first_leader = leaders_by_term_.emplace(consensus.get_term(), leader).first->second;

@@ -86,13 +86,14 @@ class RandomFaultRun {
         }
         return;
       case 2:
-      case 3:
         return roll_back_disk(node_id);
+      case 3:
+        return roll_back_newest_logs();
       case 4:
         old_disks_[node_id] = node.disk;
         return;
       case 5:
-        return partition_network();
+        return partition_network(cluster_.draw_below(1 << (node_count_ + 1)));
       case 6:
       case 7:
         return cluster_.blocked_links.clear();
@@ -118,8 +119,8 @@ class RandomFaultRun {
     }
   }
 
-  void partition_network() {
-    const uint64_t side_mask = cluster_.draw_below(1 << (node_count_ + 1));
+  // Bit `node_id` of `side_mask` selects the node's side.
+  void partition_network(uint64_t side_mask) {
     const bool is_one_way = cluster_.draw_event(0.3);
     cluster_.blocked_links.clear();
     for (NodeId source = 1; source <= node_count_; ++source) {
@@ -131,23 +132,59 @@ class RandomFaultRun {
     }
   }
 
-  // One disk is old at a time: the next rollback waits until the last one's node has caught up.
-  void roll_back_disk(NodeId node_id) {
-    if (rolled_back_id_ != 0 && rolled_back_id_ != node_id) {
-      if (!is_running(rolled_back_id_)) return;
-      const Consensus& consensus = get_consensus(rolled_back_id_);
-      const uint64_t durable_commit_index =
-          std::min(consensus.get_commit_index(), consensus.get_state().get_durable_index());
-      if (consensus.is_recovering() || durable_commit_index <= rollback_index_) return;
+  // Of a quorum with the newest logs, rolls two back and separates the rest from all other nodes.
+  void roll_back_newest_logs() {
+    std::vector<NodeId> node_ids;
+    for (NodeId id = 1; id <= node_count_; ++id) {
+      if (is_running(id)) node_ids.push_back(id);
     }
-    const NodeId leader_id = cluster_.find_leader();
-    // An empty disk has no membership to poll, so it needs a leader that the others can elect.
-    if (old_disks_[node_id].state.base_index() == 0 && leader_id == 0) return;
+    const int quorum_size = voter_count_ / 2 + 1;
+    if (std::ssize(node_ids) < quorum_size) return;
+    const uint64_t tie_breaker = cluster_.draw_below(16);
+    std::ranges::sort(node_ids, std::greater(), [&](NodeId node_id) {
+      return std::pair(get_consensus(node_id).get_log().get_last_position(), node_id ^ tie_breaker);
+    });
+    uint64_t side_mask = 0;
+    for (int index = 2; index < quorum_size; ++index) side_mask |= uint64_t{1} << node_ids[index];
+    roll_back_disk(node_ids[0]);
+    roll_back_disk(node_ids[1]);
+    partition_network(side_mask);
+    if (cluster_.draw_event(0.5)) cluster_.run_for(2s);
+  }
+
+  // A disk is old until it holds a committed entry that was created after its rollback.
+  bool has_caught_up(NodeId node_id, uint64_t rollback_index) {
+    if (!is_running(node_id)) return false;
+    const Consensus& consensus = get_consensus(node_id);
+    return !consensus.is_recovering() && consensus.get_commit_index() > rollback_index &&
+           consensus.get_state().get_durable_index() > rollback_index;
+  }
+
+  bool may_roll_back(NodeId node_id) {
+    std::erase_if(rollback_indexes_,
+                  [&](const auto& item) { return has_caught_up(item.first, item.second); });
+    // Two of three voters are a quorum, so they may hold all copies of a committed entry.
+    const size_t old_disk_limit = voter_count_ == kMinVoterCount ? 1 : 2;
+    if (!rollback_indexes_.contains(node_id) && rollback_indexes_.size() == old_disk_limit) {
+      return false;
+    }
+    if (old_disks_[node_id].state.base_index() != 0) return true;
+    // An empty disk has no membership to poll, so it needs a leader that the others can elect. With
+    // four voters, that excludes a second empty disk.
+    const bool has_empty_disk = std::ranges::any_of(rollback_indexes_, [&](const auto& item) {
+      return cluster_.get_node(item.first).disk.state.base_index() == 0;
+    });
+    return cluster_.find_leader() != 0 && (!has_empty_disk || voter_count_ - 1 > 4);
+  }
+
+  void roll_back_disk(NodeId node_id) {
+    if (!may_roll_back(node_id)) return;
+    uint64_t& rollback_index = rollback_indexes_[node_id];
+    rollback_index = std::max(rollback_index, cluster_.get_commit_index());
     for (NodeId id = 1; id <= node_count_; ++id) {
       if (!is_running(id)) continue;
-      rollback_index_ = std::max(rollback_index_, get_consensus(id).get_log().get_last_index());
+      rollback_index = std::max(rollback_index, get_consensus(id).get_log().get_last_index());
     }
-    rolled_back_id_ = node_id;
     ++rollback_count_;
     cluster_.crash(node_id);
     cluster_.get_node(node_id).disk = old_disks_[node_id];
@@ -180,20 +217,10 @@ class RandomFaultRun {
   const int node_count_;
   RaftCluster cluster_;
   std::vector<RaftCluster::Disk> old_disks_;
-  NodeId rolled_back_id_ = 0;
-  uint64_t rollback_index_ = 0;
+  // For each old disk, the highest log index of any node at its rollback.
+  std::map<NodeId, uint64_t> rollback_indexes_;
   int rollback_count_ = 0;
 };
-
-// Two lost a commit when a voter was removed from an even number and a disk was rolled back. In the
-// third, no candidate could reach the log position that a learner had reported to a recovery poll.
-TEST(RandomFaultsTest, SeedsOfEarlierFailuresStaySafeAndConverge) {
-  for (const uint64_t seed : {4632, 5712, 17020}) {
-    RandomFaultRun run(seed);
-    run.inject_faults(1500);
-    EXPECT_TRUE(run.converge());
-  }
-}
 
 TEST(RandomFaultsTest, GroupStaysSafeAndConverges) {
   uint64_t commit_count = 0;

@@ -60,6 +60,40 @@ class ScenarioTest : public testing::TestWithParam<uint64_t> {
     cluster_.start(node_id);
   }
 
+  bool wait_for_leader(Duration timeout) {
+    return cluster_.run_until([&] { return cluster_.find_leader() != 0; }, timeout);
+  }
+
+  bool change_role(NodeId node_id, MemberRole role) {
+    bool is_changed = false;
+    cluster_.update_node(cluster_.find_leader(), [&](Consensus& consensus) {
+      is_changed = consensus.get_leader()->change_membership(node_id, role);
+    });
+    return is_changed;
+  }
+
+  // Commits commands, after the entry of `append_entry`, on exactly five voters. Rolls
+  // `rollback_count` of them back, crashes the others, and returns the ids of the latter.
+  std::vector<NodeId> hide_commit(
+      int rollback_count, const std::function<void()>& append_entry = [] {}) {
+    const NodeId leader_id = cluster_.find_leader();
+    std::vector<NodeId> node_ids = get_followers();
+    for (; node_ids.size() > 4; node_ids.pop_back()) {
+      cluster_.blocked_links.insert({leader_id, node_ids.back()});
+    }
+    std::map<NodeId, RaftCluster::Disk> old_disks;
+    for (; std::ssize(old_disks) < rollback_count; node_ids.pop_back()) {
+      old_disks[node_ids.back()] = cluster_.get_node(node_ids.back()).disk;
+    }
+    append_entry();
+    EXPECT_TRUE(commit_command(100ms));
+    for (const auto& [node_id, disk] : old_disks) restart_with_disk(node_id, disk);
+    node_ids.insert(node_ids.begin(), leader_id);
+    for (const NodeId node_id : node_ids) cluster_.crash(node_id);
+    cluster_.blocked_links.clear();
+    return node_ids;
+  }
+
   RaftCluster cluster_{GetParam(), kVoterCount, kVoterCount + 1};
 };
 
@@ -209,25 +243,90 @@ TEST_P(ScenarioTest, SequentialCommitsNeedNoMessageForTheCommitIndex) {
   EXPECT_LT(count_messages() - old_count, 12'000);
 }
 
-TEST_P(ScenarioTest, ColdStartNeedsSixOfNine) {
+TEST_P(ScenarioTest, ColdStartNeedsSevenOfNine) {
   for (NodeId id = 1; id <= kVoterCount; ++id) cluster_.crash(id);
-  for (NodeId id = 1; id <= 5; ++id) cluster_.start(id);
+  for (NodeId id = 1; id <= 6; ++id) cluster_.start(id);
   EXPECT_FALSE(commit_command(5s));
-  cluster_.start(6);
+  cluster_.start(7);
+  EXPECT_TRUE(commit_command(2s));
+}
+
+TEST_P(ScenarioTest, ColdStartOfIdleGroupAfterRemovalOfTenthVoterNeedsSevenOfNine) {
+  for (const MemberRole role : {MemberRole::kLearner, MemberRole::kVoter, MemberRole::kNone}) {
+    ASSERT_TRUE(change_role(kVoterCount + 1, role));
+    cluster_.run_for(2s);
+  }
+  for (NodeId id = 1; id <= kVoterCount + 1; ++id) cluster_.crash(id);
+  for (NodeId id = 1; id <= 7; ++id) cluster_.start(id);
+  EXPECT_TRUE(commit_command(2s));
+}
+
+TEST_P(ScenarioTest, ColdStartOfAllVotersToleratesFourEmptyDisks) {
+  for (NodeId id = 1; id <= kVoterCount; ++id) {
+    restart_with_disk(id, id <= 4 ? RaftCluster::Disk() : cluster_.get_node(id).disk);
+  }
   EXPECT_TRUE(commit_command(2s));
 }
 
 TEST_P(ScenarioTest, RolledBackVoterDoesNotElectReplicaThatLacksCommit) {
-  const NodeId leader_id = cluster_.find_leader();
-  const std::vector<NodeId> followers = get_followers();
-  const RaftCluster::Disk old_disk = cluster_.get_node(followers[4]).disk;
-  for (int i = 0; i < 4; ++i) cluster_.blocked_links.insert({leader_id, followers[i]});
-  ASSERT_TRUE(commit_command(100ms));
-  restart_with_disk(followers[4], old_disk);
-  for (const NodeId id : {leader_id, followers[5], followers[6], followers[7]}) cluster_.crash(id);
-  EXPECT_FALSE(cluster_.run_until([&] { return cluster_.find_leader() != 0; }, 5s));
-  cluster_.start(followers[7]);
+  const std::vector<NodeId> intact_ids = hide_commit(/*rollback_count=*/1);
+  EXPECT_FALSE(wait_for_leader(5s));
+  for (const NodeId node_id : {intact_ids[0], intact_ids[1]}) cluster_.start(node_id);
   EXPECT_TRUE(commit_command(3s));
+}
+
+TEST_P(ScenarioTest, TwoRolledBackVotersDoNotElectReplicaThatLacksCommit) {
+  const std::vector<NodeId> intact_ids = hide_commit(/*rollback_count=*/2);
+  EXPECT_FALSE(wait_for_leader(5s));
+  cluster_.start(intact_ids.back());
+  EXPECT_TRUE(commit_command(3s));
+}
+
+TEST_P(ScenarioTest, EmptyVoterDoesNotCountInPoll) {
+  const std::vector<NodeId> intact_ids = hide_commit(/*rollback_count=*/2);
+  restart_with_disk(intact_ids.front(), {});
+  EXPECT_FALSE(wait_for_leader(5s));
+  cluster_.start(intact_ids.back());
+  EXPECT_TRUE(commit_command(3s));
+}
+
+TEST_P(ScenarioTest, TwoVotersThatForgotRemovalDoNotElectReplicaThatLacksCommit) {
+  const NodeId leader_id = cluster_.find_leader();
+  const NodeId removed_id = kVoterCount + 1;
+  for (const MemberRole role : {MemberRole::kLearner, MemberRole::kVoter}) {
+    ASSERT_TRUE(change_role(removed_id, role));
+    run_load(2s);
+  }
+  // Seven voters then know only the membership of ten, whose quorum is six.
+  const std::vector<NodeId> intact_ids = hide_commit(/*rollback_count=*/2, [&] {
+    cluster_.blocked_links.insert({leader_id, removed_id});
+    ASSERT_TRUE(change_role(removed_id, MemberRole::kNone));
+  });
+  EXPECT_FALSE(wait_for_leader(5s));
+  cluster_.start(intact_ids.back());
+  EXPECT_TRUE(commit_command(3s));
+}
+
+TEST(SingleVoterTest, ReplicaThatForgotPromotionsLearnsThemFromLearners) {
+  RaftCluster cluster(/*seed=*/1, /*voter_count=*/1, /*node_count=*/3);
+  RaftCluster::Disk old_disk;
+  for (const MemberRole role : {MemberRole::kLearner, MemberRole::kVoter}) {
+    old_disk = cluster.get_node(1).disk;
+    for (const NodeId node_id : {2, 3}) {
+      cluster.run_for(3s);
+      cluster.update_node(1, [&](Consensus& consensus) {
+        ASSERT_TRUE(consensus.get_leader()->change_membership(node_id, role));
+      });
+      cluster.run_for(1s);
+    }
+  }
+  for (const NodeId node_id : {1, 2, 3}) cluster.crash(node_id);
+  cluster.get_node(1).disk = old_disk;
+  cluster.start(1);
+  cluster.run_for(200ms);
+  for (const NodeId node_id : {2, 3}) cluster.start(node_id);
+  const uint64_t commit_index = cluster.get_commit_index();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_commit_index() > commit_index; }, 3s));
 }
 
 TEST_P(ScenarioTest, LeaderForgetsAcknowledgementsOfRestartedFollower) {
@@ -263,21 +362,15 @@ TEST_P(ScenarioTest, RestartedFollowerRecoversWithoutElection) {
 
 TEST_P(ScenarioTest, LearnerIsPromotedOnlyAfterCatchingUp) {
   const NodeId learner_id = kVoterCount + 1;
-  const auto change_role = [&](MemberRole role) {
-    bool is_changed = false;
-    cluster_.update_node(cluster_.find_leader(), [&](Consensus& consensus) {
-      is_changed = consensus.get_leader()->change_membership(learner_id, role);
-    });
-    return is_changed;
-  };
   cluster_.crash(learner_id);
-  ASSERT_TRUE(change_role(MemberRole::kLearner));
+  ASSERT_TRUE(change_role(learner_id, MemberRole::kLearner));
   cluster_.run_for(1s);
-  EXPECT_FALSE(change_role(MemberRole::kVoter));
+  EXPECT_FALSE(change_role(learner_id, MemberRole::kVoter));
   cluster_.start(learner_id);
   cluster_.run_for(3s);
-  EXPECT_TRUE(change_role(MemberRole::kVoter));
-  EXPECT_FALSE(change_role(MemberRole::kNone)) << "the previous change is not committed";
+  EXPECT_TRUE(change_role(learner_id, MemberRole::kVoter));
+  EXPECT_FALSE(change_role(learner_id, MemberRole::kNone))
+      << "the previous change is not committed";
 }
 
 }  // namespace

@@ -94,6 +94,65 @@ TEST_F(DurabilityTest, VoterWithEmptyOrDamagedDiskCatchesUp) {
   }
 }
 
+TEST_F(DurabilityTest, ReplicaStopsAndKeepsEntriesThatLeaderLostAfterThreeRollbacks) {
+  const NodeId intact_id = cluster_.find_leader();
+  const std::vector<NodeId> followers = cluster_.get_followers();
+  for (int i = 0; i < 4; ++i) cluster_.crash_node(followers[i]);
+  std::map<NodeId, SimulatedDisk::Contents> old_contents;
+  for (int i = 4; i < 7; ++i) {
+    old_contents[followers[i]] = cluster_.get_host(followers[i]).get_disk().copy_durable_contents();
+  }
+  cluster_.insert_keys(5);
+  // A commit index becomes durable with the next entry.
+  const uint64_t commit_index = cluster_.get_status(intact_id).commit_index();
+  cluster_.insert_keys(1);
+  for (NodeId id = 1; id <= kVoterCount; ++id) cluster_.crash_node(id);
+  for (auto& [node_id, contents] : old_contents) {
+    cluster_.get_host(node_id).get_disk().restore_contents(std::move(contents));
+  }
+  for (int i = 0; i < 7; ++i) ASSERT_TRUE(is_ok(cluster_.start_node(followers[i])));
+  ASSERT_TRUE(cluster_.wait_until_converged());
+
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    ASSERT_TRUE(is_ok(cluster_.start_node(intact_id)));
+    cluster_.simulator.run_for(3s);
+    const proto::ReplicaStatus status =
+        cluster_.get_process(intact_id).group_host.get_statuses().at(0);
+    EXPECT_EQ(status.role(), "stopped");
+    EXPECT_GT(status.conflict_index(), 0);
+    EXPECT_GE(status.commit_index(), commit_index);
+    EXPECT_EQ(cluster_.get_metric(intact_id, "raft_conflicting_replicas"), 1);
+    cluster_.crash_node(intact_id);
+    // The leader then has only a snapshot to offer.
+    cluster_.insert_keys(100);
+  }
+}
+
+TEST_F(DurabilityTest, ReplicationCheckCountsOnlyVotersThatHoldCommitsAndStillRespond) {
+  const auto check_replication = [&] {
+    proto::CheckReplicationResponse response;
+    for (int i = 0; i < 2; ++i) {
+      response = get_value(cluster_.run_on_client(cluster_.group_client.call(
+          0, kCheckReplication, response.mark(), cluster_.get_deadline())));
+      cluster_.simulator.run_for(100ms);
+    }
+    return response.tolerated_loss_count();
+  };
+  const std::vector<NodeId> followers = cluster_.get_followers();
+  EXPECT_EQ(check_replication(), 4);
+  cluster_.crash_node(followers[0]);
+  EXPECT_EQ(check_replication(), 3);
+  // Nine of ten voters are three more than a quorum.
+  cluster_.set_members(0, {1, 2, 3, 4, 5, 6, 7, 8, 9, 10});
+  ASSERT_TRUE(cluster_.replace_voter(10, 0));
+  EXPECT_EQ(check_replication(), 3);
+  ASSERT_TRUE(cluster_.replace_voter(0, followers[0]));
+  EXPECT_EQ(check_replication(), 4);
+  cluster_.get_host(followers[1]).get_disk().set_injected_delay(10s);
+  cluster_.insert_keys(1);
+  EXPECT_EQ(check_replication(), 3);
+}
+
 TEST_F(DurabilityTest, NodeAcknowledgesNothingAfterDiskError) {
   const std::vector<NodeId> followers = cluster_.get_followers();
   for (int i = 0; i < 4; ++i) cluster_.crash_node(followers[i]);

@@ -62,7 +62,7 @@ class RandomFaultRun {
 
   void inject_fault(NodeId node_id) {
     SimulatedHost& host = cluster_.get_host(node_id);
-    switch (draw_below(14)) {
+    switch (draw_below(15)) {
       case 0:
         return cluster_.crash_node(node_id);
       case 1:
@@ -81,7 +81,7 @@ class RandomFaultRun {
         disk_fault_node_ids_.insert(node_id);
         return;
       case 7:
-        return roll_back_first_node();
+        return roll_back_first_nodes();
       case 8:
         if (draw_below(3) > 0) return;
         for (NodeId id = 1; id <= kVoterCount; ++id) cluster_.crash_node(id);
@@ -89,6 +89,8 @@ class RandomFaultRun {
       case 9:
       case 10:
         return separate_leader_from_followers();
+      case 11:
+        return roll_back_during_partition();
       default:
         return remove_faults();
     }
@@ -104,15 +106,37 @@ class RandomFaultRun {
     }
   }
 
-  // Only one node's disk is ever old.
-  void roll_back_first_node() {
-    SimulatedDisk& disk = cluster_.get_host(1).get_disk();
-    cluster_.crash_node(1);
-    if (old_contents_) {
-      disk.restore_contents(*std::exchange(old_contents_, std::nullopt));
-    } else {
-      old_contents_ = disk.copy_durable_contents();
+  // Only the disks of nodes 1 and 2 are ever old. Calls alternate between copying and restoring
+  // them.
+  void roll_back_first_nodes() {
+    const bool has_copies = !old_contents_.empty();
+    for (const NodeId node_id : {1, 2}) {
+      SimulatedDisk& disk = cluster_.get_host(node_id).get_disk();
+      if (has_copies) {
+        cluster_.crash_node(node_id);
+        disk.restore_contents(std::move(old_contents_.extract(node_id).mapped()));
+      } else {
+        old_contents_[node_id] = disk.copy_durable_contents();
+      }
     }
+  }
+
+  // Nodes 1 to 5 commit alone. Then two of them are rolled back, and three become unreachable.
+  void roll_back_during_partition() {
+    remove_faults();
+    cluster_.simulator.run_for(1s);
+    if (old_contents_.empty()) roll_back_first_nodes();
+    run_without_nodes({6, 7, 8, 9});
+    roll_back_first_nodes();
+    remove_faults();
+    run_without_nodes({3, 4, 5});
+  }
+
+  void run_without_nodes(std::initializer_list<NodeId> node_ids) {
+    for (const NodeId node_id : node_ids) {
+      cluster_.simulator.isolate_host(cluster_.get_host(node_id).get_name());
+    }
+    cluster_.simulator.run_for(1ms * draw_below(4000));
   }
 
   void remove_faults() {
@@ -145,7 +169,7 @@ class RandomFaultRun {
   std::map<GroupId, Records> acknowledged_;
   std::map<GroupId, std::vector<std::string>> refused_;
   std::set<NodeId> disk_fault_node_ids_;
-  std::optional<SimulatedDisk::Contents> old_contents_;
+  std::map<NodeId, SimulatedDisk::Contents> old_contents_;
 };
 
 TEST(RandomFaultsTest, AcknowledgedWritesPersistAndRefusedWritesNeverAppear) {

@@ -140,13 +140,13 @@ TEST(NodeAdministrationTest, RunningNodeIsRemovedOnlyWhenItHoldsNothing) {
   EXPECT_TRUE(change.is_removal_final());
 }
 
-TEST(NodeAdministrationTest, RemovalKeepsSixVotersPerGroup) {
+TEST(NodeAdministrationTest, RemovalKeepsSevenVotersPerGroup) {
   proto::ClusterMap map = make_test_map(30);
   const proto::GroupRecord group = map.groups(0);
   for (int i = 0; i < 4; ++i) {
     get_mutable_node(map, group.member_ids(i)).set_state(proto::NODE_STATE_DOWN);
     proto::MapChange change;
-    EXPECT_EQ(plan_removal(map, group.member_ids(i), std::nullopt, change).has_value(), i < 3);
+    EXPECT_EQ(plan_removal(map, group.member_ids(i), std::nullopt, change).has_value(), i < 2);
     EXPECT_FALSE(change.is_removal_final());
     erase_node_record(map, change.removed_node_id());
   }

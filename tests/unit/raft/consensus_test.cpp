@@ -104,6 +104,59 @@ TEST_F(ConsensusTest, EntryIsAcknowledgedOnlyOnceItIsDurable) {
   EXPECT_EQ(persist_and_take_message().log_index(), 3);
 }
 
+// Node 1 has committed its entry at index 2. Node 3 leads term 3 without that entry.
+class ConflictTest : public ConsensusTest {
+ protected:
+  ConflictTest() {
+    Message append = make_message(proto::RAFT_APPEND, 2, {2, 2});
+    append.set_commit_index(2);
+    exchange(2, append);
+  }
+
+  void expect_conflict(const Message& append) {
+    const LogPosition last_position = consensus_.get_log().get_last_position();
+    consensus_.handle_message(3, append);
+    EXPECT_EQ(consensus_.get_conflict_index(), 2);
+    EXPECT_FALSE(consensus_.needs_snapshot());
+    consensus_.handle_message(3, make_message(proto::RAFT_VOTE, 4, {3, 9}));
+    consensus_.set_time(now_ + 1min);
+    consensus_.advance();
+    while (consensus_.take_write()) consensus_.complete_write();
+    EXPECT_TRUE(take_messages().empty());
+    EXPECT_EQ(consensus_.get_log().get_last_position(), last_position);
+  }
+
+  static Message make_conflicting_append() {
+    Message append = make_message(proto::RAFT_APPEND, 3, {1, 1});
+    for (int i = 0; i < 3; ++i) encode_entry({.term = 3}, *append.mutable_entries());
+    return append;
+  }
+};
+
+TEST_F(ConflictTest, EntryThatReplacesCommittedOneStopsReplica) {
+  expect_conflict(make_conflicting_append());
+}
+
+TEST_F(ConflictTest, EntryThatReplacesDiscardedOneStopsReplica) {
+  Message append = make_message(proto::RAFT_APPEND, 2, {2, 2});
+  encode_entry({.term = 2}, *append.mutable_entries());
+  append.set_commit_index(3);
+  exchange(2, append);
+  consensus_.discard_log_prefix(3);
+  expect_conflict(make_conflicting_append());
+}
+
+TEST_F(ConflictTest, HeartbeatAfterReplacedEntryStopsReplica) {
+  expect_conflict(make_message(proto::RAFT_APPEND, 3, {3, 2}));
+}
+
+TEST_F(ConflictTest, OfferOfSnapshotWithoutCommittedEntryStopsReplica) {
+  Message append = make_message(proto::RAFT_APPEND, 3, {3, 9});
+  append.set_offers_snapshot(true);
+  append.set_term_start_index(2);
+  expect_conflict(append);
+}
+
 class RestartTest : public ConsensusTest {
  protected:
   RestartTest() : ConsensusTest(StartMode::kRestart) {}
@@ -128,6 +181,16 @@ TEST_F(RestartTest, ReplicaVotesOnlyAboveFencedTermAndPolledPosition) {
   EXPECT_TRUE(exchange(2, make_message(proto::RAFT_VOTE, 6, {5, 9})).is_rejected());
   EXPECT_TRUE(exchange(2, make_message(proto::RAFT_VOTE, 7, {5, 8})).is_rejected());
   EXPECT_FALSE(exchange(2, make_message(proto::RAFT_VOTE, 7, {5, 9})).is_rejected());
+}
+
+TEST_F(RestartTest, PositionOfResponderThatIsNoVoterIsNotRequired) {
+  answer_poll(expire_timer(), 5, {5, 8});
+  const Message poll = persist_and_take_message();
+  consensus_.handle_message(
+      4, make_message(proto::RAFT_RECOVERY_POLL_RESPONSE, 6, {5, 9}, poll.sequence()));
+  answer_poll(poll, 6, {5, 8});
+  consensus_.advance();
+  EXPECT_FALSE(exchange(2, make_message(proto::RAFT_VOTE, 7, {5, 8})).is_rejected());
 }
 
 }  // namespace
