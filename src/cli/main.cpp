@@ -1,4 +1,3 @@
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <mimalloc.h>
 #include <sys/resource.h>
@@ -8,6 +7,7 @@
 #include <map>
 
 #include "cli/command.h"
+#include "io/descriptor_table.h"
 
 namespace quorumfs {
 namespace {
@@ -17,17 +17,6 @@ void raise_open_file_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-// When a process with several threads doubles its descriptor table, the call waits for an RCU grace
-// period, so an accept() would block the event loop for tens of milliseconds. With one thread it
-// does not wait, and the table never shrinks.
-void reserve_descriptor_table() {
-  constexpr int64_t kMaxReservedCount = 16384;
-  const int last_descriptor =
-      static_cast<int>(std::min(kMaxReservedCount, ::sysconf(_SC_OPEN_MAX)) - 1);
-  const int descriptor = ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor);
-  if (descriptor >= 0) ::close(descriptor);
 }
 
 // By default mimalloc returns freed memory to the kernel after 25 ms, so every checkpoint and

@@ -94,6 +94,9 @@ struct TlsCallbacks {
       QFS_CHECK(SSL_CTX_set_ciphersuites(new_context, "TLS_AES_128_GCM_SHA256") == 1);
       // The system may prefer P-384, whose handshake takes 25 times as long.
       QFS_CHECK(SSL_CTX_set1_groups_list(new_context, "X25519") == 1);
+      // Nothing is signed, but the list must not be empty.
+      QFS_CHECK(SSL_CTX_set1_sigalgs_list(new_context, "ed25519") == 1);
+      SSL_CTX_clear_options(new_context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
       SSL_CTX_set_num_tickets(new_context, 0);
       SSL_CTX_set_session_cache_mode(new_context, SSL_SESS_CACHE_OFF);
       SSL_CTX_set_mode(new_context, SSL_MODE_RELEASE_BUFFERS);

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "io/descriptor.h"
+#include "io/descriptor_table.h"
 #include "io/threaded_network.h"
 #include "rpc/secure_network.h"
 
@@ -107,6 +108,7 @@ Task<void> open_connections(Endpoint& client, std::string address, Options optio
 }
 
 void run_benchmark(const Options& options) {
+  reserve_descriptor_table();
   const ClusterKey node_key = generate_node_key();
   std::array<int, 2> address_pipe{};
   throw_on_failure(::pipe(address_pipe.data()), "pipe");
