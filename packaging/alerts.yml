@@ -20,6 +20,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $value }} segments have data on fewer than 10 reachable nodes'
+      - alert: QuorumfsRedundancyUnknown
+        expr: sum(max by (partition) (quorumfs_redundancy_known)) < max(quorumfs_controller_partitions) or absent(quorumfs_redundancy_known > 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The redundancy of some data is unknown
       - alert: QuorumfsGroupLeaderless
         expr: sum(quorumfs_raft_leaders) < max(quorumfs_controller_partitions) + 1 or absent(quorumfs_raft_leaders > 0) or min_over_time(quorumfs_raft_leaderless_replicas[1m]) > 0
         for: 30s

@@ -7,12 +7,10 @@
 #include "cli/node_survey.h"
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
-#include "maintenance/methods.h"
+#include "maintenance/operations/maintenance_summary.h"
 
 namespace quorumfs {
 namespace {
-
-using MaintenanceStatuses = std::vector<Result<proto::MaintenanceStatus>>;
 
 constexpr Duration kPartitionTimeout = 1500ms;
 
@@ -113,30 +111,21 @@ Json sum_capacity(const Json& nodes) {
   return capacity;
 }
 
-Json sum_maintenance(const MaintenanceStatuses& statuses) {
-  using Status = proto::MaintenanceStatus;
-  const auto reduce = [&](auto field, auto combine, uint64_t total) {
-    for (const Result<Status>& status : statuses) {
-      if (status) total = combine(total, uint64_t{((*status).*field)()});
-    }
-    return total;
-  };
-  const auto sum = [&](auto field) { return reduce(field, std::plus(), 0); };
-  const auto get_age = [&](auto field) { return reduce(field, std::ranges::max, 0) / 1000.0; };
-  return {
-      {"debt_bytes", sum(&Status::debt_bytes)},
-      {"debt_segment_count", sum(&Status::debt_segment_count)},
-      {"oldest_debt_age_seconds", get_age(&Status::oldest_debt_age_ms)},
-      {"repair_bytes", sum(&Status::repair_bytes)},
-      {"repair_segment_count", sum(&Status::repair_segment_count)},
-      {"oldest_repair_age_seconds", get_age(&Status::oldest_repair_age_ms)},
-      {"unavailable_bytes", sum(&Status::unavailable_bytes)},
-      {"unavailable_segment_count", sum(&Status::unavailable_segment_count)},
-      {"lowest_shard_count", reduce(&Status::lowest_shard_count, std::ranges::min, kShardCount)},
-      {"segment_count", sum(&Status::segment_count)},
-      {"unchecked_segment_count", sum(&Status::unchecked_segment_count)},
-      {"unknown_partition_count",
-       std::ranges::count_if(statuses, [](const Result<Status>& status) { return !status; })}};
+Json describe_maintenance(const MaintenanceSummary& summary) {
+  const proto::MaintenanceStatus& total = summary.total;
+  return {{"debt_bytes", total.debt_bytes()},
+          {"debt_segment_count", total.debt_segment_count()},
+          {"oldest_debt_age_seconds", total.oldest_debt_age_ms() / 1000.0},
+          {"repair_bytes", total.repair_bytes()},
+          {"repair_segment_count", total.repair_segment_count()},
+          {"oldest_repair_age_seconds", total.oldest_repair_age_ms() / 1000.0},
+          {"unavailable_bytes", total.unavailable_bytes()},
+          {"unavailable_segment_count", total.unavailable_segment_count()},
+          {"is_redundancy_known", total.is_redundancy_known()},
+          {"lowest_shard_count", total.lowest_shard_count()},
+          {"segment_count", total.segment_count()},
+          {"unchecked_segment_count", total.unchecked_segment_count()},
+          {"unknown_partition_count", summary.unknown_partition_count}};
 }
 
 std::vector<std::string> list_problems(const Json& report) {
@@ -173,36 +162,44 @@ std::vector<std::string> list_problems(const Json& report) {
     }
   }
   const Json& backfill = report["backfill"];
+  const int shard_count = backfill["lowest_shard_count"];
+  if (!backfill["is_redundancy_known"]) {
+    problems.emplace(problems.begin(), "the redundancy of some data is unknown");
+  } else if (shard_count < kWriteQuorum) {
+    problems.insert(problems.begin(), fmt::format("some data has only {} of {} confirmed shards",
+                                                  shard_count, kShardCount));
+  }
   for (const auto& [key, text] :
        {std::pair{"unknown_partition_count", "partitions did not report their backfill debt"},
         {"unavailable_segment_count", "segments have data with fewer than 10 reachable shards"},
+        {"unchecked_segment_count", "segments have not been checked since a fault or restart"},
         {"repair_segment_count", "segments await repair"}}) {
     if (backfill[key] != 0) problems.push_back(fmt::format("{} {}", backfill[key].dump(), text));
   }
   return problems;
 }
 
-Task<MaintenanceStatuses> fetch_maintenance_statuses(ClusterConnection& cluster) {
-  const uint32_t partition_count = cluster.view.get_map()->partition_count();
-  const Deadline deadline = cluster.get_deadline(kPartitionTimeout + 5ms * partition_count);
-  std::vector<Task<Result<proto::MaintenanceStatus>>> calls;
-  calls.reserve(partition_count);
-  for (PartitionId partition = 0; partition < partition_count; ++partition) {
-    calls.push_back(cluster.group_client.call(partition, kGetMaintenanceStatus, {}, deadline,
-                                              {.is_read_only = true}));
+// The survey finds a failure or restart seconds before the cluster map has it.
+Task<MaintenanceSummary> fetch_maintenance_summary(ClusterConnection& cluster,
+                                                   const NodeObservations& observations) {
+  proto::GetMaintenanceStatusRequest request;
+  for (const auto& [node_id, observation] : observations) {
+    const proto::NodeRecord* node = cluster.view.find_node(node_id);
+    if (observation.status && node != nullptr && node->state() == proto::NODE_STATE_UP) {
+      (*request.mutable_incarnations())[node_id] = observation.status->node().incarnation();
+    }
   }
-  return run_all(std::move(calls));
+  const Duration timeout = kPartitionTimeout + 5ms * cluster.view.get_map()->partition_count();
+  return collect_maintenance_summary(cluster.group_client, cluster.view, std::move(request),
+                                     cluster.get_deadline(timeout));
 }
 
 }  // namespace
 
 Task<Json> collect_status_report(ClusterConnection& cluster) {
-  std::optional<MaintenanceStatuses> maintenance_statuses;
-  TaskScope scope(cluster.loop);
-  scope.spawn(detail::store_result(fetch_maintenance_statuses(cluster), maintenance_statuses));
   NodeObservations observations = co_await survey_nodes(cluster);
   const std::shared_ptr<const proto::ClusterMap> map = cluster.view.get_map();
-  co_await scope.join();
+  const MaintenanceSummary maintenance = co_await fetch_maintenance_summary(cluster, observations);
 
   const Json nodes = describe_nodes(*map, observations);
   Json slow_nodes = Json::array();
@@ -225,7 +222,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster) {
                  {"is_healthy", nullptr},
                  {"problems", nullptr},
                  {"capacity", sum_capacity(nodes)},
-                 {"backfill", sum_maintenance(*maintenance_statuses)},
+                 {"backfill", describe_maintenance(maintenance)},
                  {"slow_nodes", slow_nodes},
                  {"nodes", nodes},
                  {"controller", controller},

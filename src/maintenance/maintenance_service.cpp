@@ -92,13 +92,14 @@ MaintenanceService::~MaintenanceService() = default;
 void MaintenanceService::register_with(GroupHost& group_host) {
   register_segment_handlers(group_host, state_->view);
   group_host.add_leader_task(std::bind_front(&State::maintain_partition, state_.get()));
-  state_->register_leader_handler(group_host, kGetMaintenanceStatus,
-                                  [](PartitionMaintenance& maintenance, const proto::Empty&) {
-                                    return maintenance.reporter.get_status();
-                                  });
+  state_->register_leader_handler(
+      group_host, kGetMaintenanceStatus,
+      [](PartitionMaintenance& maintenance, const proto::GetMaintenanceStatusRequest& request) {
+        return maintenance.reporter.compute_status(request);
+      });
   state_->register_leader_handler(group_host, kGetWriteAdmission,
                                   [](PartitionMaintenance& maintenance, const proto::Empty&) {
-                                    return maintenance.reporter.get_status().admission();
+                                    return maintenance.reporter.get_admission();
                                   });
   state_->register_leader_handler(
       group_host, kWaitForBackfill,

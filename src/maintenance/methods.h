@@ -7,8 +7,8 @@
 
 namespace quorumfs {
 
-inline constexpr Method<proto::Empty, proto::MaintenanceStatus> kGetMaintenanceStatus{
-    551, "get_maintenance_status", Access::kClient};
+inline constexpr Method<proto::GetMaintenanceStatusRequest, proto::MaintenanceStatus>
+    kGetMaintenanceStatus{551, "get_maintenance_status", Access::kClient};
 inline constexpr Method<proto::WaitForBackfillRequest, proto::WaitForBackfillResponse>
     kWaitForBackfill{552, "wait_for_backfill", Access::kClient};
 inline constexpr Method<proto::RunReclamationRequest, proto::RunReclamationResponse>

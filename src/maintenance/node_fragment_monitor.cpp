@@ -11,7 +11,41 @@ constexpr int kIdleIntervalFactor = 6;
 NodeFragmentMonitor::NodeFragmentMonitor(const LeaderContext& context, SegmentMonitor& segments,
                                          FragmentSweeper& sweeper)
     : context_(context), segments_(segments), sweeper_(sweeper), tasks_(context.runtime) {
+  const std::map<NodeId, proto::StorageNodeRecord> nodes = context_.table.get_nodes();
+  for (const auto& [node_id, node] : nodes) {
+    queued_incarnations_[node_id] = node.verified_incarnation();
+  }
+  add_nodes_without_fragments(nodes);
   tasks_.spawn(watch_nodes());
+}
+
+bool NodeFragmentMonitor::has_queued_checks(NodeId node_id) const {
+  const auto entry = queued_incarnations_.find(node_id);
+  return entry != queued_incarnations_.end() && entry->second == get_condition(node_id).incarnation;
+}
+
+bool NodeFragmentMonitor::is_node_verified(NodeId node_id) const {
+  return has_queued_checks(node_id) && !verifications_.contains(node_id);
+}
+
+std::set<NodeId> NodeFragmentMonitor::list_suspect_nodes() const {
+  std::set<NodeId> node_ids;
+  for (const auto& [node_id, incarnation] : queued_incarnations_) {
+    if (!context_.is_node_up(node_id) || !is_node_verified(node_id)) node_ids.insert(node_id);
+  }
+  return node_ids;
+}
+
+// Such a node has nothing to verify. `nodes` are the others.
+void NodeFragmentMonitor::add_nodes_without_fragments(
+    const std::map<NodeId, proto::StorageNodeRecord>& nodes) {
+  std::erase_if(queued_incarnations_,
+                [&](const auto& entry) { return !nodes.contains(entry.first); });
+  for (const proto::NodeRecord& node : context_.view.get_map()->nodes()) {
+    if (node.has_storage_role() && !nodes.contains(node.node_id())) {
+      queued_incarnations_[node.node_id()] = node.incarnation();
+    }
+  }
 }
 
 NodeFragmentMonitor::NodeCondition NodeFragmentMonitor::get_condition(NodeId node_id) const {
@@ -38,6 +72,7 @@ Task<void> NodeFragmentMonitor::watch_nodes() {
 Task<void> NodeFragmentMonitor::compare_nodes() {
   const std::map<NodeId, proto::StorageNodeRecord> nodes = context_.table.get_nodes();
   std::erase_if(conditions_, [&](const auto& entry) { return !nodes.contains(entry.first); });
+  add_nodes_without_fragments(nodes);
   uint64_t unreachable_fragment_count = 0;
   for (const auto& [node_id, node] : nodes) {
     const NodeCondition condition = get_condition(node_id);
@@ -57,6 +92,7 @@ Task<void> NodeFragmentMonitor::compare_nodes() {
     std::vector<SegmentId> segment_ids = co_await context_.list_all_segments(
         std::bind_front(&SegmentTable::list_node_segments, &context_.table, node_id));
     co_await segments_.request_checks(segment_ids);
+    queued_incarnations_[node_id] = condition.incarnation;
     if (has_restarted) verifications_[node_id] = {condition.incarnation, std::move(segment_ids)};
   }
   unreachable_fragment_count_ = unreachable_fragment_count;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/stripe_geometry.h"
@@ -27,6 +28,14 @@ struct IncompleteFragment {
   }
 };
 
+// The result of a finished check. It stays valid while the nodes keep their incarnations.
+struct CheckedRedundancy {
+  // The fewest shards of a range that may be referenced.
+  int shard_count = 0;
+  // Of the nodes that answered, according to the cluster map before the probe.
+  std::vector<std::pair<NodeId, uint64_t>> incarnations;
+};
+
 // What the leader remembers from its checks of one segment.
 struct SegmentHealth {
   bool is_sealed = false;
@@ -35,7 +44,12 @@ struct SegmentHealth {
   std::map<uint32_t, IncompleteFragment> incomplete_fragments;
   uint64_t recoverable_bytes = 0;
   uint64_t unavailable_bytes = 0;
+  // Preliminary while a check runs. Reports use `redundancy`.
   int lowest_shard_count = kShardCount;
+  // False until a check if the segment was pending under an earlier leader, or reported as damaged.
+  bool is_redundancy_known = false;
+  // Absent until this leader has finished a check.
+  std::optional<CheckedRedundancy> redundancy;
   // The ranges with any shard at `observation_time`, and at the observation before, which was at
   // least half a check interval earlier. Both are empty once the segment is closed.
   RangeSet observed_ranges;

@@ -1,5 +1,7 @@
 #include "maintenance/segment_monitor.h"
 
+#include <bitset>
+
 #include "common/log.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/segment_layout.h"
@@ -55,6 +57,17 @@ int count_lowest_redundancy(const SegmentAssessment& assessment, bool is_closed,
                   snapshot.get_lowest_shard_count(
                       assessment.recoverable_ranges.get_intersection(settled_ranges)));
 }
+
+// A node that came up during the probe gets the incarnation 0, so its answer is obsolete at once.
+void keep_answering_nodes(const SegmentSnapshot& snapshot, CheckedRedundancy& redundancy) {
+  const auto earlier = std::exchange(redundancy.incarnations, {});
+  for (const FragmentState& fragment : snapshot.get_fragments()) {
+    if (!fragment.ranges) continue;
+    const NodeId node_id = fragment.location.node_id();
+    const auto entry = std::ranges::find(earlier, node_id, &std::pair<NodeId, uint64_t>::first);
+    redundancy.incarnations.emplace_back(node_id, entry != earlier.end() ? entry->second : 0);
+  }
+}
 }  // namespace
 
 SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epochs,
@@ -73,12 +86,8 @@ SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epoch
                  std::bind_front(&SegmentMonitor::handle_job_completion, this)),
       planner_(context, epochs, prober_, scheduler_),
       tasks_(context.runtime) {
-  context_.table.set_pending_observer([this](SegmentId segment_id) {
-    TrackedSegment* segment = track_segment(segment_id);
-    if (segment == nullptr) return;
-    segment->is_check_requested = true;
-    schedule_check(segment_id, *segment, get_next_tick(Duration::zero()));
-  });
+  context_.table.set_pending_observer(
+      std::bind_front(&SegmentMonitor::handle_pending_segment, this));
   tasks_.spawn(load_pending_segments());
   tasks_.spawn(dispatch_checks());
   tasks_.spawn(check_closed_segments());
@@ -102,6 +111,9 @@ Task<void> SegmentMonitor::request_checks(const std::vector<SegmentId>& segment_
 
 void SegmentMonitor::check_incomplete_segments(NodeId node_id) {
   for (auto& [segment_id, segment] : segments_) {
+    if (segment.health.unavailable_bytes > 0) {
+      schedule_check(segment_id, segment, context_.runtime.get_time());
+    }
     for (const auto& [shard_index, fragment] : segment.health.incomplete_fragments) {
       if (fragment.node_id == node_id)
         schedule_check(segment_id, segment, context_.runtime.get_time());
@@ -145,8 +157,32 @@ SegmentMonitor::TrackedSegment* SegmentMonitor::track_segment(SegmentId segment_
   if (!record) return nullptr;
   TrackedSegment& segment = segments_[segment_id];
   segment.health.is_sealed = record->is_sealed();
+  segment.health.is_redundancy_known = !is_segment_pending(*record);
   segment.due_time = kNoDeadline;
   return &segment;
+}
+
+void SegmentMonitor::handle_pending_segment(SegmentId segment_id, bool is_new) {
+  TrackedSegment* segment = track_segment(segment_id);
+  const std::optional<proto::SegmentRecord> record = context_.table.find_segment(segment_id);
+  if (segment == nullptr || !record) return;
+  segment->health.is_redundancy_known = is_new;
+  if (is_new) segment->health.redundancy = get_best_redundancy(record->layout());
+  segment->is_check_requested = true;
+  schedule_check(segment_id, *segment, get_next_tick(is_new ? Duration::zero() : kImmediateDelay));
+}
+
+CheckedRedundancy SegmentMonitor::get_best_redundancy(const proto::SegmentLayout& layout) const {
+  CheckedRedundancy redundancy;
+  std::bitset<kShardCount> shards;
+  for (const proto::FragmentLocation& location : layout.locations()) {
+    const NodeId node_id = location.node_id();
+    if (location.shard_index() >= kShardCount || !context_.is_node_up(node_id)) continue;
+    redundancy.incarnations.emplace_back(node_id, context_.view.find_node(node_id)->incarnation());
+    shards.set(location.shard_index());
+  }
+  redundancy.shard_count = static_cast<int>(shards.count());
+  return redundancy;
 }
 
 void SegmentMonitor::schedule_check(SegmentId segment_id, TrackedSegment& segment,
@@ -187,6 +223,7 @@ void SegmentMonitor::handle_job_completion(const RebuildJob& job, const Result<v
 Task<void> SegmentMonitor::load_pending_segments() {
   co_await request_checks(co_await context_.list_all_segments(
       std::bind_front(&SegmentTable::list_pending_segments, &context_.table)));
+  has_loaded_pending_segments_ = true;
 }
 
 Task<void> SegmentMonitor::dispatch_checks() {
@@ -274,9 +311,21 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   // Both are read before the probe: it then sees every write that the seal or the wait covers.
   const bool is_closed = record->is_sealed() || epochs_.is_segment_closed(segment_id);
   const uint64_t wait_generation = waits_.get_generation();
+  CheckedRedundancy redundancy = get_best_redundancy(record->layout());
   SegmentSnapshot snapshot = co_await prober_.probe_segment(record->layout());
+  keep_answering_nodes(snapshot, redundancy);
   co_await yield_if_saturated();
   SegmentAssessment assessment(*record, std::move(snapshot));
+  // Unless the same processes answered the last check, a range with few shards may be a loss
+  // instead of a stripe in flight.
+  const bool may_have_lost_shards = !health.is_redundancy_known || !health.redundancy ||
+                                    health.redundancy->incarnations != redundancy.incarnations;
+  if (may_have_lost_shards &&
+      count_lowest_redundancy(assessment, is_closed, health.settled_ranges) >
+          assessment.snapshot->get_lowest_shard_count(assessment.recoverable_ranges)) {
+    co_await settle_referenced_ranges(*record, assessment, health);
+  }
+  keep_answering_nodes(*assessment.snapshot, redundancy);
   std::optional<proto::SegmentRecord> current = context_.table.find_segment(segment_id);
   if (!current || !has_same_locations(*record, *current)) co_return kImmediateDelay;
 
@@ -303,7 +352,12 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
       (is_answer_needed || health.unavailable_bytes > 0) && assessment.undecided_ranges.empty()) {
     assessment.undecided_ranges = RangeSet({0, kMaxFragmentLength});
   }
-  co_await resolve_undecided_ranges(*record, is_answer_needed, assessment, health);
+  co_await resolve_undecided_ranges(*record, is_answer_needed || may_have_lost_shards, assessment,
+                                    health);
+  redundancy.shard_count = health.lowest_shard_count;
+  health.redundancy = std::move(redundancy);
+  current = context_.table.find_segment(segment_id);
+  health.is_redundancy_known = !current || current->damage_stamp() == record->damage_stamp();
   waits_.record_check(segment_id, wait_generation, assessment);
   if (is_closed && is_complete(assessment) && !may_have_unreachable_data) {
     co_await seal_segment(*record, assessment.recoverable_ranges);
@@ -327,6 +381,18 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   const bool has_payable_debt = std::ranges::any_of(
       health.incomplete_fragments, [](const auto& entry) { return entry.second.is_payable; });
   co_return has_changed || has_payable_debt ? interval : interval* kIdleIntervalFactor;
+}
+
+Task<void> SegmentMonitor::settle_referenced_ranges(const proto::SegmentRecord& record,
+                                                    SegmentAssessment& assessment,
+                                                    SegmentHealth& health) {
+  const Result<SegmentReferences> references =
+      co_await reference_batcher_.submit_item(0, record.layout().segment_id()).take_answer();
+  const RangeSet ranges = references ? references->ranges : assessment.recoverable_ranges;
+  health.settled_ranges.add(ranges);
+  health.observed_ranges.add(ranges);
+  // A stripe can have been committed since the probe.
+  assessment = SegmentAssessment(record, co_await prober_.probe_segment(record.layout()));
 }
 
 Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& record,

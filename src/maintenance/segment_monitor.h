@@ -29,13 +29,15 @@ class SegmentMonitor {
   void request_check(SegmentId segment_id);
   // Like request_check(), without blocking the event loop.
   Task<void> request_checks(const std::vector<SegmentId>& segment_ids);
-  // Checks the segments that are known to lack shards on `node_id`, which is up again.
+  // Checks the segments whose last check had no answer from `node_id`, which is up again.
   void check_incomplete_segments(NodeId node_id);
   // True if the segment was checked after the last request, and any leader knows what it lacks.
   bool is_check_settled(SegmentId segment_id) const;
   // True while a closed segment is neither sealed nor known to lack shards.
   bool has_segments_to_seal() const;
 
+  // Until this is true, a segment that is not tracked may be open or damaged.
+  bool has_loaded_pending_segments() const { return has_loaded_pending_segments_; }
   const std::map<SegmentId, TrackedSegment>& get_tracked_segments() const { return segments_; }
 
   // Starts or continues a `backfill wait`. Errors: kBusy.
@@ -50,6 +52,9 @@ class SegmentMonitor {
   };
 
   TrackedSegment* track_segment(SegmentId segment_id);
+  void handle_pending_segment(SegmentId segment_id, bool is_new);
+  // Returns the redundancy of `layout` if every node that is up holds everything.
+  CheckedRedundancy get_best_redundancy(const proto::SegmentLayout& layout) const;
   void schedule_check(SegmentId segment_id, TrackedSegment& segment, TimePoint due_time);
   TimePoint get_next_tick(Duration delay) const;
   void handle_job_completion(const RebuildJob& job, const Result<void>& result);
@@ -63,6 +68,8 @@ class SegmentMonitor {
   Task<void> run_check(SegmentId segment_id, CheckQueue& queue);
   // Returns the delay until the next check, or nullopt if the segment needs none.
   Task<std::optional<Duration>> check_segment(SegmentId segment_id, SegmentHealth& health);
+  Task<void> settle_referenced_ranges(const proto::SegmentRecord& record,
+                                      SegmentAssessment& assessment, SegmentHealth& health);
   Task<void> resolve_undecided_ranges(const proto::SegmentRecord& record, bool is_answer_needed,
                                       SegmentAssessment& assessment, SegmentHealth& health);
   Task<void> seal_segment(const proto::SegmentRecord& record, const RangeSet& ranges);
@@ -75,6 +82,7 @@ class SegmentMonitor {
   RequestBatcher<int, SegmentId, SegmentReferences> reference_batcher_;
   BackfillWaits waits_;
   std::map<SegmentId, TrackedSegment> segments_;
+  bool has_loaded_pending_segments_ = false;
   // Indexed by SegmentHealth::is_sealed.
   std::array<CheckQueue, 2> queues_;
   WaitQueue queues_changed_;

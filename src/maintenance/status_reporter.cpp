@@ -24,7 +24,8 @@ double read_field(const Status& status) {
 constexpr GaugeDefinition kGauges[] = {
     {"segments", "Segments that the partition owns", read_field<&Status::segment_count>},
     {"open_segments", "Segments that are not sealed", read_field<&Status::open_segment_count>},
-    {"backfill_unchecked_segments", "Segments whose redundancy is not known yet",
+    {"backfill_unchecked_segments",
+     "Segments whose redundancy is a lower bound until their next check",
      read_field<&Status::unchecked_segment_count>},
     {"backfill_debt_bytes", "Fragment bytes that recent writes missed",
      read_field<&Status::debt_bytes>},
@@ -38,9 +39,11 @@ constexpr GaugeDefinition kGauges[] = {
      read_field<&Status::oldest_repair_age_ms, 1000>},
     {"unreachable_fragments", "Fragments on nodes that are not up",
      read_field<&Status::unreachable_fragment_count>},
-    {"unavailable_segments", "Segments with referenced ranges on fewer than ten reachable nodes",
+    {"unavailable_segments", "Segments with data on fewer than ten reachable nodes",
      read_field<&Status::unavailable_segment_count>},
-    {"most_missing_shards", "Shards that the least redundant checked range lacks",
+    {"redundancy_known", "1 if this node leads the partition and knows its lowest redundancy",
+     read_field<&Status::is_redundancy_known>},
+    {"most_missing_shards", "Shards that the least redundant range lacks; 14 if that is unknown",
      [](const Status& status) -> double { return kShardCount - status.lowest_shard_count(); }},
     {"admission_delay_seconds", "Delay that admission control adds to writers with late shards",
      [](const Status& status) { return status.admission().delay_ms() / 1000.0; }},
@@ -65,10 +68,6 @@ void add_segment(const SegmentHealth& health, TimePoint now, Status& status) {
     status.set_oldest_debt_age_ms(std::max(status.oldest_debt_age_ms(), age_ms));
   }
   status.set_unavailable_bytes(status.unavailable_bytes() + health.unavailable_bytes);
-  status.set_unavailable_segment_count(status.unavailable_segment_count() +
-                                       (health.unavailable_bytes > 0 ? 1 : 0));
-  status.set_lowest_shard_count(
-      std::min<uint32_t>(status.lowest_shard_count(), health.lowest_shard_count));
 }
 
 }  // namespace
@@ -89,14 +88,12 @@ StatusReporter::StatusReporter(const LeaderContext& context, const EpochTracker&
       epochs_(epochs),
       segments_(segments),
       nodes_(nodes),
+      redundancy_counter_(context, segments, nodes),
       tasks_(context.runtime) {
   for (const GaugeDefinition& gauge : kGauges) {
     gauges_.push_back(&context.runtime.get_metrics().get_gauge(
         gauge.name, gauge.help, {{"partition", std::to_string(context.get_partition_id())}}));
   }
-  // A request can arrive before the first refresh.
-  refresh_status();
-  status_.set_unchecked_segment_count(status_.segment_count());
   tasks_.spawn(refresh_periodically());
 }
 
@@ -106,39 +103,46 @@ StatusReporter::~StatusReporter() {
 
 Task<void> StatusReporter::refresh_periodically() {
   while (true) {
-    refresh_status();
-    for (size_t i = 0; i < gauges_.size(); ++i) gauges_[i]->Set(kGauges[i].get_value(status_));
+    refresh_admission();
+    co_await redundancy_counter_.load_index();
+    const Status status = compute_status({});
+    for (size_t i = 0; i < gauges_.size(); ++i) gauges_[i]->Set(kGauges[i].get_value(status));
     co_await context_.runtime.sleep_for(kRefreshInterval);
   }
 }
 
-void StatusReporter::refresh_status() {
+Status StatusReporter::compute_status(const proto::GetMaintenanceStatusRequest& request) {
   const TimePoint now = context_.runtime.get_time();
   Status status;
   status.set_segment_count(context_.table.get_header().segment_count());
   status.set_closed_epoch(epochs_.get_closed_epoch());
   status.set_unreachable_fragment_count(nodes_.get_unreachable_fragment_count());
-  status.set_lowest_shard_count(kShardCount);
-  payable_debt_age_ = Duration::zero();
+  *status.mutable_admission() = admission_;
   for (const auto& [segment_id, segment] : segments_.get_tracked_segments()) {
     add_segment(segment.health, now, status);
-    if (!segment.health.has_been_checked) {
-      status.set_unchecked_segment_count(status.unchecked_segment_count() + 1);
-    }
+  }
+  redundancy_counter_.count_redundancy(request, status);
+  return status;
+}
+
+void StatusReporter::refresh_admission() {
+  const TimePoint now = context_.runtime.get_time();
+  payable_debt_age_ = Duration::zero();
+  for (const auto& [segment_id, segment] : segments_.get_tracked_segments()) {
     for (const auto& [shard_index, fragment] : segment.health.incomplete_fragments) {
       if (segment.health.is_sealed || !fragment.is_payable) continue;
       const TimePoint start_time = std::max(fragment.debt.get_start_time(), fragment.payable_time);
       payable_debt_age_ = std::max<Duration>(payable_debt_age_, now - start_time);
     }
   }
-  *status.mutable_admission() = compute_admission(context_.options, payable_debt_age_);
-  const bool is_restricted = status.admission().delay_ms() > 0;
-  if (is_restricted != (status_.admission().delay_ms() > 0)) {
+  const bool was_restricted = admission_.delay_ms() > 0;
+  admission_ = compute_admission(context_.options, payable_debt_age_);
+  const bool is_restricted = admission_.delay_ms() > 0;
+  if (is_restricted != was_restricted) {
     QFS_LOG_WARNING(
         "partition {}: admission control is {}; the oldest payable debt is {:.0f} s old",
         context_.get_partition_id(), is_restricted ? "on" : "off", to_seconds(payable_debt_age_));
   }
-  status_ = std::move(status);
 }
 
 }  // namespace quorumfs

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "maintenance/node_fragment_monitor.h"
+#include "maintenance/redundancy_counter.h"
 
 namespace quorumfs {
 
@@ -15,21 +15,23 @@ class StatusReporter {
   // Sets the gauges to 0, because another node reports the partition from now on.
   ~StatusReporter();
 
+  proto::MaintenanceStatus compute_status(const proto::GetMaintenanceStatusRequest& request);
   // Both are at most kRefreshInterval old.
-  const proto::MaintenanceStatus& get_status() const { return status_; }
+  const proto::WriteAdmission& get_admission() const { return admission_; }
   Duration get_payable_debt_age() const { return payable_debt_age_; }
 
  private:
   static constexpr Duration kRefreshInterval = 500ms;
 
   Task<void> refresh_periodically();
-  void refresh_status();
+  void refresh_admission();
 
   const LeaderContext& context_;
   const EpochTracker& epochs_;
   const SegmentMonitor& segments_;
   const NodeFragmentMonitor& nodes_;
-  proto::MaintenanceStatus status_;
+  RedundancyCounter redundancy_counter_;
+  proto::WriteAdmission admission_;
   Duration payable_debt_age_{0};
   std::vector<prometheus::Gauge*> gauges_;
   TaskScope tasks_;

@@ -61,10 +61,6 @@ void SegmentTable::invalidate_locations() {
   }
 }
 
-void SegmentTable::set_pending_observer(std::function<void(SegmentId)> observer) {
-  pending_observer_ = std::move(observer);
-}
-
 std::optional<proto::SegmentRecord> SegmentTable::find_segment(SegmentId segment_id) const {
   proto::SegmentRecord record;
   if (!store_.get_record(encode_key(kSegmentTag, segment_id), record)) return std::nullopt;
@@ -156,6 +152,7 @@ SegmentId SegmentTable::open_segment(const proto::OpenSegmentRequest& request, u
     *locations.Add() = make_location(shard_index, request.node_ids(shard_index));
   }
   insert_segment(segment_id, locations, log_index);
+  if (pending_observer_) pending_observer_(segment_id, /*is_new=*/true);
   return segment_id;
 }
 
@@ -170,7 +167,6 @@ void SegmentTable::insert_segment(SegmentId segment_id, const LocationList& loca
   for (const proto::FragmentLocation& location : locations) add_location(record, location);
   store_segment(record);
   store_.put(encode_key(kMarkTag, segment_id), encode_key(log_index));
-  if (pending_observer_) pending_observer_(segment_id);
 }
 
 void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log_index) {
@@ -193,7 +189,9 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
   }
   const SegmentId segment_id = update.segment_id();
   if (update.has_adopt_segment() && is_reclaimed(segment_id)) {
-    return insert_segment(segment_id, update.adopt_segment().locations(), log_index);
+    insert_segment(segment_id, update.adopt_segment().locations(), log_index);
+    if (pending_observer_) pending_observer_(segment_id, /*is_new=*/false);
+    return;
   }
   std::optional<proto::SegmentRecord> record = find_segment(segment_id);
   if (!record) return;
@@ -233,7 +231,9 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
       return;
   }
   store_segment(*record);
-  if (record->damage_stamp() == log_index && pending_observer_) pending_observer_(segment_id);
+  if (record->damage_stamp() == log_index && pending_observer_) {
+    pending_observer_(segment_id, /*is_new=*/false);
+  }
 }
 
 void SegmentTable::add_location(proto::SegmentRecord& record,
@@ -340,6 +340,7 @@ void SegmentTable::store_segment(const proto::SegmentRecord& record) {
 
 void SegmentTable::add_node_index_entry(NodeId node_id, SegmentId segment_id) {
   store_.put(encode_key(kFragmentTag, node_id, segment_id), {});
+  if (location_observer_) location_observer_(node_id, segment_id, /*is_present=*/true);
   proto::StorageNodeRecord node = get_node(node_id);
   node.set_fragment_count(node.fragment_count() + 1);
   store_.put_record(encode_key(kNodeTag, node_id), node);
@@ -347,6 +348,7 @@ void SegmentTable::add_node_index_entry(NodeId node_id, SegmentId segment_id) {
 
 void SegmentTable::remove_node_index_entry(NodeId node_id, SegmentId segment_id) {
   store_.erase(encode_key(kFragmentTag, node_id, segment_id));
+  if (location_observer_) location_observer_(node_id, segment_id, /*is_present=*/false);
   proto::StorageNodeRecord node = get_node(node_id);
   node.set_fragment_count(node.fragment_count() - 1);
   if (node.fragment_count() > 0) {

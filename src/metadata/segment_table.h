@@ -22,6 +22,9 @@ bool is_segment_pending(const proto::SegmentRecord& record);
 // Every list method returns up to `limit` results in id order, from `start_id` on.
 class SegmentTable final : public StateMachine {
  public:
+  using PendingObserver = std::function<void(SegmentId, bool is_new)>;
+  using LocationObserver = std::function<void(NodeId, SegmentId, bool is_present)>;
+
   struct MarkRequest {
     SegmentId segment_id = 0;
     uint64_t stamp = 0;
@@ -37,9 +40,13 @@ class SegmentTable final : public StateMachine {
   // of this table.
   void invalidate_locations();
 
-  // `observer` is called from apply_command() when a segment is opened, is reported as damaged
-  // or adopts a location.
-  void set_pending_observer(std::function<void(SegmentId)> observer);
+  // `observer` is called from apply_command() when a segment is opened, which sets `is_new`,
+  // and when it is adopted, reported as damaged or given an adopted location.
+  void set_pending_observer(PendingObserver observer) { pending_observer_ = std::move(observer); }
+  // `observer` is called from apply_command() for every change of the per-node index.
+  void set_location_observer(LocationObserver observer) {
+    location_observer_ = std::move(observer);
+  }
 
   std::optional<proto::SegmentRecord> find_segment(SegmentId segment_id) const;
   // True if the segment is absent and its id can never be allocated. Even a lagging replica is
@@ -78,7 +85,8 @@ class SegmentTable final : public StateMachine {
 
   PartitionId partition_id_;
   GroupStore& store_;
-  std::function<void(SegmentId)> pending_observer_;
+  PendingObserver pending_observer_;
+  LocationObserver location_observer_;
 };
 
 }  // namespace quorumfs

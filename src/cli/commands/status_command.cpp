@@ -30,39 +30,51 @@ std::string format_node_state(const Json& node) {
   return state;
 }
 
+std::string format_capacity(const Json& capacity) {
+  if (capacity["capacity_bytes"] == 0) return "unknown";
+  const uint64_t available_bytes = capacity["available_bytes"];
+  return fmt::format("{} used of {} raw; room for {} of file data",
+                     format_bytes(capacity["used_bytes"]), format_bytes(capacity["capacity_bytes"]),
+                     format_byte_count(available_bytes / kShardCount * kDataShardCount));
+}
+
+// `kind` is "debt" or "repair".
+std::string format_missing_bytes(const Json& report, const std::string& kind,
+                                 std::string_view suffix) {
+  const Json& backfill = report["backfill"];
+  if (backfill["unknown_partition_count"] == report["partitions"].size()) return "unknown";
+  const bool is_exact = backfill["is_redundancy_known"] && backfill["unchecked_segment_count"] == 0;
+  return fmt::format("{}{} {}, oldest {:.1f} s", is_exact ? "" : "at least ",
+                     format_bytes(backfill[kind + "_bytes"]), suffix,
+                     backfill["oldest_" + kind + "_age_seconds"].get<double>());
+}
+
+std::string format_redundancy(const Json& backfill) {
+  if (!backfill["is_redundancy_known"]) return "unknown";
+  const int shard_count = backfill["lowest_shard_count"];
+  return fmt::format(
+      "lowest {} of {} shards: {}", shard_count, kShardCount,
+      shard_count < kDataShardCount
+          ? "UNAVAILABLE"
+          : fmt::format("file data survives {} node losses", shard_count - kDataShardCount));
+}
+
 void print_summary(const Json& report) {
   const Json& nodes = report["nodes"];
-  const Json& capacity = report["capacity"];
-  const Json& backfill = report["backfill"];
   const auto count_state = [&](const char* state) {
     return std::ranges::count_if(nodes, [&](const Json& node) { return node["state"] == state; });
   };
-  const std::string incomplete =
-      backfill["unknown_partition_count"] != 0 || backfill["unchecked_segment_count"] != 0
-          ? fmt::format(" (incomplete: {} partitions unknown, {} segments unchecked)",
-                        format_cell(backfill["unknown_partition_count"]),
-                        format_cell(backfill["unchecked_segment_count"]))
-          : "";
-  const uint64_t available_bytes = capacity["available_bytes"];
-  print_table(
-      {{"Cluster",
-        fmt::format("{}, {}; map version {}, epoch {}", format_cell(report["cluster_id"]),
-                    report["is_healthy"] ? "healthy" : "degraded",
-                    format_cell(report["map_version"]), format_cell(report["epoch"]))},
-       {"Nodes",
-        fmt::format("{} up, {} down, {} dead; {} slow", count_state("up"), count_state("down"),
-                    count_state("dead"), report["slow_nodes"].size())},
-       {"Capacity",
-        fmt::format("{} used of {} raw; room for {} of file data",
-                    format_bytes(capacity["used_bytes"]), format_bytes(capacity["capacity_bytes"]),
-                    format_byte_count(available_bytes / kShardCount * kDataShardCount))},
-       {"Backfill",
-        fmt::format("{} of debt, oldest {:.1f} s{}", format_bytes(backfill["debt_bytes"]),
-                    backfill["oldest_debt_age_seconds"].get<double>(), incomplete)},
-       {"Repair", fmt::format("{} to rebuild, oldest {:.1f} s; lowest redundancy {} of {} shards",
-                              format_bytes(backfill["repair_bytes"]),
-                              backfill["oldest_repair_age_seconds"].get<double>(),
-                              format_cell(backfill["lowest_shard_count"]), kShardCount)}});
+  print_table({{"Cluster",
+                fmt::format("{}, {}; map version {}, epoch {}", format_cell(report["cluster_id"]),
+                            report["is_healthy"] ? "healthy" : "degraded",
+                            format_cell(report["map_version"]), format_cell(report["epoch"]))},
+               {"Nodes",
+                fmt::format("{} up, {} down, {} dead; {} slow", count_state("up"),
+                            count_state("down"), count_state("dead"), report["slow_nodes"].size())},
+               {"Capacity", format_capacity(report["capacity"])},
+               {"Redundancy", format_redundancy(report["backfill"])},
+               {"Backfill", format_missing_bytes(report, "debt", "of debt")},
+               {"Repair", format_missing_bytes(report, "repair", "to rebuild")}});
 }
 
 void print_problems(const Json& problems, bool shows_all) {

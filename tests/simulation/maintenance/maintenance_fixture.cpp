@@ -1,9 +1,9 @@
 #include "simulation/maintenance/maintenance_fixture.h"
 
 #include "common/log.h"
-#include "maintenance/methods.h"
 #include "maintenance/operations/backfill_wait.h"
 #include "maintenance/operations/consistency_check.h"
+#include "maintenance/operations/maintenance_summary.h"
 #include "storage/methods.h"
 
 namespace quorumfs {
@@ -122,19 +122,9 @@ ConsistencyReport MaintenanceFixture::check_consistency() {
 }
 
 proto::MaintenanceStatus MaintenanceFixture::get_status() {
-  proto::MaintenanceStatus total;
-  total.set_lowest_shard_count(kShardCount);
-  for (PartitionId partition_id = 0; partition_id < options_.partition_count; ++partition_id) {
-    const proto::MaintenanceStatus status = call_group(partition_id, kGetMaintenanceStatus);
-    total.set_segment_count(total.segment_count() + status.segment_count());
-    total.set_debt_bytes(total.debt_bytes() + status.debt_bytes());
-    total.set_repair_bytes(total.repair_bytes() + status.repair_bytes());
-    total.set_unavailable_bytes(total.unavailable_bytes() + status.unavailable_bytes());
-    total.set_oldest_debt_age_ms(std::max(total.oldest_debt_age_ms(), status.oldest_debt_age_ms()));
-    total.set_lowest_shard_count(std::min(total.lowest_shard_count(), status.lowest_shard_count()));
-    if (status.admission().delay_ms() > 0) *total.mutable_admission() = status.admission();
-  }
-  return total;
+  return run_as_administrator(collect_maintenance_summary(*group_client_, get_view(), {},
+                                                          simulator_.get_time() + 5s))
+      .total;
 }
 
 double MaintenanceFixture::get_metric(const std::string& name) {

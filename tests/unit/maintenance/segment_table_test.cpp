@@ -4,6 +4,7 @@
 
 #include "common/range_set.h"
 #include "common/stripe_geometry.h"
+#include "maintenance/suspect_node_index.h"
 #include "metadata/segment_layout.h"
 #include "metadata/segment_service.h"
 #include "replication/memory_group_store.h"
@@ -170,6 +171,30 @@ TEST_F(SegmentTableTest, RetiredLocationIsNotAdopted) {
   apply_update(segment_id,
                [](auto& update) { *update.mutable_adopt_location() = make_location(0, 1); });
   EXPECT_EQ(get_primary_node(get_record(segment_id).layout(), 0), kSpareNodeId);
+}
+
+TEST_F(SegmentTableTest, SuspectNodeIndexFollowsChangesDuringAndAfterItsLoad) {
+  constexpr size_t kSegmentCount = 5000;
+  std::vector<SegmentId> segment_ids(kSegmentCount);
+  for (SegmentId& segment_id : segment_ids) segment_id = open_segment(1);
+  SuspectNodeIndex index(table_);
+  index.select_nodes({1, 2, kSpareNodeId});
+  ASSERT_FALSE(index.load_entries());
+  for (const SegmentId segment_id : {segment_ids.front(), segment_ids.back()}) {
+    apply_update(segment_id, [](auto& update) { update.mutable_delete_segment(); });
+  }
+  add_location(segment_ids[1], 0, kSpareNodeId);
+  while (!index.load_entries()) continue;
+  seal_segment(*table_.find_segment(segment_ids[1]));
+
+  const auto& masks = index.get_segment_masks();
+  EXPECT_EQ(masks.size(), kSegmentCount - 2);
+  EXPECT_EQ(masks.at(segment_ids[1]), index.get_node_mask(2) | index.get_node_mask(kSpareNodeId));
+  EXPECT_EQ(masks.at(segment_ids[4500]), index.get_node_mask(1) | index.get_node_mask(2));
+
+  index.select_nodes({kSpareNodeId, kSpareNodeId + 1});
+  EXPECT_TRUE(index.load_entries());
+  EXPECT_THAT(masks, ElementsAre(std::pair(segment_ids[1], index.get_node_mask(kSpareNodeId))));
 }
 
 }  // namespace
