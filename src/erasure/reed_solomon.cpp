@@ -9,8 +9,6 @@ namespace quorumfs {
 namespace {
 
 using MatrixRow = std::array<uint8_t, kDataShardCount>;
-// ISA-L expands each coefficient into this many bytes of multiplication tables.
-constexpr int kTableBytesPerCoefficient = 32;
 
 struct Generator {
   Generator() {

@@ -10,6 +10,9 @@
 
 namespace quorumfs {
 
+// ISA-L expands each coefficient into this many bytes of multiplication tables.
+inline constexpr int kTableBytesPerCoefficient = 32;
+
 // `shards` points to 14 areas of `length` bytes. Computes the last 4 from the first 10.
 void encode_parity(std::span<char* const, kShardCount> shards, size_t length);
 

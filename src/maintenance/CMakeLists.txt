@@ -1,1 +1,1 @@
-add_quorumfs_module(maintenance quorumfs_client quorumfs_metadata)
+add_quorumfs_module(maintenance quorumfs_client quorumfs_metadata quorumfs_storage)

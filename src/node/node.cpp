@@ -50,6 +50,8 @@ Task<Result<void>> Node::start_roles() {
                                        get_node_id(), identity_.disks, options_.storage));
     storage_->set_damage_handler(
         std::bind_front(&SegmentDamageReporter::report_damage, &damage_reporter_));
+    storage_->set_parity_checker(
+        std::bind_front(&ParityScrubber::check_segment, &parity_scrubber_));
   }
   if (options_.has_metadata_role) {
     metadata_.emplace(get_metadata_disk(), rpc_client_, rpc_server_, group_client_, view_,

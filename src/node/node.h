@@ -7,6 +7,7 @@
 #include "cluster/map_subscriber.h"
 #include "cluster/methods.h"
 #include "config/node_config.h"
+#include "maintenance/parity_scrubber.h"
 #include "metadata/segment_damage_reporter.h"
 #include "node/activity_table.h"
 #include "node/disk_prober.h"
@@ -78,6 +79,7 @@ class Node {
   ActivityTable activity_table_{environment_.runtime};
   DiskProber disk_prober_;
   SegmentDamageReporter damage_reporter_;
+  ParityScrubber parity_scrubber_{rpc_client_, group_client_, view_, damage_reporter_};
   std::unique_ptr<StorageService> storage_;
   std::optional<MetadataRole> metadata_;
   bool has_started_replicas_ = false;

@@ -74,14 +74,14 @@ Task<Result<LocatedFragment>> DiskSet::locate_fragment(FragmentKey key) {
 
 // Nothing suspends between the assignment of a new fragment and the addition of its first bytes,
 // so concurrent writes agree on the disk.
-Task<Result<void>> DiskSet::write_bytes(FragmentKey key, uint64_t offset, Buffer bytes,
-                                        SpaceClass space_class, Deadline deadline) {
+Task<Result<void>> DiskSet::write_bytes(FragmentKey key, DataPiece piece, SpaceClass space_class,
+                                        Deadline deadline) {
   std::optional<LocatedFragment> located = locate_cached_fragment(key);
   if (!located) {
     QFS_CO_ASSIGN_OR_RETURN(located, co_await locate_fragment(key));
   }
-  co_return co_await located->store->write_bytes(std::move(located->fragment), offset,
-                                                 std::move(bytes), space_class, deadline);
+  co_return co_await located->store->write_bytes(std::move(located->fragment), std::move(piece),
+                                                 space_class, deadline);
 }
 
 // Probes the disk that a new fragment would be assigned to.

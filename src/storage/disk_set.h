@@ -34,8 +34,8 @@ class DiskSet {
   Task<Result<LocatedFragment>> locate_fragment(FragmentKey key);
 
   // These are the FragmentStore operations, over all disks.
-  Task<Result<void>> write_bytes(FragmentKey key, uint64_t offset, Buffer bytes,
-                                 SpaceClass space_class, Deadline deadline);
+  Task<Result<void>> write_bytes(FragmentKey key, DataPiece piece, SpaceClass space_class,
+                                 Deadline deadline);
   Task<Result<void>> probe_write_path(SpaceClass space_class, Deadline deadline);
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys);
   Task<Result<std::vector<FragmentKey>>> list_fragments(SegmentId first, SegmentId last,

@@ -12,9 +12,9 @@ void Fragment::load_stored_ranges(RangeSet ranges) {
   ranges_ = std::move(ranges);
 }
 
-void Fragment::add_pending_bytes(uint64_t offset, const Buffer& bytes) {
-  ranges_.add({offset, offset + bytes.size()});
-  pending_data_.add_bytes(offset, bytes);
+void Fragment::add_pending_bytes(const DataPiece& piece) {
+  ranges_.add(piece.get_range());
+  pending_data_.add_piece(piece);
 }
 
 void Fragment::add_file_blocks(const RangeSet& blocks) {

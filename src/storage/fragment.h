@@ -50,7 +50,7 @@ class Fragment {
   void load_stored_ranges(RangeSet ranges);
 
   // The range must not overlap get_ranges().
-  void add_pending_bytes(uint64_t offset, const Buffer& bytes);
+  void add_pending_bytes(const DataPiece& piece);
   // Records that `blocks` are durable in the file.
   void add_file_blocks(const RangeSet& blocks);
   // Forgets all bytes of `blocks`, and cancels the queued direct write.

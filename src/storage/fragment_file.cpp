@@ -79,8 +79,9 @@ Result<std::shared_ptr<File>> FragmentFileWriter::open_file(FragmentKey key, boo
   return open_file(key, is_new_file);
 }
 
-Result<void> FragmentFileWriter::write_blocks(FragmentKey key, const RangeSet& blocks,
-                                              std::span<const DataPiece> pieces, bool is_new_file) {
+Result<RangeSet> FragmentFileWriter::write_blocks(FragmentKey key, const RangeSet& blocks,
+                                                  std::span<const DataPiece> pieces,
+                                                  bool is_new_file) {
   if (blocks.empty()) return {};
   QFS_CHECK(blocks.get_difference(get_piece_ranges(pieces)).empty());
   QFS_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_file(key, is_new_file));
@@ -92,6 +93,9 @@ Result<void> FragmentFileWriter::write_blocks(FragmentKey key, const RangeSet& b
     for (uint64_t begin = range.begin; begin < range.end; begin += kMaxLength) {
       const Range part{begin, std::min(range.end, begin + kMaxLength)};
       encode_pages(key, part, pieces, pages_.get_mutable_data());
+      if (RangeSet damaged_blocks = find_damaged_blocks(pieces, part); !damaged_blocks.empty()) {
+        return damaged_blocks;
+      }
       QFS_RETURN_IF_ERROR(
           file->write(get_page_offset(begin), {pages_.data(), get_page_offset(part.get_length())}));
     }

@@ -25,8 +25,9 @@ class FragmentFileWriter {
 
   // Writes `blocks`, which the sorted `pieces` cover. One free descriptor suffices.
   // `is_new_file` is true unless an earlier sync_files() has made the file's name durable.
-  Result<void> write_blocks(FragmentKey key, const RangeSet& blocks,
-                            std::span<const DataPiece> pieces, bool is_new_file);
+  // Stops before a piece that fails its checksum, and returns the blocks of that piece.
+  Result<RangeSet> write_blocks(FragmentKey key, const RangeSet& blocks,
+                                std::span<const DataPiece> pieces, bool is_new_file);
   // Makes all written blocks durable. Errors: kUnavailable (no free descriptor), kIoError.
   Result<void> sync_files();
 

@@ -6,6 +6,16 @@
 
 namespace quorumfs {
 
+std::vector<Range> list_blocks(const RangeSet& blocks) {
+  std::vector<Range> list;
+  for (const Range& range : blocks) {
+    for (uint64_t offset = range.begin; offset < range.end; offset += kBlockLength) {
+      list.push_back(get_block_at(offset));
+    }
+  }
+  return list;
+}
+
 std::vector<RangeSet> split_ranges(const RangeSet& ranges, uint64_t max_length,
                                    size_t max_range_count) {
   QFS_CHECK(max_length >= kBlockLength);

@@ -61,6 +61,9 @@ inline RangeSet get_partial_blocks(const RangeSet& ranges) {
   return get_overlapping_blocks(ranges).get_difference(get_complete_blocks(ranges));
 }
 
+// Returns each block of `blocks` as a range of its own.
+std::vector<Range> list_blocks(const RangeSet& blocks);
+
 // Splits `ranges`, in order, into sets of at most `max_length` bytes and `max_range_count` ranges.
 // A range is cut only at a block boundary. `max_length` is at least kBlockLength.
 std::vector<RangeSet> split_ranges(const RangeSet& ranges, uint64_t max_length,

@@ -11,12 +11,15 @@ namespace quorumfs {
 // Replay is idempotent.
 struct FragmentRecordHeader {
   enum class Kind : uint8_t {
-    // The bytes of the range follow.
-    kData = 1,
+    // The bytes of the range follow. Only releases up to 0.3.0 write it.
+    kUncheckedData = 1,
     // The blocks may be written to the file. Replay adds those whose checksums match.
     kDirectWrite = 2,
     // The blocks are corrupt or deleted.
     kDrop = 3,
+    // The bytes of the range follow, and then their CRC32C. It covers the record's time in memory,
+    // before its batch has a checksum.
+    kData = 4,
   };
 
   SegmentId segment_id = 0;

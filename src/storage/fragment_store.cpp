@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/checksum.h"
 #include "common/log.h"
 #include "storage/batches.h"
 #include "storage/stored_blocks.h"
@@ -24,13 +25,15 @@ constexpr Duration kStalledJournalTimeout = 1s;
 constexpr Duration kRereadDelay = 1min;
 constexpr size_t kMaxUnreadableFragmentCount = 64;
 
-// Copies the pending bytes of `ranges` to `output`, and returns where the other bytes belong.
+// Copies the pending bytes of `ranges` to `output`, and returns where the other bytes belong. Adds
+// the blocks whose pending bytes fail their checksum to `damaged_blocks`.
 std::vector<ReadTarget> copy_pending_bytes(const Fragment& fragment, const RangeSet& ranges,
-                                           char* output) {
+                                           char* output, RangeSet& damaged_blocks) {
   std::vector<ReadTarget> targets;
   for (const Range& range : ranges) {
     const std::vector<DataPiece> pieces = fragment.get_pending_data().get_pieces(range);
     copy_from_pieces(pieces, range, output);
+    damaged_blocks.add(find_damaged_blocks(pieces, range));
     for (const Range& stored : RangeSet(range).get_difference(get_piece_ranges(pieces))) {
       targets.push_back({stored, output + (stored.begin - range.begin)});
     }
@@ -89,7 +92,11 @@ uint64_t FragmentStore::append_record(RecordKind kind, FragmentKey key, Range ra
                                       std::string_view bytes) {
   const FragmentRecordHeader header{key.segment_id, static_cast<uint32_t>(range.begin),
                                     static_cast<uint32_t>(range.end), key.shard_index, kind};
-  return journal_->append_record({{reinterpret_cast<const char*>(&header), sizeof header}, bytes});
+  const std::string_view header_bytes(reinterpret_cast<const char*>(&header), sizeof header);
+  if (kind != RecordKind::kData) return journal_->append_record({header_bytes});
+  const uint32_t checksum = compute_crc32c(bytes);
+  return journal_->append_record(
+      {header_bytes, bytes, {reinterpret_cast<const char*>(&checksum), sizeof checksum}});
 }
 
 FragmentPointer FragmentStore::find_loaded_fragment(FragmentKey key) {
@@ -132,6 +139,11 @@ RangeSet FragmentStore::get_durable_ranges(const Fragment& fragment) const {
 Task<Result<Buffer>> FragmentStore::read_ranges(FragmentPointer fragment, RangeSet ranges,
                                                 CacheMode cache_mode) {
   const FragmentKey key = fragment->get_key();
+  const auto fail_read = [&](const RangeSet& damaged_blocks) {
+    drop_damaged_blocks(fragment, damaged_blocks);
+    return make_error(ErrorCode::kCorruption, "fragment {} is damaged at offset {}",
+                      format_fragment_key(key), damaged_blocks.begin()->begin);
+  };
   while (true) {
     QFS_CO_RETURN_IF_ERROR(check_health());
     for (const Range& range : ranges) {
@@ -140,8 +152,10 @@ Task<Result<Buffer>> FragmentStore::read_ranges(FragmentPointer fragment, RangeS
                            format_fragment_key(key), range.begin, range.end);
     }
     Buffer output = Buffer::allocate(ranges.get_total_length());
+    RangeSet damaged_pending_blocks;
     const std::vector<ReadTarget> targets =
-        copy_pending_bytes(*fragment, ranges, output.get_mutable_data());
+        copy_pending_bytes(*fragment, ranges, output.get_mutable_data(), damaged_pending_blocks);
+    if (!damaged_pending_blocks.empty()) co_return fail_read(damaged_pending_blocks);
     if (targets.empty()) co_return output;
 
     const uint64_t drop_count = fragment->get_drop_count();
@@ -160,9 +174,7 @@ Task<Result<Buffer>> FragmentStore::read_ranges(FragmentPointer fragment, RangeS
       co_return Failure(damaged_blocks.error());
     }
     if (damaged_blocks->empty()) co_return output;
-    drop_damaged_blocks(fragment, *damaged_blocks);
-    co_return make_error(ErrorCode::kCorruption, "fragment {} is damaged at offset {}",
-                         format_fragment_key(key), damaged_blocks->begin()->begin);
+    co_return fail_read(*damaged_blocks);
   }
 }
 

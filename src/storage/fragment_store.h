@@ -35,12 +35,12 @@ class FragmentStore {
   // Returns one fragment per key. Those that the disk does not hold have no ranges.
   Task<Result<std::vector<FragmentPointer>>> load_fragments(std::vector<FragmentKey> keys);
 
-  // Succeeds once the non-empty `bytes` are on stable storage. Bytes that are present already are
+  // Succeeds once the non-empty `piece` is on stable storage. Bytes that are present already are
   // compared and kept. Suspends before it adds the bytes only if some are present.
-  // Errors: kConflict (another value is present), kNoSpace and kOverloaded, with nothing stored;
-  // those of wait_until_durable().
-  Task<Result<void>> write_bytes(FragmentPointer fragment, uint64_t offset, Buffer bytes,
-                                 SpaceClass space_class, Deadline deadline);
+  // Errors: kConflict (another value is present), kCorruption (`piece` fails its checksum),
+  // kNoSpace and kOverloaded, with nothing stored; those of wait_until_durable().
+  Task<Result<void>> write_bytes(FragmentPointer fragment, DataPiece piece, SpaceClass space_class,
+                                 Deadline deadline);
   // Errors: kDeadlineExceeded (the write is not cancelled); kAborted if `range` was dropped.
   Task<Result<void>> wait_until_durable(Fragment& fragment, Range range, Deadline deadline);
   // Takes as long as a small write and fails like one, but stores nothing.
@@ -93,8 +93,8 @@ class FragmentStore {
   // fragment_store_write.cpp
   Task<Result<void>> compare_present_bytes(FragmentPointer fragment, DataPiece piece);
   Result<void> check_admission(uint64_t length, SpaceClass space_class) const;
-  void add_pending_bytes(const FragmentPointer& fragment, uint64_t offset, const Buffer& bytes);
-  void store_new_bytes(const FragmentPointer& fragment, uint64_t offset, const Buffer& bytes);
+  void add_pending_bytes(const FragmentPointer& fragment, const DataPiece& piece);
+  void store_new_bytes(const FragmentPointer& fragment, const DataPiece& piece);
   void journal_bytes(Fragment& fragment, uint64_t offset, std::string_view bytes);
   uint64_t record_intent(Fragment& fragment, Range blocks);
   Task<void> run_direct_writer(FragmentPointer fragment);

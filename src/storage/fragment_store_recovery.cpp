@@ -1,6 +1,7 @@
 // Startup: reads the index rows of the fragments that the journal mentions, and no others.
 #include <cstring>
 
+#include "common/checksum.h"
 #include "common/log.h"
 #include "storage/fragment_store.h"
 
@@ -12,7 +13,8 @@ bool is_record_valid(const FragmentRecordHeader& header, size_t data_length) {
   const Range range{header.begin, header.end};
   if (range.begin >= range.end || range.end > kWholeFragment.end) return false;
   if (header.shard_index >= kShardCount) return false;
-  if (header.kind == Kind::kData) return data_length == range.get_length();
+  if (header.kind == Kind::kUncheckedData) return data_length == range.get_length();
+  if (header.kind == Kind::kData) return data_length == range.get_length() + sizeof(uint32_t);
   return (header.kind == Kind::kDirectWrite || header.kind == Kind::kDrop) &&
          range == get_overlapping_blocks(range);
 }
@@ -75,10 +77,18 @@ Result<void> FragmentStore::replay_record(const JournalRecord& record,
     forget_blocks(fragment, range);
     return {};
   }
+  const std::string_view bytes = record.bytes.substr(sizeof header, range.get_length());
+  const uint32_t checksum = compute_crc32c(bytes);
+  if (header.kind == RecordKind::kData &&
+      !record.bytes.ends_with({reinterpret_cast<const char*>(&checksum), sizeof checksum})) {
+    QFS_LOG_WARNING("disk {}: journal record {} fails its checksum; its shard will be rebuilt",
+                    disk_index_, record.sequence);
+    return {};
+  }
   for (const Range& part : RangeSet(range).get_difference(fragment->get_ranges())) {
-    add_pending_bytes(fragment, part.begin,
-                      Buffer::copy_from(record.bytes.substr(
-                          sizeof header + (part.begin - range.begin), part.get_length())));
+    add_pending_bytes(
+        fragment,
+        {part.begin, Buffer::copy_from(bytes.substr(part.begin - range.begin, part.get_length()))});
   }
   return {};
 }

@@ -23,28 +23,37 @@ Result<void> check_range_count(const Fragment& fragment, Range range) {
   return {};
 }
 
+Result<void> verify_checksum(const Fragment& fragment, const DataPiece& piece) {
+  if (piece.is_intact()) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "shard at offset {} of fragment {} fails checksum {:#x}", piece.offset,
+                    format_fragment_key(fragment.get_key()), piece.checksum);
+}
+
 }  // namespace
 
-Task<Result<void>> FragmentStore::write_bytes(FragmentPointer fragment, uint64_t offset,
-                                              Buffer bytes, SpaceClass space_class,
-                                              Deadline deadline) {
-  const Range range{offset, offset + bytes.size()};
+Task<Result<void>> FragmentStore::write_bytes(FragmentPointer fragment, DataPiece piece,
+                                              SpaceClass space_class, Deadline deadline) {
+  const Range range = piece.get_range();
   if (fragment->get_ranges().get_intersection(range).empty()) {
-    QFS_CO_RETURN_IF_ERROR(check_admission(bytes.size(), space_class));
+    QFS_CO_RETURN_IF_ERROR(check_admission(range.get_length(), space_class));
     QFS_CO_RETURN_IF_ERROR(check_range_count(*fragment, range));
-    store_new_bytes(fragment, offset, bytes);
+    QFS_CO_RETURN_IF_ERROR(verify_checksum(*fragment, piece));
+    store_new_bytes(fragment, piece);
   } else {
-    QFS_CO_RETURN_IF_ERROR(co_await compare_present_bytes(fragment, {offset, bytes}));
+    QFS_CO_RETURN_IF_ERROR(co_await compare_present_bytes(fragment, piece));
     const RangeSet new_ranges = RangeSet(range).get_difference(fragment->get_ranges());
     if (!new_ranges.empty()) {
       QFS_CO_RETURN_IF_ERROR(check_admission(new_ranges.get_total_length(), space_class));
     }
+    std::vector<DataPiece> new_pieces;
     for (const Range& part : new_ranges) {
-      // A slice would keep all of `bytes` in memory.
-      store_new_bytes(
-          fragment, part.begin,
-          Buffer::copy_from(bytes.get_view().substr(part.begin - offset, part.get_length())));
+      // A slice would keep all of `piece` in memory.
+      new_pieces.emplace_back(part.begin,
+                              Buffer::copy_from(piece.get_slice(part).bytes.get_view()));
     }
+    QFS_CO_RETURN_IF_ERROR(verify_checksum(*fragment, piece));
+    for (const DataPiece& new_piece : new_pieces) store_new_bytes(fragment, new_piece);
   }
   co_return co_await wait_until_durable(*fragment, range, deadline);
 }
@@ -95,17 +104,16 @@ Result<void> FragmentStore::check_admission(uint64_t length, SpaceClass space_cl
   return {};
 }
 
-void FragmentStore::add_pending_bytes(const FragmentPointer& fragment, uint64_t offset,
-                                      const Buffer& bytes) {
-  space_.record_growth(bytes.size(), fragment->get_ranges().empty());
-  fragment->add_pending_bytes(offset, bytes);
+void FragmentStore::add_pending_bytes(const FragmentPointer& fragment, const DataPiece& piece) {
+  space_.record_growth(piece.bytes.size(), fragment->get_ranges().empty());
+  fragment->add_pending_bytes(piece);
   mark_dirty(fragment);
 }
 
-void FragmentStore::store_new_bytes(const FragmentPointer& fragment, uint64_t offset,
-                                    const Buffer& bytes) {
-  add_pending_bytes(fragment, offset, bytes);
-  const Range range{offset, offset + bytes.size()};
+void FragmentStore::store_new_bytes(const FragmentPointer& fragment, const DataPiece& piece) {
+  add_pending_bytes(fragment, piece);
+  const Range range = piece.get_range();
+  const std::string_view bytes = piece.bytes.get_view();
   const bool is_direct = options_.min_direct_write_bytes != 0 &&
                          bytes.size() >= options_.min_direct_write_bytes &&
                          !fragment->is_file_being_removed;
@@ -113,13 +121,13 @@ void FragmentStore::store_new_bytes(const FragmentPointer& fragment, uint64_t of
   // shards write consecutive pages.
   const Range blocks = is_direct ? fragment->get_pending_blocks(range) : Range{};
   if (blocks.get_length() == 0) {
-    journal_bytes(*fragment, offset, bytes.get_view());
+    journal_bytes(*fragment, range.begin, bytes);
     return;
   }
 
   const Range direct{std::max(range.begin, blocks.begin), std::min(range.end, blocks.end)};
-  journal_bytes(*fragment, offset, bytes.get_view().substr(0, direct.begin - offset));
-  journal_bytes(*fragment, direct.end, bytes.get_view().substr(direct.end - offset));
+  journal_bytes(*fragment, range.begin, bytes.substr(0, direct.begin - range.begin));
+  journal_bytes(*fragment, direct.end, bytes.substr(direct.end - range.begin));
   if (record_intent(*fragment, blocks) > journal_->get_durable_sequence()) {
     fragment->add_journal_dependency(direct, journal_->get_last_sequence(),
                                      journal_->get_durable_sequence());
@@ -137,7 +145,8 @@ void FragmentStore::store_new_bytes(const FragmentPointer& fragment, uint64_t of
 
 void FragmentStore::journal_bytes(Fragment& fragment, uint64_t offset, std::string_view bytes) {
   journaled_bytes_counter_.Increment(static_cast<double>(bytes.size()));
-  const size_t max_length = journal_->get_max_record_bytes() - sizeof(FragmentRecordHeader);
+  const size_t max_length =
+      journal_->get_max_record_bytes() - sizeof(FragmentRecordHeader) - sizeof(uint32_t);
   for (size_t begin = 0; begin < bytes.size(); begin += max_length) {
     const std::string_view part = bytes.substr(begin, max_length);
     const Range range{offset + begin, offset + begin + part.size()};
@@ -179,7 +188,12 @@ Task<void> FragmentStore::run_direct_writer(FragmentPointer fragment) {
                           format_fragment_key(key));
       }
       FragmentFileWriter writer(disk_);
-      QFS_RETURN_IF_ERROR(writer.write_blocks(key, write.blocks, write.pieces, is_new_file));
+      QFS_ASSIGN_OR_RETURN(const RangeSet damaged_blocks,
+                           writer.write_blocks(key, write.blocks, write.pieces, is_new_file));
+      if (!damaged_blocks.empty()) {
+        return make_error(ErrorCode::kUnavailable, "pending bytes of fragment {} are damaged",
+                          format_fragment_key(key));
+      }
       QFS_RETURN_IF_ERROR(writer.sync_files());
       if (file_end) return {};
       if (const Result<uint64_t> end = get_fragment_file_end(disk_, key)) file_end = *end;
@@ -190,7 +204,8 @@ Task<void> FragmentStore::run_direct_writer(FragmentPointer fragment) {
     if (result && fragment->get_drop_count() == drop_count) {
       fragment->add_file_blocks(write.blocks);
     } else if (result || is_retryable_write_error(result.error())) {
-      // The bytes are still pending, so a checkpoint makes them durable. It drops absent blocks.
+      // The bytes are still pending, so a checkpoint makes them durable. It drops absent and
+      // damaged blocks.
       request_checkpoint();
     } else {
       record_failure(result.error());

@@ -17,5 +17,7 @@ inline constexpr Method<proto::DeleteFragmentsRequest, proto::Empty> kDeleteFrag
     204, "delete_fragments", Access::kNode};
 inline constexpr Method<proto::ListFragmentsRequest, proto::ListFragmentsResponse> kListFragments{
     205, "list_fragments", Access::kNode};
+inline constexpr Method<proto::GetBlockDigestsRequest, proto::Empty> kGetBlockDigests{
+    206, "get_block_digests", Access::kNode};
 
 }  // namespace quorumfs

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/checksum.h"
+#include "storage/fragment_layout.h"
+
 namespace quorumfs {
 namespace {
 
@@ -10,13 +13,30 @@ namespace {
 constexpr size_t kMaxCopiedBytes = 16 << 10;
 constexpr size_t kMaxSharedRunBytes = 64 << 10;
 
-// Copies a short remainder, which would otherwise keep a large allocation alive.
-Buffer get_remainder(const Buffer& storage, size_t offset, size_t length) {
-  Buffer slice = storage.get_slice(offset, length);
-  return length <= kMaxCopiedBytes ? Buffer::copy_from(slice.get_view()) : slice;
+std::span<const DataPiece> get_overlapping_pieces(std::span<const DataPiece> pieces, Range range) {
+  const auto first = std::ranges::upper_bound(
+      pieces, range.begin, {}, [](const DataPiece& piece) { return piece.get_range().end; });
+  return {first, std::ranges::lower_bound(first, pieces.end(), range.end, {}, &DataPiece::offset)};
+}
+
+// Returns 0 for an intact piece. Added to the checksum of a copy, it keeps a mismatch detectable.
+uint32_t compute_checksum_difference(const DataPiece& piece) {
+  return compute_crc32c(piece.covered_bytes.get_view()) ^ piece.checksum;
 }
 
 }  // namespace
+
+DataPiece::DataPiece(uint64_t piece_offset, const Buffer& piece_bytes)
+    : DataPiece(piece_offset, piece_bytes, compute_crc32c(piece_bytes.get_view())) {}
+
+DataPiece DataPiece::get_slice(Range range) const {
+  DataPiece slice = *this;
+  slice.offset = range.begin;
+  slice.bytes = bytes.get_slice(range.begin - offset, range.get_length());
+  return slice;
+}
+
+bool DataPiece::is_intact() const { return compute_checksum_difference(*this) == 0; }
 
 RangeSet get_piece_ranges(std::span<const DataPiece> pieces) {
   RangeSet ranges;
@@ -29,20 +49,28 @@ void sort_pieces(std::vector<DataPiece>& pieces) {
 }
 
 void copy_from_pieces(std::span<const DataPiece> pieces, Range range, char* output) {
-  auto piece = std::ranges::upper_bound(
-      pieces, range.begin, {}, [](const DataPiece& element) { return element.get_range().end; });
-  for (; piece != pieces.end() && piece->offset < range.end; ++piece) {
-    const uint64_t begin = std::max(range.begin, piece->offset);
-    const uint64_t end = std::min(range.end, piece->get_range().end);
-    std::memcpy(output + (begin - range.begin), piece->bytes.data() + (begin - piece->offset),
+  for (const DataPiece& piece : get_overlapping_pieces(pieces, range)) {
+    const uint64_t begin = std::max(range.begin, piece.offset);
+    const uint64_t end = std::min(range.end, piece.get_range().end);
+    std::memcpy(output + (begin - range.begin), piece.bytes.data() + (begin - piece.offset),
                 end - begin);
   }
 }
 
-void PendingData::add_bytes(uint64_t offset, const Buffer& bytes) {
-  const uint64_t end = offset + bytes.size();
+RangeSet find_damaged_blocks(std::span<const DataPiece> pieces, Range range) {
+  RangeSet blocks;
+  for (const DataPiece& piece : get_overlapping_pieces(pieces, range)) {
+    if (!piece.is_intact()) blocks.add(get_overlapping_blocks(piece.get_range()));
+  }
+  return blocks;
+}
+
+void PendingData::add_piece(const DataPiece& piece) {
+  const Buffer& bytes = piece.bytes;
+  QFS_CHECK(bytes.size() == piece.covered_bytes.size());
+  const auto [offset, end] = piece.get_range();
   if (bytes.size() > kMaxCopiedBytes) {
-    runs_.emplace(end, Run{bytes, bytes.size()});
+    runs_.emplace(end, Run{bytes, bytes.size(), piece.checksum});
     return;
   }
   Run run;
@@ -58,6 +86,8 @@ void PendingData::add_bytes(uint64_t offset, const Buffer& bytes) {
   if (run.storage.empty()) run.storage = Buffer::allocate(capacity);
   std::memcpy(run.storage.get_mutable_data() + run.length, bytes.data(), bytes.size());
   run.length += bytes.size();
+  run.checksum = compute_crc32c(bytes.get_view(), run.checksum);
+  run.checksum ^= compute_checksum_difference(piece);
   runs_.emplace(end, std::move(run));
 }
 
@@ -65,29 +95,31 @@ void PendingData::remove_range(Range range) {
   while (true) {
     const auto entry = runs_.upper_bound(range.begin);
     if (entry == runs_.end() || entry->first - entry->second.length >= range.end) return;
-    const Range run_range{entry->first - entry->second.length, entry->first};
-    const Buffer storage = std::move(entry->second.storage);
+    const DataPiece piece = entry->second.get_piece(entry->first);
+    const auto [begin, end] = piece.get_range();
     runs_.erase(entry);
-    if (run_range.begin < range.begin) {
-      const size_t length = range.begin - run_range.begin;
-      runs_.emplace(range.begin, Run{get_remainder(storage, 0, length), length});
-    }
-    if (run_range.end > range.end) {
-      const size_t length = run_range.end - range.end;
-      runs_.emplace(run_range.end,
-                    Run{get_remainder(storage, range.end - run_range.begin, length), length});
-    }
+    if (begin < range.begin) add_remainder(piece, {begin, range.begin});
+    if (end > range.end) add_remainder(piece, {range.end, end});
   }
+}
+
+void PendingData::add_remainder(const DataPiece& piece, Range range) {
+  Buffer bytes = piece.get_slice(range).bytes;
+  uint32_t checksum = compute_crc32c(bytes.get_view());
+  // A short slice would keep a large allocation alive.
+  if (bytes.size() <= kMaxCopiedBytes) bytes = Buffer::copy_from(bytes.get_view());
+  checksum ^= compute_checksum_difference(piece);
+  runs_.emplace(range.end, Run{std::move(bytes), range.get_length(), checksum});
 }
 
 std::vector<DataPiece> PendingData::get_pieces(Range range) const {
   std::vector<DataPiece> pieces;
   for (auto entry = runs_.upper_bound(range.begin); entry != runs_.end(); ++entry) {
-    const uint64_t run_begin = entry->first - entry->second.length;
-    if (run_begin >= range.end) break;
-    const uint64_t begin = std::max(range.begin, run_begin);
-    const uint64_t end = std::min(range.end, entry->first);
-    pieces.push_back({begin, entry->second.storage.get_slice(begin - run_begin, end - begin)});
+    const auto& [end, run] = *entry;
+    const uint64_t begin = end - run.length;
+    if (begin >= range.end) break;
+    pieces.push_back(
+        run.get_piece(end).get_slice({std::max(range.begin, begin), std::min(range.end, end)}));
   }
   return pieces;
 }

@@ -43,7 +43,10 @@ Task<Result<void>> Rebuilder::rebuild_fragment(FragmentKey key, RangeSet ranges,
   for (const RangeSet& piece : split_ranges(ranges.get_difference(located.fragment->get_ranges()),
                                             kPieceLength, kMaxRangesPerPiece)) {
     Result<void> result = co_await rebuild_piece(key, piece, sources, rebuild_class, deadline);
-    if (!result && !has_error(result, ErrorCode::kRangeMissing)) co_return result;
+    if (!result && !has_error(result, ErrorCode::kRangeMissing) &&
+        !has_error(result, ErrorCode::kCorruption)) {
+      co_return result;
+    }
     if (first_result) first_result = std::move(result);
   }
   QFS_CO_RETURN_IF_ERROR(first_result);
@@ -69,15 +72,13 @@ Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, const RangeSet& pie
   const auto permit = co_await (is_repair ? repair_memory_ : backfill_memory_)
                           .acquire(std::max(length, kMinChargedLength), deadline);
   if (!permit || runtime_.get_time() >= deadline) co_return make_deadline_error(key, piece);
-  QFS_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await sources.read_ranges(piece, deadline));
+  QFS_CO_ASSIGN_OR_RETURN(const std::vector<DataPiece> parts,
+                          co_await sources.read_ranges(piece, deadline));
 
   std::vector<Task<Result<void>>> writes;
-  size_t offset = 0;
-  for (const Range& range : piece) {
-    writes.push_back(disks_.write_bytes(key, range.begin,
-                                        bytes.get_slice(offset, range.get_length()),
-                                        SpaceClass::kReserve, deadline));
-    offset += range.get_length();
+  writes.reserve(parts.size());
+  for (const DataPiece& part : parts) {
+    writes.push_back(disks_.write_bytes(key, part, SpaceClass::kReserve, deadline));
   }
   for (const Result<void>& write_result : co_await run_all(std::move(writes))) {
     QFS_CO_RETURN_IF_ERROR(write_result);

@@ -15,9 +15,9 @@ class Rebuilder {
   Rebuilder(Runtime& runtime, DiskSet& disks, uint64_t repair_bytes_per_second);
 
   // Succeeds once all of `ranges` is durable. Fetches only the bytes that are missing, and keeps
-  // the finished pieces after an error, so a retry continues. A piece that the sources lack does
-  // not stop the others.
-  // Errors: kDeadlineExceeded; those of SourceReader::read_ranges() and DiskSet::write_bytes().
+  // the finished pieces after an error, so a retry continues. A piece that the sources lack, or
+  // disagree about, does not stop the others. Errors: kDeadlineExceeded; those of
+  // SourceReader::read_ranges() and DiskSet::write_bytes().
   Task<Result<void>> rebuild_fragment(FragmentKey key, RangeSet ranges, SourceReader sources,
                                       RebuildClass rebuild_class, Deadline deadline);
 

@@ -1,6 +1,7 @@
 #include "storage/scrubber.h"
 
 #include "common/log.h"
+#include "storage/fragment_store.h"
 
 namespace quorumfs {
 namespace {
@@ -8,17 +9,18 @@ namespace {
 constexpr size_t kListingLimit = 64;
 constexpr uint64_t kReadLength = 512 << 10;
 constexpr size_t kMaxRangesPerRead = 64;
-// Charged at least for each read, as the cost of a seek.
 constexpr uint64_t kMinChargedLength = 64 << 10;
 constexpr Duration kProgressInterval = 1min;
 constexpr Duration kRetryInterval = 1min;
 
 class Scrubber {
  public:
-  Scrubber(Runtime& runtime, FragmentStore& store, RateLimiter& rate_limiter)
+  Scrubber(Runtime& runtime, FragmentStore& store, RateLimiter& rate_limiter,
+           ParityChecker parity_checker)
       : runtime_(runtime),
         store_(store),
         rate_limiter_(rate_limiter),
+        parity_checker_(std::move(parity_checker)),
         bytes_counter_(runtime.get_metrics().get_counter("storage_scrubbed_bytes_total",
                                                          "Bytes that the scrubber has read.")),
         pass_counter_(runtime.get_metrics().get_counter("storage_scrub_passes_total",
@@ -77,6 +79,9 @@ class Scrubber {
           next_store_time = runtime_.get_time() + kProgressInterval;
         }
         QFS_CO_RETURN_IF_ERROR(co_await scrub_fragment(key));
+        if (key.shard_index == key.segment_id % kShardCount) {
+          co_await parity_checker_(key.segment_id, rate_limiter_);
+        }
       }
       if (keys.size() < kListingLimit) co_return Result<void>();
     }
@@ -85,8 +90,7 @@ class Scrubber {
   Task<Result<void>> scrub_fragment(FragmentKey key) {
     QFS_CO_ASSIGN_OR_RETURN(const auto fragments, co_await store_.load_fragments({key}));
     const FragmentPointer& fragment = fragments.front();
-    for (const RangeSet& part :
-         split_ranges(fragment->get_ranges(), kReadLength, kMaxRangesPerRead)) {
+    for (const RangeSet& part : split_into_scrub_reads(fragment->get_ranges())) {
       const RangeSet ranges = fragment->get_ranges().get_intersection(part);
       if (ranges.empty()) continue;
       const Result<Buffer> bytes =
@@ -98,7 +102,7 @@ class Scrubber {
         break;
       }
       bytes_counter_.Increment(static_cast<double>(ranges.get_total_length()));
-      co_await rate_limiter_.acquire_bytes(std::max(ranges.get_total_length(), kMinChargedLength));
+      co_await rate_limiter_.acquire_bytes(get_scrub_charge(ranges));
     }
     co_return Result<void>();
   }
@@ -106,6 +110,7 @@ class Scrubber {
   Runtime& runtime_;
   FragmentStore& store_;
   RateLimiter& rate_limiter_;
+  ParityChecker parity_checker_;
   proto::ScrubProgress progress_;
   prometheus::Counter& bytes_counter_;
   prometheus::Counter& pass_counter_;
@@ -113,9 +118,17 @@ class Scrubber {
 
 }  // namespace
 
+std::vector<RangeSet> split_into_scrub_reads(const RangeSet& ranges) {
+  return split_ranges(ranges, kReadLength, kMaxRangesPerRead);
+}
+
+uint64_t get_scrub_charge(const RangeSet& ranges) {
+  return std::max(ranges.get_total_length(), kMinChargedLength);
+}
+
 Task<void> run_scrubber(Runtime& runtime, FragmentStore& store, RateLimiter& rate_limiter,
-                        Duration interval) {
-  Scrubber scrubber(runtime, store, rate_limiter);
+                        Duration interval, ParityChecker parity_checker) {
+  Scrubber scrubber(runtime, store, rate_limiter, std::move(parity_checker));
   if (const Result<void> result = co_await scrubber.sample_fragments(); !result) {
     QFS_LOG_WARNING("sampling of fragments was interrupted: {}", format_error(result.error()));
   }

@@ -4,6 +4,8 @@
 #include <bitset>
 
 #include "erasure/reed_solomon.h"
+#include "storage/block_digests.h"
+#include "storage/fragment_fetch.h"
 #include "storage/methods.h"
 
 namespace quorumfs {
@@ -11,7 +13,6 @@ namespace {
 
 // A read without a response for this long no longer counts, so another source is added.
 constexpr Duration kHedgeDelay = 250ms;
-constexpr Duration kReadTimeout = 10s;
 
 using ShardSet = std::bitset<kShardCount>;
 
@@ -31,20 +32,40 @@ void move_to_end(std::vector<proto::FragmentLocation>& sources,
   sources = std::move(reordered);
 }
 
+std::vector<DataPiece> split_into_pieces(const RangeSet& ranges, const Buffer& bytes) {
+  std::vector<DataPiece> pieces;
+  size_t offset = 0;
+  for (const Range& range : ranges) {
+    pieces.emplace_back(range.begin, bytes.get_slice(offset, range.get_length()));
+    offset += range.get_length();
+  }
+  return pieces;
+}
+
 }  // namespace
+
+prometheus::Counter& get_unverified_bytes_counter(Metrics& metrics) {
+  return metrics.get_counter("storage_unverified_rebuilt_bytes_total",
+                             "Bytes that were decoded while only ten sources answered.");
+}
 
 // The reads for one set of ranges.
 class SourceReader::Attempt {
  public:
-  Attempt(SourceReader& reader, const RangeSet& ranges, Deadline deadline)
+  Attempt(SourceReader& reader, const RangeSet& ranges, ShardSet excluded_shards, Deadline deadline)
       : reader_(reader),
         runtime_(reader.client_.get_runtime()),
         ranges_(ranges),
         deadline_(deadline),
         reads_(reader.sources_.size()),
-        tasks_(runtime_) {}
+        comparison_(reader.client_, reader.view_, reader.target_.segment_id, ranges),
+        tasks_(runtime_) {
+    for (size_t i = 0; i < reads_.size(); ++i) {
+      if (excluded_shards[reader.sources_[i].shard_index()]) reads_[i].state = State::kFailed;
+    }
+  }
 
-  Task<Result<Buffer>> run() {
+  Task<Result<std::vector<DataPiece>>> run() {
     while (!is_sufficient(get_shards({State::kSucceeded}), reader_.target_)) {
       start_missing_reads();
       if (!is_sufficient(get_shards({State::kSucceeded, State::kRunning, State::kSlow}),
@@ -54,12 +75,16 @@ class SourceReader::Attempt {
                              format_fragment_key(reader_.target_), format_error(last_error_));
       }
       if (co_await progress_.wait(runtime_.get_time() + kHedgeDelay)) continue;
-      for (Read& read : reads_) {
-        if (read.state == State::kRunning) read.state = State::kSlow;
-      }
+      mark_running_reads_slow();
     }
-    co_return decode_target();
+    tasks_.cancel_all();
+    std::vector<DataPiece> pieces = split_into_pieces(ranges_, decode_target());
+    if (!is_copy()) co_await collect_digests();
+    co_return pieces;
   }
+
+  bool is_copy() const { return get_shards({State::kSucceeded})[reader_.target_.shard_index]; }
+  const ParityComparison& get_comparison() const { return comparison_; }
 
   bool is_source_slow_or_failed(size_t source_index) const {
     return reads_[source_index].state == State::kSlow ||
@@ -67,7 +92,7 @@ class SourceReader::Attempt {
   }
 
  private:
-  enum class State { kUnused, kRunning, kSlow, kSucceeded, kFailed };
+  enum class State { kUnused, kRunning, kSlow, kSucceeded, kCompared, kFailed };
 
   struct Read {
     State state = State::kUnused;
@@ -96,7 +121,12 @@ class SourceReader::Attempt {
   }
 
   Task<void> run_read(proto::FragmentLocation source, Read& read) {
-    if (Result<Buffer> bytes = co_await fetch_bytes(source)) {
+    const proto::ReadFragmentRequest request =
+        make_read_request(reader_.target_.segment_id, source.shard_index(), ranges_);
+    Result<Buffer> bytes = co_await fetch_fragment_payload(reader_.client_, reader_.view_,
+                                                           source.node_id(), kReadFragment, request,
+                                                           ranges_.get_total_length(), deadline_);
+    if (bytes) {
       read = {State::kSucceeded, std::move(*bytes)};
     } else {
       read.state = State::kFailed;
@@ -107,27 +137,43 @@ class SourceReader::Attempt {
     progress_.notify_all();
   }
 
-  Task<Result<Buffer>> fetch_bytes(const proto::FragmentLocation& source) {
-    const std::optional<Peer> peer = reader_.view_.find_peer(source.node_id());
-    if (!peer) {
-      reader_.view_.request_refresh();
-      co_return make_error(ErrorCode::kNotSent, "node {:016x} is not in the cluster map",
-                           source.node_id());
+  void mark_running_reads_slow() {
+    for (size_t i = 0; i < reads_.size(); ++i) {
+      if (reads_[i].state != State::kRunning) continue;
+      reads_[i].state = State::kSlow;
+      reader_.slow_node_ids_.insert(reader_.sources_[i].node_id());
     }
-    proto::ReadFragmentRequest request;
-    request.set_segment_id(reader_.target_.segment_id);
-    request.set_shard_index(source.shard_index());
-    *request.mutable_ranges() = ranges_.to_proto();
-    QFS_CO_ASSIGN_OR_RETURN(
-        Envelope<proto::Empty> response,
-        co_await reader_.client_.call_with_payload(
-            *peer, kReadFragment, request, {},
-            std::min(deadline_, runtime_.get_time() + kReadTimeout), Lane::kBulk));
-    if (response.payload.size() != ranges_.get_total_length()) {
-      co_return make_error(ErrorCode::kProtocolError, "node {:016x} returned {} bytes, expected {}",
-                           source.node_id(), response.payload.size(), ranges_.get_total_length());
+  }
+
+  // Asks all remaining sources, because shards that were decoded from a wrong one agree with it.
+  // Slow sources are awaited only while no other has answered.
+  Task<void> collect_digests() {
+    for (size_t i = 0; i < reads_.size(); ++i) {
+      const proto::FragmentLocation& source = reader_.sources_[i];
+      Read& read = reads_[i];
+      if (read.state == State::kSucceeded) {
+        comparison_.add_shard(source, std::exchange(read.bytes, {}).get_view());
+      } else if (reader_.unresponsive_node_ids_.contains(source.node_id())) {
+        read.state = State::kFailed;
+      } else if (read.state != State::kFailed) {
+        const bool is_slow = reader_.slow_node_ids_.contains(source.node_id());
+        read.state = is_slow ? State::kSlow : State::kRunning;
+        tasks_.spawn(fetch_digests(source, read));
+      }
     }
-    co_return std::move(response.payload);
+    while (get_shards({State::kRunning}).any() ||
+           (get_shards({State::kSlow}).any() && !comparison_.has_redundant_shard())) {
+      if (!co_await progress_.wait(runtime_.get_time() + kHedgeDelay)) mark_running_reads_slow();
+    }
+  }
+
+  Task<void> fetch_digests(proto::FragmentLocation source, Read& read) {
+    const Result<void> result = co_await comparison_.fetch_digests(source, deadline_);
+    if (has_error(result, ErrorCode::kNoResponse)) {
+      reader_.unresponsive_node_ids_.insert(source.node_id());
+    }
+    read.state = result ? State::kCompared : State::kFailed;
+    progress_.notify_all();
   }
 
   Buffer decode_target() const {
@@ -151,12 +197,14 @@ class SourceReader::Attempt {
   std::vector<Read> reads_;
   bool is_range_missing_ = false;
   Error last_error_;
+  ParityComparison comparison_;
   WaitQueue progress_;
   TaskScope tasks_;
 };
 
 Result<SourceReader> SourceReader::create(RpcClient& client, ClusterView& view, FragmentKey target,
-                                          std::vector<proto::FragmentLocation> sources) {
+                                          std::vector<proto::FragmentLocation> sources,
+                                          MismatchHandler mismatch_handler) {
   ShardSet shards;
   for (const proto::FragmentLocation& source : sources) {
     if (source.shard_index() >= kShardCount) {
@@ -172,14 +220,39 @@ Result<SourceReader> SourceReader::create(RpcClient& client, ClusterView& view, 
   }
   // A copy costs one read instead of ten.
   move_to_end(sources, [&](size_t i) { return sources[i].shard_index() != target.shard_index; });
-  return SourceReader(client, view, target, std::move(sources));
+  return SourceReader(client, view, target, std::move(sources), std::move(mismatch_handler));
 }
 
-Task<Result<Buffer>> SourceReader::read_ranges(RangeSet ranges, Deadline deadline) {
-  Attempt attempt(*this, ranges, deadline);
-  Result<Buffer> bytes = co_await attempt.run();
-  move_to_end(sources_, [&](size_t i) { return attempt.is_source_slow_or_failed(i); });
-  co_return bytes;
+Task<Result<std::vector<DataPiece>>> SourceReader::read_ranges(RangeSet ranges, Deadline deadline) {
+  Runtime& runtime = client_.get_runtime();
+  ShardSet excluded_shards;
+  while (true) {
+    Attempt attempt(*this, ranges, excluded_shards, deadline);
+    Result<std::vector<DataPiece>> pieces = co_await attempt.run();
+    const bool is_copy = attempt.is_copy();
+    move_to_end(sources_, [&](size_t i) { return attempt.is_source_slow_or_failed(i); });
+    if (!pieces || is_copy) co_return pieces;
+    if (!attempt.get_comparison().has_redundant_shard()) {
+      if (runtime.get_time() >= deadline) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "no source verified fragment {} before the deadline",
+                             format_fragment_key(target_));
+      }
+      if (excluded_shards.any()) break;
+      // The next loss would be final, and is far more likely than a wrong source.
+      get_unverified_bytes_counter(runtime.get_metrics())
+          .Increment(static_cast<double>(ranges.get_total_length()));
+      co_return pieces;
+    }
+    const std::optional<ParityMismatch> mismatch = attempt.get_comparison().find_mismatch();
+    if (!mismatch) co_return pieces;
+    mismatch_handler_();
+    if (!mismatch->shard_index) break;
+    excluded_shards.set(*mismatch->shard_index);
+  }
+  co_return make_error(
+      ErrorCode::kCorruption, "the sources of fragment {} fail the parity check in bytes [{}, {})",
+      format_fragment_key(target_), ranges.begin()->begin, ranges.get_ranges().back().end);
 }
 
 }  // namespace quorumfs

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_view.h"
@@ -8,33 +10,54 @@
 #include "proto/storage.pb.h"
 #include "rpc/rpc_client.h"
 #include "storage/fragment_layout.h"
+#include "storage/pending_data.h"
 
 namespace quorumfs {
 
 // Obtains ranges of one fragment from other nodes: a copy from a source with the same shard index,
 // or else ten other shards, which it decodes. A source that fails or is slow is replaced by the
 // next one, and is tried last in later calls.
+//
+// The remaining sources verify what was decoded, by their digests. A copy is not verified, because
+// it adds no wrong shard index.
 class SourceReader {
  public:
-  // `sources` is ordered best first. Errors: kInvalidArgument if they cannot suffice.
-  static Result<SourceReader> create(RpcClient& client, ClusterView& view, FragmentKey target,
-                                     std::vector<proto::FragmentLocation> sources);
+  using MismatchHandler = std::function<void()>;
 
-  // Returns the concatenation of `ranges`. Calls must not overlap.
-  // Errors: kRangeMissing if a source lacks the ranges and too few others remain; kUnavailable.
-  Task<Result<Buffer>> read_ranges(RangeSet ranges, Deadline deadline);
+  // `sources` is ordered best first. `mismatch_handler` is called whenever they are no codeword.
+  // Errors: kInvalidArgument if they cannot suffice.
+  static Result<SourceReader> create(RpcClient& client, ClusterView& view, FragmentKey target,
+                                     std::vector<proto::FragmentLocation> sources,
+                                     MismatchHandler mismatch_handler);
+
+  // Returns one piece for each of `ranges`. They are unverified only if no eleventh source answers.
+  // A source that differs from 11 or more others is not used. Calls must not overlap.
+  // Errors: kRangeMissing if a source lacks the ranges and too few others remain; kCorruption if
+  // the sources disagree in any other way; kUnavailable.
+  Task<Result<std::vector<DataPiece>>> read_ranges(RangeSet ranges, Deadline deadline);
 
  private:
   class Attempt;
 
   SourceReader(RpcClient& client, ClusterView& view, FragmentKey target,
-               std::vector<proto::FragmentLocation> sources)
-      : client_(client), view_(view), target_(target), sources_(std::move(sources)) {}
+               std::vector<proto::FragmentLocation> sources, MismatchHandler mismatch_handler)
+      : client_(client),
+        view_(view),
+        target_(target),
+        sources_(std::move(sources)),
+        mismatch_handler_(std::move(mismatch_handler)) {}
 
   RpcClient& client_;
   ClusterView& view_;
   FragmentKey target_;
   std::vector<proto::FragmentLocation> sources_;
+  MismatchHandler mismatch_handler_;
+  // The nodes that have exceeded the hedge delay.
+  std::set<NodeId> slow_node_ids_;
+  // The nodes that have not answered a request for digests, and get no other.
+  std::set<NodeId> unresponsive_node_ids_;
 };
+
+prometheus::Counter& get_unverified_bytes_counter(Metrics& metrics);
 
 }  // namespace quorumfs

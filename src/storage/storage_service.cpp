@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "io/concurrent_loop.h"
 #include "storage/batches.h"
+#include "storage/block_digests.h"
 #include "storage/disk_set.h"
 #include "storage/methods.h"
 #include "storage/rebuilder.h"
@@ -136,10 +137,15 @@ class DiskStorageService final : public StorageService {
     register_method(server, kRebuildFragment, &DiskStorageService::handle_rebuild);
     register_method(server, kDeleteFragments, &DiskStorageService::handle_delete);
     register_method(server, kListFragments, &DiskStorageService::handle_list);
+    register_method(server, kGetBlockDigests, &DiskStorageService::handle_get_block_digests);
+    // An alert on the increase of a counter needs its initial zero.
+    get_parity_mismatch_counter(runtime_.get_metrics());
+    get_unverified_bytes_counter(runtime_.get_metrics());
     tasks_.spawn(publish_metrics());
     if (options_.scrub_bytes_per_second == 0) return;
     for (const auto& store : disks_.get_stores()) {
-      tasks_.spawn(run_scrubber(runtime_, *store, scrub_rate_limiter_, options_.scrub_interval));
+      tasks_.spawn(run_scrubber(runtime_, *store, scrub_rate_limiter_, options_.scrub_interval,
+                                std::ref(parity_checker_)));
     }
   }
 
@@ -164,6 +170,7 @@ class DiskStorageService final : public StorageService {
   }
 
   void set_damage_handler(DamageHandler handler) override { damage_handler_ = std::move(handler); }
+  void set_parity_checker(ParityChecker checker) override { parity_checker_ = std::move(checker); }
 
  private:
   template <typename Request, typename Response, typename Handler>
@@ -181,10 +188,10 @@ class DiskStorageService final : public StorageService {
                            request.offset(), kMaxFragmentLength);
     }
     const auto space_class = request.may_use_reserve() ? SpaceClass::kReserve : SpaceClass::kClient;
+    DataPiece piece(request.offset(), context.payload, request.checksum());
     const Result<void> result = co_await (
         length == 0 ? disks_.probe_write_path(space_class, context.deadline)
-                    : disks_.write_bytes(key, request.offset(), std::move(context.payload),
-                                         space_class, context.deadline));
+                    : disks_.write_bytes(key, std::move(piece), space_class, context.deadline));
     if (length > 0) (result ? write_counter_ : failed_write_counter_).Increment();
     co_return result.map([] { return proto::Empty(); });
   }
@@ -193,24 +200,50 @@ class DiskStorageService final : public StorageService {
                                                    RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
     QFS_CO_ASSIGN_OR_RETURN(RangeSet ranges, parse_ranges(request.ranges()));
+    QFS_CO_ASSIGN_OR_RETURN(
+        Buffer bytes,
+        co_await read_ranges(key, std::move(ranges), CacheMode::kUsePageCache, context.deadline));
+    read_bytes_counter_.Increment(static_cast<double>(bytes.size()));
+    co_return Envelope<proto::Empty>{{}, std::move(bytes)};
+  }
+
+  Task<Result<Envelope<proto::Empty>>> handle_get_block_digests(
+      proto::GetBlockDigestsRequest request, RequestContext context) {
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request.read()));
+    QFS_CO_ASSIGN_OR_RETURN(const RangeSet ranges, parse_ranges(request.read().ranges()));
+    if (request.multiplier() < kMinDigestMultiplier ||
+        request.multiplier() > kMaxDigestMultiplier) {
+      co_return make_error(ErrorCode::kInvalidArgument, "multiplier is {}, expected {} to {}",
+                           request.multiplier(), kMinDigestMultiplier, kMaxDigestMultiplier);
+    }
+    if (const uint64_t length = get_overlapping_blocks(ranges).get_total_length();
+        length > kMaxPayloadBytes) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "ranges overlap blocks of {} bytes, the limit is {}", length,
+                           kMaxPayloadBytes);
+    }
+    QFS_CO_ASSIGN_OR_RETURN(
+        const Buffer bytes,
+        co_await read_ranges(key, ranges, CacheMode::kBypassPageCache, context.deadline));
+    co_return Envelope<proto::Empty>{
+        {}, compute_block_digests(ranges, bytes.get_view(), request.multiplier())};
+  }
+
+  Task<Result<Buffer>> read_ranges(FragmentKey key, RangeSet ranges, CacheMode cache_mode,
+                                   Deadline deadline) {
     const uint64_t length = ranges.get_total_length();
     if (length > kMaxPayloadBytes) {
       co_return make_error(ErrorCode::kInvalidArgument, "read of {} bytes exceeds the limit of {}",
                            length, kMaxPayloadBytes);
     }
-    const auto permit =
-        co_await read_memory_.acquire(std::max(length, kMinReadCharge), context.deadline);
+    const auto permit = co_await read_memory_.acquire(std::max(length, kMinReadCharge), deadline);
     if (!permit) {
       co_return make_error(ErrorCode::kOverloaded,
                            "reads of {} bytes were in progress until the deadline",
                            kReadMemoryBytes);
     }
     QFS_CO_ASSIGN_OR_RETURN(LocatedFragment located, co_await disks_.locate_fragment(key));
-    QFS_CO_ASSIGN_OR_RETURN(Buffer bytes,
-                            co_await located.store->read_ranges(located.fragment, std::move(ranges),
-                                                                CacheMode::kUsePageCache));
-    read_bytes_counter_.Increment(static_cast<double>(length));
-    co_return Envelope<proto::Empty>{{}, std::move(bytes)};
+    co_return co_await located.store->read_ranges(located.fragment, std::move(ranges), cache_mode);
   }
 
   Task<Result<proto::GetDurableRangesResponse>> handle_get_durable_ranges(
@@ -243,9 +276,13 @@ class DiskStorageService final : public StorageService {
       co_return make_error(ErrorCode::kInvalidArgument, "request has {} sources, the limit is {}",
                            request.sources_size(), kMaxSourceCount);
     }
+    const auto request_rewrite = [this, key] {
+      damage_handler_(key.segment_id, /*needs_rewrite=*/true);
+    };
     QFS_CO_ASSIGN_OR_RETURN(SourceReader sources, SourceReader::create(client_, view_, key,
                                                                        {request.sources().begin(),
-                                                                        request.sources().end()}));
+                                                                        request.sources().end()},
+                                                                       request_rewrite));
     QFS_CO_RETURN_IF_ERROR(co_await rebuilder_.rebuild_fragment(
         key, std::move(ranges), std::move(sources),
         request.is_repair() ? RebuildClass::kRepair : RebuildClass::kBackfill, context.deadline));
@@ -311,6 +348,7 @@ class DiskStorageService final : public StorageService {
   uint64_t first_incarnation_;
   uint32_t disk_count_ = 0;
   DamageHandler damage_handler_ = [](SegmentId, bool) {};
+  ParityChecker parity_checker_ = [](SegmentId, RateLimiter&) -> Task<void> { co_return; };
   DiskSet disks_;
   Rebuilder rebuilder_;
   RateLimiter scrub_rate_limiter_;

@@ -9,6 +9,7 @@
 #include "io/disk.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
+#include "storage/scrubber.h"
 #include "storage/storage_options.h"
 
 namespace quorumfs {
@@ -54,8 +55,11 @@ class StorageService {
 
   // `handler` is called after a read or the scrubber has dropped a corrupt range from the durable
   // set of this node's fragment of a segment, so that its owner can be told. With
-  // `needs_rewrite`, a range has been unreadable for a minute, and is still in the durable set.
+  // `needs_rewrite`, a range has been unreadable for a minute, or the sources of a rebuild
+  // disagree.
   virtual void set_damage_handler(DamageHandler handler) = 0;
+  // Without it, the scrub checks only this node's own checksums.
+  virtual void set_parity_checker(ParityChecker checker) = 0;
 };
 
 }  // namespace quorumfs

@@ -6,16 +6,6 @@
 namespace quorumfs {
 namespace {
 
-std::vector<Range> list_blocks(const RangeSet& blocks) {
-  std::vector<Range> list;
-  for (const Range& range : blocks) {
-    for (uint64_t offset = range.begin; offset < range.end; offset += kBlockLength) {
-      list.push_back(get_block_at(offset));
-    }
-  }
-  return list;
-}
-
 // Appends `ranges`, which are in partial blocks, to `pieces`. Returns the damaged blocks.
 Result<RangeSet> load_partial_blocks(const FragmentIndex& index, FragmentKey key,
                                      const RangeSet& ranges, std::vector<DataPiece>& pieces) {
@@ -27,9 +17,9 @@ Result<RangeSet> load_partial_blocks(const FragmentIndex& index, FragmentKey key
       damaged_blocks.add(block);
       continue;
     }
+    const DataPiece piece(block.begin, *bytes);
     for (const Range& range : ranges.get_intersection(block)) {
-      pieces.push_back(
-          {range.begin, bytes->get_slice(range.begin - block.begin, range.get_length())});
+      pieces.push_back(piece.get_slice(range));
     }
   }
   return damaged_blocks;
@@ -51,20 +41,21 @@ Result<RangeSet> store_fragment_snapshot(FragmentFileWriter& writer, const Fragm
   if (!damaged_blocks.empty()) return damaged_blocks;
   sort_pieces(pieces);
 
-  QFS_RETURN_IF_ERROR(writer.write_blocks(key, get_complete_blocks(changed_ranges), pieces,
-                                          snapshot.file_blocks.empty()));
+  QFS_ASSIGN_OR_RETURN(damaged_blocks, writer.write_blocks(key, get_complete_blocks(changed_ranges),
+                                                           pieces, snapshot.file_blocks.empty()));
   for (const Range& block : list_blocks(get_partial_blocks(changed_ranges))) {
     const Range prefix{block.begin, changed_ranges.get_intersection(block).get_ranges().back().end};
     std::string bytes(prefix.get_length(), '\0');
     copy_from_pieces(pieces, prefix, bytes.data());
     batch.put_partial_block(key, block.begin, std::move(bytes));
+    damaged_blocks.add(find_damaged_blocks(pieces, prefix));
   }
   for (const Range& block : list_blocks(
            snapshot.indexed_partial_blocks.get_difference(get_partial_blocks(snapshot.ranges)))) {
     batch.erase_partial_block(key, block.begin);
   }
   batch.put_ranges(key, snapshot.ranges);
-  return RangeSet();
+  return damaged_blocks;
 }
 
 Result<RangeSet> read_stored_bytes(Disk& disk, const FragmentIndex& index, FragmentKey key,

@@ -11,8 +11,8 @@
 namespace quorumfs {
 
 // Writes the blocks that the pending pieces of `snapshot` complete with `writer`, and adds the
-// index changes to `batch`. If bytes that an earlier checkpoint stored in a partial block are
-// damaged, returns those blocks and changes nothing.
+// index changes to `batch`. Returns the blocks whose pending bytes or partial block rows are
+// damaged. If there are any, `batch` must be discarded.
 // Errors: as for FragmentFileWriter::write_blocks().
 Result<RangeSet> store_fragment_snapshot(FragmentFileWriter& writer, const FragmentIndex& index,
                                          const FragmentSnapshot& snapshot,

@@ -1,5 +1,6 @@
 #include "client/data/shard_sender.h"
 
+#include "common/checksum.h"
 #include "storage/fragment_layout.h"
 #include "storage/methods.h"
 
@@ -182,6 +183,7 @@ Task<void> ShardSender::send_shard(StripeTransfer& transfer, int shard_index, Bu
   request.set_shard_index(shard_index);
   request.set_offset(transfer.fragment_offset);
   request.set_may_use_reserve(write_class.may_use_reserve);
+  request.set_checksum(compute_crc32c(shard.get_view()));
   const Deadline deadline = transfer.start_time + kShardTimeout;
 
   Result<void> result = check_destination(node, write_class);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "common/checksum.h"
 #include "controller/methods.h"
 #include "maintenance/file_extents.h"
 #include "metadata/segment_methods.h"
@@ -208,6 +209,7 @@ TEST_F(BackfillTest, AbandonedWriteOnFewNodesIsNoDebt) {
   proto::WriteShardRequest request;
   request.set_segment_id(get_inspection("file").extents.at(0).segment_id());
   request.set_offset(1 << 20);
+  request.set_checksum(compute_crc32c("abandoned"));
   for (uint32_t shard_index = 0; shard_index < 9; ++shard_index) {
     request.set_shard_index(shard_index);
     get_value(run_as_administrator(administrator_->get_rpc_client().call_with_payload(

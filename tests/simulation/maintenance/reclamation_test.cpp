@@ -2,6 +2,7 @@
 
 #include "client/data/data_path.h"
 #include "client/data/remote_segment_directory.h"
+#include "common/checksum.h"
 #include "controller/methods.h"
 #include "maintenance/file_extents.h"
 #include "maintenance/methods.h"
@@ -403,6 +404,7 @@ TEST_F(ReclamationTest, LateShardOfAReclaimedSegmentIsSwept) {
   shorten_reclamation_delays();
   start_cluster(14);
   proto::WriteShardRequest request;
+  request.set_checksum(compute_crc32c("late"));
   request.set_segment_id(write_uncommitted_data(5000).at(0).segment_id());
   ASSERT_TRUE(is_ok(run_reclamation()));
   simulator_.run_for(5s);

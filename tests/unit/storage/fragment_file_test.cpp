@@ -13,7 +13,8 @@ FragmentKey get_key(uint32_t index) { return {make_segment_id(index % 2, 1, inde
 
 Result<void> write_new_file(FragmentFileWriter& writer, uint32_t index) {
   const DataPiece piece{0, get_expected_bytes(get_key(index), get_block_at(0))};
-  return writer.write_blocks(get_key(index), RangeSet(get_block_at(0)), {&piece, 1}, true);
+  return writer.write_blocks(get_key(index), RangeSet(get_block_at(0)), {&piece, 1}, true)
+      .map([](const RangeSet& damaged_blocks) { EXPECT_TRUE(damaged_blocks.empty()); });
 }
 
 class FragmentFileWriterTest : public testing::Test {

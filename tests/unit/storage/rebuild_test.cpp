@@ -1,4 +1,8 @@
+#include <gmock/gmock.h>
+
+#include "storage/fragment_fetch.h"
 #include "storage_cluster.h"
+#include "support/fragment_faults.h"
 
 namespace quorumfs {
 namespace {
@@ -18,6 +22,13 @@ class RebuildTest : public testing::Test, public StorageCluster {
     for (int i = 0; i < source_count; ++i) {
       get_value(run(get_client(i).write({kSegmentId, static_cast<uint8_t>(i)}, range)));
     }
+  }
+
+  // Changes one bit of a checkpointed block and gives its page a valid checksum.
+  void corrupt_source(uint8_t shard_index, uint64_t offset) {
+    wait_for_checkpoint();
+    flip_bit_under_valid_checksum(get_host(shard_index).get_disk(), {kSegmentId, shard_index},
+                                  offset);
   }
 
   // Uses the first `source_count` nodes other than `shard_index` as sources.
@@ -86,16 +97,61 @@ TEST_F(RebuildTest, SourceWithSameIndexIsCopiedWithDecodingAsFallback) {
   EXPECT_TRUE(is_ok(verify_target(5, RangeSet({0, 2000}))));
 }
 
-TEST_F(RebuildTest, PausedStoppedAndEmptySourcesAreReplaced) {
+TEST_F(RebuildTest, PausedAndStoppedSourcesAreReplaced) {
+  const RangeSet ranges({0, 2'500'000});
+  write_to_sources(*ranges.begin());
+  get_host(1).set_paused(true);
+  stop_node(2);
+  // Allows the hedge delay for the first piece only.
+  target.timeout = 490ms;
+  ASSERT_TRUE(is_ok(rebuild(make_request(0, ranges))));
+  EXPECT_TRUE(is_ok(verify_target(0, ranges)));
+}
+
+TEST_F(RebuildTest, PausedStoppedAndEmptySourcesLeaveAnUnverifiedRebuild) {
   const RangeSet ranges({0, 2'500'000});
   write_to_sources(*ranges.begin());
   get_host(1).set_paused(true);
   stop_node(2);
   get_value(run(get_client(3).delete_fragment({kSegmentId, 3})));
-  // Allows the hedge delay for the first piece only.
-  target.timeout = 490ms;
+  // Allows the hedge delay, and the wait for the paused eleventh source, for the first piece only.
+  target.timeout = kFragmentFetchTimeout + 490ms;
   ASSERT_TRUE(is_ok(rebuild(make_request(0, ranges))));
   EXPECT_TRUE(is_ok(verify_target(0, ranges)));
+  EXPECT_EQ(get_metric("storage_unverified_rebuilt_bytes_total", kTargetNodeIndex), 2'500'000);
+}
+
+TEST_F(RebuildTest, WrongSourcesAreExcludedAndReported) {
+  const RangeSet ranges = make_range_set({{7, 5000}, {5010, 30'000}});
+  write_to_sources({0, 40'000});
+  corrupt_source(4, 5020);
+  corrupt_source(12, 20'000);
+  ASSERT_TRUE(is_ok(rebuild(make_request(0, ranges))));
+  EXPECT_TRUE(is_ok(verify_target(0, ranges)));
+  EXPECT_THAT(damaged_segments, testing::Contains(kSegmentId));
+  EXPECT_EQ(get_metric("storage_unverified_rebuilt_bytes_total", kTargetNodeIndex), 0);
+}
+
+TEST_F(RebuildTest, WrongSourceAmongElevenStopsOnlyItsPiece) {
+  write_to_sources({0, 1'200'000});
+  corrupt_source(4, 100);
+  // The eleventh source is awaited although it is slow.
+  get_host(11).set_network_delay(1s);
+  EXPECT_TRUE(
+      is_error(rebuild(make_request(0, RangeSet({0, 1'200'000}), 11)), ErrorCode::kCorruption));
+  EXPECT_TRUE(is_error(verify_target(0, RangeSet({100, 101})), ErrorCode::kRangeMissing));
+  EXPECT_TRUE(is_ok(verify_target(0, RangeSet({1 << 20, 1'200'000}))));
+  EXPECT_THAT(damaged_segments, testing::ElementsAre(kSegmentId));
+}
+
+TEST_F(RebuildTest, ShardDecodedFromWrongSourceDoesNotVerifyIt) {
+  const RangeSet ranges({0, 10'000});
+  write_to_sources(*ranges.begin());
+  corrupt_source(4, 100);
+  get_value(run(get_client(10).delete_fragment({kSegmentId, 10})));
+  get_value(run(rpc_client.call(get_client(10).peer, kRebuildFragment,
+                                make_request(10, ranges, kDataShardCount), target.get_deadline())));
+  EXPECT_TRUE(is_error(rebuild(make_request(13, ranges)), ErrorCode::kCorruption));
 }
 
 TEST_F(RebuildTest, SlowSourceIsAwaitedWhenNoOtherRemains) {

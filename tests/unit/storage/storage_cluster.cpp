@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "common/checksum.h"
 #include "erasure/reed_solomon.h"
 
 namespace quorumfs {
@@ -41,11 +42,6 @@ Buffer get_expected_bytes(FragmentKey key, Range range) {
   return bytes;
 }
 
-std::string get_fragment_path(FragmentKey key) {
-  return fmt::format("storage/fragments/{}/{}", get_segment_owner(key.segment_id),
-                     format_fragment_key(key));
-}
-
 RangeSet make_range_set(std::initializer_list<Range> ranges) {
   RangeSet set;
   for (const Range& range : ranges) set.add(range);
@@ -61,6 +57,7 @@ Task<Result<proto::Empty>> StorageClient::write(FragmentKey key, uint64_t offset
   auto request = make_message<proto::WriteShardRequest>(key);
   request.set_offset(offset);
   request.set_may_use_reserve(may_use_reserve);
+  request.set_checksum(compute_crc32c(bytes.get_view()));
   QFS_CO_RETURN_IF_ERROR(
       co_await client.call_with_payload(peer, kWriteShard, request, bytes, get_deadline()));
   co_return proto::Empty();

@@ -8,6 +8,7 @@
 #include "storage/fragment_layout.h"
 #include "storage/methods.h"
 #include "storage/storage_service.h"
+#include "support/fragment_faults.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -16,7 +17,6 @@ inline constexpr FragmentKey kKey{make_segment_id(1, 1, 1), 3};
 
 // Returns the one valid value of `range` of a fragment. A segment's fragments form a codeword.
 Buffer get_expected_bytes(FragmentKey key, Range range);
-std::string get_fragment_path(FragmentKey key);
 RangeSet make_range_set(std::initializer_list<Range> ranges);
 void PrintTo(const RangeSet& ranges, std::ostream* stream);
 
