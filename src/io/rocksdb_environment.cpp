@@ -5,10 +5,14 @@
 #include <rocksdb/listener.h>
 #include <rocksdb/options.h>
 
+#include <array>
+#include <atomic>
 #include <cerrno>
+#include <cstdio>
 #include <system_error>
 #include <thread>
 
+#include "common/log.h"
 #include "common/time.h"
 
 namespace quorumfs {
@@ -68,7 +72,48 @@ class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
   }
 };
 
+class InfoLogger final : public rocksdb::Logger {
+ public:
+  explicit InfoLogger(std::string directory)
+      : Logger(rocksdb::WARN_LEVEL), directory_(std::move(directory)) {}
+
+  // Receives the dump of the options.
+  void Logv(const char*, va_list) override {}
+
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level < rocksdb::WARN_LEVEL || level == rocksdb::HEADER_LEVEL) return;
+    std::array<char, 1024> message{};
+    std::ignore = std::vsnprintf(message.data(), message.size(), format, arguments);
+    QFS_LOG_WARNING("database {}: {}", directory_, message.data());
+  }
+
+ private:
+  std::string directory_;
+};
+
+// A listener, because a store destroys its listeners when it is closed.
+class BackgroundThreadReservation final : public rocksdb::EventListener {
+ public:
+  explicit BackgroundThreadReservation(rocksdb::Env& environment) {
+    const int thread_count = ++reservation_count;
+    environment.IncBackgroundThreadsIfNeeded(thread_count, rocksdb::Env::HIGH);
+    environment.IncBackgroundThreadsIfNeeded(thread_count, rocksdb::Env::LOW);
+  }
+  ~BackgroundThreadReservation() override { --reservation_count; }
+
+ private:
+  static inline std::atomic<int> reservation_count = 0;
+};
+
 }  // namespace
+
+void redirect_info_log(rocksdb::Options& options, const std::string& directory) {
+  options.info_log = std::make_shared<InfoLogger>(directory);
+}
+
+void add_background_threads(rocksdb::Options& options) {
+  options.listeners.push_back(std::make_shared<BackgroundThreadReservation>(*options.env));
+}
 
 void enable_waiting_for_descriptors(rocksdb::Options& options) {
   // Never destroyed, because background threads may outlive static objects.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 namespace rocksdb {
 struct Options;
 }
@@ -10,5 +12,14 @@ namespace quorumfs {
 // those wait for up to a minute if the process has no free descriptor. Reads still fail at once,
 // because they may run on the event loop, which has to close the other descriptors.
 void enable_waiting_for_descriptors(rocksdb::Options& options);
+
+// Sends RocksDB's warnings and errors about the store in `directory` to the process's log. Its own
+// log file would abort the process after a failed write, in builds with assertions such as
+// Debian's.
+void redirect_info_log(rocksdb::Options& options, const std::string& directory);
+
+// The stores of a process share RocksDB's background threads, and each uses at most one for flushes
+// and one for compactions. This adds those two, so that a hung disk blocks only its own stores.
+void add_background_threads(rocksdb::Options& options);
 
 }  // namespace quorumfs

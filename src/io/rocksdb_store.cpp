@@ -263,8 +263,6 @@ rocksdb::Options create_rocksdb_options() {
   options.max_file_opening_threads = 1;
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
   options.max_manifest_file_size = 16 << 20;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
@@ -276,6 +274,8 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   const auto cache_sizer = std::make_shared<BlockCacheSizer>();
   options.listeners.push_back(cache_sizer);
   enable_waiting_for_descriptors(options);
+  redirect_info_log(options, directory);
+  add_background_threads(options);
   rocksdb::DB* database = nullptr;
   QFS_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database), directory));
   cache_sizer->update_capacity(*database);

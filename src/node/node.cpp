@@ -59,8 +59,9 @@ Task<Result<void>> Node::start_roles() {
     const Result<void> started = co_await metadata_->get_host().start();
     has_started_replicas_ = started.has_value();
     // The fragments are still worth serving. The controller replaces the replicas.
-    const bool is_damaged =
-        has_error(started, ErrorCode::kCorruption) || has_error(started, ErrorCode::kIoError);
+    const bool is_damaged = has_error(started, ErrorCode::kCorruption) ||
+                            has_error(started, ErrorCode::kIoError) ||
+                            has_error(started, ErrorCode::kNoSpace);
     if (!started && !(is_damaged && storage_)) co_return started;
     if (!started) QFS_LOG_ERROR("running without replicas: {}", format_error(started.error()));
   }

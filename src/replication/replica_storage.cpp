@@ -4,6 +4,7 @@
 
 #include "common/key_encoding.h"
 #include "common/log.h"
+#include "io/restart_reserve.h"
 
 namespace quorumfs {
 namespace {
@@ -35,7 +36,7 @@ ReplicaStorage::ReplicaStorage(Runtime& runtime, Disk& disk, std::function<void(
 
 Result<std::vector<StoredReplica>> ReplicaStorage::open(const ReplicationOptions& options) {
   QFS_RETURN_IF_ERROR(disk_.create_directory(kDirectory));
-  QFS_RETURN_IF_ERROR(update_restart_reserve(options.restart_reserve_bytes));
+  QFS_RETURN_IF_ERROR(update_restart_reserve(disk_, kReservePath, options.restart_reserve_bytes));
   QFS_ASSIGN_OR_RETURN(store_, disk_.open_key_value_store(kStorePath));
   QFS_RETURN_IF_ERROR(check_format_version());
   QFS_ASSIGN_OR_RETURN(ReplicasByInstance replicas, read_descriptors());
@@ -45,20 +46,6 @@ Result<std::vector<StoredReplica>> ReplicaStorage::open(const ReplicationOptions
   result.reserve(replicas.size());
   for (auto& [instance_id, replica] : replicas) result.push_back(std::move(replica));
   return result;
-}
-
-// Opening the store writes a few files, which would fail on a full disk.
-Result<void> ReplicaStorage::update_restart_reserve(uint64_t reserve_bytes) {
-  QFS_ASSIGN_OR_RETURN(const DiskUsage usage, disk_.get_usage());
-  if (usage.available_bytes < reserve_bytes) {
-    QFS_LOG_WARNING("available_bytes={}: releasing {}", usage.available_bytes, kReservePath);
-    return disk_.remove_file(kReservePath);
-  }
-  if (reserve_bytes == 0 || usage.available_bytes < 4 * reserve_bytes) return {};
-  QFS_ASSIGN_OR_RETURN(const auto file, disk_.open_file(kReservePath, {.create = true}));
-  QFS_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-  if (size >= reserve_bytes) return {};
-  return file->write(size, std::string(reserve_bytes - size, '\0'));
 }
 
 Result<void> ReplicaStorage::check_format_version() {

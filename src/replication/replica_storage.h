@@ -61,7 +61,6 @@ class ReplicaStorage {
  private:
   using ReplicasByInstance = std::map<uint64_t, StoredReplica>;
 
-  Result<void> update_restart_reserve(uint64_t reserve_bytes);
   Result<void> check_format_version();
   Result<ReplicasByInstance> read_descriptors();
   Result<void> open_journal(uint64_t journal_bytes, ReplicasByInstance& replicas);

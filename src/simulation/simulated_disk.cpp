@@ -261,6 +261,7 @@ Task<void> SimulatedDisk::wait_for_latency() {
   co_await runtime_.sleep_for(runtime_.add_jitter(kHalfOperationLatency) +
                               get_injected_delay() / 2 +
                               queue_.enqueue_operation(runtime_.get_time(), 0));
+  while (is_hung_) co_await hang_ended_.wait();
 }
 
 Result<void> SimulatedDisk::count_operation() {

@@ -6,6 +6,7 @@
 
 #include "io/disk.h"
 #include "io/runtime.h"
+#include "io/sync.h"
 #include "simulation/simulated_resource.h"
 
 namespace quorumfs {
@@ -45,6 +46,11 @@ class SimulatedDisk final : public Disk {
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // Every operation, and the bytes of every write, wait in this queue.
   SimulatedResource& get_queue() { return queue_; }
+  // While the disk hangs, no run() or write_durably() makes progress.
+  void set_hung(bool is_hung) {
+    is_hung_ = is_hung;
+    hang_ended_.notify_all();
+  }
   // Until `end_time`, a run() that removes a file neither returns nor frees the file's space.
   void stall_removals(TimePoint end_time) { removal_stall_end_time_ = end_time; }
 
@@ -71,6 +77,8 @@ class SimulatedDisk final : public Disk {
   std::map<std::string, std::shared_ptr<SimulatedFileData>> synced_files_;
   uint64_t remaining_operations_ = UINT64_MAX;
   uint64_t capacity_bytes_ = uint64_t{64} << 30;
+  bool is_hung_ = false;
+  WaitQueue hang_ended_;
   TimePoint removal_stall_end_time_;
   // The size of the files that were removed during a stall.
   uint64_t stalled_bytes_ = 0;

@@ -3,10 +3,14 @@
 
 #include "common/checksum.h"
 #include "common/log.h"
+#include "io/restart_reserve.h"
 #include "storage/fragment_store.h"
 
 namespace quorumfs {
 namespace {
+
+// Gives 4 MiB with the default journal, and less on the small disks of tests.
+constexpr uint64_t kRestartReserveDivisor = 32;
 
 bool is_record_valid(const FragmentRecordHeader& header, size_t data_length) {
   using Kind = FragmentRecordHeader::Kind;
@@ -26,6 +30,8 @@ Result<std::unique_ptr<FragmentStore>> FragmentStore::open(Runtime& runtime, Dis
                                                            const StorageOptions& options,
                                                            DamageHandler damage_handler) {
   QFS_RETURN_IF_ERROR(create_storage_directories(disk));
+  QFS_RETURN_IF_ERROR(update_restart_reserve(disk, "storage/reserve",
+                                             options.journal_bytes / kRestartReserveDivisor));
   QFS_ASSIGN_OR_RETURN(auto key_value_store, disk.open_key_value_store("storage/index"));
   std::unique_ptr<FragmentStore> store(new FragmentStore(
       runtime, disk, disk_index, options, std::move(key_value_store), std::move(damage_handler)));

@@ -52,7 +52,10 @@ Result<void> SimulatedCluster::start_node(int index) {
     options.has_metadata_role = index < options_.metadata_node_count;
     options.has_storage_role = !options.has_metadata_role;
   }
-  NodeEnvironment environment{host, host.get_network(), {{&host.get_disk()}}, seed_addresses_};
+  NodeEnvironment environment{host, host.get_network(), {}, seed_addresses_};
+  for (int i = 0; i < options_.disks_per_node; ++i) {
+    environment.disks.push_back({&host.get_disk(i), fmt::format("disk.{}", i)});
+  }
   QFS_ASSIGN_OR_RETURN(nodes_[index],
                        simulator_.run_task(host, Node::start(std::move(environment), options)));
   return {};
@@ -60,7 +63,7 @@ Result<void> SimulatedCluster::start_node(int index) {
 
 void SimulatedCluster::crash_node(int index) {
   nodes_[index].reset();
-  get_host(index).get_disk().lose_power();
+  for (int i = 0; i < options_.disks_per_node; ++i) get_host(index).get_disk(i).lose_power();
 }
 
 std::vector<int> SimulatedCluster::get_leader_indexes() {

@@ -18,6 +18,7 @@ class SimulatedCluster {
     // The first this many nodes have only the metadata role, and the others only the storage role.
     // With 0, every node has both.
     int metadata_node_count = 0;
+    int disks_per_node = 1;
     uint32_t partition_count = 4;
     NodeOptions node = get_default_node_options();
   };

@@ -9,6 +9,7 @@
 #include <rocksdb/sst_file_writer.h>
 
 #include <algorithm>
+#include <csignal>
 #include <filesystem>
 #include <future>
 #include <random>
@@ -108,7 +109,7 @@ TEST(RocksDbStoreTest, RepeatedScansRemoveARunOfDeletedKeysFromTheMemtable) {
   expect_scans_to_remove_gaps(*store);
 }
 
-// Occupies RocksDB's only flush thread until destruction, as a slow disk would.
+// Occupies one of RocksDB's flush threads until destruction, as a slow disk would.
 class FlushBlocker {
  public:
   FlushBlocker() {
@@ -123,6 +124,39 @@ class FlushBlocker {
  private:
   std::promise<void> release_;
 };
+
+TEST(RocksDbStoreTest, BlockedFlushDoesNotDelayAnotherStore) {
+  const std::string directory = fmt::format("rocksdb-thread-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  std::filesystem::create_directory(directory);
+  const auto blocked_store = get_value(open_rocksdb_store(directory + "/blocked"));
+  const auto store = get_value(open_rocksdb_store(directory + "/working"));
+  get_value(store->write(std::array{KeyValueUpdate{.key = "key", .value = "value"}}));
+  std::future<Result<void>> flush;
+  const FlushBlocker blocker;
+  flush = std::async(std::launch::async, [&] { return store->flush(); });
+  EXPECT_EQ(flush.wait_for(std::chrono::seconds(30)), std::future_status::ready);
+}
+
+TEST(RocksDbStoreTest, OpenFailsWithoutAbortingIfNoFileCanGrow) {
+  const std::string directory = fmt::format("rocksdb-full-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  {
+    const auto store = get_value(open_rocksdb_store(directory));
+    get_value(store->write(std::array{KeyValueUpdate{.key = "key", .value = "value"}}));
+    get_value(store->flush());
+  }
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const rlimit zero_limit{0, original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &zero_limit), 0);
+  const bool is_opened = open_rocksdb_store(directory).has_value();
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  std::ignore = std::signal(SIGXFSZ, original_handler);
+  EXPECT_FALSE(is_opened);
+  EXPECT_EQ(get_value(get_value(open_rocksdb_store(directory))->get("key")), "value");
+}
 
 TEST(RocksDbStoreTest, ScanOverDeletedKeysDoesNotWaitForAStalledWrite) {
   const std::string directory = fmt::format("rocksdb-stall-test-{}", getpid());
@@ -139,7 +173,8 @@ TEST(RocksDbStoreTest, ScanOverDeletedKeysDoesNotWaitForAStalledWrite) {
 
   std::future<void> stalled_write;
   {
-    const FlushBlocker blocker;
+    const std::vector<FlushBlocker> blockers(
+        rocksdb::Env::Default()->GetBackgroundThreads(rocksdb::Env::HIGH));
     // With three full memtables, RocksDB delays a write by the size of the previous one, at 16
     // MB/s.
     for (int i = 0; i < 3; ++i) write_value(memtable_bytes);

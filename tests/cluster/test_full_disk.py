@@ -1,0 +1,61 @@
+"""Another program fills the file systems of the nodes."""
+
+import contextlib
+import errno
+import os
+import shutil
+
+import pytest
+
+from disk_support import mount_tmpfs
+from local_cluster import run_quorumfs
+
+
+def fill_file_system(directory):
+    with open(directory / "filler", "ab", buffering=0) as file, pytest.raises(OSError) as error:
+        while True:
+            file.write(bytes(1 << 20))
+    assert error.value.errno == errno.ENOSPC
+
+
+@pytest.fixture
+def cluster_on_small_disks(start_cluster, tmp_path):
+    journal_sizes = {"storage.journal_bytes": 4 << 20, "replication.journal_bytes": 4 << 20}
+    cluster = start_cluster(node_count=14, mount_count=0, settings=journal_sizes)
+    cluster.stop()
+    disks = [cluster.directory / f"node.{index}" for index in range(cluster.node_count)]
+    with contextlib.ExitStack() as stack:
+        for disk in disks:
+            contents = shutil.move(disk, tmp_path / disk.name)
+            stack.enter_context(mount_tmpfs(disk, 32 << 20))
+            shutil.copytree(contents, disk, dirs_exist_ok=True)
+            shutil.rmtree(contents)
+        stack.callback(cluster.stop)
+        cluster.start()
+        yield cluster, disks
+
+
+def test_nodes_restart_on_full_file_systems(cluster_on_small_disks):
+    cluster, disks = cluster_on_small_disks
+    contents = os.urandom(150_000).hex()
+    cluster.run_command("put", "--quiet", "-", "/file", input=contents)
+
+    def stop_and_fill_disks():
+        cluster.stop()
+        for disk in disks:
+            fill_file_system(disk)
+
+    stop_and_fill_disks()
+    cluster.start()
+    assert cluster.run_command("get", "--quiet", "/file", "-").stdout == contents
+
+    # The reserves are used up now.
+    stop_and_fill_disks()
+    result = run_quorumfs("cluster", "up", cluster.directory, check=False)
+    assert "exited with status 1;" in result.stderr and "No space left on device" in result.stderr
+
+    cluster.stop()
+    for disk in disks:
+        (disk / "filler").unlink()
+    cluster.start()
+    assert cluster.run_command("get", "--quiet", "/file", "-").stdout == contents
