@@ -224,11 +224,11 @@ TEST_P(RandomRedundancyTest, ReportNeverExceedsWhatTheDisksHold) {
     }
     for (int i = 0; i < 2; ++i) add_file(fmt::format("file.{}.{}", round, i));
     for (int step = 0; step < 36; ++step) {
-      // Repair rewrites a segment that has no relocation target left.
-      if (get_metric("compaction_written_bytes_total") > 0) update_referenced_ranges();
       if (step % 3 == 0) inject_fault();
       const int reported_count = static_cast<int>(
           get_surveyed_status(draw_below(4) == 0 ? 2s : 10ms).lowest_shard_count());
+      // Repair rewrites a segment that has no relocation target left.
+      if (get_metric("compaction_written_bytes_total") > 0) update_referenced_ranges();
       const int true_count = count_true_shards();
       ASSERT_LE(reported_count, true_count) << "round " << round << ", step " << step;
       exact_degraded_count += reported_count == true_count && true_count < kShardCount;
