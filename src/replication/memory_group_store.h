@@ -6,7 +6,7 @@
 
 namespace quorumfs {
 
-// A GroupStore for unit tests of state machines.
+// A GroupStore without a disk.
 class MemoryGroupStore final : public GroupStore {
  public:
   using Records = std::map<std::string, std::string, std::less<>>;

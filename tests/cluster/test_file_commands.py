@@ -8,6 +8,7 @@ import uuid
 import pytest
 
 from local_cluster import BINARY
+from tree_samples import create_sample_tree, describe_tree
 
 
 @pytest.fixture
@@ -78,6 +79,47 @@ def test_tree_survives_recursive_put_and_get_and_is_removed(shared_cluster, dire
     assert shared_cluster.get_report("stat", f"{directory}/source/shots/frame7")["size"] == 7
     shared_cluster.run_command("rm", "-r", f"{directory}/source")
     assert shared_cluster.get_report("ls", directory) == []
+
+
+def test_recursive_copies_keep_metadata_links_and_holes(shared_cluster, directory, tmp_path):
+    create_sample_tree(tmp_path / "source")
+    atime_ns = (tmp_path / "source/tool").stat().st_atime_ns
+    (tmp_path / "output").mkdir()
+    for round_index in range(2):
+        shared_cluster.run_command("put", "-r", tmp_path / "source", directory)
+        shared_cluster.run_command("get", "-r", f"{directory}/source", tmp_path / "output")
+        if round_index == 0:
+            assert (tmp_path / "output/source/tool").stat().st_atime_ns == atime_ns
+        expected = describe_tree(tmp_path / "source")
+        assert describe_tree(shared_cluster.mounts[0] / directory[1:] / "source") == expected
+        assert describe_tree(tmp_path / "output/source") == expected
+
+
+def test_holes_become_zeros_on_standard_output(shared_cluster, directory, tmp_path):
+    with open(tmp_path / "sparse", "wb") as file:
+        file.seek(5 << 20)
+        file.write(b"data")
+        file.truncate(11 << 20)
+    shared_cluster.run_command("put", tmp_path / "sparse", directory)
+    for local_path in ("-", "/dev/stdout"):
+        result = shared_cluster.run_command("get", f"{directory}/sparse", local_path)
+        assert result.stdout.encode() == (tmp_path / "sparse").read_bytes()
+
+
+def test_copy_of_contents_keeps_the_destination_directory(shared_cluster, directory, tmp_path):
+    (tmp_path / "source").mkdir(0o700)
+    (tmp_path / "source/file").write_text("new")
+    mode = (shared_cluster.mounts[0] / directory[1:]).stat().st_mode
+    shared_cluster.run_command("put", "-r", f"{tmp_path}/source/.", directory)
+    assert (shared_cluster.mounts[0] / directory[1:]).stat().st_mode == mode
+
+    (tmp_path / "output").mkdir(0o710)
+    (tmp_path / "outside").write_text("old")
+    os.link(tmp_path / "outside", tmp_path / "output/file")
+    shared_cluster.run_command("get", "-r", f"{directory}/.", tmp_path / "output")
+    assert (tmp_path / "output").stat().st_mode & 0o777 == 0o710
+    assert (tmp_path / "output/file").read_text() == "new"
+    assert (tmp_path / "outside").read_text() == "old"
 
 
 def test_recursive_put_reports_a_fifo_and_copies_the_rest(shared_cluster, directory, tmp_path):

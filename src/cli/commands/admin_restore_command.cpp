@@ -22,7 +22,8 @@ class AdminRestoreCommand final : public ClusterCommand {
     QFS_CO_ASSIGN_OR_RETURN(const proto::BackupHeader header, verify_backup_file(path_));
     const std::time_t creation_time = header.creation_time_ns() / kNanosecondsPerSecond;
     const std::string time_text = fmt::format("{:%F %T} UTC", fmt::gmtime(creation_time));
-    QFS_CO_RETURN_IF_ERROR(check_backup_usable(cluster, header, allows_expired_));
+    QFS_CO_RETURN_IF_ERROR(
+        check_backup_usable(cluster.loop, cluster.view, header, allows_expired_));
     if (!is_confirmed_) {
       co_return make_error(
           ErrorCode::kNotPermitted,

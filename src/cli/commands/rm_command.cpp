@@ -10,8 +10,9 @@ Task<Result<void>> remove_entry(Client& client, TreeOperation& operation, InodeI
                                 DirectoryEntry entry, std::string path) {
   Result<void> result;
   if (S_ISDIR(entry.file_type)) {
-    QFS_CO_RETURN_IF_ERROR(co_await visit_tree_entries(
-        client, operation, path, DirectoryReader(entry.inode_id), [&](const DirectoryEntry& child) {
+    QFS_CO_RETURN_IF_ERROR(co_await operation.visit_entries(
+        make_page_reader(client, path, DirectoryReader(entry.inode_id)),
+        [&](const DirectoryEntry& child) {
           return remove_entry(client, operation, entry.inode_id, child,
                               join_path(path, child.name));
         }));

@@ -50,6 +50,11 @@ std::string get_base_name(std::string_view path) {
   return std::string(path.substr(path.rfind('/') + 1));
 }
 
+bool has_base_name(std::string_view path) {
+  const std::string name = get_base_name(path);
+  return !name.empty() && name != "." && name != "..";
+}
+
 std::string join_path(std::string_view directory, std::string_view name) {
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
 }
@@ -57,8 +62,8 @@ std::string join_path(std::string_view directory, std::string_view name) {
 Task<std::string> resolve_destination(Client& client, std::string source, std::string destination) {
   const Result<FileAttributes> attributes = co_await resolve_path(client, destination);
   const bool is_directory = attributes ? attributes->is_directory() : destination.ends_with('/');
-  const std::string name = get_base_name(source);
-  co_return is_directory&& name != "." && name != ".." ? join_path(destination, name) : destination;
+  if (!is_directory || !has_base_name(source)) co_return destination;
+  co_return join_path(destination, get_base_name(source));
 }
 
 std::string escape_name(std::string_view name) {

@@ -33,6 +33,8 @@ InodeTemplate make_owned_inode(uint32_t permissions);
 
 // Returns the last component of `path`, without trailing slashes. It is empty for the root.
 std::string get_base_name(std::string_view path);
+// False for the root, and for a path that ends in "." or "..".
+bool has_base_name(std::string_view path);
 std::string join_path(std::string_view directory, std::string_view name);
 // As cp and mv do: returns `destination`, or if that is a directory, the base name of `source` in
 // it.

@@ -10,7 +10,19 @@ constexpr uint64_t kMaxErrorCount = 100;
 // High, because the removal of a directory can wait a second for leases to expire.
 constexpr uint64_t kDirectoryConcurrency = 256;
 
+Task<Result<std::vector<DirectoryEntry>>> read_next_page(Client& client, const std::string& path,
+                                                         DirectoryReader& reader) {
+  if (!reader.has_more()) co_return {};
+  co_return add_path_to_error(path, co_await reader.read_page(client));
+}
+
 }  // namespace
+
+EntryPageReader make_page_reader(Client& client, std::string path, DirectoryReader reader) {
+  return [&client, path = std::move(path), reader = std::move(reader)]() mutable {
+    return read_next_page(client, path, reader);
+  };
+}
 
 TreeOperation::TreeOperation(Runtime& runtime, size_t file_concurrency, bool show_progress)
     : runtime_(runtime),
@@ -70,22 +82,20 @@ void TreeOperation::print_progress() const {
              format_byte_count(static_cast<uint64_t>(static_cast<double>(byte_count_) / seconds)));
 }
 
-Task<Result<void>> visit_tree_entries(
-    Client& client, TreeOperation& operation, std::string path, DirectoryReader reader,
+Task<Result<void>> TreeOperation::visit_entries(
+    EntryPageReader read_page,
     std::function<Task<Result<void>>(const DirectoryEntry&)> process_entry) {
-  TaskScope scope(client.get_runtime());
+  TaskScope scope(runtime_);
   Result<void> result;
-  while (reader.has_more() && !operation.is_aborted()) {
-    const auto entries = add_path_to_error(path, co_await reader.read_page(client));
-    if (!entries) {
-      result = Failure(entries.error());
-      break;
-    }
+  while (!is_aborted()) {
+    const Result<std::vector<DirectoryEntry>> entries = co_await read_page();
+    if (!entries) result = Failure(entries.error());
+    if (!entries || entries->empty()) break;
     for (const DirectoryEntry& entry : *entries) {
       if (S_ISDIR(entry.file_type)) {
-        co_await operation.start_directory(scope, process_entry(entry));
+        co_await start_directory(scope, process_entry(entry));
       } else {
-        co_await operation.start_file(scope, process_entry(entry));
+        co_await start_file(scope, process_entry(entry));
       }
     }
   }

@@ -13,6 +13,9 @@ namespace quorumfs {
 struct TreeOptions {
   void add_options(CLI::App& app) {
     app.add_flag("-r,--recursive", is_recursive, "Include directories and their contents");
+    add_progress_options(app);
+  }
+  void add_progress_options(CLI::App& app) {
     app.add_option("-j,--jobs", file_concurrency, "Files in progress at a time")
         ->check(CLI::Range(1, 4096))
         ->capture_default_str();
@@ -24,25 +27,36 @@ struct TreeOptions {
   bool is_quiet = false;
 };
 
+// Each call returns further entries of a directory, or none at its end.
+using EntryPageReader = std::function<Task<Result<std::vector<DirectoryEntry>>>()>;
+
+// `path` is for error messages.
+EntryPageReader make_page_reader(Client& client, std::string path, DirectoryReader reader);
+
 // Bounds the concurrency of a recursive command, shows its progress and collects its errors.
 class TreeOperation {
  public:
   // Progress goes to standard error each second.
   TreeOperation(Runtime& runtime, size_t file_concurrency, bool show_progress);
 
+  // Runs `process_entry` for each entry of a directory under the concurrency limits, and waits for
+  // them. Returns only an error of the listing itself.
+  Task<Result<void>> visit_entries(
+      EntryPageReader read_page,
+      std::function<Task<Result<void>>(const DirectoryEntry&)> process_entry);
+
+  void add_bytes(uint64_t byte_count) { byte_count_ += byte_count; }
+  // Returns `root_result`, or else an error if any task has failed.
+  Result<void> finish(Result<void> root_result) const;
+
+ private:
   // Starts `task` in `scope` once fewer than `file_concurrency` files are in progress.
   Task<void> start_file(TaskScope& scope, Task<Result<void>> task);
   // Starts `task` in `scope`, or runs it to its end if many directories are in progress already.
   // Waiting instead could deadlock, because a directory waits for its subdirectories.
   Task<void> start_directory(TaskScope& scope, Task<Result<void>> task);
-
-  void add_bytes(uint64_t byte_count) { byte_count_ += byte_count; }
   // After many errors, the traversal should start nothing more.
   bool is_aborted() const;
-  // Returns `root_result`, or else an error if any task has failed.
-  Result<void> finish(Result<void> root_result) const;
-
- private:
   Task<void> run_entry(Task<Result<void>> task, std::optional<Semaphore::Permit> permit);
   Task<void> print_progress_periodically();
   void print_progress() const;
@@ -58,11 +72,5 @@ class TreeOperation {
   bool has_printed_progress_ = false;
   TaskScope scope_;
 };
-
-// Runs `process_entry` for each entry of the directory `path` under the limits of `operation`, and
-// waits for them. Returns only an error of the listing itself.
-Task<Result<void>> visit_tree_entries(
-    Client& client, TreeOperation& operation, std::string path, DirectoryReader reader,
-    std::function<Task<Result<void>>(const DirectoryEntry&)> process_entry);
 
 }  // namespace quorumfs

@@ -13,8 +13,8 @@ Task<Result<uint64_t>> create_backup(ClusterConnection& cluster, std::string pat
 
 // Errors: kInvalidArgument (a backup of another cluster); kNotPermitted if the data that it refers
 // to may have been reclaimed, unless `allows_expired`.
-Result<void> check_backup_usable(ClusterConnection& cluster, const proto::BackupHeader& header,
-                                 bool allows_expired);
+Result<void> check_backup_usable(const Runtime& runtime, const ClusterView& view,
+                                 const proto::BackupHeader& header, bool allows_expired);
 
 // Replaces the state of all partitions with the backup at `path`, which has been verified and has
 // passed check_backup_usable(). That check is repeated once the partitions are suspended. It can be

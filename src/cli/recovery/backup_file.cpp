@@ -104,6 +104,15 @@ Result<std::optional<proto::BackupPage>> BackupReader::read_page() {
   return page;
 }
 
+Result<proto::BackupPage> BackupReader::read_page_at(uint64_t offset) {
+  if (fseeko(file_.get(), static_cast<off_t>(offset), SEEK_SET) != 0) {
+    return make_system_error(errno, "seek " + path_);
+  }
+  proto::BackupPage page;
+  QFS_RETURN_IF_ERROR(read_record(page));
+  return page;
+}
+
 Result<std::string> BackupReader::read_bytes(size_t length) {
   std::string bytes(length, '\0');
   if (std::fread(bytes.data(), 1, length, file_.get()) == length) return bytes;

@@ -37,7 +37,7 @@ class BackupWriter {
   uint64_t byte_count_ = 0;
 };
 
-// Errors of both methods: kCorruption (damaged or truncated); kUnsupportedVersion; system errors.
+// Errors of all methods: kCorruption (damaged or truncated); kUnsupportedVersion; system errors.
 class BackupReader {
  public:
   static Result<BackupReader> open(const std::string& path);
@@ -45,6 +45,10 @@ class BackupReader {
   const proto::BackupHeader& get_header() const { return header_; }
   // Returns nullopt once every partition has had its last page.
   Result<std::optional<proto::BackupPage>> read_page();
+  // Where the next page starts.
+  uint64_t get_offset() const { return ftello(file_.get()); }
+  // Reads a page again. read_page() must not be called afterwards.
+  Result<proto::BackupPage> read_page_at(uint64_t offset);
 
  private:
   Result<std::string> read_bytes(size_t length);

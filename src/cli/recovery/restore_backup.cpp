@@ -29,7 +29,7 @@ class BackupRestoration {
     QFS_CO_RETURN_IF_ERROR(co_await suspend_partitions(0));
     // Suspended partitions delete no segment, so this result stays valid until the switch.
     const Result<void> usability =
-        check_backup_usable(cluster_, reader.get_header(), allows_expired);
+        check_backup_usable(cluster_.loop, cluster_.view, reader.get_header(), allows_expired);
     if (!usability) {
       // An interrupted restore may have switched only some of the partitions.
       if (!was_suspended) QFS_CO_RETURN_IF_ERROR(co_await resume_partitions());
@@ -158,9 +158,9 @@ class BackupRestoration {
 
 }  // namespace
 
-Result<void> check_backup_usable(ClusterConnection& cluster, const proto::BackupHeader& header,
-                                 bool allows_expired) {
-  const proto::ClusterMap& map = *cluster.view.get_map();
+Result<void> check_backup_usable(const Runtime& runtime, const ClusterView& view,
+                                 const proto::BackupHeader& header, bool allows_expired) {
+  const proto::ClusterMap& map = *view.get_map();
   if (header.cluster_id() != map.cluster_id() ||
       header.partition_count() != map.partition_count()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -170,7 +170,7 @@ Result<void> check_backup_usable(ClusterConnection& cluster, const proto::Backup
   }
   if (allows_expired) return {};
   const proto::BackupRetention& retention = map.backup_retention();
-  const Duration age(cluster.loop.get_wall_time_ns() - header.creation_time_ns());
+  const Duration age(runtime.get_wall_time_ns() - header.creation_time_ns());
   if (retention.epoch() == 0 || header.map_version() < retention.start_version() ||
       std::cmp_greater_equal(age / 1s, header.retention_seconds())) {
     return make_error(ErrorCode::kNotPermitted,

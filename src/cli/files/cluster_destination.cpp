@@ -1,0 +1,127 @@
+#include "cli/files/cluster_tree.h"
+#include "cli/files/file_command.h"
+
+namespace quorumfs {
+namespace {
+
+using EntryCreator = std::function<Task<Result<FileAttributes>>(const std::string& name)>;
+using InodeInitializer = std::function<Task<Result<void>>(FileHandle)>;
+
+InodeTemplate make_inode_template(const CopiedMetadata& metadata) {
+  const FileAttributes& attributes = metadata.attributes;
+  if (!metadata.is_preserved) return make_owned_inode(attributes.mode);
+  return {.mode = attributes.mode & (S_IFMT | S_ISVTX | ACCESSPERMS),
+          .uid = attributes.uid,
+          .gid = attributes.gid,
+          .device_number = attributes.device_number};
+}
+
+Task<Result<void>> apply_metadata(Client& client, FileHandle handle,
+                                  const CopiedMetadata& metadata) {
+  if (!metadata.is_preserved) co_return {};
+  for (const auto& [name, value] : metadata.extended_attributes) {
+    QFS_CO_RETURN_IF_ERROR(co_await client.set_extended_attribute(handle.inode_id, name, value));
+  }
+  const FileAttributes& attributes = metadata.attributes;
+  QFS_CO_RETURN_IF_ERROR(co_await client.set_attributes(handle, {.mode = attributes.mode,
+                                                                 .uid = attributes.uid,
+                                                                 .gid = attributes.gid,
+                                                                 .atime_ns = attributes.atime_ns,
+                                                                 .mtime_ns = attributes.mtime_ns}));
+  co_return {};
+}
+
+// `initialize` may be empty.
+Task<Result<InodeId>> replace_entry(Client& client, const DestinationEntry& entry,
+                                    EntryCreator create, InodeInitializer initialize) {
+  std::string name = entry.name;
+  Result<FileAttributes> inode = co_await create(name);
+  if (has_error(inode, ErrorCode::kAlreadyExists)) {
+    name = fmt::format(".quorumfs-put-{:016x}", client.get_runtime().get_random());
+    inode = co_await create(name);
+  }
+  QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, inode));
+  Result<void> result;
+  if (initialize) result = co_await initialize(inode->handle);
+  if (result && name != entry.name) {
+    result = co_await client.rename_entry(entry.directory_id, name, entry.directory_id, entry.name);
+  }
+  // After kFileGone the name may belong to another client's file.
+  if (!result && result.error().code != ErrorCode::kFileGone) {
+    (void)co_await client.remove_file(entry.directory_id, name);
+  }
+  QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, result));
+  co_return inode->handle.inode_id;
+}
+
+}  // namespace
+
+Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
+                                                     CopiedMetadata metadata,
+                                                     ContentsWriter write_contents) {
+  const auto create = [&](const std::string& name) {
+    return client_.create_file(entry.directory_id, name, CreateMode::kExclusive,
+                               make_inode_template(metadata));
+  };
+  const auto initialize = [&](FileHandle handle) -> Task<Result<void>> {
+    uint64_t written_end = 0;
+    const auto write_bytes = [&](uint64_t offset, Buffer bytes) {
+      return client_.write_file(handle, offset, std::move(bytes));
+    };
+    const auto write_chunk = [&](uint64_t offset, Buffer chunk) {
+      written_end = std::max(written_end, offset + chunk.size());
+      return writer_.write_chunk(write_bytes, offset, std::move(chunk));
+    };
+    QFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await write_contents(write_chunk));
+    if (size > written_end) {
+      QFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(handle, {.size = size}));
+    }
+    co_return co_await apply_metadata(client_, handle, metadata);
+  };
+  co_return co_await replace_entry(client_, entry, create, initialize);
+}
+
+Task<Result<InodeId>> ClusterDestination::store_special_file(DestinationEntry entry,
+                                                             CopiedMetadata metadata) {
+  const InodeTemplate inode = make_inode_template(metadata);
+  const auto create = [&](const std::string& name) {
+    if (!metadata.attributes.is_symlink())
+      return client_.create_special_file(entry.directory_id, name, inode);
+    return client_.create_symlink(entry.directory_id, name, metadata.attributes.symlink_target,
+                                  inode);
+  };
+  const auto initialize = [&](FileHandle handle) {
+    return apply_metadata(client_, handle, metadata);
+  };
+  co_return co_await replace_entry(client_, entry, create, initialize);
+}
+
+Task<Result<void>> ClusterDestination::store_hard_link(DestinationEntry entry,
+                                                       std::string target_path, InodeId target_id) {
+  const auto create = [&](const std::string& name) {
+    return client_.create_hard_link(target_id, entry.directory_id, name);
+  };
+  QFS_CO_RETURN_IF_ERROR(co_await replace_entry(client_, entry, create, nullptr));
+  co_return {};
+}
+
+Task<Result<InodeId>> ClusterDestination::create_directory(DestinationEntry entry,
+                                                           CopiedMetadata metadata) {
+  Result<FileAttributes> directory = co_await client_.create_directory(
+      entry.directory_id, entry.name, make_inode_template(metadata));
+  if (has_error(directory, ErrorCode::kAlreadyExists)) {
+    directory = co_await client_.look_up_entry(entry.directory_id, entry.name);
+  }
+  QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, directory));
+  if (!directory->is_directory()) {
+    co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", entry.path);
+  }
+  co_return directory->handle.inode_id;
+}
+
+Task<Result<void>> ClusterDestination::finish_directory(std::string path, InodeId directory_id,
+                                                        CopiedMetadata metadata) {
+  co_return add_path_to_error(path, co_await apply_metadata(client_, {directory_id, 0}, metadata));
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,55 @@
+// The file systems of this machine as the source or the destination of a copy.
+#pragma once
+
+#include <set>
+
+#include "cli/files/tree_copy.h"
+#include "io/blocking_pool.h"
+
+namespace quorumfs {
+
+inline constexpr size_t kMaxLocalThreadCount = 4;
+
+// Below the root entry, refuses everything but files, directories and symlinks. Skips, with a
+// warning, the extended attributes that a mount does not support.
+class LocalSource final : public TreeSource {
+ public:
+  explicit LocalSource(EventLoop& loop) : pool_(loop, kMaxLocalThreadCount) {}
+
+  // Follows a symlink. Standard input ("-"), a pipe or a device is described as a regular file with
+  // a `link_count` of 0.
+  static Result<SourceEntry> get_root_entry(const std::string& path);
+
+  EntryPageReader open_directory(const SourceEntry& directory) override;
+  Task<Result<FileAttributes>> get_attributes(std::string path, DirectoryEntry entry) override;
+  Task<Result<ExtendedAttributes>> read_extended_attributes(SourceEntry entry) override;
+  Task<Result<std::unique_ptr<SourceFile>>> open_file(SourceEntry file) override;
+
+ private:
+  BlockingPool pool_;
+  std::set<std::string> skipped_attribute_names_;
+};
+
+// Without preserved metadata, a file is written in place, so it may be "-", a pipe or a device.
+// Like cp, it keeps owners only if the process may change them, and otherwise clears the setuid and
+// setgid bits of files.
+class LocalDestination final : public TreeDestination {
+ public:
+  explicit LocalDestination(EventLoop& loop) : pool_(loop, kMaxLocalThreadCount) {}
+
+  bool needs_ordered_writes() const override { return true; }
+  Task<Result<InodeId>> store_file(DestinationEntry entry, CopiedMetadata metadata,
+                                   ContentsWriter write_contents) override;
+  Task<Result<InodeId>> store_special_file(DestinationEntry entry,
+                                           CopiedMetadata metadata) override;
+  Task<Result<void>> store_hard_link(DestinationEntry entry, std::string target_path,
+                                     InodeId target_id) override;
+  Task<Result<InodeId>> create_directory(DestinationEntry entry, CopiedMetadata metadata) override;
+  Task<Result<void>> finish_directory(std::string path, InodeId directory_id,
+                                      CopiedMetadata metadata) override;
+
+ private:
+  BlockingPool pool_;
+};
+
+}  // namespace quorumfs

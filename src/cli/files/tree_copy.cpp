@@ -1,0 +1,175 @@
+#include "cli/files/tree_copy.h"
+
+#include <deque>
+
+#include "cli/files/file_command.h"
+#include "io/concurrent_loop.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr uint64_t kChunkBytes = 4 << 20;
+// Chunks of one file in progress.
+constexpr size_t kChunkConcurrency = 8;
+
+// Copies the data of one file, several chunks at a time.
+class ContentsCopy {
+ public:
+  ContentsCopy(SourceFile& source, bool needs_ordered_writes, Semaphore& memory_limit,
+               TreeOperation& operation)
+      : source_(source),
+        needs_ordered_writes_(needs_ordered_writes),
+        memory_limit_(memory_limit),
+        operation_(operation) {}
+
+  // Returns the size of the file.
+  Task<Result<uint64_t>> copy_chunks(TreeDestination::ChunkSink sink, size_t concurrency) {
+    co_await run_concurrently(concurrency, [&](size_t) -> Task<void> {
+      while (result_ && !size_) {
+        if (Result<void> copied = co_await copy_chunk(sink); !copied) result_ = std::move(copied);
+        chunk_ended_.notify_all();
+      }
+    });
+    co_return result_.map([this] { return *size_; });
+  }
+
+ private:
+  // Returns an empty range at the end of the file.
+  Task<Result<Range>> plan_chunk() {
+    while (pending_ranges_.empty()) {
+      QFS_CO_ASSIGN_OR_RETURN(const DataRangePage page,
+                              co_await source_.list_data_ranges(listed_offset_));
+      if (page.end_offset == listed_offset_) co_return Range{listed_offset_, listed_offset_};
+      pending_ranges_.assign(page.ranges.begin(), page.ranges.end());
+      listed_offset_ = page.end_offset;
+    }
+    Range& range = pending_ranges_.front();
+    const Range chunk{range.begin, range.begin + std::min(range.get_length(), kChunkBytes)};
+    range.begin = chunk.end;
+    if (range.get_length() == 0) pending_ranges_.pop_front();
+    co_return chunk;
+  }
+
+  Task<Result<void>> copy_chunk(const TreeDestination::ChunkSink& sink) {
+    std::optional<Semaphore::Permit> lock = co_await planning_mutex_.acquire();
+    if (size_) co_return {};
+    QFS_CO_ASSIGN_OR_RETURN(const Range range, co_await plan_chunk());
+    if (range.get_length() == 0) {
+      record_end(range.begin);
+      co_return {};
+    }
+    const size_t index = planned_count_++;
+    // Permits are granted in request order, so the next chunk to write always has one.
+    const auto memory = co_await memory_limit_.acquire(range.get_length());
+    lock.reset();
+    QFS_CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await source_.read_range(range));
+    if (chunk.size() < range.get_length()) record_end(range.begin + chunk.size());
+    if (needs_ordered_writes_) {
+      co_await chunk_ended_.wait_until([&] { return !result_ || written_count_ == index; });
+    }
+    if (!result_) co_return result_;
+    if (!chunk.empty()) QFS_CO_RETURN_IF_ERROR(co_await sink(range.begin, chunk));
+    ++written_count_;
+    operation_.add_bytes(chunk.size());
+    co_return {};
+  }
+
+  void record_end(uint64_t offset) { size_ = std::min(size_.value_or(offset), offset); }
+
+  SourceFile& source_;
+  const bool needs_ordered_writes_;
+  Semaphore& memory_limit_;
+  TreeOperation& operation_;
+  Semaphore planning_mutex_{1};
+  std::deque<Range> pending_ranges_;
+  uint64_t listed_offset_ = 0;
+  size_t planned_count_ = 0;
+  size_t written_count_ = 0;
+  WaitQueue chunk_ended_;
+  std::optional<uint64_t> size_;
+  Result<void> result_;
+};
+
+}  // namespace
+
+TreeCopy::TreeCopy(TreeSource& source, TreeDestination& destination, TreeOperation& operation,
+                   bool preserves_metadata)
+    : source_(source),
+      destination_(destination),
+      operation_(operation),
+      preserves_metadata_(preserves_metadata),
+      memory_limit_(kChunkConcurrency * kChunkBytes) {}
+
+Task<Result<void>> TreeCopy::copy_entry(SourceEntry source, DestinationEntry destination) {
+  if (!source.attributes.is_directory() && source.attributes.link_count > 1) {
+    co_return co_await copy_linked_file(std::move(source), std::move(destination));
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await copy_inode(std::move(source), std::move(destination)));
+  co_return {};
+}
+
+Task<Result<void>> TreeCopy::copy_children(SourceEntry source, std::string path,
+                                           InodeId directory_id) {
+  co_return co_await operation_.visit_entries(
+      source_.open_directory(source), [&](const DirectoryEntry& entry) {
+        return copy_child(join_path(source.path, entry.name), entry,
+                          {join_path(path, entry.name), directory_id, entry.name});
+      });
+}
+
+Task<Result<void>> TreeCopy::copy_child(std::string source_path, DirectoryEntry entry,
+                                        DestinationEntry destination) {
+  SourceEntry source{.path = std::move(source_path)};
+  QFS_CO_ASSIGN_OR_RETURN(source.attributes,
+                          co_await source_.get_attributes(source.path, std::move(entry)));
+  co_return co_await copy_entry(std::move(source), std::move(destination));
+}
+
+Task<Result<void>> TreeCopy::copy_linked_file(SourceEntry source, DestinationEntry destination) {
+  const auto [found, is_first_link] =
+      link_targets_.try_emplace(source.attributes.handle, std::make_shared<LinkTarget>());
+  const std::shared_ptr<LinkTarget> target = found->second;
+  if (is_first_link) {
+    target->path = destination.path;
+    target->unvisited_link_count = source.attributes.link_count - 1;
+    target->inode_id = co_await copy_inode(std::move(source), std::move(destination));
+    target->is_stored.set();
+    co_return target->inode_id.map([](InodeId) {});
+  }
+  if (--target->unvisited_link_count == 0) link_targets_.erase(found);
+  co_await target->is_stored.wait();
+  QFS_CO_RETURN_IF_ERROR(add_path_to_error(destination.path, target->inode_id));
+  co_return co_await destination_.store_hard_link(std::move(destination), target->path,
+                                                  *target->inode_id);
+}
+
+Task<Result<InodeId>> TreeCopy::copy_inode(SourceEntry source, DestinationEntry destination) {
+  CopiedMetadata metadata{.attributes = source.attributes, .is_preserved = preserves_metadata_};
+  if (preserves_metadata_) {
+    QFS_CO_ASSIGN_OR_RETURN(metadata.extended_attributes,
+                            co_await source_.read_extended_attributes(source));
+  }
+  if (source.attributes.is_directory()) {
+    QFS_CO_ASSIGN_OR_RETURN(const InodeId directory_id,
+                            co_await destination_.create_directory(destination, metadata));
+    QFS_CO_RETURN_IF_ERROR(co_await copy_children(source, destination.path, directory_id));
+    QFS_CO_RETURN_IF_ERROR(
+        co_await destination_.finish_directory(destination.path, directory_id, metadata));
+    co_return directory_id;
+  }
+  if (!source.attributes.is_regular_file()) {
+    co_return co_await destination_.store_special_file(destination, metadata);
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<SourceFile> file,
+                          co_await source_.open_file(source));
+  // Only the root entry can be a pipe, whose size is reported as 0.
+  const uint64_t size = source.attributes.size;
+  const bool is_small = size < kChunkBytes && (size > 0 || preserves_metadata_);
+  ContentsCopy contents(*file, destination_.needs_ordered_writes(), memory_limit_, operation_);
+  co_return co_await destination_.store_file(
+      destination, metadata, [&](TreeDestination::ChunkSink sink) {
+        return contents.copy_chunks(std::move(sink), is_small ? 1 : kChunkConcurrency);
+      });
+}
+
+}  // namespace quorumfs
