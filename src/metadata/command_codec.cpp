@@ -22,7 +22,7 @@ std::string encode_segment_command(std::string_view command) {
 std::string encode_fence_command(Epoch epoch) {
   proto::PartitionCommand command;
   command.set_fence_epoch(epoch);
-  command.set_releases_file_locks(true);
+  command.set_is_complete_fence(true);
   return encode_partition_command(command);
 }
 

@@ -22,7 +22,8 @@ std::string encode_partition_command(const proto::PartitionCommand& command);
 // Returns the partition command that passes `command` to the segment table.
 std::string encode_segment_command(std::string_view command);
 // Returns the first command after a partition has lost the end of its log or was restored from a
-// backup. It skips the ids, and refuses the sessions and segments, of all epochs below `epoch`.
+// backup. It skips the ids and generations, and refuses the sessions and segments, of all epochs
+// below `epoch`. The leader then compares the segment table with the storage nodes.
 // It releases all file locks, because their records may be older than what their clients know.
 std::string encode_fence_command(Epoch epoch);
 

@@ -95,7 +95,11 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kFenceEpoch:
       fence_earlier_epochs(tables.header, command.fence_epoch());
       segment_table_.raise_epoch(command.fence_epoch());
-      if (command.releases_file_locks()) tables.file_locks.release_all_locks(tables.inodes);
+      if (command.is_complete_fence()) {
+        tables.file_locks.release_all_locks(tables.inodes);
+        tables.header.set_generation_floor(uint64_t{command.fence_epoch()} << 24);
+        segment_table_.invalidate_locations();
+      }
       return encode_empty_success();
     case Command::kSwapExtents:
       return encode_result(swap_extents(tables, command.swap_extents()));

@@ -118,7 +118,10 @@ void commit_open(PartitionTables& tables, proto::InodeRecord& inode,
   if (recreates || action == proto::EXISTING_FILE_TRUNCATE) {
     resize_file(tables, inode, 0, transaction.time_ns());
   }
-  if (recreates) inode.mutable_attributes()->set_generation(inode.attributes().generation() + 1);
+  if (recreates) {
+    inode.mutable_attributes()->set_generation(
+        std::max(inode.attributes().generation(), tables.header.generation_floor()) + 1);
+  }
 }
 
 void commit_step(PartitionTables& tables, const proto::Transaction& transaction, Step& step) {

@@ -4,6 +4,7 @@ import errno
 import itertools
 import os
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,20 +13,21 @@ from administration import (
     assert_files_equal, is_healthy, read_node_config, run_in_threads, run_node,
     run_verified_writers, write_file, write_tree,
 )
-from local_cluster import wait_until
+from local_cluster import BINARY, wait_until
 
 
-def start_cluster_with_metadata_nodes(start_cluster, node_count=23, dead_timeout_ms=1000):
-    """Nodes 0 to 13 only store data, and the others hold every replica."""
+def start_cluster_with_metadata_nodes(start_cluster, node_count=23, dead_timeout_ms=1000,
+                                      storage_node_count=14, settings=None):
+    """The first storage_node_count nodes only store data, and the others hold every replica."""
     cluster = start_cluster(
         node_count=node_count, mount_count=0,
-        settings={"controller.dead_timeout_ms": dead_timeout_ms},
+        settings={"controller.dead_timeout_ms": dead_timeout_ms} | (settings or {}),
     )
     cluster.stop()
     for index in range(node_count):
         shutil.rmtree(cluster.directory / f"node.{index}")
         path = cluster.directory / "config" / f"node.{index}.toml"
-        role = "storage" if index < 14 else "metadata"
+        role = "storage" if index < storage_node_count else "metadata"
         path.write_text(f"roles = ['{role}']\n{path.read_text()}")
     cluster.start()
     return cluster
@@ -53,6 +55,90 @@ def replace_dead_nodes(cluster):
 
 def get_inode_ids(cluster, paths):
     return {cluster.get_report("stat", path)["inode"] for path in paths}
+
+
+def get_locations(cluster, paths):
+    """Return a set of (segment id, shard index, node name)."""
+    return {(segment["segment_id"], location["shard_index"], location["node"])
+            for path in paths for segment in cluster.get_report("inspect", path)["segments"]
+            for location in segment["locations"]}
+
+
+def get_node_indexes(locations):
+    return sorted({int(name.removeprefix("node.")) for _, _, name in locations})
+
+
+def move_fragments(cluster, indexes):
+    """Drain the nodes one at a time. Each can receive another shard index from the later ones.
+
+    The cluster needs several spare nodes, because a shard never returns to a retired location.
+    """
+    for index in indexes:
+        cluster.run_command("admin", "drain", index)
+        cluster.run_command("admin", "drain", index, "--cancel")
+
+
+def test_restore_keeps_the_present_fragment_locations(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=19, mount_count=0)
+    files = write_tree(cluster, "/deleted", 2)
+    cluster.run_command("admin", "backup", tmp_path / "first")
+    cluster.run_command("rm", "-r", "/deleted")
+    later_files = write_tree(cluster, "/later", 2)
+    cluster.run_command("gc", "run")
+    cluster.run_command("admin", "backup", tmp_path / "second")
+    old_locations = get_locations(cluster, later_files)
+    move_fragments(cluster, range(10))
+    present_locations = get_locations(cluster, later_files)
+    assert len(present_locations - old_locations) > 4
+
+    cluster.run_command("admin", "restore", tmp_path / "second", "--yes")
+    assert_files_equal(cluster, later_files)
+    wait_until(lambda: get_locations(cluster, later_files) == present_locations)
+    cluster.run_command("admin", "restore", tmp_path / "first", "--yes")
+    assert_files_equal(cluster, files)
+    cluster.run_command("backfill", "wait")
+    cluster.run_command("gc", "run")
+    cluster.run_command("fsck")
+    cluster.kill_nodes(range(11, 15))
+    assert_files_equal(cluster, files)
+
+
+def test_restore_finds_moved_fragments_when_their_nodes_return(start_cluster, tmp_path):
+    cluster = start_cluster_with_metadata_nodes(
+        start_cluster, 28, dead_timeout_ms=3_600_000, storage_node_count=19,
+        settings={"maintenance.reclamation_interval_ms": 1000})
+    files = {"/file": write_file(cluster, "/file")}
+    cluster.run_command("gc", "run")
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    old_locations = get_locations(cluster, files)
+    for options in ([], ["--cancel"]):
+        for index in get_node_indexes(old_locations)[:5]:
+            cluster.run_command("admin", "drain", index, *options)
+    cluster.run_command("gc", "run")
+    cluster.kill_nodes(get_node_indexes(get_locations(cluster, files) - old_locations))
+
+    cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+    assert cluster.get_report("inspect", "/file")["shard_count"] == 9
+    cluster.start()
+    wait_until(lambda: cluster.get_report("inspect", "/file")["shard_count"] == 14)
+    assert_files_equal(cluster, files)
+
+
+def test_interrupted_restore_can_be_repeated(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=19, mount_count=0)
+    files = write_tree(cluster, "/tree", 2)
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.run_command("rm", "-r", "/tree")
+    cluster.run_command("gc", "run")
+    move_fragments(cluster, range(10))
+
+    with subprocess.Popen([BINARY, "admin", "restore", tmp_path / "backup", "--yes",
+                           "--config", cluster.config_path]) as process:
+        wait_until(lambda: any("imported records" in cluster.read_log(i) for i in range(19)))
+        process.kill()
+    cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+    assert_files_equal(cluster, files)
+    cluster.run_command("fsck")
 
 
 def test_restore_returns_deleted_files_after_reclamation(start_cluster, tmp_path):
@@ -239,13 +325,15 @@ def test_recovery_from_a_lagging_replica_keeps_the_files_of_other_partitions(sta
 
 
 def test_backup_is_restored_after_every_metadata_node_is_lost(start_cluster, tmp_path):
-    cluster = start_cluster_with_metadata_nodes(start_cluster)
+    cluster = start_cluster_with_metadata_nodes(start_cluster, 28, storage_node_count=19)
     files = write_tree(cluster, "/tree")
     cluster.run_command("admin", "backup", tmp_path / "backup")
-    erase_nodes(cluster, range(14, 23))
+    cluster.run_command("gc", "run")
+    move_fragments(cluster, range(10))
+    erase_nodes(cluster, range(19, 28))
 
-    with run_node(cluster.directory / "config/node.14.toml"):
-        address = read_node_config(cluster, 14)["listen_address"]
+    with run_node(cluster.directory / "config/node.19.toml"):
+        address = read_node_config(cluster, 19)["listen_address"]
         wait_until(lambda: cluster.run_command(
             "admin", "recover", "controller", "--yes", "--new-node", address, check=False
         ).returncode == 0)
@@ -254,5 +342,5 @@ def test_backup_is_restored_after_every_metadata_node_is_lost(start_cluster, tmp
         cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
         assert_files_equal(cluster, files)
     replace_dead_nodes(cluster)
-    cluster.kill_nodes([14, 15, 16, 17])
+    cluster.kill_nodes([19, 20, 21, 22])
     assert_files_equal(cluster, files)

@@ -90,7 +90,8 @@ class LocalSourceFile final : public SourceFile {
     // The size of a pipe or of a file in /proc is meaningless, so only a short read ends a file
     // without holes. One byte more than the size lets a small file end with its first read.
     const auto size = static_cast<uint64_t>(file_->get_status().st_size);
-    Range range{offset, offset == 0 ? size + 1 : UINT64_MAX};
+    const bool is_first_read = offset == 0 && S_ISREG(file_->get_status().st_mode);
+    Range range{offset, is_first_read ? size + 1 : UINT64_MAX};
     if (file_->has_holes()) {
       QFS_CO_ASSIGN_OR_RETURN(range,
                               co_await pool_.run_call([&] { return file_->find_data(offset); }));

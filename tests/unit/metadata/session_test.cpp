@@ -110,6 +110,19 @@ TEST_F(SessionTest, FenceReleasesFileLocks) {
       is_error(apply_mutation(add_session(change, kClientId, 9, 9, 3)), ErrorCode::kLockLost));
 }
 
+TEST_F(SessionTest, FenceSkipsTheGenerationsOfTheDiscardedState) {
+  const proto::MutationRequest recreate =
+      make_create(kRootInodeId, "file", S_IFREG | 0644, proto::EXISTING_FILE_RECREATE);
+  get_partition().flush_to_store();
+  const MemoryGroupStore backup = store.contents;
+  const uint64_t discarded_generation = mutate_inode(recreate).generation();
+  store.contents = backup;
+  get_partition().handle_snapshot_installed();
+  get_partition().apply_command(encode_fence_command(3), {});
+  const auto response = apply_mutation(add_session(recreate, 1, 1, 1, 3));
+  EXPECT_GT(get_value(response).attributes().generation(), discarded_generation);
+}
+
 TEST_F(SessionTest, SnapshotInstallationDropsUnflushedState) {
   get_partition().flush_to_store();
   const MemoryGroupStore snapshot = store.contents;
