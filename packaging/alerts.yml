@@ -32,6 +32,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A metadata partition or the controller has no leader
+      - alert: QuorumfsCommittedChangesLost
+        expr: quorumfs_raft_conflicting_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} has committed metadata that its leader lacks'
       - alert: QuorumfsNodeDown
         expr: max(quorumfs_controller_nodes{state!="up"}) > 0
         for: 2m
