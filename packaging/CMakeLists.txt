@@ -7,7 +7,12 @@ set(python_directory lib/python3/dist-packages/quorumfs)
 
 install(TARGETS quorumfs RUNTIME DESTINATION bin)
 install(PROGRAMS mount.quorumfs DESTINATION sbin)
-install(FILES quorumfs-node.service quorumfs-mount@.service DESTINATION /lib/systemd/system)
+install(FILES quorumfs-node.service quorumfs-mount@.service quorumfs-backup.service
+        quorumfs-backup.timer DESTINATION /lib/systemd/system)
+install(PROGRAMS run_backup.sh DESTINATION libexec/quorumfs)
+install(FILES 30-quorumfs.conf DESTINATION lib/sysctl.d)
+install(FILES plocate-updatedb.conf DESTINATION /lib/systemd/system/plocate-updatedb.service.d
+        RENAME quorumfs.conf)
 install(FILES alerts.yml DESTINATION share/quorumfs)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/quorumfs)
 
@@ -31,8 +36,10 @@ set(CPACK_PACKAGE_DESCRIPTION "The node, the FUSE mount, the command line, and t
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, fuse3")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3")
+# The library's symbols file accepts versions that lack fuse_session_custom_io().
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, fuse3, libfuse3-3 (>= 3.14)")
+find_package(Python REQUIRED COMPONENTS Interpreter)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python${Python_VERSION_MAJOR}.${Python_VERSION_MINOR}")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS_PRIVATE_DIRS ${PROJECT_BINARY_DIR})
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

@@ -1,9 +1,11 @@
 """The Debian package, extracted outside the checkout."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -38,13 +40,42 @@ def run_program(*arguments, **options):
     return subprocess.check_output(list(map(str, arguments)), text=True, **options)
 
 
-@pytest.mark.timeout(900)
-def test_package_serves_cpp_python_and_the_mount_helper(shared_cluster, tmp_path):
+@pytest.fixture(scope="module")
+def package_root(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("package")
     run_program("cpack", "--config", BUILD_DIRECTORY / "packaging/CPackConfig.cmake",
-                "-B", tmp_path, "-D", "CPACK_DEBIAN_COMPRESSION_TYPE=zstd")
-    (package_path,) = tmp_path.glob("quorumfs_*.deb")
-    run_program("dpkg-deb", "--extract", package_path, tmp_path / "root")
-    prefix = tmp_path / "root/usr"
+                "-B", directory, "-D", "CPACK_DEBIAN_COMPRESSION_TYPE=zstd")
+    (package_path,) = directory.glob("quorumfs_*.deb")
+    run_program("dpkg-deb", "--extract", package_path, directory / "root")
+    return directory / "root"
+
+
+@pytest.mark.timeout(900)
+def test_backup_unit_deletes_expired_backups_only_after_a_success(
+        start_cluster, package_root, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    unit = (package_root / "lib/systemd/system/quorumfs-backup.service").read_text()
+    command = f"{package_root}{re.search('^ExecStart=(.*)', unit, re.MULTILINE)[1]}"
+    ages_hours = {"metadata-20200101T120000Z": 49, "metadata-20200102T120000Z": 47, "other": 49}
+    for name, age_hours in ages_hours.items():
+        (tmp_path / name).touch()
+        os.utime(tmp_path / name, (0, time.time() - age_hours * 3600))
+
+    def run_unit(config_path):
+        return subprocess.run(command, shell=True, env=os.environ | {
+            "PATH": f"{package_root}/usr/bin:{os.environ['PATH']}", "RETAIN_HOURS": "48",
+            "BACKUP_DIRECTORY": str(tmp_path), "QUORUMFS_CONFIG": str(config_path)}).returncode
+
+    assert run_unit(tmp_path / "absent.toml") == 1 and set(os.listdir(tmp_path)) == set(ages_hours)
+    assert run_unit(cluster.config_path) == 0
+    assert set(ages_hours) - set(os.listdir(tmp_path)) == {"metadata-20200101T120000Z"}
+    (new_name,) = set(os.listdir(tmp_path)) - set(ages_hours)
+    cluster.run_command("admin", "restore-path", tmp_path / new_name, "/", "/restored")
+
+
+@pytest.mark.timeout(900)
+def test_package_serves_cpp_python_and_the_mount_helper(shared_cluster, package_root, tmp_path):
+    prefix = package_root / "usr"
     environment = os.environ | {
         "QUORUMFS_CONFIG": str(shared_cluster.config_path),
         "LD_LIBRARY_PATH": str(next(prefix.glob("lib/*/libquorumfs.so")).parent),
