@@ -50,3 +50,23 @@ def test_repeated_init_keeps_the_keys_and_adds_hosts(tmp_path):
     config = tomllib.loads((output / "nodes/store14.invalid/node.toml").read_text())
     assert config["listen_address"] == "0.0.0.0:7400"
     assert config["advertised_address"] == "store14.invalid:7400"
+
+
+def test_repeated_init_keeps_the_earlier_options(tmp_path):
+    hosts, output = tmp_path / "hosts", tmp_path / "output"
+    hosts.write_text("".join(f"store{index}.invalid\n" for index in range(14)))
+
+    def run_init(*options):
+        run_quorumfs("cluster", "init", hosts, output, *options)
+        return tomllib.loads((output / "nodes/store0.invalid/node.toml").read_text())
+
+    expected = run_init(
+        "--name", "huxley", "--port", 8000, "--metrics", "--directory", "/a", "--directory", "/b",
+        "--set", "storage.journal_bytes=4194304", "--set", "controller.dead_timeout_ms=9000")
+    assert run_init() == expected
+    expected["controller"]["dead_timeout_ms"] = 7000
+    del expected["metrics_address"]
+    assert run_init("--no-metrics", "--set", "controller.dead_timeout_ms=7000") == expected
+    assert run_init() == expected
+    (output / "init.toml").unlink()
+    assert run_init()["cluster_name"] == "huxley"

@@ -1,10 +1,13 @@
 #include <algorithm>
+#include <sstream>
 
 #include "cli/command.h"
 #include "cli/config_writer.h"
 #include "common/ids.h"
 #include "common/stripe_geometry.h"
+#include "config/config_reader.h"
 #include "config/host_list.h"
+#include "config/node_config.h"
 #include "config/text_file.h"
 
 namespace quorumfs {
@@ -14,6 +17,7 @@ using std::filesystem::path;
 
 constexpr size_t kSeedCount = 16;
 constexpr size_t kLargeClusterNodeCount = 100;
+constexpr const char* kOptionsFileName = "init.toml";
 
 std::string format_address(const Address& address) {
   return fmt::format("{}:{}", address.host, address.port);
@@ -50,11 +54,13 @@ Result<void> check_role_count(const std::vector<HostEntry>& hosts, const std::st
 class ClusterInitCommand final : public Command {
  public:
   void add_options(CLI::App& app) override {
+    app_ = &app;
     app.add_option("HOSTS", hosts_path_,
                    "One node per line: host[:port] [name=N] [rack=R] [roles=storage,metadata] "
                    "[directories=D,E]")
         ->required();
-    app.add_option("DIR", output_directory_, "Receives the files. Existing keys are kept")
+    app.add_option("DIR", output_directory_,
+                   "Receives the files. Existing keys and earlier options are kept")
         ->required();
     app.add_option("--name", cluster_name_, "The cluster's name")->capture_default_str();
     app.add_option("--port", port_, "For hosts that give none")
@@ -63,7 +69,7 @@ class ClusterInitCommand final : public Command {
     app.add_option("--directory", directories_, "For hosts that give none; repeat for more disks")
         ->allow_extra_args(false)
         ->capture_default_str();
-    app.add_flag("--metrics", has_metrics_,
+    app.add_flag("--metrics,!--no-metrics", has_metrics_,
                  "Serve Prometheus metrics, without authentication, on each node's port plus 1");
     app.add_option("--set", assignments_, "Put a configuration value into the files")
         ->type_name("SECTION.KEY=VALUE")
@@ -71,6 +77,7 @@ class ClusterInitCommand final : public Command {
   }
 
   Result<void> run() override {
+    QFS_RETURN_IF_ERROR(load_earlier_options());
     QFS_ASSIGN_OR_RETURN(const std::string text, read_text_file(hosts_path_));
     QFS_ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts,
                          parse_host_list(text, hosts_path_, port_));
@@ -87,6 +94,7 @@ class ClusterInitCommand final : public Command {
                                      "node.key", create_node_document(host, seeds)));
     }
     QFS_RETURN_IF_ERROR(write_outputs());
+    QFS_RETURN_IF_ERROR(store_options());
     fmt::print(
         "Wrote the files of {1} nodes to {0}.\n"
         "1. Copy {0}/nodes/NAME/* to /etc/quorumfs/ on each node, and start it.\n"
@@ -102,6 +110,55 @@ class ClusterInitCommand final : public Command {
     std::string text;
     std::string key_name;
   };
+
+  Result<void> load_earlier_options() {
+    const path options_path = path(output_directory_) / kOptionsFileName;
+    Result<ConfigReader> reader = ConfigReader::open_file(options_path);
+    if (has_error(reader, ErrorCode::kNotFound)) return load_earlier_name();
+    QFS_RETURN_IF_ERROR(reader);
+    const auto load_option = [&](const std::string& key, auto& value) {
+      auto earlier_value = value;
+      (*reader)(key, earlier_value);
+      if (app_->count("--" + key) == 0) value = earlier_value;
+    };
+    load_option("name", cluster_name_);
+    load_option("port", port_);
+    load_option("directory", directories_);
+    load_option("metrics", has_metrics_);
+
+    std::vector<std::string> earlier_assignments;
+    (*reader)("set", earlier_assignments);
+    const auto get_key = [](const std::string& text) { return text.substr(0, text.find('=')); };
+    std::erase_if(earlier_assignments, [&](const std::string& assignment) {
+      return std::ranges::count(assignments_, get_key(assignment), get_key) > 0;
+    });
+    assignments_.insert(assignments_.begin(), earlier_assignments.begin(),
+                        earlier_assignments.end());
+    return reader->finish();
+  }
+
+  // Release 0.3.0 stored no options, and nodes refuse their disks under another cluster name.
+  Result<void> load_earlier_name() {
+    std::error_code ignored;
+    for (const auto& node :
+         std::filesystem::directory_iterator(path(output_directory_) / "nodes", ignored)) {
+      const Result<NodeConfig> config = load_node_config(node.path() / "node.toml");
+      if (config && app_->count("--name") == 0) cluster_name_ = config->options.cluster_name;
+    }
+    return {};
+  }
+
+  Result<void> store_options() const {
+    std::ostringstream text;
+    text << "# The options that a repeated `cluster init` keeps.\n"
+         << toml::table{{"name", cluster_name_},
+                        {"port", port_},
+                        {"directory", make_toml_array(directories_)},
+                        {"metrics", has_metrics_},
+                        {"set", make_toml_array(assignments_)}}
+         << '\n';
+    return write_text_file(path(output_directory_) / kOptionsFileName, text.str());
+  }
 
   toml::table create_node_document(const HostEntry& host, const toml::array& seeds) const {
     const std::string listen_host = get_listen_host(host.address.host);
@@ -144,6 +201,7 @@ class ClusterInitCommand final : public Command {
     return {};
   }
 
+  const CLI::App* app_ = nullptr;
   std::string hosts_path_;
   std::string output_directory_;
   std::string cluster_name_ = "quorumfs";
