@@ -6,27 +6,29 @@
 
 namespace quorumfs {
 
-// Repeats `write()` for up to 10 s while `is_retryable(code)` holds for its error. For appends, it
-// may hold only for writes that were not applied. For callers that are not bound to the deadline of
-// one write.
-template <typename Write, typename Predicate>
-auto retry_write(Runtime& runtime, Write write, Predicate is_retryable) -> decltype(write()) {
-  constexpr Duration kRetryTimeout = 10s;
+// For how long a caller that is not bound to the deadline of one write repeats it.
+inline constexpr Duration kWriteRetryTimeout = 10s;
+
+// Repeats `operation()`, with a short delay, while `should_retry(error)` holds for its error both
+// before and after that delay.
+template <typename Operation, typename Predicate>
+auto retry_operation(Runtime& runtime, Operation operation, Predicate should_retry)
+    -> decltype(operation()) {
   constexpr Duration kRetryDelay = 100ms;
-  const Deadline deadline = runtime.get_time() + kRetryTimeout;
   while (true) {
-    auto result = co_await write();
-    if (result || !is_retryable(result.error().code) || runtime.get_time() >= deadline) {
-      co_return result;
-    }
+    auto result = co_await operation();
+    if (result || !should_retry(result.error())) co_return result;
     co_await runtime.sleep_for(runtime.add_jitter(kRetryDelay));
+    if (!should_retry(result.error())) co_return result;
   }
 }
 
 template <typename Write>
 auto retry_while_overloaded(Runtime& runtime, Write write) -> decltype(write()) {
-  return retry_write(runtime, std::move(write),
-                     [](ErrorCode code) { return code == ErrorCode::kOverloaded; });
+  const Deadline deadline = runtime.get_time() + kWriteRetryTimeout;
+  return retry_operation(runtime, std::move(write), [&runtime, deadline](const Error& error) {
+    return error.code == ErrorCode::kOverloaded && runtime.get_time() < deadline;
+  });
 }
 
 }  // namespace quorumfs

@@ -4,11 +4,15 @@
 
 namespace quorumfs {
 
+// Whether an operation of a Client was not applied, never will be, and may succeed if repeated.
+inline bool is_definite_refusal(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded;
+}
+
 // Whether an operation of a Client may succeed if it is repeated unchanged. After kOutcomeUnknown,
 // only an idempotent operation may be repeated.
 inline bool is_transient_error(const Error& error) {
-  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded ||
-         error.code == ErrorCode::kOutcomeUnknown;
+  return is_definite_refusal(error) || error.code == ErrorCode::kOutcomeUnknown;
 }
 
 }  // namespace quorumfs

@@ -28,8 +28,8 @@ int64_t to_nanoseconds(timespec time) {
   return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond + time.tv_nsec;
 }
 
-KernelRequest::Handler handle_setattr(KernelRequest& request, fuse_ino_t node_id,
-                                      struct stat status, int fields, fuse_file_info) {
+KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node_id,
+                                         struct stat status, int fields) {
   AttributeChanges changes;
   if (fields & FUSE_SET_ATTR_MODE) changes.mode = status.st_mode;
   if (fields & FUSE_SET_ATTR_UID) changes.uid = status.st_uid;
@@ -44,9 +44,29 @@ KernelRequest::Handler handle_setattr(KernelRequest& request, fuse_ino_t node_id
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   node->recent_lookup.reset();
   co_await wait_for_buffered_writes(*node);
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                          co_await context.client.set_attributes(node->handle, changes));
-  co_return reply_with_attributes(request, *node, attributes);
+  const bool follows_lookup = node->open_count == 0 && context.options.attribute_timeout == 0s;
+  Result<FileAttributes> attributes = co_await context.client.set_attributes(node->handle, changes);
+  // The file was replaced after this call's lookup, so the change counts as made just before that.
+  if (has_error(attributes, ErrorCode::kFileGone) && follows_lookup) {
+    attributes = co_await context.client.get_attributes(node->handle);
+  }
+  if (!attributes) co_return Failure(std::move(attributes.error()));
+  co_return reply_with_attributes(request, *node, *attributes);
+}
+
+void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* status, int fields,
+                    fuse_file_info* file) {
+  MountNode& node = *KernelSession::get_context(request).nodes.get_node(node_id);
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  if (file == nullptr || fields != FUSE_SET_ATTR_SIZE) {
+    node.truncation_filter.record_other_change(thread_id);
+  } else if (!node.truncation_filter.admit_truncation(thread_id)) {
+    // The failed call has no further parts.
+    node.last_append.reset();
+    fuse_reply_err(request, EIO);
+    return;
+  }
+  dispatch_request<change_attributes>(request, node_id, status, fields);
 }
 
 KernelRequest::Handler handle_statfs(KernelRequest& request, fuse_ino_t) {
@@ -83,11 +103,14 @@ Result<void> reply_with_value(KernelRequest& request, const std::string& value,
 
 KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_id, std::string name,
                                        size_t buffer_size) {
-  QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   MountContext& context = request.get_context();
-  QFS_CO_ASSIGN_OR_RETURN(const std::string value,
-                          co_await context.client.get_extended_attribute(
-                              context.nodes.get_inode_id(node_id), std::move(name)));
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  if (name == "security.capability" && node->open_count > 0) {
+    node->truncation_filter.record_privilege_check(request.get_caller().pid);
+  }
+  QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
+  QFS_CO_ASSIGN_OR_RETURN(const std::string value, co_await context.client.get_extended_attribute(
+                                                       node->handle.inode_id, std::move(name)));
   co_return reply_with_value(request, value, buffer_size);
 }
 
@@ -132,7 +155,7 @@ void handle_removexattr(fuse_req_t request, fuse_ino_t node_id, const char* name
 
 void register_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = dispatch_request<handle_getattr>;
-  operations.setattr = dispatch_request<handle_setattr>;
+  operations.setattr = handle_setattr;
   operations.statfs = dispatch_request<handle_statfs>;
   operations.getxattr = dispatch_request<handle_getxattr>;
   operations.listxattr = dispatch_request<handle_listxattr>;

@@ -20,35 +20,35 @@ void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
   fuse_reply_err(request, 0);
 }
 
-off_t get_page_end(const OpenDirectory& directory) {
-  return directory.page_offset + std::ssize(directory.page->entries);
-}
-
-// Loads the page that holds the entry at `offset`, or the last page. A seek to before the current
-// page lists the directory again from its start.
-Task<Result<void>> load_page(Client& client, InodeId directory_id, OpenDirectory& directory,
-                             off_t offset, Listing listing) {
-  if (offset == 0 || offset < directory.page_offset) directory = {};
-  while (!directory.page || (offset >= get_page_end(directory) && directory.page->has_more)) {
+// Loads pages until one holds the entry at `offset` or is the last. Offset 0 starts a new listing.
+Task<Result<void>> load_entries(Client& client, InodeId directory_id, OpenDirectory& directory,
+                                off_t offset, Listing listing) {
+  if (offset == 0) directory = {};
+  std::vector<OpenDirectory::Entry>& entries = directory.entries;
+  while (offset >= std::ssize(entries) && directory.has_more) {
     const TimePoint fetch_time = client.get_runtime().get_time();
-    const bool is_first_page = !directory.page;
     QFS_CO_ASSIGN_OR_RETURN(
         DirectoryPage page,
-        co_await client.read_directory(directory_id,
-                                       is_first_page ? "" : directory.page->entries.back().name,
+        co_await client.read_directory(directory_id, entries.empty() ? "" : entries.back().name,
                                        listing == Listing::kNamesAndAttributes));
-    if (page.entries.empty()) page.has_more = false;
-    if (is_first_page) {
-      page.entries.insert(page.entries.begin(),
-                          {{".", directory_id, S_IFDIR}, {"..", page.parent_id, S_IFDIR}});
+    directory.has_more = page.has_more && !page.entries.empty();
+    directory.page_index = entries.size();
+    directory.fetch_time = fetch_time;
+    if (entries.empty()) {
+      entries.push_back({".", directory_id, S_IFDIR});
+      entries.push_back({"..", page.parent_id, S_IFDIR});
     }
-    directory = {std::move(page), is_first_page ? 0 : get_page_end(directory), fetch_time};
+    for (DirectoryEntry& entry : page.entries) {
+      entries.push_back({std::move(entry.name), entry.inode_id, entry.file_type});
+      if (!entry.attributes) continue;
+      entries.back().attributes = std::make_unique<FileAttributes>(std::move(*entry.attributes));
+    }
   }
   co_return Result<void>{};
 }
 
 // Attributes of a file with buffered writes would lack those.
-bool has_usable_attributes(const MountContext& context, const DirectoryEntry& entry) {
+bool has_usable_attributes(const MountContext& context, const OpenDirectory::Entry& entry) {
   if (!entry.attributes) return false;
   const std::shared_ptr<MountNode> node = context.nodes.find_node(entry.attributes->handle);
   return !node || node->open_count == 0;
@@ -59,13 +59,13 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
                                       size_t buffer_size, off_t offset, fuse_file_info file) {
   MountContext& context = request.get_context();
   const std::shared_ptr<OpenDirectory> directory = context.open_directories.at(file.fh);
-  QFS_CO_RETURN_IF_ERROR(co_await load_page(context.client, context.nodes.get_inode_id(node_id),
-                                            *directory, offset, kListing));
+  QFS_CO_RETURN_IF_ERROR(co_await load_entries(context.client, context.nodes.get_inode_id(node_id),
+                                               *directory, offset, kListing));
   fuse_req_t raw_request = request.get_raw_request();
   std::string buffer(buffer_size, '\0');
   size_t used_size = 0;
-  for (; offset < get_page_end(*directory); ++offset) {
-    const DirectoryEntry& entry = directory->page->entries[offset - directory->page_offset];
+  for (; offset < std::ssize(directory->entries); ++offset) {
+    OpenDirectory::Entry& entry = directory->entries[offset];
     fuse_entry_param parameters{};
     parameters.attr.st_ino = entry.inode_id;
     parameters.attr.st_mode = entry.file_type;
@@ -79,9 +79,12 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
     };
     const size_t entry_size = add_entry(0);
     if (entry_size > buffer_size - used_size) break;
-    if (kListing == Listing::kNamesAndAttributes && has_usable_attributes(context, entry)) {
+    if (kListing == Listing::kNamesAndAttributes &&
+        std::cmp_greater_equal(offset, directory->page_index) &&
+        has_usable_attributes(context, entry)) {
       parameters = make_entry_parameters(context, *entry.attributes, directory->fetch_time);
     }
+    entry.attributes.reset();
     used_size += add_entry(entry_size);
   }
   fuse_reply_buf(raw_request, buffer.data(), used_size);

@@ -17,11 +17,20 @@ Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle,
   co_return co_await context.client.read_file(node->handle, offset, length);
 }
 
-KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t, size_t length, off_t offset,
-                                   fuse_file_info file) {
-  QFS_CO_ASSIGN_OR_RETURN(Buffer data,
-                          co_await read_open_file(request.get_context(), file.fh, offset, length));
-  request.get_context().session.reply_with_data(request.get_raw_request(), std::move(data));
+KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, size_t length,
+                                   off_t offset, fuse_file_info file) {
+  MountContext& context = request.get_context();
+  // Only a read into the page cache has no lock owner. Some kernels serve sendfile(2) and splice(2)
+  // from there, without another request. EINVAL makes programs fall back to read(2).
+  if (file.lock_owner == 0) {
+    const SystemCall call =
+        co_await context.caller_inspector.read_system_call(request.get_caller().pid);
+    if (call.is_caching_without_mapping(context.nodes.get_inode_id(node_id))) {
+      co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
+    }
+  }
+  QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
+  context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};
 }
 
@@ -36,6 +45,7 @@ struct WriteArguments {
 KernelRequest::Handler write_and_reply(KernelRequest& request, WriteArguments write) {
   MountContext& context = request.get_context();
   const OpenFile file = context.open_files.at(write.open_handle);
+  file.node->truncation_filter.record_other_change(request.get_caller().pid);
   const size_t length = write.data.size();
   if (file.write_buffer && write.may_be_buffered) {
     QFS_CO_RETURN_IF_ERROR(co_await file.write_buffer->add_write(
@@ -49,20 +59,69 @@ KernelRequest::Handler write_and_reply(KernelRequest& request, WriteArguments wr
   co_return Result<void>{};
 }
 
+KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments write,
+                                       bool has_append_flag) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
+  const std::shared_ptr<WriteSequencer> sequencer = node->write_sequencer;
+  const pid_t thread_id = request.get_caller().pid;
+  std::optional<WriteSequencer::Ticket> ticket(std::in_place, *sequencer, thread_id);
+  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
+  co_await ticket->wait_until_first();
+
+  std::optional<MountNode::LastAppend>& last_append = node->last_append;
+  const bool follows_append =
+      last_append && last_append->thread_id == thread_id && last_append->end_offset == write.offset;
+  const CallerInspector::Write inspected_write{node->handle.inode_id, write.data, has_append_flag,
+                                               follows_append};
+  QFS_CO_ASSIGN_OR_RETURN(const bool is_append,
+                          co_await context.caller_inspector.is_appending(call, inspected_write));
+  if (!is_append) {
+    ticket.reset();
+    co_return co_await write_and_reply(request, std::move(write));
+  }
+
+  const bool follows_failed_part =
+      follows_append && !last_append->has_succeeded && !call.is_synchronous_write();
+  last_append = {.thread_id = thread_id, .end_offset = write.offset + write.data.size()};
+  if (follows_failed_part) {
+    co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
+  }
+  // The kernel's offset of an append is the size that it last saw, so the partition assigns it.
+  write.offset = kAppendOffset;
+  Result<void> result = co_await write_and_reply(request, std::move(write));
+  if (last_append) last_append->has_succeeded = result.has_value();
+  co_return result;
+}
+
+// The kernel writes the pages of a shared mapping through any handle of the file.
+KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
+  co_await wait_for_buffered_writes(*node);
+  const Result<WriteResult> result =
+      co_await context.page_writer.write_pages(node->handle, write.offset, write.data);
+  if (!result) {
+    for (auto& [open_handle, file] : context.open_files) {
+      if (file.node == node) file.page_write_error = result.error();
+    }
+    co_return Failure(result.error());
+  }
+  fuse_reply_write(request.get_raw_request(), write.data.size());
+  co_return Result<void>{};
+}
+
 void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t length, off_t offset,
                   fuse_file_info* file) {
-  // The kernel's offset of an append is the size that it last saw, so the partition assigns it.
-  // The pages of a shared mapping are written back through any handle, and are never appends.
-  const bool is_append = (file->flags & O_APPEND) && !file->writepage;
   const bool clears_set_id_bits = KernelSession::get_write_flags(data) & FUSE_WRITE_KILL_SUIDGID;
-  dispatch_request<write_and_reply>(
-      request,
-      WriteArguments{
-          .open_handle = file->fh,
-          .offset = is_append ? kAppendOffset : offset,
-          .data = KernelSession::get_context(request).session.take_write_data(data, length),
-          .set_id_bits = clears_set_id_bits ? SetIdBits::kClear : SetIdBits::kKeep,
-          .may_be_buffered = !file->writepage && (file->flags & O_DSYNC) == 0});
+  WriteArguments write{
+      .open_handle = file->fh,
+      .offset = static_cast<uint64_t>(offset),
+      .data = KernelSession::get_context(request).session.take_write_data(data, length),
+      .set_id_bits = clears_set_id_bits ? SetIdBits::kClear : SetIdBits::kKeep,
+      .may_be_buffered = (file->flags & O_DSYNC) == 0};
+  if (file->writepage) return dispatch_request<write_pages>(request, std::move(write));
+  dispatch_request<write_or_append>(request, std::move(write), (file->flags & O_APPEND) != 0);
 }
 
 // Without this, the kernel would copy in writes of 64 KiB.
@@ -79,13 +138,9 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
 }
 
 KernelRequest::Handler handle_fsync(KernelRequest& request, fuse_ino_t, int, fuse_file_info file) {
-  MountContext& context = request.get_context();
-  if (!context.options.is_writeback) {
-    // Every write is durable on return. ENOSYS makes the kernel succeed from now on by itself.
-    fuse_reply_err(request.get_raw_request(), ENOSYS);
-    co_return Result<void>{};
-  }
-  const OpenFile open_file = context.open_files.at(file.fh);
+  const OpenFile open_file = request.get_context().open_files.at(file.fh);
+  // The kernel reports lost pages only once, although they stay lost.
+  if (open_file.page_write_error) co_return Failure(*open_file.page_write_error);
   const std::shared_ptr<WriteBuffer> buffer =
       open_file.write_buffer ? open_file.write_buffer : open_file.node->write_buffer.lock();
   if (buffer) QFS_CO_RETURN_IF_ERROR(co_await buffer->flush_writes());
@@ -100,6 +155,7 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   }
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  node->truncation_filter.record_other_change(request.get_caller().pid);
   co_await wait_for_buffered_writes(*node);
   QFS_CO_RETURN_IF_ERROR(
       co_await context.client.allocate_range(node->handle, offset, length,
@@ -112,7 +168,7 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
 
 Task<void> wait_for_buffered_writes(const MountNode& node) {
   if (const std::shared_ptr<WriteBuffer> buffer = node.write_buffer.lock()) {
-    (void)co_await buffer->flush_writes();
+    co_await buffer->wait_for_writes();
   }
 }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <csignal>
-#include <fstream>
 
 #include "common/log.h"
 #include "fuse/mount_context.h"
@@ -17,17 +15,6 @@ constexpr Duration kSignalPollInterval = 50ms;
 constexpr Duration kMinTimeoutDuration = 3s;
 // The requests that were queued behind one that timed out arrive within this period.
 constexpr Duration kQueueDrainPeriod = 100ms;
-
-// The kernel marks each thread of a process that a signal terminates with a pending SIGKILL.
-bool has_fatal_signal(pid_t thread_id) {
-  constexpr std::string_view kField = "SigPnd:";
-  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
-  for (std::string line; std::getline(status, line);) {
-    if (!line.starts_with(kField)) continue;
-    return (std::strtoull(line.c_str() + kField.size(), nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
-  }
-  return false;
-}
 
 // Returns whether the kernel may hold an inode's lock during the request.
 bool may_hold_inode_lock(uint32_t opcode) {
@@ -68,13 +55,20 @@ void KernelRequest::start_handler(Handler handler) {
 
 void KernelRequest::abort_handler(int errno_value) {
   scope_.cancel_all();
-  if (raw_request_ != nullptr) fuse_reply_err(raw_request_, errno_value);
+  if (raw_request_ != nullptr) reply_error(errno_value);
   delete this;
 }
 
 Result<void> KernelRequest::reply_success() const {
   fuse_reply_err(raw_request_, 0);
   return {};
+}
+
+void KernelRequest::reply_error(int errno_value) {
+  if (opcode_ == FUSE_WRITE) {
+    context_.nodes.get_node(node_id_)->truncation_filter.record_failed_write(get_caller().pid);
+  }
+  fuse_reply_err(raw_request_, errno_value);
 }
 
 void KernelRequest::handle_interrupt(fuse_req_t, void* request) {
@@ -114,7 +108,7 @@ Task<void> KernelRequest::run_handler(Handler handler) {
   if (should_poll(opcode_)) context_.poller.start_polling();
   if (!result) {
     record_failure(result.error(), start_time);
-    fuse_reply_err(raw_request_, get_errno(result.error().code));
+    reply_error(get_errno(result.error().code));
   }
   raw_request_ = nullptr;
   runtime_.schedule(*this);

@@ -43,6 +43,7 @@ class KernelRequest final : private WorkItem {
  private:
   explicit KernelRequest(fuse_req_t raw_request);
 
+  void reply_error(int errno_value);
   static void handle_interrupt(fuse_req_t raw_request, void* request);
   bool follows_timeout() const;
   void record_failure(const Error& error, TimePoint start_time);

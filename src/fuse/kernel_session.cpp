@@ -106,6 +106,9 @@ void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connec
   connection->want |= connection->capable & FUSE_CAP_CACHE_SYMLINKS;
   // The kernel then clears the setuid and setgid bits on chown and truncate.
   connection->want &= ~FUSE_CAP_HANDLE_KILLPRIV;
+  // The thread that reads ahead into the page cache then waits, so that it can be inspected.
+  // FUSE_CAP_ASYNC_DIO must stay: without it, io_uring repeats a short read at the same offset.
+  connection->want &= ~FUSE_CAP_ASYNC_READ;
   // Without a timeout the kernel would discard the attributes and look each entry up again.
   if (!self.uses_readdirplus_) connection->want &= ~FUSE_CAP_READDIRPLUS;
   connection->want &= ~FUSE_CAP_READDIRPLUS_AUTO;

@@ -22,6 +22,9 @@ MountContext::MountContext(EventLoop& loop, Client& mount_client, MountOptions m
                                                      "Kernel requests that ran a handler")),
       write_buffer_memory(kWriteBufferBytes),
       poller(loop, options.is_polling_enabled ? kPollingPeriod : 0s),
+      caller_inspector(loop),
+      page_writer(client, options),
+      nodes(loop.get_random()),
       session(loop, *this) {}
 
 Mount::Mount(EventLoop& loop, Client& client, MountOptions options)

@@ -2,13 +2,16 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "client/client.h"
 #include "fuse/busy_poller.h"
+#include "fuse/caller_inspector.h"
 #include "fuse/kernel_request.h"
 #include "fuse/kernel_session.h"
 #include "fuse/mount_options.h"
 #include "fuse/node_table.h"
+#include "fuse/page_writer.h"
 
 namespace quorumfs {
 
@@ -16,12 +19,25 @@ struct OpenFile {
   std::shared_ptr<MountNode> node;
   // Present if this handle's writes are buffered.
   std::shared_ptr<WriteBuffer> write_buffer;
+  // Why pages of a mapping of the file were lost while this handle was open.
+  std::optional<Error> page_write_error;
 };
 
-// Holds one page of a listing. Offsets count entries from the start of the directory.
+// The entries listed since the start of the directory. An offset is an index into them, so it keeps
+// its meaning when other entries are removed.
 struct OpenDirectory {
-  std::optional<DirectoryPage> page;
-  off_t page_offset = 0;
+  struct Entry {
+    std::string name;
+    InodeId inode_id = 0;
+    uint32_t file_type = 0;
+    // Released when the kernel has received them.
+    std::unique_ptr<FileAttributes> attributes;
+  };
+
+  std::vector<Entry> entries;
+  bool has_more = true;
+  // Only the entries of the last page, which starts at this index, have usable attributes.
+  size_t page_index = 0;
   TimePoint fetch_time;
 };
 
@@ -36,11 +52,15 @@ struct MountContext {
   // One unit per byte in the WriteBuffers.
   Semaphore write_buffer_memory;
   BusyPoller poller;
+  CallerInspector caller_inspector;
+  PageWriter page_writer;
   NodeTable nodes;
   // Keyed by the handle in fuse_file_info::fh.
   uint64_t next_open_handle = 1;
   absl::flat_hash_map<uint64_t, OpenFile> open_files;
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenDirectory>> open_directories;
+  // The threads whose last open with O_TRUNC failed with ESTALE, which the kernel repeats once.
+  absl::flat_hash_set<pid_t> stale_opener_ids;
   IntrusiveList<KernelRequest::Link> pending_requests;
   // Per node, the latest request that timed out.
   struct Timeout {

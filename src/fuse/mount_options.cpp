@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "client/overload_retry.h"
+
 namespace quorumfs {
 namespace {
 
@@ -12,8 +14,9 @@ constexpr std::string_view kKernelOptions[] = {
     "ro",     "rw",   "suid",  "nosuid",  "dev",         "nodev", "exec",
     "noexec", "sync", "async", "noatime", "allow_other", "debug"};
 // mount(8) interprets these itself, and passes them on.
-constexpr std::string_view kIgnoredOptions[] = {"defaults", "auto",  "noauto", "nofail",  "_netdev",
-                                                "user",     "users", "nouser", "relatime"};
+constexpr std::string_view kIgnoredOptions[] = {"defaults", "auto",      "noauto", "nofail",
+                                                "_netdev",  "user",      "users",  "nouser",
+                                                "relatime", "nodiratime"};
 constexpr uint32_t kMaxAttributeTimeoutMs = 3'600'000;
 
 template <typename Names>
@@ -22,6 +25,10 @@ bool contains_name(const Names& names, std::string_view name) {
 }
 
 }  // namespace
+
+Deadline MountOptions::get_retry_deadline(TimePoint start_time) const {
+  return start_time + kWriteRetryTimeout;
+}
 
 Result<MountOptions> parse_mount_options(std::string_view text) {
   MountOptions options;
@@ -40,9 +47,10 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
                           kMaxAttributeTimeoutMs);
       }
       options.attribute_timeout = std::chrono::milliseconds(timeout_ms);
-    } else if (contains_name(kKernelOptions, item)) {
+    } else if (contains_name(kKernelOptions, item) || item.starts_with("context=")) {
       options.kernel_options.push_back(item);
-    } else if (!contains_name(kIgnoredOptions, item) && !item.starts_with("x-")) {
+    } else if (!contains_name(kIgnoredOptions, item) && !item.starts_with("x-") &&
+               !item.starts_with("comment=")) {
       return make_error(ErrorCode::kInvalidArgument, "unknown mount option '{}'", item);
     }
   }

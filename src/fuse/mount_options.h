@@ -11,6 +11,10 @@ namespace quorumfs {
 
 // The -o options of a mount. docs/mount.md describes them.
 struct MountOptions {
+  // Returns until when a write that no program can repeat, and that has failed since `start_time`,
+  // is repeated.
+  Deadline get_retry_deadline(TimePoint start_time) const;
+
   // write(2) returns once the data is buffered, which makes tiny writes far faster. Off, because
   // the acknowledgement then moves to fsync and close. Turn it on for programs that issue very
   // many tiny writes. See journal/writeback.md.

@@ -7,7 +7,9 @@
 #include <memory>
 
 #include "client/file_types.h"
+#include "fuse/truncation_filter.h"
 #include "fuse/write_buffer.h"
+#include "fuse/write_sequencer.h"
 
 namespace quorumfs {
 
@@ -19,6 +21,13 @@ struct MountNode {
     pid_t thread_id = 0;
     TimePoint time;
     FileAttributes attributes;
+  };
+
+  // The kernel lets one call at a time append to a file. Its next part starts at `end_offset`.
+  struct LastAppend {
+    pid_t thread_id = 0;
+    uint64_t end_offset = 0;
+    bool has_succeeded = false;
   };
 
   fuse_ino_t node_id = 0;
@@ -33,12 +42,19 @@ struct MountNode {
   std::map<std::pair<uint64_t, bool>, uint64_t> lock_owners;
   // Present while the file is open for buffered writes.
   std::weak_ptr<WriteBuffer> write_buffer;
+  // Empty while the file is not open.
+  TruncationFilter truncation_filter;
+  // Present while the file is open.
+  std::shared_ptr<WriteSequencer> write_sequencer;
+  std::optional<LastAppend> last_append;
 };
 
 // The nodes that the kernel holds references to.
 class NodeTable {
  public:
-  NodeTable();
+  // Node ids start at a value derived from `random_value`. A handle of name_to_handle_at(2) holds
+  // a node id, and must not name another file on a later mount.
+  explicit NodeTable(uint64_t random_value);
 
   // Counts one more reference of the kernel to the node of `attributes`.
   std::shared_ptr<MountNode> add_reference(const FileAttributes& attributes);
@@ -53,7 +69,7 @@ class NodeTable {
   std::shared_ptr<MountNode> find_node(FileHandle handle) const;
 
  private:
-  fuse_ino_t next_node_id_ = FUSE_ROOT_ID + 1;
+  fuse_ino_t next_node_id_;
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<MountNode>> nodes_by_id_;
   absl::flat_hash_map<FileHandle, std::shared_ptr<MountNode>> nodes_by_handle_;
 };

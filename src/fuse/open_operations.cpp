@@ -9,6 +9,8 @@ namespace {
 
 // Bounds the repetitions of a create while other clients create and remove the same name.
 constexpr int kMaxCreateAttemptCount = 100;
+// A repetition that finds no file leaves its thread's record behind.
+constexpr size_t kMaxStaleOpenerCount = 4096;
 
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -22,11 +24,11 @@ void add_open_file(MountContext& context, const std::shared_ptr<MountNode>& node
     open_file.write_buffer = node->write_buffer.lock();
     // A failure is final only for the handles that were open when it happened.
     if (!open_file.write_buffer || open_file.write_buffer->has_failed()) {
-      node->write_buffer = open_file.write_buffer =
-          std::make_shared<WriteBuffer>(context.client, context.write_buffer_memory, node->handle);
+      node->write_buffer = open_file.write_buffer = std::make_shared<WriteBuffer>(
+          context.client, context.options, context.write_buffer_memory, node->handle);
     }
   }
-  ++node->open_count;
+  if (node->open_count++ == 0) node->write_sequencer = std::make_shared<WriteSequencer>();
   node->recent_lookup.reset();
   // The page cache would split writes and serve reads without validation.
   file.direct_io = 1;
@@ -36,7 +38,11 @@ void add_open_file(MountContext& context, const std::shared_ptr<MountNode>& node
 }
 
 void remove_open_file(MountContext& context, uint64_t open_handle) {
-  --context.open_files.extract(open_handle).mapped().node->open_count;
+  const std::shared_ptr<MountNode> node = context.open_files.extract(open_handle).mapped().node;
+  if (--node->open_count > 0) return;
+  node->truncation_filter = {};
+  node->write_sequencer.reset();
+  node->last_append.reset();
 }
 
 Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle handle,
@@ -51,13 +57,33 @@ Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle
   co_return co_await context.client.set_attributes(handle, changes);
 }
 
+// After kFileGone, the kernel resolves the path again, but only once. If that file is gone too, the
+// open counts as made just before its removal, and the descriptor's writes fail.
+Result<void> limit_stale_opens(KernelRequest& request, const Result<FileAttributes>& truncation) {
+  absl::flat_hash_set<pid_t>& thread_ids = request.get_context().stale_opener_ids;
+  const bool is_repetition = thread_ids.erase(request.get_caller().pid) > 0;
+  if (truncation) return {};
+  if (truncation.error().code == ErrorCode::kFileGone) {
+    if (is_repetition) return {};
+    if (thread_ids.size() >= kMaxStaleOpenerCount) thread_ids.clear();
+    // A cached entry may name a file that was gone before the call.
+    if (request.get_context().options.attribute_timeout == 0s) {
+      thread_ids.insert(request.get_caller().pid);
+    }
+  }
+  return Failure(truncation.error());
+}
+
 // The kernel has just fetched the attributes, so only truncation needs a metadata request.
 KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
                                    fuse_file_info file) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   if (file.flags & O_TRUNC) {
-    QFS_CO_RETURN_IF_ERROR(co_await truncate_on_open(request, node->handle, node->mode));
+    const Result<FileAttributes> truncation =
+        co_await truncate_on_open(request, node->handle, node->mode);
+    QFS_CO_RETURN_IF_ERROR(limit_stale_opens(request, truncation));
+    node->truncation_filter.record_truncating_open(request.get_caller().pid);
   }
   add_open_file(context, node, file);
   fuse_reply_open(request.get_raw_request(), &file);

@@ -1,6 +1,7 @@
 #include "fuse/write_buffer.h"
 
 #include "client/overload_retry.h"
+#include "client/transient_error.h"
 #include "common/stripe_geometry.h"
 
 namespace quorumfs {
@@ -12,14 +13,15 @@ constexpr size_t kMaxQueuedRunCount = 8;
 // Memory is reserved in steps of at least this, so that tiny writes need few permits.
 constexpr uint64_t kMinReservationBytes = 16 << 10;
 
-bool is_retryable(ErrorCode code) {
-  return code == ErrorCode::kOverloaded || code == ErrorCode::kUnavailable;
-}
-
 }  // namespace
 
-WriteBuffer::WriteBuffer(Client& client, Semaphore& memory, FileHandle handle)
-    : client_(client), memory_(memory), handle_(handle), scope_(client.get_runtime()) {}
+WriteBuffer::WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory,
+                         FileHandle handle)
+    : client_(client),
+      options_(options),
+      memory_(memory),
+      handle_(handle),
+      scope_(client.get_runtime()) {}
 
 Task<Result<void>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits) {
   Run* run = find_extensible_run(offset, data.size(), set_id_bits);
@@ -40,9 +42,16 @@ Task<Result<void>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBit
   co_return Result<void>{};
 }
 
-Task<Result<void>> WriteBuffer::flush_writes() {
+Task<void> WriteBuffer::wait_for_writes() {
   const uint64_t run_count = added_run_count_;
   co_await progressed_.wait_until([&] { return error_ || committed_run_count_ >= run_count; });
+}
+
+Task<Result<void>> WriteBuffer::flush_writes() {
+  const Deadline deadline = options_.get_retry_deadline(client_.get_runtime().get_time());
+  retry_deadline_ = std::min(retry_deadline_, deadline);
+  for (Run& run : queued_runs_) run.flush_deadline = std::min(run.flush_deadline, deadline);
+  co_await wait_for_writes();
   if (error_) co_return Failure(*error_);
   co_return Result<void>{};
 }
@@ -58,15 +67,27 @@ WriteBuffer::Run* WriteBuffer::find_extensible_run(uint64_t offset, size_t size,
   return is_extensible ? &run : nullptr;
 }
 
+Task<Result<WriteResult>> WriteBuffer::commit_run(Run run) {
+  Runtime& runtime = client_.get_runtime();
+  retry_deadline_ = std::min(run.flush_deadline, options_.get_retry_deadline(runtime.get_time()));
+  if (runtime.get_time() >= retry_deadline_) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the buffered writes were not committed within {} s of fsync or close",
+                         kWriteRetryTimeout / 1s);
+  }
+  const Buffer data = Buffer::copy_from(std::exchange(run.data, {}));
+  co_return co_await retry_operation(
+      runtime, [&] { return client_.write_file(handle_, run.offset, data, run.set_id_bits); },
+      [&](const Error& error) {
+        return is_definite_refusal(error) && runtime.get_time() < retry_deadline_;
+      });
+}
+
 Task<void> WriteBuffer::commit_runs() {
   while (!queued_runs_.empty()) {
     Run run = std::move(queued_runs_.front());
     queued_runs_.pop_front();
-    const Buffer data = Buffer::copy_from(std::exchange(run.data, {}));
-    const Result<WriteResult> result = co_await retry_write(
-        client_.get_runtime(),
-        [&] { return client_.write_file(handle_, run.offset, data, run.set_id_bits); },
-        is_retryable);
+    const Result<WriteResult> result = co_await commit_run(std::move(run));
     if (!result) {
       error_ = result.error();
       queued_runs_.clear();

@@ -10,6 +10,7 @@ import subprocess
 
 import pytest
 
+from history_checker.system_calls import has_kernel_version
 from mount_support import expect_errno, join_processes, open_descriptor, start_process
 
 # The largest buffer that the kernel passes as one request, whatever its alignment.
@@ -165,7 +166,7 @@ def test_reader_keeps_frozen_contents_after_replacement_by_rename(paths):
 
 
 def skip_without_shared_mappings():
-    if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 6):
+    if not has_kernel_version(6, 6):
         pytest.skip("MAP_SHARED with direct I/O needs Linux 6.6")
 
 

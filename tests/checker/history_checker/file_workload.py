@@ -20,13 +20,14 @@ from typing import Any
 
 from .cells import create_tokens, decode_cells, encode_cells
 from .history import Result
-from .interfaces import File, FileSystem, Library, OpenMode
+from .interfaces import File, FileSystem, Library, MountFile, OpenMode
 from .recorder import Recorder
 
 ROUND_SECONDS = 2
 MAX_ATOMIC_BYTES = 1_044_480
 MAX_WRITE_CELLS = 7
 AUDIT_TIMEOUT_SECONDS = 40
+_MAX_READ_CELLS = 128
 _PRIVATE_SUFFIX = ".private"
 _PRIVATE_LOG_WRITE_COUNT = 200
 # With -o writeback, a descriptor fails for ever after its first failure.
@@ -38,9 +39,11 @@ _STREAM_CELL_BYTES = (MAX_ATOMIC_BYTES, 700_001)
 _LIBRARY_STREAM_CELL_COUNTS = (1, 1, 1, 2, 2, 7)
 # Seven of the largest cells give shards that bypass the storage journal.
 _CELL_BYTES = {100: 4, 1301: 8, 4096: 3, 13_000: 4, 100_003: 1}
-_LOG_ACTIONS: dict[str, float] = {"append": 10, "read": 7, "size": 1, "stat": 1, "list": 0.3}
+_LOG_ACTIONS: dict[str, float] = {
+    "append": 10, "read": 7, "transfer": 2, "size": 1, "stat": 1, "list": 0.3,
+}
 _MIXED_ACTIONS: dict[str, float] = {
-    "write": 8, "append": 2, "truncate": 1, "read": 9, "size": 1, "stat": 1,
+    "write": 8, "append": 2, "truncate": 1, "read": 9, "transfer": 2, "size": 1, "stat": 1,
 }
 
 
@@ -104,9 +107,12 @@ class RecordedFile:
             self.append_cells(tokens[:2])
         elif action == "truncate":
             self._record(action, lambda: file.truncate(offset * self._cell_bytes), size=offset)
-        elif action == "read":
-            is_log = self._actions is _LOG_ACTIONS
-            self._read_cells(max(0, self._last_cell_count - 4) if is_log else 0)
+        elif action in ("read", "transfer"):
+            offset = max(0, self._last_cell_count - 4) if self._actions is _LOG_ACTIONS else 0
+            if action == "transfer" and isinstance(file, MountFile):
+                self._transfer_cells(file, offset)
+            else:
+                self._read_cells(offset)
         elif action == "size":
             self._record(action, lambda: self._count_cells(file.get_size()))
         elif action == "stat":
@@ -165,11 +171,21 @@ class RecordedFile:
         return self._file
 
     def _read_cells(self, offset: int, failure_result: Result | None = None) -> tuple[Result, Any]:
-        file = self._get_file()
-        count = min(128, MAX_ATOMIC_BYTES // self._cell_bytes)
+        return self._record_read(self._get_file().read, offset, _MAX_READ_CELLS, failure_result)
+
+    def _transfer_cells(self, file: MountFile, offset: int) -> None:
+        result, cell_count = self._record("size", lambda: self._count_cells(file.get_size()))
+        if result == Result.OK and cell_count > offset:
+            self._record_read(file.transfer, offset, min(_MAX_READ_CELLS, int(cell_count) - offset))
+
+    def _record_read(
+        self, read: Callable[[int, int], bytes], offset: int, max_cell_count: int,
+        failure_result: Result | None = None,
+    ) -> tuple[Result, Any]:
+        count = min(max_cell_count, MAX_ATOMIC_BYTES // self._cell_bytes)
 
         def read_tokens() -> list[int]:
-            data = file.read(count * self._cell_bytes, offset * self._cell_bytes)
+            data = read(count * self._cell_bytes, offset * self._cell_bytes)
             self._last_cell_count = offset + len(data) // self._cell_bytes
             return decode_cells(self._path, data, self._cell_bytes)
 

@@ -2,13 +2,17 @@
 
 import contextlib
 import errno
-import fcntl
 import os
-from collections.abc import Iterator
+import random
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Literal, Protocol
 
+from . import system_calls
+
 OpenMode = Literal["rb", "r+b", "x+b"]
+_Read = Callable[[int, int, int], bytes]
+_Write = Callable[[int, bytes, int], int]
 
 
 class File(Protocol):
@@ -50,19 +54,53 @@ class LibraryFile:
 
 
 class MountFile:
-    def __init__(self, descriptor: int) -> None:
+    """Each read and write uses a random one of the system calls that promise the same result."""
+
+    def __init__(self, descriptor: int, root_descriptor: int, path: str) -> None:
         self._descriptor = descriptor
+        self._root_descriptor = root_descriptor
+        self._path = path
 
     def read(self, length: int, offset: int) -> bytes:
-        return os.pread(self._descriptor, length, offset)
+        if random.random() < 0.5:
+            reads: list[_Read] = [os.pread, system_calls.read_with_vector]
+            return random.choice(reads)(self._descriptor, length, offset)
+        reads = [system_calls.read_with_aio]
+        if system_calls.is_io_uring_available():
+            reads.append(system_calls.read_with_io_uring)
+        # These return nothing at an offset beyond the size that the kernel last saw.
+        data = random.choice(reads)(self._descriptor, length, offset)
+        return data or os.pread(self._descriptor, length, offset)
+
+    def transfer(self, length: int, offset: int) -> bytes:
+        """Reads through a pipe or another file. The range must end within the last get_size()."""
+        if length > system_calls.MAX_PIPE_BYTES or random.random() < 0.2:
+            return self._read_with_copy_file_range(length, offset)
+        read = random.choice([system_calls.read_with_sendfile, system_calls.read_with_splice])
+        try:
+            return read(self._descriptor, length, offset)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+        with system_calls.add_status_flags(self._descriptor, os.O_DIRECT):
+            return read(self._descriptor, length, offset)
 
     def write(self, data: bytes, offset: int) -> None:
-        fcntl.fcntl(self._descriptor, fcntl.F_SETFL, 0)
-        self._check_length(os.pwrite(self._descriptor, data, offset), data)
+        writes = self._get_plain_writes()
+        if len(data) <= system_calls.MAX_PIPE_BYTES:
+            writes += [system_calls.write_with_splice, system_calls.write_with_sendfile]
+        if system_calls.has_kernel_version(6, 9):
+            writes.append(system_calls.write_with_noappend)
+        self._check_length(random.choice(writes)(self._descriptor, data, offset), data)
 
     def append(self, data: bytes) -> int | None:
-        fcntl.fcntl(self._descriptor, fcntl.F_SETFL, os.O_APPEND)
-        self._check_length(os.write(self._descriptor, data), data)
+        if random.random() < 0.25:
+            append = random.choice([system_calls.write_with_vector, system_calls.write_with_aio])
+            self._check_length(append(self._descriptor, data, 0, os.RWF_APPEND), data)
+        else:
+            write = random.choice(self._get_plain_writes())
+            with system_calls.add_status_flags(self._descriptor, os.O_APPEND):
+                self._check_length(write(self._descriptor, data, 0), data)
         return None
 
     def truncate(self, size: int) -> None:
@@ -74,6 +112,26 @@ class MountFile:
     def close(self) -> None:
         with contextlib.suppress(OSError):
             os.close(self._descriptor)
+
+    def _read_with_copy_file_range(self, length: int, offset: int) -> bytes:
+        path = f"{self._path}.copy{random.getrandbits(64)}"
+        target = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DSYNC, dir_fd=self._root_descriptor)
+        try:
+            byte_count = os.copy_file_range(self._descriptor, target, length, offset, 0)
+            return os.pread(target, byte_count, 0)
+        finally:
+            with contextlib.suppress(OSError):
+                os.close(target)
+                os.unlink(path, dir_fd=self._root_descriptor)
+
+    @staticmethod
+    def _get_plain_writes() -> list[_Write]:
+        writes: list[_Write] = [
+            os.pwrite, system_calls.write_with_vector, system_calls.write_with_aio,
+        ]
+        if system_calls.is_io_uring_available():
+            writes.append(system_calls.write_with_io_uring)
+        return writes
 
     @staticmethod
     def _check_length(written_length: int, data: bytes) -> None:
@@ -144,7 +202,8 @@ class Mount:
             raise ValueError(f"mount_point={mount_point} is not mounted")
 
     def open_file(self, path: str, mode: OpenMode) -> File:
-        return self._file_class(os.open(path, self._OPEN_FLAGS[mode], 0o644, dir_fd=self._root))
+        descriptor = os.open(path, self._OPEN_FLAGS[mode], 0o644, dir_fd=self._root)
+        return self._file_class(descriptor, self._root, path)
 
     def get_size(self, path: str) -> int:
         return os.stat(path, dir_fd=self._root).st_size

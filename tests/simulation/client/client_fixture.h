@@ -61,6 +61,11 @@ class ClientFixture : public testing::Test {
     return std::string(get_value(run(client, client.read_file(file, 0, 1 << 20))).get_view());
   }
 
+  // Leaves 11 nodes, which is one less than a quorum.
+  void set_three_storage_nodes_paused(bool is_paused) {
+    for (int i = 0; i < 3; ++i) cluster.get_host(kMetadataNodeCount + i).set_paused(is_paused);
+  }
+
   void block_requests_to_metadata(const std::string& host_name) {
     for (int index = 0; index < kMetadataNodeCount; ++index) {
       simulator.block_link(host_name, cluster.get_host(index).get_name());

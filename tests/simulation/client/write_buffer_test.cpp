@@ -16,13 +16,9 @@ class WriteBufferTest : public ClientFixture {
 
   Result<void> flush_writes() { return run(*first, buffer.flush_writes()); }
 
-  // Leaves 11 nodes, which is one less than a quorum.
-  void set_three_storage_nodes_paused(bool is_paused) {
-    for (int i = 0; i < 3; ++i) cluster.get_host(kMetadataNodeCount + i).set_paused(is_paused);
-  }
-
   Semaphore memory{1 << 20};
-  WriteBuffer buffer{*first, memory, file};
+  MountOptions options;
+  WriteBuffer buffer{*first, options, memory, file};
 };
 
 TEST_F(WriteBufferTest, AppendsApplyOnceAndInOrderAfterAShortOutage) {
@@ -47,6 +43,29 @@ TEST_F(WriteBufferTest, LongOutageFailsAllQueuedWritesAfterOneRetryTimeout) {
   set_three_storage_nodes_paused(false);
   simulator.run_for(15s);
   EXPECT_EQ(read_text(*second), "");
+}
+
+TEST_F(WriteBufferTest, FlushReturnsWithin12SecondsAlthoughEachCommitSucceedsBeforeItsTimeout) {
+  set_three_storage_nodes_paused(true);
+  for (int i = 0; i < 9; ++i) {
+    get_value(run(*first, buffer.add_write(2 * i, Buffer::copy_from("a"), SetIdBits::kKeep)));
+  }
+  std::optional<Result<void>> result;
+  TaskScope scope(first->get_runtime());
+  scope.spawn(detail::store_result(buffer.flush_writes(), result));
+  const Deadline deadline = simulator.get_time() + 12s;
+
+  simulator.run_for(7s);
+  const uint64_t available_bytes = memory.get_available_units();
+  set_three_storage_nodes_paused(false);
+  ASSERT_TRUE(
+      simulator.run_until([&] { return memory.get_available_units() > available_bytes; }, 3s));
+  set_three_storage_nodes_paused(true);
+  ASSERT_FALSE(buffer.has_failed());
+
+  simulator.run_for(deadline - simulator.get_time());
+  ASSERT_TRUE(result);
+  EXPECT_TRUE(is_error(*result, ErrorCode::kUnavailable));
 }
 
 TEST_F(WriteBufferTest, AppendWithAnUnknownOutcomeIsNotRepeated) {

@@ -15,11 +15,12 @@ TEST(MountOptionsTest, DefaultsKeepEveryPromise) {
 
 TEST(MountOptionsTest, SeparatesOwnKernelAndFstabOptions) {
   const MountOptions options = get_value(parse_mount_options(
-      "ro,_netdev,writeback,x-systemd.automount,attribute_timeout_ms=250,nosuid,nopoll"));
+      "ro,_netdev,writeback,x-systemd.automount,attribute_timeout_ms=250,nosuid,nopoll,"
+      "nodiratime,comment=text,context=label"));
   EXPECT_TRUE(options.is_writeback);
   EXPECT_FALSE(options.is_polling_enabled);
   EXPECT_EQ(options.attribute_timeout, 250ms);
-  EXPECT_THAT(options.kernel_options, testing::ElementsAre("ro", "nosuid"));
+  EXPECT_THAT(options.kernel_options, testing::ElementsAre("ro", "nosuid", "context=label"));
 }
 
 TEST(MountOptionsTest, ErrorNamesTheInvalidOption) {

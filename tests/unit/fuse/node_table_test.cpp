@@ -8,7 +8,7 @@ namespace {
 constexpr FileHandle kHandle{make_inode_id(3, 7), 1};
 
 TEST(NodeTableTest, NewGenerationGetsNewNodeId) {
-  NodeTable table;
+  NodeTable table(1);
   const fuse_ino_t old_id = table.add_reference({.handle = kHandle})->node_id;
   EXPECT_EQ(table.add_reference({.handle = kHandle})->node_id, old_id);
   EXPECT_NE(table.add_reference({.handle = {kHandle.inode_id, 2}})->node_id, old_id);
@@ -16,7 +16,7 @@ TEST(NodeTableTest, NewGenerationGetsNewNodeId) {
 }
 
 TEST(NodeTableTest, NodeIsRemovedWithItsLastReferenceAndItsIdIsNotReused) {
-  NodeTable table;
+  NodeTable table(1);
   const fuse_ino_t node_id = table.add_reference({.handle = kHandle})->node_id;
   table.add_reference({.handle = kHandle});
   table.remove_references(node_id, 1);
