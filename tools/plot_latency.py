@@ -4,24 +4,13 @@
 import argparse
 import json
 import math
-from html import escape
 from pathlib import Path
 
-WIDTH, LEFT, RIGHT = 960, 70, 945
-LATENCY_TOP, LATENCY_BOTTOM, RATE_TOP, RATE_BOTTOM = 45, 285, 315, 395
+from svg_drawing import COLORS, LEFT, RIGHT, draw_grid_line, draw_line, draw_text, format_document
+
+LATENCY_TOP, LATENCY_BOTTOM, RATE_TOP, RATE_BOTTOM, HEIGHT = 45, 285, 315, 395, 420
 MAX_LATENCY_MS = 2500
-SERIES = [("p50_us", "p50", "#2a9d5c"), ("p99_us", "p99", "#2f76d2"),
-          ("p999_us", "p99.9", "#b455c9"), ("max_us", "max", "#999999")]
-
-
-def draw_text(x: float, y: float, text: str, anchor: str = "end", color: str = "#333") -> str:
-    return (f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{color}">'
-            f"{escape(text)}</text>")
-
-
-def draw_line(points: list[tuple[float, float]], color: str) -> str:
-    coordinates = " ".join(f"{x:.1f},{y:.1f}" for x, y in points)
-    return f'<polyline points="{coordinates}" fill="none" stroke="{color}"/>'
+SERIES = [("p50_us", "p50"), ("p99_us", "p99"), ("p999_us", "p99.9"), ("max_us", "max")]
 
 
 def get_latency_y(milliseconds: float) -> float:
@@ -47,22 +36,19 @@ def main() -> None:
 
     ticks = [(get_latency_y(value), f"{value} ms") for value in (1, 10, 100, 1000, 2000)]
     ticks += [(get_rate_y(rate), f"{rate:,}/s") for rate in (0, max_rate // 2, max_rate)]
-    shapes = [draw_line([(LEFT, y), (RIGHT, y)], "#ddd") + draw_text(LEFT - 4, y + 4, label)
-              for y, label in ticks]
+    shapes = [draw_grid_line(y, label) for y, label in ticks]
     for phase in report["phases"]:
         x = get_x(phase["begin_second"])
         shapes.append(draw_line([(x, 24), (x, RATE_BOTTOM)], "#bbb"))
         shapes.append(draw_text(x + 3, 36, phase["name"], "start"))
         shapes.append(draw_text(x, RATE_BOTTOM + 16, f"{phase['begin_second']} s", "middle"))
-    for index, (key, label, color) in enumerate(SERIES):
+    for index, ((key, label), color) in enumerate(zip(SERIES, COLORS)):
         shapes.append(draw_line([(get_x(second), get_latency_y(latency[key] / 1000))
                                  for second, latency in latencies.items()], color))
         shapes.append(draw_text(LEFT + 50 * index, 14, label, "start", color))
     shapes.append(draw_line([(get_x(second), get_rate_y(latency["count"]))
                              for second, latency in latencies.items()], "#333"))
-    print(f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} 420" font-size="12" '
-          'font-family="sans-serif"><rect width="100%" height="100%" fill="#fff"/>',
-          *shapes, "</svg>", sep="\n")
+    print(format_document(shapes, HEIGHT))
 
 
 if __name__ == "__main__":

@@ -3,14 +3,18 @@
 import json
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from xml.etree import ElementTree
 
 import pytest
 
 from local_cluster import BINARY, run_quorumfs
 
 SHORT_RUN = ["--clients", 2, "--directories", 2, "--warmup", 0.5]
+PLOT_LOAD_PATH = Path(__file__).parents[2] / "tools/plot_load.py"
 
 
 def get_operation(report, phase, name):
@@ -21,6 +25,26 @@ def test_night_runs_in_a_plain_directory_and_leaves_it_empty(tmp_path):
     result = run_quorumfs("bench", "night", "--mount", tmp_path, "--duration", 1, *SHORT_RUN)
     assert "CPU per write" in result.stdout and ": 0 failures" in result.stdout
     assert list(tmp_path.iterdir()) == []
+
+
+def test_load_plot_is_proportional_to_offered_rate_and_goodput(tmp_path):
+    write_counts = {}
+    for rate in (400, 100):
+        report = json.loads(run_quorumfs(
+            "bench", "overload", "--mount", tmp_path, "--rate", rate, "--recovery-rate", 50,
+            "--duration", 1, "--json", "--report", tmp_path / f"{rate}.json", *SHORT_RUN).stdout)
+        latency = get_operation(report, "overload", "write")["latency"]
+        assert latency["min_us"] == latency["buckets"][0][0]
+        write_counts[rate] = latency["count"]
+    plot = ElementTree.fromstring(subprocess.check_output(
+        [sys.executable, PLOT_LOAD_PATH, "--series", "<label>", *tmp_path.glob("*.json")]))
+    assert "<label>" in plot.itertext()
+    origin_x, origin_y = map(float, plot.find("{*}polyline").get("points").split()[0].split(","))
+    (low_x, low_y), (high_x, high_y), _, _ = [
+        (float(marker.get("cx")) - origin_x, origin_y - float(marker.get("cy")))
+        for marker in plot.findall("{*}circle")]
+    assert high_x / low_x == pytest.approx(4, rel=0.01)
+    assert high_y / low_y == pytest.approx(write_counts[400] / write_counts[100], rel=0.01)
 
 
 def test_night_through_two_mounts_sees_deletes(shared_cluster):

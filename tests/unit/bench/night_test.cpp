@@ -13,11 +13,11 @@ using testing::HasSubstr;
 
 class NightTest : public testing::Test {
  protected:
-  Report run_short_night() {
+  Report run_short_night(decltype(&run_night) run_phases = run_night) {
     EventLoop loop;
     Benchmark benchmark(loop, options_, get_memory_factory_creator(file_system_), std::nullopt);
-    const Benchmark::Scenario scenario = [this](Benchmark& running) {
-      return run_night(running, night_);
+    const Benchmark::Scenario scenario = [this, run_phases](Benchmark& running) {
+      return run_phases(running, night_);
     };
     Report report = get_value(loop.run_task(benchmark.run_scenario(scenario)));
     files_ = benchmark.get_files();
@@ -26,6 +26,13 @@ class NightTest : public testing::Test {
 
   static OperationStatistics get_writes(const Report& report) {
     return summarize_phases(report).at(0).total.operations.at("write");
+  }
+
+  // Includes the operations that start after the last phase.
+  static Interval get_total(const Report& report) {
+    Interval total;
+    for (const Interval& interval : report.intervals) total.merge(interval);
+    return total;
   }
 
   MemoryFileSystem file_system_;
@@ -97,13 +104,45 @@ TEST_F(NightTest, WaitForALogCountsInTheWriteButNotInItsCall) {
 TEST_F(NightTest, WriteCallIncludesAStallAndItsErrors) {
   file_system_.stall_duration = 1500ms;
   file_system_.write_fault = WriteFault::kReportUnknown;
-  // A write that arrives within the phase can be called after it.
-  Interval total;
-  for (const Interval& interval : run_short_night().intervals) total.merge(interval);
+  const Interval total = get_total(run_short_night());
   const OperationStatistics& calls = total.operations.at("write_call");
   EXPECT_EQ(calls.errors, total.operations.at("write").errors);
   EXPECT_GT(calls.latency.get_max_us(), 400'000);
   EXPECT_GT(calls.error_latency.get_max_us(), 400'000);
+}
+
+TEST_F(NightTest, WriteRefusalExcludesFileGone) {
+  file_system_.write_fault = WriteFault::kRefuseWrite;
+  night_.load.scratch_fraction = 1;
+  const Interval total = get_total(run_short_night());
+  auto expected_errors = total.operations.at("write_call").errors;
+  EXPECT_EQ(expected_errors.erase("file_gone"), 1);
+  EXPECT_EQ(total.operations.at("write_refusal").errors, expected_errors);
+}
+
+TEST_F(NightTest, WriteGapEndsAtEachAcknowledgementAndAtTheEndOfTheLoad) {
+  file_system_.write_fault = WriteFault::kRefuseWrite;
+  const Report report = run_short_night();
+  const Interval total = get_total(report);
+  EXPECT_EQ(total.operations.at("write_gap").latency.get_count(),
+            total.operations.at("write").latency.get_count() + report.client_count);
+}
+
+TEST_F(NightTest, WriteGapThatBeginsInTheWarmupCountsFromSecondZero) {
+  options_.warmup_seconds = 0.3;
+  file_system_.creation_delay = 1500ms;
+  EXPECT_GE(get_total(run_short_night()).operations.at("write_gap").latency.get_max_us(),
+            1'000'000);
+}
+
+TEST_F(NightTest, OverloadLowersTheArrivalRateInItsSecondPhase) {
+  night_.load.rate_after_step = night_.load.rate / 4;
+  const std::vector<PhaseSummary> phases = summarize_phases(run_short_night(run_overload));
+  const auto count_arrivals = [&](size_t phase_index) {
+    return static_cast<double>(
+        phases.at(phase_index).total.operations.at("start_delay").latency.get_count());
+  };
+  EXPECT_NEAR(count_arrivals(1) / count_arrivals(0), 0.25, 0.1);
 }
 
 TEST_F(NightTest, ManifestVerifiesInALaterRunUntilAFileIsLost) {
