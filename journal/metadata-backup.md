@@ -53,10 +53,36 @@ The first version resumed before the other members had copied the new state, whi
 acknowledged writes on one copy. It now resumes afterwards. `admin recover` keeps that window, because
 suspending every partition for the length of one snapshot copy seemed worse.
 
-## Not done
+## 5. Fragments move
 
-A restored layout does not know fragments that were moved after the backup. They could be adopted
-from the nodes' fragment lists. Until then the manual says to back up again after moving data.
+A restored layout did not know fragments that had moved since the backup, and the manual said to back up again after
+moving data. That is no fix: after six drains on 20 nodes, 5 of 20 untouched files were unreadable, and repair moves
+fragments without an operator.
+
+| Option | Verdict |
+|---|---|
+| Merge the present segment table into the backup | Exact, even for nodes that are down. But a backup is needed most when that table is lost, and `admin recover` from a lagging replica has the same fault. It would need a second mechanism |
+| The command lists the nodes' fragments | A node that is down during the restore would be lost for good, and every layout would pass through one process |
+| **Each leader adopts what the nodes list** | Chosen. A fragment's bytes never change, so any copy is a valid location. The sweeper lists fragments already |
+
+Adding locations is not enough. A drained node that returns to service can receive another shard index of the same
+segment, and a node may have only one, so adoption drops the location that the node no longer lists. It runs before repair,
+which would otherwise rebuild fragments that have only moved. The price is that the table forgets which locations were
+retired in the discarded time. A deletion of one that is still in flight can cost a shard, which is then repaired.
+
+The other state that changes after a backup:
+
+| State | After the restore |
+|---|---|
+| Damage reports, verified incarnations | Lost, so every segment is checked again |
+| Generations | Were issued twice: a handle from a discarded `recreate` became valid at the next one. The fence now skips them |
+| Locks | Released by the fence |
+| Compacted and reclaimed segments | Retained, see 2. Their moved fragments are adopted too |
+| Segments of the discarded state | Deleted by a sweep of the nodes, or by `gc run` |
+| File versions | Can repeat. Clients compare them only within one read |
+
+The first tests drained 15 nodes in turn and sometimes hung, on 0.3.0 too. A shard never returns to a retired location,
+and a retained segment cannot be rewritten, so with one spare node a fragment can have no target. That limit remains.
 
 ## Found on the way
 
