@@ -36,7 +36,7 @@ About 1,000 lines in 40 files, behind `client.use_overlapped_commit`, for writes
 
 ## Model checking
 
-`python3 -m pytest tests/model` runs spin on two models. `intent_settlement.pml` has one write on 14
+At `c82f929`, `tests/model` has two spin models. `intent_settlement.pml` has one write on 14
 nodes with 2 losses (2.0 million states). `intent_ordering.pml` has two appends, hedged copies, a
 reader, a delete and reclamation (1.6 million). Both assume a linearizable log, and check safety only.
 
