@@ -15,3 +15,9 @@ as_root=(env DEBIAN_FRONTEND=noninteractive)
 [ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
 "${as_root[@]}" apt-get update
 "${as_root[@]}" apt-get install --yes --no-install-recommends "${missing_packages[@]}"
+
+# The package enables and starts a server. The tests run their own.
+if [[ " ${missing_packages[*]} " == *" prometheus "* ]]; then
+  "${as_root[@]}" update-rc.d prometheus disable
+  "${as_root[@]}" invoke-rc.d prometheus stop
+fi

@@ -13,7 +13,25 @@ constexpr uint64_t kTrendRowCount = 10;
 double to_milliseconds(uint64_t microseconds) { return static_cast<double>(microseconds) / 1e3; }
 double to_megabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e6; }
 
-std::string format_operations(const PhaseSummary& summary) {
+// A file_gone for a file that the scenario did not delete fails the verification.
+std::string format_errors(const std::string& operation, const OperationStatistics& statistics,
+                          bool is_verified) {
+  if (statistics.errors.empty()) return "";
+  std::string counts;
+  bool are_all_expected = true;
+  for (const auto& [error_name, count] : statistics.errors) {
+    const bool is_expected = is_verified && error_name == get_error_name(ErrorCode::kFileGone);
+    counts += fmt::format(" {} {}{},", count, error_name,
+                          is_expected ? " (expected: the file was deleted)" : "");
+    are_all_expected &= is_expected;
+  }
+  return fmt::format("  {} {}:{} min {:.3f} ms, max {:.3f} ms\n", operation,
+                     are_all_expected ? "refusals" : "errors", counts,
+                     to_milliseconds(statistics.error_latency.get_quantile_us(0)),
+                     to_milliseconds(statistics.error_latency.get_max_us()));
+}
+
+std::string format_operations(const PhaseSummary& summary, bool is_verified) {
   std::string text =
       fmt::format("  {:<14}{:>10}{:>10}{:>9}{:>10}{:>10}{:>10}{:>10}\n", "operation", "count",
                   "per s", "MB/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
@@ -29,14 +47,7 @@ std::string format_operations(const PhaseSummary& summary) {
           to_milliseconds(latency.get_quantile_us(0.99)),
           to_milliseconds(latency.get_quantile_us(0.999)), to_milliseconds(latency.get_max_us()));
     }
-    if (statistics.errors.empty()) continue;
-    error_text += fmt::format("  {} errors:", name);
-    for (const auto& [error_name, count] : statistics.errors) {
-      error_text += fmt::format(" {} {},", count, error_name);
-    }
-    error_text += fmt::format(" min {:.3f} ms, max {:.3f} ms\n",
-                              to_milliseconds(statistics.error_latency.get_quantile_us(0)),
-                              to_milliseconds(statistics.error_latency.get_max_us()));
+    error_text += format_errors(name, statistics, is_verified);
   }
   return text + error_text;
 }
@@ -123,7 +134,7 @@ std::string format_report_as_text(const Report& report) {
   const std::vector<PhaseSummary> summaries = summarize_phases(report);
   for (const PhaseSummary& summary : summaries) {
     text += fmt::format("\nPhase {} ({:.1f} s)\n", summary.name, summary.duration_seconds);
-    text += format_operations(summary);
+    text += format_operations(summary, report.verification.failure_count == 0);
     if (&summary != &summaries.front()) text += format_ratios(summary, summaries.front());
     text += format_resource_usage(summary);
   }

@@ -1,4 +1,4 @@
-"""The dashboard in a real browser, and the alert rules against real metrics."""
+"""The dashboard in a real browser, and the alert rules in a real Prometheus."""
 
 import contextlib
 import functools
@@ -6,17 +6,21 @@ import http.server
 import json
 import os
 import re
+import signal
 import socket
 import subprocess
 import threading
 import tomllib
 import urllib.error
+import urllib.parse
 import urllib.request
 
 import pytest
 
+from browser import open_page
 from local_cluster import BINARY, REPOSITORY_DIRECTORY, wait_until
 
+RULES_PATH = REPOSITORY_DIRECTORY / "packaging/alerts.yml"
 HOSTILE_NAME = "<img src=x onerror=alert(1)>"
 
 
@@ -32,14 +36,14 @@ def find_free_address():
 
 
 def render_page(url, profile_directory):
-    """Return the document after Chromium has run its scripts."""
-    command = [
-        "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-        "--disable-background-networking", "--disable-component-update", "--disable-sync",
-        f"--user-data-dir={profile_directory}", "--virtual-time-budget=1000", "--dump-dom",
-        *(["--no-sandbox"] if os.geteuid() == 0 else []), url,
-    ]
-    return subprocess.run(command, capture_output=True, text=True, timeout=180, check=True).stdout
+    """Return the document once the page has shown a state."""
+    with open_page(url, profile_directory) as page:
+        wait_until(lambda: list_node_styles(page.get_document()))
+        return page.get_document()
+
+
+def read_figures(document):
+    return dict(re.findall(r'id="(\w+)" class="figure[^>]*>([^<]*)<', document))
 
 
 def list_node_styles(document):
@@ -47,13 +51,16 @@ def list_node_styles(document):
 
 
 @contextlib.contextmanager
-def run_in_background(cluster, *arguments):
-    command = [BINARY, *arguments, "--config", cluster.config_path]
+def run_process(command):
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             yield process
         finally:
             process.terminate()
+
+
+def run_in_background(cluster, *arguments):
+    return run_process([BINARY, *arguments, "--config", cluster.config_path])
 
 
 @contextlib.contextmanager
@@ -65,12 +72,38 @@ def serve_directory(directory):
         server.shutdown()
 
 
+@contextlib.contextmanager
+def run_dashboard(cluster):
+    """Yield the page's URL and the server's process."""
+    address = find_free_address()
+    with run_in_background(cluster, "dashboard", "--listen", address) as process:
+        assert address in process.stdout.readline()
+        yield f"http://{address}/", process
+
+
+def wait_for_state(url, predicate):
+    def find_state():
+        state = json.loads(fetch_text(url + "state.json"))
+        return state and predicate(state) and state
+
+    return wait_until(find_state)
+
+
+def store_sealed_file(cluster, directory):
+    (directory / "input").write_bytes(os.urandom(1 << 20))
+    cluster.run_command("put", directory / "input", "/file")
+    cluster.run_command("gc", "run")
+
+
+def list_metrics_addresses(cluster):
+    return [tomllib.loads(path.read_text())["metrics_address"]
+            for path in cluster.directory.glob("config/node.*.toml")]
+
+
 def test_dashboard_shows_faults_latency_and_clients(start_cluster, tmp_path):
     cluster = start_cluster(mount_count=0)
     cluster.kill_nodes([4])
     cluster.run_command("fault", 9, "--network-delay-ms", 300)
-    address = find_free_address()
-    url = f"http://{address}/"
 
     def find_complete_state():
         state = json.loads(fetch_text(url + "state.json"))
@@ -78,16 +111,16 @@ def test_dashboard_shows_faults_latency_and_clients(start_cluster, tmp_path):
                        and state["status"]["nodes"][9]["is_slow"])
         return is_complete and state
 
-    with (run_in_background(cluster, "dashboard", "--listen", address) as dashboard,
+    with (run_dashboard(cluster) as (url, _),
           run_in_background(cluster, "bench", "night", "--quiet", "--rate", "50", "--clients", "2",
                             "--duration", "600", "--set", f"client.name='{HOSTILE_NAME}'")):
-        assert url in dashboard.stdout.readline()
         state = wait_until(find_complete_state)
         document = render_page(url, tmp_path / "profile")
         for name, path in [("index.html", ""), ("dashboard.js", "dashboard.js")]:
             (tmp_path / name).write_text(fetch_text(url + path))
         with pytest.raises(urllib.error.HTTPError, match="405"):
             fetch_text(url + "state.json", method="DELETE")
+        address = urllib.parse.urlsplit(url).netloc
         second = cluster.run_command("dashboard", "--listen", address, check=False)
         assert "Address already in use" in second.stderr
 
@@ -100,20 +133,50 @@ def test_dashboard_shows_faults_latency_and_clients(start_cluster, tmp_path):
     nodes = state["status"]["nodes"]
     healthy_node = nodes[0] | {"is_slow": False, "is_responding": True, "state": "up"}
     nodes[:] = [healthy_node] * 998 + [nodes[9], nodes[4] | {"state": "dead"}]
+    nodes[:] = [node | {"name": f"storage-london-{index:04}.render.example"}
+                for index, node in enumerate(nodes)]
+    state["status"]["backfill"] |= {"repair_bytes": 3 << 30, "unknown_partition_count": 0}
     (tmp_path / "state.json").write_text(json.dumps(state))
     with serve_directory(tmp_path) as large_url:
         large_document = render_page(large_url, tmp_path / "profile")
     assert list_node_styles(large_document) == ["up"] * 998 + ["slow", "dead"]
+    assert ">~ \u20260998\u2026<" in large_document
+    assert read_figures(large_document)["repair"].endswith("3 GiB")
+
+
+def test_dashboard_shows_lost_redundancy_and_a_stopped_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    store_sealed_file(cluster, tmp_path)
+    with run_dashboard(cluster) as (url, _):
+        cluster.kill_nodes([1, 5, 9])
+        wait_for_state(url, lambda state: state["status"]["backfill"]["lowest_shard_count"] == 11)
+        wait_until(lambda: read_figures(render_page(url, tmp_path / "profile"))["redundancy"]
+                   == "11 of 14")
+        cluster.stop()
+        wait_for_state(url, lambda state: state["status"]["capacity"]["capacity_bytes"] == 0)
+        document = render_page(url, tmp_path / "profile")
+    assert "Unknown: no node answers" in document
+    assert list(read_figures(document).values()) == ["unknown"] * 6
+
+
+def test_dashboard_page_withdraws_its_figures_while_the_server_hangs(shared_cluster, tmp_path):
+    with run_dashboard(shared_cluster) as (url, dashboard), open_page(url, tmp_path) as page:
+        wait_until(lambda: read_figures(page.get_document()).get("capacity", "").endswith("used"))
+        dashboard.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: ">Unknown: " in page.get_document())
+            assert list(read_figures(page.get_document()).values()) == ["unknown"] * 6
+        finally:
+            dashboard.send_signal(signal.SIGCONT)
+        wait_until(lambda: ">Unknown: " not in page.get_document())
 
 
 def test_alert_rules_use_exported_metrics_and_have_runbooks(shared_cluster, tmp_path):
-    rules = (REPOSITORY_DIRECTORY / "packaging/alerts.yml").read_text()
+    rules = RULES_PATH.read_text()
     runbooks = (REPOSITORY_DIRECTORY / "docs/monitoring.md").read_text()
     assert re.findall(r"alert: (\w+)", rules) == re.findall(r"### (\w+)", runbooks)
 
-    addresses = [tomllib.loads(path.read_text())["metrics_address"]
-                 for path in shared_cluster.directory.glob("config/node.*.toml")]
-    addresses.append(find_free_address())
+    addresses = [*list_metrics_addresses(shared_cluster), find_free_address()]
     required_names = set(re.findall(r"quorumfs_\w+", rules))
 
     def list_exported_names():
@@ -124,3 +187,71 @@ def test_alert_rules_use_exported_metrics_and_have_runbooks(shared_cluster, tmp_
                            "--metrics-address", addresses[-1]):
         wait_until(tmp_path.is_mount)
         wait_until(lambda: required_names <= list_exported_names())
+
+
+def test_prometheus_raises_the_redundancy_alerts_as_nodes_fail(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1])
+    store_sealed_file(cluster, tmp_path)
+    members = cluster.get_report("status")["partitions"][0]["members"]
+    # The partition keeps its quorum until the last step.
+    indexes = sorted(range(14), key=lambda index: f"node.{index}" in members)
+    (tmp_path / "prometheus.yml").write_text(json.dumps({
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(RULES_PATH)],
+        "scrape_configs": [{"job_name": "quorumfs",
+                            "static_configs": [{"targets": list_metrics_addresses(cluster)}]}],
+    }))
+    address = find_free_address()
+
+    def query_series(expression):
+        try:
+            text = fetch_text(f"http://{address}/api/v1/query?query={urllib.parse.quote(expression)}")
+        except urllib.error.URLError:
+            return []
+        return [series["metric"] for series in json.loads(text)["data"]["result"]]
+
+    def list_alerts():
+        return {labels["alertname"].removeprefix("Quorumfs")
+                for labels in query_series('ALERTS{alertname=~"Quorumfs(Redundancy|Data).*"}')}
+
+    with run_process(["prometheus", f"--config.file={tmp_path}/prometheus.yml",
+                      f"--storage.tsdb.path={tmp_path}/data", f"--web.listen-address={address}"]):
+        wait_until(lambda: query_series("sum(up) == 14") and not query_series("ALERTS"))
+        cluster.kill_nodes(indexes[:3])
+        wait_until(lambda: list_alerts() == {"RedundancyLow"})
+        cluster.kill_nodes(indexes[3:5])
+        wait_until(lambda: list_alerts() == {"RedundancyLow", "DataUnavailable"})
+        cluster.kill_nodes(indexes[5:10])
+        wait_until(lambda: list_alerts() == {"RedundancyUnknown"})
+
+
+# The series that make each alert fire, in promtool's notation, and their healthy values.
+ALERT_INPUTS = {
+    "BackfillLate": ("backfill_oldest_age_seconds", "301x30", "300x30"),
+    "RedundancyLow": ("most_missing_shards", "3x30", "2x30"),
+    "DataUnavailable": ("unavailable_segments", "1x30", "0x30"),
+    "RedundancyUnknown": ('redundancy_known{partition="1"}', "0x30", "1x30"),
+    "GroupLeaderless": ("raft_leaders", "2x30", "3x30"),
+    "NodeDown": ('controller_nodes{state="down"}', "1x30", "0x30"),
+    "NodeSlow": ("client_slow_nodes_total", "0+5x30", "0+1x30"),
+    "DiskFailed": ("storage_failed_disks", "1x30", "0x30"),
+    "CapacityLow": ("storage_available_bytes", "14x30", "16x30"),
+}
+
+
+@pytest.mark.parametrize("alert_name", ALERT_INPUTS)
+def test_each_fault_fires_only_its_alert(alert_name, tmp_path):
+    values = {"controller_partitions": "2x30", 'redundancy_known{partition="0"}': "1x30",
+              "storage_capacity_bytes": "100x30"}
+    for name, (series, faulty_values, healthy_values) in ALERT_INPUTS.items():
+        values[series] = faulty_values if name == alert_name else healthy_values
+    (tmp_path / "test.yml").write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [{
+        "interval": "1m",
+        "input_series": [{"series": f"quorumfs_{series}", "values": values[series]}
+                         for series in values],
+        "promql_expr_test": [{
+            "expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "25m",
+            "exp_samples": [{"labels": f'{{alertname="Quorumfs{alert_name}"}}', "value": 1}],
+        }],
+    }]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)

@@ -11,15 +11,25 @@ namespace {
 
 constexpr Duration kSampleInterval = 2s;
 constexpr size_t kMaxSampleCount = 30min / kSampleInterval;
+// Exceeds the time for a sample of a large cluster whose nodes do not answer.
+constexpr Duration kSampleLifetime = 20s;
 
-// The body of /state.json, which the server's thread reads.
-using PublishedState = std::atomic<std::shared_ptr<const std::string>>;
+struct Sample {
+  // The body of /state.json.
+  std::string json;
+  std::chrono::steady_clock::time_point expiry_time;
+};
+
+// The server's thread reads it.
+using PublishedState = std::atomic<std::shared_ptr<const Sample>>;
 
 std::optional<HttpResponse> find_resource(std::string_view path, const PublishedState& state) {
   if (path == "/") return HttpResponse{"text/html; charset=utf-8", kDashboardPage};
   if (path == "/dashboard.js") return HttpResponse{"text/javascript", kDashboardScript};
-  if (path == "/state.json") return HttpResponse{"application/json", *state.load()};
-  return std::nullopt;
+  if (path != "/state.json") return std::nullopt;
+  const std::shared_ptr<const Sample> sample = state;
+  const bool is_current = std::chrono::steady_clock::now() < sample->expiry_time;
+  return HttpResponse{"application/json", is_current ? sample->json : "null"};
 }
 
 Task<void> publish_samples(ClusterConnection& cluster, PublishedState& published_state) {
@@ -28,17 +38,22 @@ Task<void> publish_samples(ClusterConnection& cluster, PublishedState& published
     const TimePoint next_sample_time = cluster.get_deadline(kSampleInterval);
     const Json status = co_await collect_status_report(cluster);
     const Json activity = co_await collect_activity_summary(cluster);
+    const auto get_if_known = [&backfill = status["backfill"]](const char* key) {
+      return backfill["is_redundancy_known"] ? backfill[key] : Json();
+    };
     history.push_back({{"time_ms", cluster.loop.get_wall_time_ns() / 1'000'000},
                        {"p50_ms", activity["p50_ms"]},
                        {"p99_ms", activity["p99_ms"]},
                        {"p999_ms", activity["p999_ms"]},
                        {"writes_per_second", activity["writes_per_second"]},
-                       {"debt_bytes", status["backfill"]["debt_bytes"]},
-                       {"debt_age_seconds", status["backfill"]["oldest_debt_age_seconds"]}});
+                       {"debt_bytes", get_if_known("debt_bytes")},
+                       {"repair_bytes", get_if_known("repair_bytes")},
+                       {"debt_age_seconds", get_if_known("oldest_debt_age_seconds")}});
     if (history.size() > kMaxSampleCount) history.pop_front();
     const Json state = {{"status", status}, {"activity", activity}, {"history", history}};
-    published_state = std::make_shared<const std::string>(
-        state.dump(-1, ' ', false, Json::error_handler_t::replace));
+    published_state =
+        std::make_shared<const Sample>(state.dump(-1, ' ', false, Json::error_handler_t::replace),
+                                       std::chrono::steady_clock::now() + kSampleLifetime);
     co_await cluster.loop.sleep_until(next_sample_time);
   }
 }
@@ -50,7 +65,7 @@ class DashboardCommand final : public ClusterCommand {
   }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
-    PublishedState state{std::make_shared<const std::string>("null")};
+    PublishedState state{std::make_shared<const Sample>()};
     QFS_CO_ASSIGN_OR_RETURN(const auto server,
                             start_http_server(address_, [&](std::string_view path) {
                               return find_resource(path, state);

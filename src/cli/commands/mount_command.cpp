@@ -73,13 +73,14 @@ class MountCommand final : public Command {
   Result<void> serve_mount() {
     QFS_ASSIGN_OR_RETURN(MountOptions options,
                          parse_mount_options(absl::StrJoin(option_lists_, ",")));
+    if (!is_foreground_) {
+      QFS_ASSIGN_OR_RETURN(ready_descriptor_, fork_daemon());
+    }
+    // After the fork, because the client's default name has the process id.
     QFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path_));
     QFS_RETURN_IF_ERROR(check_fuse_available());
     QFS_RETURN_IF_ERROR(prepare_mount_point(mount_point_));
     QFS_RETURN_IF_ERROR(resolve_paths());
-    if (!is_foreground_) {
-      QFS_ASSIGN_OR_RETURN(ready_descriptor_, fork_daemon());
-    }
 
     EventLoop loop;
     QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,

@@ -50,6 +50,17 @@ struct Rates {
   double read_bytes = 0;
 };
 
+double sum_byte_rates(const Json& client) {
+  return client["written_bytes_per_second"].get<double>() +
+         client["read_bytes_per_second"].get<double>();
+}
+
+Json select_busiest_clients(std::vector<Json> clients, auto get_load) {
+  std::ranges::sort(clients, std::greater(), get_load);
+  clients.resize(std::min(clients.size(), kListedClientCount));
+  return clients;
+}
+
 }  // namespace
 
 Task<Json> collect_activity_summary(ClusterConnection& cluster) {
@@ -76,13 +87,12 @@ Task<Json> collect_activity_summary(ClusterConnection& cluster) {
     clients.push_back(rates.to_json());
     clients.back()["name"] = activity->name();
   }
-  std::ranges::sort(clients, std::greater(), [](const Json& client) {
-    return std::pair<double, double>(client["writes_per_second"], client["read_bytes_per_second"]);
-  });
   Json summary = total.to_json();
   summary["active_client_count"] = clients.size();
-  clients.resize(std::min(clients.size(), kListedClientCount));
-  summary["busiest_clients"] = clients;
+  summary["busiest_clients"] = select_busiest_clients(clients, [](const Json& client) {
+    return std::pair(client["writes_per_second"].get<double>(), sum_byte_rates(client));
+  });
+  summary["busiest_clients_by_bytes"] = select_busiest_clients(clients, sum_byte_rates);
   co_return summary;
 }
 

@@ -6,7 +6,7 @@
 namespace quorumfs {
 
 // Asks the nodes that are up for their clients' last reports. Returns the cluster's rates and write
-// latency percentiles, and under "busiest_clients" the same for the clients that write most often.
+// latency percentiles, and the same for the clients with the most writes and the most bytes.
 Task<Json> collect_activity_summary(ClusterConnection& cluster);
 
 }  // namespace quorumfs

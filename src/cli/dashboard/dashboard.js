@@ -2,7 +2,10 @@
 'use strict';
 
 const REFRESH_INTERVAL_MS = 2000;
+const REQUEST_TIMEOUT_MS = 5000;
 const MAX_LABELLED_NODE_COUNT = 100;
+const MAX_FULL_NAME_LENGTH = 14;
+const FIGURE_IDS = ['writes', 'latency', 'redundancy', 'debt', 'repair', 'capacity'];
 const MAX_PROBLEM_COUNT = 50;
 const NODE_STYLES = {
   up: {symbol: '', label: 'up'},
@@ -36,8 +39,9 @@ const createElement = (tag, attributes, ...children) =>
 const createShape = (tag, attributes, ...children) =>
     fillElement(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 
-function renderFigure(id, figure, detail) {
+function renderFigure(id, figure = 'unknown', detail = '', isWarning = false) {
   getElement(id).textContent = figure;
+  getElement(id).classList.toggle('warning', isWarning);
   getElement(`${id}-detail`).textContent = detail;
 }
 
@@ -53,18 +57,31 @@ function classifyNode(node) {
   return node.is_full || node.is_draining || node.failed_disk_count > 0 ? 'other' : 'up';
 }
 
+// Returns `names` without the leading and trailing words that all of them share, if any is long.
+function shortenNames(names) {
+  if (names.every((name) => name.length <= MAX_FULL_NAME_LENGTH)) return names;
+  let wordLists = names.map((name) => name.split(/([-._:])/));
+  const isShared = (index) => wordLists.every((words) => words.length > 1 && words.at(index) === wordLists[0].at(index));
+  const [prefix, suffix] = [0, -1].map((index) => isShared(index) ? '\u2026' : '');
+  while (isShared(0)) wordLists = wordLists.map((words) => words.slice(1));
+  while (isShared(-1)) wordLists = wordLists.map((words) => words.slice(0, -1));
+  return wordLists.map((words) => prefix + words.join('') + suffix);
+}
+
+// In a large cluster, only the nodes that need attention have a label.
 function renderNodes(nodes) {
-  const isLabelled = nodes.length <= MAX_LABELLED_NODE_COUNT;
-  getElement('nodes').style.setProperty('--cell-width', isLabelled ? '96px' : '20px');
-  getElement('nodes').replaceChildren(...nodes.map((node) => {
+  const labels = shortenNames(nodes.map((node) => node.name));
+  const areAllLabelled = nodes.length <= MAX_LABELLED_NODE_COUNT;
+  getElement('nodes').style.setProperty('--cell-width', areAllLabelled ? '96px' : '20px');
+  getElement('nodes').replaceChildren(...nodes.map((node, index) => {
     const style = classifyNode(node);
     const title = [
       `${node.name} (${node.address}): ${NODE_STYLES[style].label}`,
       `round trip ${formatMilliseconds(node.round_trip_ms)}, disk ${formatMilliseconds(node.disk_latency_ms)}`,
-      `${formatBytes(node.used_bytes ?? 0)} of ${formatBytes(node.capacity_bytes)}`,
+      `${node.used_bytes === null ? 'unknown use' : formatBytes(node.used_bytes)} of ${formatBytes(node.capacity_bytes)}`,
     ].join('\n');
     return createElement('div', {class: `node ${style}`, title},
-        `${NODE_STYLES[style].symbol} ${isLabelled ? node.name : ''}`);
+        areAllLabelled || style !== 'up' ? `${NODE_STYLES[style].symbol} ${labels[index]}` : '');
   }));
   getElement('legend').replaceChildren(...Object.entries(NODE_STYLES).map(([style, {symbol, label}]) => {
     const count = nodes.filter((node) => classifyNode(node) === style).length;
@@ -92,13 +109,13 @@ function renderChart(id, history, series, formatValue) {
     const steps = history.map((sample, index) => sample[key] === null ? '' :
         `${index > 0 && history[index - 1][key] !== null ? 'L' : 'M'}${getX(sample.time_ms)} ${getY(sample[key])}`);
     shapes.push(createShape('path', {d: steps.join(''), stroke: color, fill: 'none', 'stroke-width': 2}),
-        createShape('text', {x: left + 48 * seriesIndex, y: 10, fill: color}, label));
+        createShape('text', {x: left + 56 * seriesIndex, y: 10, fill: color}, label));
   });
   getElement(id).replaceChildren(...shapes);
 }
 
-function renderClients(clients) {
-  getElement('clients').replaceChildren(...clients.map((client) => createElement('tr', {}, ...[
+function renderClients(id, clients) {
+  getElement(id).replaceChildren(...clients.map((client) => createElement('tr', {}, ...[
     client.name,
     formatNumber(client.writes_per_second),
     formatBytes(client.written_bytes_per_second),
@@ -108,26 +125,57 @@ function renderClients(clients) {
   ].map((text) => createElement('td', {}, text)))));
 }
 
-function renderState({status, activity, history}) {
-  const {backfill, capacity, problems} = status;
-  const sampleTime = new Date(history.at(-1).time_ms).toLocaleTimeString('en-GB');
-  renderHealth(`${status.is_healthy ? 'Healthy' : 'Degraded'} at ${sampleTime}`, !status.is_healthy);
+function renderActivity(activity) {
   renderFigure('writes', `${formatNumber(activity.writes_per_second)}/s`,
       `${formatBytes(activity.written_bytes_per_second)}/s from ${activity.active_client_count} clients`);
   renderFigure('latency', formatMilliseconds(activity.p99_ms),
       `p50 ${formatMilliseconds(activity.p50_ms)}, p99.9 ${formatMilliseconds(activity.p999_ms)}`);
-  const isLowerBound = backfill.unknown_partition_count > 0 || backfill.unchecked_segment_count > 0;
-  renderFigure('debt', `${isLowerBound ? '\u2265 ' : ''}${formatBytes(backfill.debt_bytes)}`,
-      `oldest ${formatSeconds(backfill.oldest_debt_age_seconds)}, lowest redundancy ${backfill.lowest_shard_count} of 14`);
-  renderFigure('capacity', `${formatNumber(100 * capacity.used_bytes / (capacity.capacity_bytes || 1))}% used`,
-      `${formatBytes(capacity.used_bytes)} of ${formatBytes(capacity.capacity_bytes)}`);
+}
+
+function renderBackfill(backfill) {
+  const prefix = backfill.is_redundancy_known && backfill.unchecked_segment_count === 0 ? '' : '\u2265 ';
+  for (const id of ['debt', 'repair']) {
+    renderFigure(id, prefix + formatBytes(backfill[`${id}_bytes`]),
+        `${formatNumber(backfill[`${id}_segment_count`])} segments, ` +
+        `oldest ${formatSeconds(backfill[`oldest_${id}_age_seconds`])}`);
+  }
+  if (!backfill.is_redundancy_known) return;
+  const spareShardCount = backfill.lowest_shard_count - 10;
+  renderFigure('redundancy', `${backfill.lowest_shard_count} of 14`,
+      spareShardCount < 0 ? 'some data is unavailable' : `file data survives ${spareShardCount} node losses`,
+      spareShardCount < 2);
+}
+
+// Withdraws every figure. The other sections keep their last contents, dimmed.
+function renderUnknown(reason) {
+  renderHealth(`Unknown: ${reason}`, true);
+  for (const id of FIGURE_IDS) renderFigure(id);
+  document.body.className = 'stale';
+}
+
+function renderState({status, activity, history}) {
+  const {backfill, capacity, problems} = status;
+  renderUnknown('no node answers');
+  document.body.className = '';
+  if (status.nodes.some((node) => node.is_responding)) {
+    const sampleTime = new Date(history.at(-1).time_ms).toLocaleTimeString('en-GB');
+    renderHealth(`${status.is_healthy ? 'Healthy' : 'Degraded'} at ${sampleTime}`, !status.is_healthy);
+    renderActivity(activity);
+  }
+  if (backfill.unknown_partition_count < status.partitions.length) renderBackfill(backfill);
+  if (capacity.capacity_bytes > 0) {
+    renderFigure('capacity', `${formatNumber(100 * capacity.used_bytes / capacity.capacity_bytes)}% used`,
+        `${formatBytes(capacity.used_bytes)} of ${formatBytes(capacity.capacity_bytes)}`);
+  }
   renderNodes(status.nodes);
   renderChart('latency-chart', history,
       [['p50_ms', '#2a9d5c', 'p50'], ['p99_ms', '#2f76d2', 'p99'], ['p999_ms', '#b455c9', 'p99.9']],
       formatMilliseconds);
-  renderChart('debt-chart', history, [['debt_bytes', '#d9822b', '']], formatBytes);
+  renderChart('debt-chart', history,
+      [['debt_bytes', '#d9822b', 'backfill'], ['repair_bytes', '#2f76d2', 'repair']], formatBytes);
   renderChart('age-chart', history, [['debt_age_seconds', '#d9822b', '']], formatSeconds);
-  renderClients(activity.busiest_clients);
+  renderClients('clients', activity.busiest_clients);
+  renderClients('clients-by-bytes', activity.busiest_clients_by_bytes);
   const lines = problems.length === 0 ? ['None'] : problems.slice(0, MAX_PROBLEM_COUNT);
   if (problems.length > MAX_PROBLEM_COUNT) lines.push(`and ${problems.length - MAX_PROBLEM_COUNT} more`);
   getElement('problems').replaceChildren(...lines.map((line) => createElement('li', {}, line)));
@@ -135,10 +183,14 @@ function renderState({status, activity, history}) {
 
 async function refreshPage() {
   try {
-    const state = await (await fetch('state.json')).json();
-    if (state !== null) renderState(state);
+    const state = await (await fetch('state.json', {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)})).json();
+    if (state === null) {
+      renderUnknown('the dashboard has no recent sample');
+    } else {
+      renderState(state);
+    }
   } catch (error) {
-    renderHealth(`Out of date: ${error.message}`, true);
+    renderUnknown(`no state from the dashboard's server (${error.message})`);
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }

@@ -1,7 +1,7 @@
 #include "bench/report.h"
 
 #include <absl/strings/str_replace.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <cmath>
@@ -73,6 +73,15 @@ TEST(ReportTest, ReportWithoutWriteCallsMergesWithOneThatHasThem) {
   ASSERT_TRUE(is_ok(merged.merge(get_value(parse_report(format_report_as_json(newer))))));
   EXPECT_EQ(summarize_phases(merged).at(0).find_operation("write_call")->latency.get_max_us(),
             3000);
+}
+
+TEST(ReportTest, FileGoneIsExpectedUnlessTheVerificationFailed) {
+  Report report = make_report(1000, 1ms);
+  EXPECT_THAT(format_report_as_text(report), testing::HasSubstr("refusals: 8 file_gone (expected"));
+  report.intervals[0].operations["write"].errors["unavailable"] = 1;
+  EXPECT_THAT(format_report_as_text(report), testing::HasSubstr("errors: 8 file_gone (expected"));
+  report.verification.add_failure("the file was not deleted");
+  EXPECT_THAT(format_report_as_text(report), testing::HasSubstr("errors: 8 file_gone, 1 unav"));
 }
 
 TEST(ReportTest, MergeRefusesUnrelatedRuns) {
