@@ -28,6 +28,11 @@ class ClusterView {
 
   WaitQueue& get_change_queue() { return changed_; }
 
+  // True if the controller's leader accepted this node's last heartbeat. Otherwise, any node that
+  // the map calls up may have failed long ago.
+  bool is_confirmed() const { return is_confirmed_; }
+  void set_confirmed(bool is_confirmed) { is_confirmed_ = is_confirmed; }
+
   // Reports evidence that the map is old. Whatever feeds this view then fetches it early.
   void request_refresh() { refresh_requested_.notify_all(); }
   WaitQueue& get_refresh_queue() { return refresh_requested_; }
@@ -35,6 +40,7 @@ class ClusterView {
  private:
   std::shared_ptr<const proto::ClusterMap> map_ = std::make_shared<proto::ClusterMap>();
   absl::flat_hash_map<NodeId, const proto::NodeRecord*> nodes_by_id_;
+  bool is_confirmed_ = false;
   WaitQueue changed_;
   WaitQueue refresh_requested_;
 };

@@ -69,10 +69,11 @@ void RedundancyCounter::count_redundancy(const proto::GetMaintenanceStatusReques
   }
 
   status.set_unchecked_segment_count(unchecked_count + unknown_count);
-  status.set_is_redundancy_known(unknown_count == 0);
+  const bool are_failures_known = !request.incarnations().empty() || context_.view.is_confirmed();
+  status.set_is_redundancy_known(unknown_count == 0 && are_failures_known);
   status.set_unavailable_segment_count(
       std::reduce(segment_counts.begin(), segment_counts.begin() + kDataShardCount));
-  if (unknown_count > 0) return;
+  if (!status.is_redundancy_known()) return;
   int lowest_shard_count = 0;
   while (lowest_shard_count < kShardCount && segment_counts[lowest_shard_count] == 0) {
     ++lowest_shard_count;

@@ -43,6 +43,7 @@ Task<void> HeartbeatSender::send_heartbeat(proto::HeartbeatRequest request, Dead
   request.set_known_map_version(view_.get_map()->version());
   Result<proto::ClusterMapUpdate> update = co_await group_client_.call(
       kControllerGroupId, kHeartbeat, std::move(request), deadline, {.is_read_only = true});
+  view_.set_confirmed(update.has_value());
   if (has_error(update, ErrorCode::kUnavailable) || has_error(update, ErrorCode::kOverloaded)) {
     co_return view_.request_refresh();
   }

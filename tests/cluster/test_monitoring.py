@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import http.server
+import itertools
 import json
 import os
 import re
@@ -192,9 +193,13 @@ def test_alert_rules_use_exported_metrics_and_have_runbooks(shared_cluster, tmp_
 def test_prometheus_raises_the_redundancy_alerts_as_nodes_fail(start_cluster, tmp_path):
     cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1])
     store_sealed_file(cluster, tmp_path)
-    members = cluster.get_report("status")["partitions"][0]["members"]
-    # The partition keeps its quorum until the last step.
-    indexes = sorted(range(14), key=lambda index: f"node.{index}" in members)
+    status = cluster.get_report("status")
+    controller, partition = ({int(name.removeprefix("node.")) for name in group["members"]}
+                             for group in (status["controller"], status["partitions"][0]))
+    # Both groups keep their quorum without the first five. The sixth ends only the controller's.
+    indexes = next([*five, sixth] for five in map(set, itertools.combinations(range(14), 5))
+                   for sixth in controller - five
+                   if len(five & controller) == 4 and len((five | {sixth}) & partition) <= 4)
     (tmp_path / "prometheus.yml").write_text(json.dumps({
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
         "rule_files": [str(RULES_PATH)],
@@ -204,8 +209,9 @@ def test_prometheus_raises_the_redundancy_alerts_as_nodes_fail(start_cluster, tm
     address = find_free_address()
 
     def query_series(expression):
+        query = urllib.parse.urlencode({"query": expression})
         try:
-            text = fetch_text(f"http://{address}/api/v1/query?query={urllib.parse.quote(expression)}")
+            text = fetch_text(f"http://{address}/api/v1/query?{query}")
         except urllib.error.URLError:
             return []
         return [series["metric"] for series in json.loads(text)["data"]["result"]]
@@ -221,7 +227,10 @@ def test_prometheus_raises_the_redundancy_alerts_as_nodes_fail(start_cluster, tm
         wait_until(lambda: list_alerts() == {"RedundancyLow"})
         cluster.kill_nodes(indexes[3:5])
         wait_until(lambda: list_alerts() == {"RedundancyLow", "DataUnavailable"})
-        cluster.kill_nodes(indexes[5:10])
+        cluster.kill_nodes(indexes[5:])
+        wait_until(lambda: list_alerts() == {"RedundancyLow", "DataUnavailable",
+                                             "RedundancyUnknown"})
+        cluster.kill_nodes(partition - set(indexes))
         wait_until(lambda: list_alerts() == {"RedundancyUnknown"})
 
 

@@ -147,6 +147,24 @@ TEST_F(RedundancyTest, PartitionWithoutALeaderMakesTheRedundancyUnknown) {
   EXPECT_EQ(get_highest_gauge("redundancy_known"), 0);
 }
 
+TEST_F(RedundancyTest, GaugesDoNotTrustTheMapOfAControllerWithoutAQuorum) {
+  start_cluster(18, /*separate_roles=*/false);
+  add_file("file");
+  seal_segments();
+  // The controller's voters with the fewest other replicas.
+  std::multimap<size_t, int> voters;
+  for (int index = 0; index < cluster_->get_node_count(); ++index) {
+    GroupHost& host = *cluster_->find_node(index)->find_group_host();
+    if (host.find_replica(kControllerGroupId)) voters.emplace(host.get_statuses().size(), index);
+  }
+  for (int i = 0; i < 5; ++i) crash_nodes({voters.extract(voters.begin()).mapped()});
+  simulator_.run_for(10s);
+  const int true_count = count_true_shards();
+  EXPECT_EQ(get_surveyed_status().lowest_shard_count(), true_count);
+  EXPECT_GE(get_highest_gauge("most_missing_shards"), kShardCount - true_count);
+  EXPECT_EQ(get_highest_gauge("redundancy_known"), 0);
+}
+
 TEST_F(RedundancyTest, FilesDeletedFromRunningNodesAreRebuiltWithoutACommand) {
   start_cluster(14);
   add_file("file");
