@@ -24,6 +24,12 @@ class NightTest : public testing::Test {
     return report;
   }
 
+  Verification verify_files(const std::vector<ExpectedFile>& files) {
+    EventLoop loop;
+    Benchmark benchmark(loop, options_, get_memory_factory_creator(file_system_), std::nullopt);
+    return get_value(loop.run_task(benchmark.run_verification(files))).verification;
+  }
+
   static OperationStatistics get_writes(const Report& report) {
     return summarize_phases(report).at(0).total.operations.at("write");
   }
@@ -149,10 +155,7 @@ TEST_F(NightTest, ManifestVerifiesInALaterRunUntilAFileIsLost) {
   options_.keep_files = true;
   const Report first_report = run_short_night();
   const auto verify_manifest = [&] {
-    EventLoop loop;
-    Benchmark benchmark(loop, options_, get_memory_factory_creator(file_system_), std::nullopt);
-    const auto files = get_value(parse_manifest(format_manifest(files_)));
-    return get_value(loop.run_task(benchmark.run_verification(files))).verification;
+    return verify_files(get_value(parse_manifest(format_manifest(files_))));
   };
   EXPECT_EQ(verify_manifest().bytes, first_report.verification.bytes);
   EXPECT_EQ(verify_manifest().failure_count, 0);
@@ -165,8 +168,13 @@ class WriteFaultTest : public NightTest,
 
 TEST_P(WriteFaultTest, IsDetectedAndTheFilesAreKept) {
   file_system_.write_fault = GetParam().first;
-  EXPECT_THAT(run_short_night().verification.failures,
-              Contains(testing::ContainsRegex(GetParam().second)));
+  std::vector<std::string> failures = run_short_night().verification.failures;
+  EXPECT_FALSE(failures.empty());
+  // A report lists only its first failures, and logs are verified last. A lost write is reported as
+  // missing in every log, but in another file only if it is that file's last write.
+  std::erase_if(files_, [](const ExpectedFile& file) { return !file.is_log; });
+  std::ranges::copy(verify_files(files_).failures, std::back_inserter(failures));
+  EXPECT_THAT(failures, Contains(testing::ContainsRegex(GetParam().second)));
   EXPECT_FALSE(file_system_.files.empty());
 }
 
