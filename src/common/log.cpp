@@ -1,7 +1,9 @@
 #include "common/log.h"
 
 #include <spdlog/cfg/env.h>
+#include <spdlog/sinks/dist_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/syslog_sink.h>
 #include <spdlog/spdlog.h>
 
 namespace quorumfs {
@@ -15,7 +17,9 @@ spdlog::level::level_enum convert_level(LogLevel level) {
 
 spdlog::logger& get_logger() {
   static const std::shared_ptr<spdlog::logger> logger = [] {
-    auto new_logger = spdlog::stderr_logger_mt("quorumfs");
+    auto new_logger = spdlog::create<spdlog::sinks::dist_sink_mt>(
+        "quorumfs",
+        std::vector<spdlog::sink_ptr>{std::make_shared<spdlog::sinks::stderr_sink_mt>()});
     new_logger->set_pattern("%Y-%m-%dT%H:%M:%S.%f %l %v");
     new_logger->set_level(spdlog::level::err);
     spdlog::cfg::load_env_levels();
@@ -35,6 +39,12 @@ bool is_log_level_enabled(LogLevel level) { return get_logger().should_log(conve
 
 void write_log_message(LogLevel level, std::string_view message) {
   get_logger().log(convert_level(level), "{}{}", log_prefix, message);
+}
+
+void redirect_log_to_syslog() {
+  dynamic_cast<spdlog::sinks::dist_sink_mt&>(*get_logger().sinks().front())
+      .set_sinks({std::make_shared<spdlog::sinks::syslog_sink_mt>("quorumfs", LOG_PID, LOG_DAEMON,
+                                                                  false)});
 }
 
 void set_log_prefix(std::string_view prefix) { log_prefix = prefix; }

@@ -13,6 +13,9 @@ void set_log_level(LogLevel level);
 bool is_log_level_enabled(LogLevel level);
 void write_log_message(LogLevel level, std::string_view message);
 
+// Sends later messages to syslog(3) instead of standard error.
+void redirect_log_to_syslog();
+
 // Sets text that precedes this thread's messages. The simulation names the process and its time.
 void set_log_prefix(std::string_view prefix);
 

@@ -3,18 +3,18 @@
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <bit>
 #include <csignal>
 #include <vector>
 
-#include "io/descriptor.h"
-
 namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxMemoryReaderCount = 4;
+constexpr size_t kMaxOpenFileCount = 64;
 constexpr size_t kMaxThreadFileBytes = 4096;
 // A thread that has queued its request is about to sleep, but may have to wait for a core first.
 constexpr Duration kMinSleepPollInterval = 10us;
@@ -22,21 +22,31 @@ constexpr Duration kMaxSleepPollInterval = 1ms;
 // A thread that runs for this many more clock ticks, of 10 ms each, does not wait for its request.
 constexpr uint64_t kMaxRunningTickCount = 3;
 // Field numbers of /proc/<id>/stat, as in proc(5).
+constexpr int kFlagsField = 9;
 constexpr int kUserTimeField = 14;
 constexpr int kSystemTimeField = 15;
+constexpr int kExitStatusField = 52;
+// PF_EXITING.
+constexpr uint64_t kExitingFlag = 4;
 // RWF_NOAPPEND of Linux 6.9.
 constexpr uint64_t kNoAppendFlag = 0x20;
 // The default of fs.aio-max-nr.
 constexpr uint64_t kMaxControlBlockCount = 65536;
 
-// Returns the start of /proc/<thread_id>/<name>, or an empty string.
-std::string read_thread_file(pid_t thread_id, std::string_view name) {
-  const Result<Descriptor> file =
-      Descriptor::open_path(fmt::format("/proc/{}/{}", thread_id, name), O_RDONLY);
-  if (!file) return {};
+// Returns the start of `file`, or an empty string.
+std::string read_text(const Descriptor& file) {
   std::array<char, kMaxThreadFileBytes> text;
-  const ssize_t length = read(file->get_number(), text.data(), text.size());
+  const ssize_t length = pread(file.get_number(), text.data(), text.size(), 0);
   return {text.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))};
+}
+
+Result<Descriptor> open_thread_file(pid_t thread_id, std::string_view name) {
+  return Descriptor::open_path(fmt::format("/proc/{}/{}", thread_id, name), O_RDONLY);
+}
+
+std::string read_thread_file(pid_t thread_id, std::string_view name) {
+  const Result<Descriptor> file = open_thread_file(thread_id, name);
+  return file ? read_text(*file) : std::string();
 }
 
 // Returns the number that follows `label` in that file, or 0.
@@ -148,10 +158,22 @@ bool SystemCall::is_caching_without_mapping(InodeId inode_id) const {
 CallerInspector::CallerInspector(EventLoop& loop)
     : loop_(loop), memory_readers_(loop, kMaxMemoryReaderCount) {}
 
+std::string CallerInspector::read_system_call_file(pid_t thread_id) {
+  if (const auto found = system_call_files_.find(thread_id); found != system_call_files_.end()) {
+    // Empty if the file is that of an earlier thread with this id.
+    if (std::string text = read_text(found->second); !text.empty()) return text;
+    system_call_files_.erase(found);
+  }
+  Result<Descriptor> file = open_thread_file(thread_id, "syscall");
+  if (!file) return {};
+  if (system_call_files_.size() >= kMaxOpenFileCount) system_call_files_.clear();
+  return read_text(system_call_files_.emplace(thread_id, std::move(*file)).first->second);
+}
+
 Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id) {
   SystemCall call{.thread_id = thread_id};
   std::optional<uint64_t> first_tick_count;
-  std::string text = read_thread_file(thread_id, "syscall");
+  std::string text = read_system_call_file(thread_id);
   for (Duration interval = kMinSleepPollInterval; text.starts_with("running");
        interval = std::min(2 * interval, kMaxSleepPollInterval)) {
     if (interval == kMaxSleepPollInterval) {
@@ -161,7 +183,7 @@ Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id) {
       if (tick_count >= *first_tick_count + kMaxRunningTickCount) co_return call;
     }
     co_await loop_.sleep_for(interval);
-    text = read_thread_file(thread_id, "syscall");
+    text = read_system_call_file(thread_id);
   }
   char* position = text.data();
   const long number = std::strtol(position, &position, 10);
@@ -181,9 +203,20 @@ Task<Result<bool>> CallerInspector::is_appending(SystemCall call, Write write) {
   co_return co_await memory_readers_.run_call([=] { return apply_call_flags(call, write); });
 }
 
-// The kernel marks each thread of a process that a signal terminates with a pending SIGKILL.
+// The kernel marks each thread of a process that a signal terminates with a SIGKILL, which is
+// pending until the thread starts to exit.
 bool has_fatal_signal(pid_t thread_id) {
+  if (is_exiting(thread_id)) return WIFSIGNALED(read_stat_field(thread_id, kExitStatusField));
   return (read_thread_field(thread_id, "status", "\nSigPnd:", 16) >> (SIGKILL - 1) & 1) != 0;
+}
+
+bool is_exiting(pid_t thread_id) {
+  return (read_stat_field(thread_id, kFlagsField) & kExitingFlag) != 0;
+}
+
+pid_t read_process_id(pid_t thread_id) {
+  const uint64_t process_id = read_thread_field(thread_id, "status", "\nTgid:", 10);
+  return process_id != 0 ? static_cast<pid_t>(process_id) : thread_id;
 }
 
 }  // namespace quorumfs

@@ -3,11 +3,13 @@
 #include <sys/types.h>
 
 #include <array>
+#include <map>
 
 #include "common/buffer.h"
 #include "common/ids.h"
 #include "common/result.h"
 #include "io/blocking_pool.h"
+#include "io/descriptor.h"
 
 namespace quorumfs {
 
@@ -50,12 +52,19 @@ class CallerInspector {
   Task<Result<bool>> is_appending(SystemCall call, Write write);
 
  private:
+  std::string read_system_call_file(pid_t thread_id);
+
   EventLoop& loop_;
+  std::map<pid_t, Descriptor> system_call_files_;
   // An access to the caller's memory can wait for a request to this mount.
   BlockingPool memory_readers_;
 };
 
 // Returns whether a signal is terminating the thread.
 bool has_fatal_signal(pid_t thread_id);
+// An exiting thread receives no more signals.
+bool is_exiting(pid_t thread_id);
+// Returns `thread_id` if the thread has ended.
+pid_t read_process_id(pid_t thread_id);
 
 }  // namespace quorumfs

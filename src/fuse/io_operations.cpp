@@ -89,7 +89,8 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
   }
   // The kernel's offset of an append is the size that it last saw, so the partition assigns it.
   write.offset = kAppendOffset;
-  Result<void> result = co_await write_and_reply(request, std::move(write));
+  // The ticket is held across the attempts.
+  Result<void> result = co_await request.run_attempts<write_and_reply>(std::move(write));
   if (last_append) last_append->has_succeeded = result.has_value();
   co_return result;
 }
@@ -98,6 +99,7 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
 KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
+  request.set_write_origin(context.open_files.at(write.open_handle).origin);
   co_await wait_for_buffered_writes(*node);
   const Result<WriteResult> result =
       co_await context.page_writer.write_pages(node->handle, write.offset, write.data);
@@ -129,6 +131,7 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
                                               off_t source_offset, fuse_file_info source,
                                               fuse_ino_t, off_t target_offset,
                                               fuse_file_info target, size_t length, int) {
+  request.set_write_origin(request.get_context().open_files.at(target.fh).origin);
   QFS_CO_ASSIGN_OR_RETURN(Buffer data,
                           co_await read_open_file(request.get_context(), source.fh, source_offset,
                                                   std::min(length, kMaxCopyBytes)));

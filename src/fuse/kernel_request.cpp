@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "common/log.h"
+#include "client/transient_error.h"
 #include "fuse/mount_context.h"
 
 namespace quorumfs {
@@ -11,6 +11,8 @@ namespace {
 
 // The kernel reports only the first signal, so a later fatal one has to be polled for.
 constexpr Duration kSignalPollInterval = 50ms;
+// It reports none for an asynchronous request or an exiting thread, which matters with -o hard.
+constexpr Duration kUninterruptedPollInterval = 1s;
 // A failure after this long is a timeout. Writes fail sooner, and have their own circuit breakers.
 constexpr Duration kMinTimeoutDuration = 3s;
 // The requests that were queued behind one that timed out arrive within this period.
@@ -29,12 +31,18 @@ bool should_poll(uint32_t opcode) {
                             static_cast<fuse_opcode>(opcode)) > 0;
 }
 
+bool is_cluster_failure(const Error& error) {
+  return std::ranges::count(std::array{EIO, ETIMEDOUT, EPROTO}, get_errno(error.code)) > 0;
+}
+
 }  // namespace
 
 KernelRequest::KernelRequest(fuse_req_t raw_request)
     : context_(KernelSession::get_context(raw_request)),
       runtime_(context_.client.get_runtime()),
       raw_request_(raw_request),
+      caller_(*fuse_req_ctx(raw_request)),
+      start_time_(runtime_.get_time()),
       opcode_(context_.session.get_request_header().opcode),
       node_id_(context_.session.get_request_header().nodeid),
       scope_(runtime_) {
@@ -48,27 +56,61 @@ KernelRequest& KernelRequest::create(fuse_req_t raw_request) {
 }
 
 void KernelRequest::start_handler(Handler handler) {
-  if (follows_timeout()) return abort_handler(EIO);
+  if (context_.options.is_hard) {
+    runtime_.schedule_at(*this, start_time_ + kUninterruptedPollInterval);
+  } else if (follows_timeout()) {
+    return abort_handler({ErrorCode::kUnavailable, "a request on the inode has just timed out"});
+  }
   scope_.spawn(run_handler(std::move(handler)));
   fuse_req_interrupt_func(raw_request_, handle_interrupt, this);
 }
 
-void KernelRequest::abort_handler(int errno_value) {
+void KernelRequest::abort_handler(const Error& error) {
   scope_.cancel_all();
-  if (raw_request_ != nullptr) reply_error(errno_value);
+  reply_error(error);
   delete this;
 }
 
 Result<void> KernelRequest::reply_success() const {
-  fuse_reply_err(raw_request_, 0);
+  if (raw_request_ != nullptr) fuse_reply_err(raw_request_, 0);
   return {};
 }
 
-void KernelRequest::reply_error(int errno_value) {
-  if (opcode_ == FUSE_WRITE) {
-    context_.nodes.get_node(node_id_)->truncation_filter.record_failed_write(get_caller().pid);
+RequestOrigin KernelRequest::get_origin() const {
+  return write_origin_.value_or(
+      RequestOrigin{context_.nodes.get_inode_id(node_id_), caller_.uid, caller_.pid});
+}
+
+bool KernelRequest::should_retry(const Error& error) {
+  // A lock request is idempotent. The Client has settled the outcome of any other, if it can.
+  const bool is_lock = opcode_ == FUSE_SETLK || opcode_ == FUSE_SETLKW;
+  if (!context_.options.is_hard ||
+      !(is_lock ? is_transient_error(error) : is_definite_refusal(error))) {
+    return false;
   }
-  fuse_reply_err(raw_request_, errno_value);
+  if (!std::exchange(is_repeated_, true)) {
+    context_.repeated_request_log.record_failure(get_origin(), error);
+  }
+  return true;
+}
+
+void KernelRequest::reply_error(const Error& error) {
+  if (raw_request_ == nullptr) return;
+  if (opcode_ == FUSE_WRITE) {
+    context_.nodes.get_node(node_id_)->truncation_filter.record_failed_write(caller_.pid);
+  }
+  if (opcode_ == FUSE_WRITE || write_origin_) {
+    context_.failed_write_log.record_failure(get_origin(), error);
+  } else if (opcode_ != FUSE_RELEASE && is_cluster_failure(error)) {
+    context_.failed_request_log.record_failure(get_origin(), error);
+  }
+  fuse_reply_err(std::exchange(raw_request_, nullptr), get_errno(error.code));
+}
+
+void KernelRequest::release_caller(const Error& error) {
+  if (opcode_ != FUSE_FLUSH) return abort_handler(error);
+  // The handler continues, because it releases the caller's locks after the buffered writes.
+  reply_error(error);
 }
 
 void KernelRequest::handle_interrupt(fuse_req_t, void* request) {
@@ -85,30 +127,21 @@ bool KernelRequest::follows_timeout() const {
          runtime_.get_time() - found->second.time < kQueueDrainPeriod;
 }
 
-void KernelRequest::record_failure(const Error& error, TimePoint start_time) {
-  const int errno_value = get_errno(error.code);
-  if (errno_value != EIO && errno_value != ETIMEDOUT && errno_value != EPROTO) return;
+void KernelRequest::record_timeout() {
   const TimePoint now = runtime_.get_time();
-  if (now - start_time >= kMinTimeoutDuration && may_hold_inode_lock(opcode_)) {
-    absl::erase_if(context_.recent_timeouts, [now](const auto& entry) {
-      return now - entry.second.time >= kQueueDrainPeriod;
-    });
-    context_.recent_timeouts[node_id_] = {get_caller().pid, now};
-  }
-  // An errno cannot carry the cause, so the log does, at a limited rate.
-  if (now < context_.next_error_log_time) return;
-  context_.next_error_log_time = now + 1s;
-  QFS_LOG_WARNING("a request failed with {}", format_error(error));
+  if (now - start_time_ < kMinTimeoutDuration || !may_hold_inode_lock(opcode_)) return;
+  absl::erase_if(context_.recent_timeouts,
+                 [now](const auto& entry) { return now - entry.second.time >= kQueueDrainPeriod; });
+  context_.recent_timeouts[node_id_] = {caller_.pid, now};
 }
 
 Task<void> KernelRequest::run_handler(Handler handler) {
-  const TimePoint start_time = runtime_.get_time();
   if (should_poll(opcode_)) context_.poller.start_polling();
   const Result<void> result = co_await handler;
   if (should_poll(opcode_)) context_.poller.start_polling();
   if (!result) {
-    record_failure(result.error(), start_time);
-    reply_error(get_errno(result.error().code));
+    if (is_cluster_failure(result.error())) record_timeout();
+    reply_error(result.error());
   }
   raw_request_ = nullptr;
   runtime_.schedule(*this);
@@ -117,11 +150,19 @@ Task<void> KernelRequest::run_handler(Handler handler) {
 void KernelRequest::run() {
   if (raw_request_ == nullptr) {
     delete this;
-  } else if (has_fatal_signal(get_caller().pid)) {
-    abort_handler(EINTR);
-  } else {
-    runtime_.schedule_at(*this, runtime_.get_time() + kSignalPollInterval);
+    return;
   }
+  if (has_fatal_signal(caller_.pid)) {
+    return release_caller({ErrorCode::kInterrupted, "the caller was killed"});
+  }
+  const TimePoint now = runtime_.get_time();
+  // A thread outside the mount's PID namespace has id 0, and any of its signals may be fatal.
+  if (context_.options.is_hard && now >= start_time_ + kWriteRetryTimeout &&
+      (caller_.pid == 0 ? interrupted_.is_set() : is_exiting(caller_.pid))) {
+    return release_caller({ErrorCode::kOutcomeUnknown, "a kill of the caller cannot be detected"});
+  }
+  runtime_.schedule_at(
+      *this, now + (interrupted_.is_set() ? kSignalPollInterval : kUninterruptedPollInterval));
 }
 
 }  // namespace quorumfs

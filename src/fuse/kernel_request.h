@@ -4,7 +4,9 @@
 
 #include <type_traits>
 
+#include "client/overload_retry.h"
 #include "common/result.h"
+#include "fuse/failure_log.h"
 #include "fuse/kernel_session.h"
 #include "io/task_scope.h"
 
@@ -17,6 +19,9 @@ namespace quorumfs {
 // A process that waits in the kernel for an inode's lock cannot be killed either. So after a
 // request on an inode has timed out, those that were queued behind it fail at once instead of one
 // by one.
+//
+// With -o hard, a handler that fails with a definite refusal runs again. So only the last of its
+// mutations may be one that cannot be repeated.
 class KernelRequest final : private WorkItem {
  public:
   // An element of MountContext::pending_requests.
@@ -28,12 +33,22 @@ class KernelRequest final : private WorkItem {
 
   static KernelRequest& create(fuse_req_t raw_request);
   void start_handler(Handler handler);
-  // Cancels the handler, replies with `errno_value`, and deletes the request.
-  void abort_handler(int errno_value);
+  // Cancels the handler, replies with `error`, and deletes the request.
+  void abort_handler(const Error& error);
+  // Runs the coroutine kHandler(*this, arguments...), with -o hard as often as necessary.
+  template <auto kHandler, typename... Arguments>
+  Handler run_attempts(Arguments... arguments) {
+    return retry_operation(
+        runtime_,
+        [this, ... arguments = std::move(arguments)] { return kHandler(*this, arguments...); },
+        [this](const Error& error) { return should_retry(error); });
+  }
 
   MountContext& get_context() const { return context_; }
   fuse_req_t get_raw_request() const { return raw_request_; }
-  const fuse_ctx& get_caller() const { return *fuse_req_ctx(raw_request_); }
+  const fuse_ctx& get_caller() const { return caller_; }
+  // Makes a failure of this request a failed write of `origin` in the log.
+  void set_write_origin(const RequestOrigin& origin) { write_origin_ = origin; }
   // Set by any signal to the caller.
   Event& get_interrupt_event() { return interrupted_; }
 
@@ -43,18 +58,26 @@ class KernelRequest final : private WorkItem {
  private:
   explicit KernelRequest(fuse_req_t raw_request);
 
-  void reply_error(int errno_value);
+  RequestOrigin get_origin() const;
+  bool should_retry(const Error& error);
+  void reply_error(const Error& error);
+  void release_caller(const Error& error);
   static void handle_interrupt(fuse_req_t raw_request, void* request);
   bool follows_timeout() const;
-  void record_failure(const Error& error, TimePoint start_time);
+  void record_timeout();
   Task<void> run_handler(Handler handler);
   void run() override;
 
   MountContext& context_;
   Runtime& runtime_;
+  // Null after the reply.
   fuse_req_t raw_request_;
+  const fuse_ctx caller_;
+  const TimePoint start_time_;
   const uint32_t opcode_;
   const fuse_ino_t node_id_;
+  std::optional<RequestOrigin> write_origin_;
+  bool is_repeated_ = false;
   Link link_;
   Event interrupted_;
   TaskScope scope_;
@@ -78,7 +101,7 @@ auto copy_argument(Argument argument) {
 template <auto kHandler, typename... Arguments>
 void dispatch_request(fuse_req_t raw_request, Arguments... arguments) {
   KernelRequest& request = KernelRequest::create(raw_request);
-  request.start_handler(kHandler(request, detail::copy_argument(arguments)...));
+  request.start_handler(request.run_attempts<kHandler>(detail::copy_argument(arguments)...));
 }
 
 }  // namespace quorumfs

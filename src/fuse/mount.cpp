@@ -25,6 +25,9 @@ MountContext::MountContext(EventLoop& loop, Client& mount_client, MountOptions m
       caller_inspector(loop),
       page_writer(client, options),
       nodes(loop.get_random()),
+      failed_write_log(loop, "a write failed"),
+      failed_request_log(loop, "a request failed"),
+      repeated_request_log(loop, "a request is being repeated"),
       session(loop, *this) {}
 
 Mount::Mount(EventLoop& loop, Client& client, MountOptions options)
@@ -33,7 +36,8 @@ Mount::Mount(EventLoop& loop, Client& client, MountOptions options)
 Mount::~Mount() {
   while (!context_->pending_requests.empty()) {
     // A mutation that is cancelled may have been applied, so the error must not be a definite one.
-    context_->pending_requests.front().request->abort_handler(ETIMEDOUT);
+    context_->pending_requests.front().request->abort_handler(
+        {ErrorCode::kOutcomeUnknown, "the mount is stopping"});
   }
 }
 

@@ -17,6 +17,8 @@ namespace quorumfs {
 
 struct OpenFile {
   std::shared_ptr<MountNode> node;
+  // Of the open. Failures of buffered writes and of page writes are logged with it.
+  RequestOrigin origin;
   // Present if this handle's writes are buffered.
   std::shared_ptr<WriteBuffer> write_buffer;
   // Why pages of a mapping of the file were lost while this handle was open.
@@ -68,7 +70,9 @@ struct MountContext {
     TimePoint time;
   };
   absl::flat_hash_map<fuse_ino_t, Timeout> recent_timeouts;
-  TimePoint next_error_log_time;
+  FailureLog failed_write_log;
+  FailureLog failed_request_log;
+  FailureLog repeated_request_log;
   KernelSession session;
 };
 

@@ -27,7 +27,7 @@ bool contains_name(const Names& names, std::string_view name) {
 }  // namespace
 
 Deadline MountOptions::get_retry_deadline(TimePoint start_time) const {
-  return start_time + kWriteRetryTimeout;
+  return is_hard ? kNoDeadline : start_time + kWriteRetryTimeout;
 }
 
 Result<MountOptions> parse_mount_options(std::string_view text) {
@@ -36,6 +36,8 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
   for (const std::string& item : items) {
     if (item == "writeback") {
       options.is_writeback = true;
+    } else if (item == "hard") {
+      options.is_hard = true;
     } else if (item == "nopoll") {
       options.is_polling_enabled = false;
     } else if (item.starts_with("attribute_timeout_ms=")) {

@@ -19,6 +19,10 @@ struct MountOptions {
   // the acknowledgement then moves to fsync and close. Turn it on for programs that issue very
   // many tiny writes. See journal/writeback.md.
   bool is_writeback = false;
+  // Calls wait out an outage or overload instead of failing. Off, because a write then has no
+  // deadline. Turn it on for programs that one EIO ends. The Client needs
+  // ClientOptions::waits_for_settlement. See journal/mount-retries.md.
+  bool is_hard = false;
   // Lets the kernel cache files' entries and attributes, and fill them from readdirplus, which
   // saves a metadata request per stat or open. 0, because other mounts' changes stay invisible
   // for this long. Raise it for trees that are only read. See journal/mount-round-trips.md.

@@ -15,9 +15,12 @@ constexpr size_t kMaxStaleOpenerCount = 4096;
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
 // Sets the fields of `file` for the reply that the caller sends next.
-void add_open_file(MountContext& context, const std::shared_ptr<MountNode>& node,
+void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode>& node,
                    fuse_file_info& file) {
-  OpenFile open_file{.node = node};
+  MountContext& context = request.get_context();
+  const RequestOrigin origin{node->handle.inode_id, request.get_caller().uid,
+                             request.get_caller().pid};
+  OpenFile open_file{.node = node, .origin = origin};
   if (is_writable(file.flags)) context.client.prepare_for_writes();
   if (is_writable(file.flags) && context.options.is_writeback &&
       (file.flags & (O_DSYNC | O_DIRECT)) == 0) {
@@ -25,7 +28,10 @@ void add_open_file(MountContext& context, const std::shared_ptr<MountNode>& node
     // A failure is final only for the handles that were open when it happened.
     if (!open_file.write_buffer || open_file.write_buffer->has_failed()) {
       node->write_buffer = open_file.write_buffer = std::make_shared<WriteBuffer>(
-          context.client, context.options, context.write_buffer_memory, node->handle);
+          context.client, context.options, context.write_buffer_memory, node->handle,
+          [&context, origin](const Error& error) {
+            context.failed_write_log.record_failure(origin, error);
+          });
     }
   }
   if (node->open_count++ == 0) node->write_sequencer = std::make_shared<WriteSequencer>();
@@ -85,7 +91,7 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
     QFS_CO_RETURN_IF_ERROR(limit_stale_opens(request, truncation));
     node->truncation_filter.record_truncating_open(request.get_caller().pid);
   }
-  add_open_file(context, node, file);
+  add_open_file(request, node, file);
   fuse_reply_open(request.get_raw_request(), &file);
   co_return Result<void>{};
 }
@@ -140,7 +146,7 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
                                                        name, mode, file.flags));
   const fuse_entry_param entry = make_entry_parameters(context, attributes, context.get_time());
   const std::shared_ptr<MountNode> node = context.nodes.get_node(entry.ino);
-  add_open_file(context, node, file);
+  add_open_file(request, node, file);
   remember_lookup(request, *node, attributes);
   fuse_reply_create(request.get_raw_request(), &entry, &file);
   co_return Result<void>{};

@@ -16,11 +16,12 @@ constexpr uint64_t kMinReservationBytes = 16 << 10;
 }  // namespace
 
 WriteBuffer::WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory,
-                         FileHandle handle)
+                         FileHandle handle, std::function<void(const Error&)> failure_handler)
     : client_(client),
       options_(options),
       memory_(memory),
       handle_(handle),
+      failure_handler_(std::move(failure_handler)),
       scope_(client.get_runtime()) {}
 
 Task<Result<void>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits) {
@@ -91,6 +92,7 @@ Task<void> WriteBuffer::commit_runs() {
     if (!result) {
       error_ = result.error();
       queued_runs_.clear();
+      failure_handler_(*error_);
     }
     ++committed_run_count_;
     progressed_.notify_all();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -17,7 +18,8 @@ namespace quorumfs {
 class WriteBuffer {
  public:
   // `memory` has one unit per byte that the mount's buffers may hold.
-  WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory, FileHandle handle);
+  WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory, FileHandle handle,
+              std::function<void(const Error&)> failure_handler);
 
   // Waits only while the limits on memory are reached. Errors: that of an earlier write.
   Task<Result<void>> add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits);
@@ -47,6 +49,7 @@ class WriteBuffer {
   const MountOptions& options_;
   Semaphore& memory_;
   const FileHandle handle_;
+  const std::function<void(const Error&)> failure_handler_;
   // Excludes the run that is being committed.
   std::deque<Run> queued_runs_;
   // No attempt of the run that is being committed starts from then on.

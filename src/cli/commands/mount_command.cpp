@@ -48,11 +48,11 @@ class MountCommand final : public Command {
     app.add_option("MOUNTPOINT", mount_point_, "An existing directory")->required();
     app.add_option(
            "-o,--options", option_lists_,
-           "Comma-separated: writeback, attribute_timeout_ms=N, nopoll, ro, allow_other, ...")
+           "Comma-separated: hard, writeback, attribute_timeout_ms=N, nopoll, ro, allow_other, ...")
         ->allow_extra_args(false);
     app.add_flag("-f,--foreground", is_foreground_, "Run until unmounted, instead of returning");
     app.add_option("--pid-file", pid_path_, "Holds the mount's process id while it runs");
-    app.add_option("--log-file", log_path_, "Append the log to this file");
+    app.add_option("--log-file", log_path_, "Append the log to this file, instead of to syslog");
     app.add_option("--metrics-address", metrics_address_,
                    "host:port of the Prometheus endpoint, instead of the configured one");
     app.add_option("--timeout", connect_timeout_seconds_, "Seconds to wait for the cluster")
@@ -136,7 +136,10 @@ class MountCommand final : public Command {
     if (is_foreground_) return {};
     QFS_RETURN_IF_ERROR(redirect_stream(STDIN_FILENO, "/dev/null"));
     QFS_RETURN_IF_ERROR(redirect_stream(STDOUT_FILENO, "/dev/null"));
-    if (log_path_.empty()) QFS_RETURN_IF_ERROR(redirect_stream(STDERR_FILENO, "/dev/null"));
+    if (log_path_.empty()) {
+      redirect_log_to_syslog();
+      QFS_RETURN_IF_ERROR(redirect_stream(STDERR_FILENO, "/dev/null"));
+    }
     std::signal(SIGPIPE, SIG_IGN);
     if (write(ready_descriptor_, "r", 1) != 1) return make_system_error(errno, "report readiness");
     close(ready_descriptor_);

@@ -11,7 +11,7 @@ import mmap
 import os
 import struct
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 RWF_NOAPPEND = 0x20
 # One call moves this much through a pipe of the default capacity, at any file offset.
@@ -29,6 +29,8 @@ _MAX_AIO_BATCH_LENGTH = 4
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _Buffer = ctypes.Array[ctypes.c_char]
+# The stubs of mypy 1.0 lack os.splice.
+_splice: Callable[..., int] = getattr(os, "splice")
 
 
 def write_with_vector(descriptor: int, data: bytes, offset: int, flags: int = 0) -> int:
@@ -61,7 +63,7 @@ def write_with_io_uring(descriptor: int, data: bytes, offset: int) -> int:
 def write_with_splice(descriptor: int, data: bytes, offset: int) -> int:
     with _open_pipe() as (read_end, write_end):
         os.write(write_end, data)
-        return os.splice(read_end, descriptor, len(data), offset_dst=offset)
+        return _splice(read_end, descriptor, len(data), offset_dst=offset)
 
 
 def write_with_sendfile(descriptor: int, data: bytes, offset: int) -> int:
@@ -91,7 +93,7 @@ def read_with_io_uring(descriptor: int, length: int, offset: int) -> bytes:
 
 def read_with_splice(descriptor: int, length: int, offset: int) -> bytes:
     with _open_pipe() as (read_end, write_end):
-        return os.read(read_end, os.splice(descriptor, write_end, length, offset_src=offset))
+        return os.read(read_end, _splice(descriptor, write_end, length, offset_src=offset))
 
 
 def read_with_sendfile(descriptor: int, length: int, offset: int) -> bytes:

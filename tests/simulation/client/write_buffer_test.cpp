@@ -18,7 +18,7 @@ class WriteBufferTest : public ClientFixture {
 
   Semaphore memory{1 << 20};
   MountOptions options;
-  WriteBuffer buffer{*first, options, memory, file};
+  WriteBuffer buffer{*first, options, memory, file, [](const Error&) {}};
 };
 
 TEST_F(WriteBufferTest, AppendsApplyOnceAndInOrderAfterAShortOutage) {

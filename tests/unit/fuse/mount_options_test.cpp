@@ -10,14 +10,16 @@ namespace {
 TEST(MountOptionsTest, DefaultsKeepEveryPromise) {
   const MountOptions options = get_value(parse_mount_options(""));
   EXPECT_FALSE(options.is_writeback);
+  EXPECT_FALSE(options.is_hard);
   EXPECT_EQ(options.attribute_timeout, 0s);
 }
 
 TEST(MountOptionsTest, SeparatesOwnKernelAndFstabOptions) {
   const MountOptions options = get_value(parse_mount_options(
       "ro,_netdev,writeback,x-systemd.automount,attribute_timeout_ms=250,nosuid,nopoll,"
-      "nodiratime,comment=text,context=label"));
+      "hard,nodiratime,comment=text,context=label"));
   EXPECT_TRUE(options.is_writeback);
+  EXPECT_TRUE(options.is_hard);
   EXPECT_FALSE(options.is_polling_enabled);
   EXPECT_EQ(options.attribute_timeout, 250ms);
   EXPECT_THAT(options.kernel_options, testing::ElementsAre("ro", "nosuid", "context=label"));
