@@ -46,7 +46,7 @@ enum class IfExists {
   kOpen,
   // Empties the file, as O_TRUNC does. Other handles stay valid.
   kTruncate,
-  // Empties the file and ends its generation: other handles get FileGoneError from then on.
+  // Empties the file and ends its generation: writes through other handles get FileGoneError.
   kRecreate,
 };
 
@@ -54,8 +54,9 @@ namespace detail {
 class Session;
 }
 
-// A handle to one generation of a regular file. It has no position, buffers nothing, holds nothing
-// on the servers and needs no closing. It keeps the session of its FileSystem alive.
+// A handle to one generation of a regular file. It has no position and buffers nothing. Until
+// its last copy is destroyed, it reads the file's last contents after a delete, replacement or
+// recreation, and their space stays in use. It keeps the session of its FileSystem alive.
 class File {
  public:
   // Each returns once `data` is durable and visible to every client, or throws within the write
@@ -97,7 +98,7 @@ class FileSystem {
   File recreate_file(const std::string& path, uint32_t permissions = 0644) const {
     return create_file(path, IfExists::kRecreate, permissions);
   }
-  // Once the removal of the last link returns, the file's handles get FileGoneError on every
+  // Once the removal of the last link returns, writes to the file get FileGoneError on every
   // client.
   void remove_file(const std::string& path) const;
   // Atomic. The handles of a file that it replaces get FileGoneError for writes.

@@ -12,21 +12,23 @@ constexpr Duration kConnectTimeout = 10s;
 class ClientFile final : public TargetFile {
  public:
   ClientFile(Client& client, const FileAttributes& attributes)
-      : client_(client), handle_(attributes.handle), initial_size_(attributes.size) {}
+      : client_(client),
+        claim_(client.claim_file(attributes.handle)),
+        initial_size_(attributes.size) {}
 
   Task<Result<void>> write(uint64_t offset, Buffer data) override {
-    QFS_CO_RETURN_IF_ERROR(co_await client_.write_file(handle_, offset, std::move(data)));
+    QFS_CO_RETURN_IF_ERROR(co_await client_.write_file(*claim_, offset, std::move(data)));
     co_return Result<void>{};
   }
   Task<Result<void>> append(Buffer data) override { return write(kAppendOffset, std::move(data)); }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override {
-    return client_.read_file(handle_, offset, length);
+    return client_.read_file(*claim_, offset, length);
   }
   uint64_t get_initial_size() const override { return initial_size_; }
 
  private:
   Client& client_;
-  FileHandle handle_;
+  FileClaim claim_;
   uint64_t initial_size_;
 };
 

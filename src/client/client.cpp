@@ -34,6 +34,7 @@ Client::Components::Components(Runtime& runtime, Network& network,
       session(runtime, group_client, witnessed_reader, cluster_view),
       directory_cache(runtime),
       lock_manager(runtime, session, options),
+      claim_reporter(runtime, session),
       activity_reporter(rpc_client, cluster_view, session.get_client_id(), options.name),
       writer(runtime, session, data_path, lock_manager, options),
       reader(runtime, session, data_path, options) {}
@@ -68,6 +69,16 @@ Task<Result<Buffer>> Client::read_file(FileHandle handle, uint64_t offset, uint6
   Result<Buffer> data = co_await components_->reader.read_file(handle, offset, length);
   if (data) components_->activity_reporter.record_read(data->size());
   co_return data;
+}
+
+FileClaim Client::claim_file(FileHandle handle) {
+  return components_->claim_reporter.claim_file(handle);
+}
+
+Task<bool> Client::shut_down(Deadline deadline) {
+  const bool is_released = co_await components_->claim_reporter.release_claims(deadline);
+  const bool is_delivered = co_await wait_for_late_shards(deadline);
+  co_return is_released&& is_delivered;
 }
 
 void Client::prepare_for_writes() { components_->data_path.prepare_for_writes(); }

@@ -45,14 +45,21 @@ class Client {
   // every write acknowledged before the call. Short only at the end of the file.
   // Errors: kFileGone, kUnavailable.
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length);
+  // Keeps the file readable, after the end of its generation too, while the result exists. Call it
+  // directly after the lookup or creation. It sends no request. A client that is paused or cut off
+  // for too long can lose the contents; its reads then fail with kFileGone.
+  FileClaim claim_file(FileHandle handle);
   // Extends the file or makes a hole. Reserves no space.
   Task<Result<FileAttributes>> allocate_range(FileHandle handle, uint64_t offset, uint64_t length,
                                               AllocationMode mode);
   // Opens segments in the background, so that the next write need not wait for them.
   void prepare_for_writes();
-  // Waits until the last two shards of finished writes are delivered. Call it before the process
-  // exits, to spare backfill the work. Returns false if `deadline` passed first.
+  // Waits until the last two shards of finished writes are delivered. Returns false if `deadline`
+  // passed first.
   Task<bool> wait_for_late_shards(Deadline deadline);
+  // The same, after ending all present and future claims. Call it before the process exits, so that
+  // backfill has less work and deleted files do not wait for kClaimTimeout.
+  Task<bool> shut_down(Deadline deadline);
 
   // The timestamps and link count of a directory can be as old as its lease.
   // Errors: kNotFound, kNotDirectory, kNameTooLong.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/activity_reporter.h"
+#include "client/claim_reporter.h"
 #include "client/client.h"
 #include "client/data/remote_segment_directory.h"
 #include "client/directory_cache.h"
@@ -42,6 +43,7 @@ struct Client::Components {
   MetadataSession session;
   DirectoryCache directory_cache;
   LockManager lock_manager;
+  ClaimReporter claim_reporter;
   ActivityReporter activity_reporter;
   FileWriter writer;
   FileReader reader;

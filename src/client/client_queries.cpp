@@ -65,6 +65,7 @@ Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
 
   proto::GetAttributesRequest request;
   request.add_inode_ids(handle.inode_id);
+  request.set_generation(handle.generation);
   request.set_lease_client_id(components_->get_lease_client_id());
   const DirectoryCache::Ticket ticket = cache.get_ticket();
   QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
@@ -72,13 +73,10 @@ Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
                               get_inode_partition(handle.inode_id), kGetAttributes,
                               std::move(request), components_->get_operation_deadline()));
   if (response.attributes().empty() || response.attributes(0).inode_id() == 0) {
-    co_return make_error(ErrorCode::kFileGone, "inode {} was deleted", handle.inode_id);
+    co_return make_error(ErrorCode::kFileGone, "inode {} was deleted or recreated",
+                         handle.inode_id);
   }
   FileAttributes attributes = to_file_attributes(response.attributes(0));
-  if (handle.generation != 0 && handle.generation != attributes.handle.generation) {
-    co_return make_error(ErrorCode::kFileGone, "generation {} of inode {} has ended",
-                         handle.generation, handle.inode_id);
-  }
   if (attributes.is_directory()) {
     attributes.lease_expiry = cache.get_lease_expiry(ticket, response.lease_duration_ms());
     cache.insert_attributes(attributes);

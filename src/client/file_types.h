@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -37,6 +38,10 @@ struct FileAttributes {
   bool is_regular_file() const { return S_ISREG(mode); }
   bool is_symlink() const { return S_ISLNK(mode); }
 };
+
+// A file is open until the last copy of this is destroyed, which may happen on any thread and after
+// the end of the Client.
+using FileClaim = std::shared_ptr<const FileHandle>;
 
 // Properties of a new inode.
 struct InodeTemplate {

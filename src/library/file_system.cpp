@@ -73,6 +73,25 @@ FileHandle get_regular_file_handle(const FileAttributes& attributes, const std::
        fmt::format("{} is not a regular file", path)});
 }
 
+// What the copies of one File share.
+struct OpenFile {
+  std::shared_ptr<Session> session;
+  FileClaim claim;
+};
+
+// Claims the file that `lookup` returns.
+Task<Result<FileAttributes>> claim_result(Client& client, Task<Result<FileAttributes>> lookup,
+                                          FileClaim& claim) {
+  Result<FileAttributes> attributes = co_await lookup;
+  if (attributes) claim = client.claim_file(attributes->handle);
+  co_return attributes;
+}
+
+// Returns a pointer to `session` that also owns `claim`.
+std::shared_ptr<Session> attach_claim(const std::shared_ptr<Session>& session, FileClaim claim) {
+  return {std::make_shared<OpenFile>(OpenFile{session, std::move(claim)}), session.get()};
+}
+
 }  // namespace
 
 FileSystem::FileSystem(const std::string& config_path,
@@ -80,22 +99,30 @@ FileSystem::FileSystem(const std::string& config_path,
     : session_(Session::connect(detail::get_value_or_throw(load_config(config_path, overrides)))) {}
 
 File FileSystem::open_file(const std::string& path) const {
-  const FileHandle handle = get_regular_file_handle(get_attributes(*session_, path), path);
-  return {session_, handle.inode_id, handle.generation};
+  FileClaim claim;
+  const FileAttributes attributes = session_->run_operation([&](Client& client) {
+    return claim_result(client, resolve_path(client, path, FinalSymlink::kFollow), claim);
+  });
+  const FileHandle handle = get_regular_file_handle(attributes, path);
+  return {attach_claim(session_, std::move(claim)), handle.inode_id, handle.generation};
 }
 
 File FileSystem::create_file(const std::string& path, IfExists if_exists,
                              uint32_t permissions) const {
   std::string target_path = path;
   for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount; ++symlink_count) {
+    FileClaim claim;
     const FileAttributes attributes =
         run_on_entry(*session_, target_path, [&](Client& client, const EntryLocation& entry) {
-          return client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
-                                    make_inode_template(permissions));
+          return claim_result(
+              client,
+              client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
+                                 make_inode_template(permissions)),
+              claim);
         });
     if (!attributes.is_symlink()) {
       const FileHandle handle = get_regular_file_handle(attributes, path);
-      return {session_, handle.inode_id, handle.generation};
+      return {attach_claim(session_, std::move(claim)), handle.inode_id, handle.generation};
     }
     target_path = std::filesystem::path(target_path).parent_path() / read_symlink(target_path);
   }

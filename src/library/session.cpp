@@ -9,8 +9,8 @@ namespace quorumfs::api::detail {
 namespace {
 
 constexpr Duration kConnectTimeout = 5s;
-// After this, backfill completes the shards of a slow node.
-constexpr Duration kLateShardTimeout = 200ms;
+// After this, backfill completes the shards of a slow node, and claims are left to expire.
+constexpr Duration kShutdownTimeout = 200ms;
 
 }  // namespace
 
@@ -63,7 +63,7 @@ Session::Session(const ClientConfig& config)
 
 Session::~Session() {
   const auto stop_loop = [this]() -> Task<void> {
-    co_await client_->wait_for_late_shards(loop_.get_time() + kLateShardTimeout);
+    co_await client_->shut_down(loop_.get_time() + kShutdownTimeout);
     loop_.stop();
   };
   loop_.post([&] { scope_.spawn(stop_loop()); });

@@ -82,7 +82,7 @@ Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewrit
   for (int i = 0; i < std::min(hints.files_size(), response.attributes_size()); ++i) {
     const proto::FileHint& hint = hints.files(i);
     const proto::InodeAttributes& attributes = response.attributes(i);
-    // A file without links is dead, or retained only until its readers' time is up.
+    // A file without links is dead, or retained only until its readers close it.
     if (attributes.link_count() == 0) continue;
     const Duration idle_time(std::abs(wall_time_ns - attributes.ctime_ns()));
     const bool is_hot = !is_urgent && idle_time < context.options.compaction_delay;

@@ -1,5 +1,6 @@
 #include "maintenance/segment_compactor.h"
 
+#include "cluster/placement.h"
 #include "common/stripe_geometry.h"
 #include "metadata/segment_service.h"
 
@@ -65,10 +66,21 @@ Task<Result<void>> SegmentCompactor::wait_for_space() {
       std::ranges::count_if(context_.view.get_map()->nodes(), [](const proto::NodeRecord& node) {
         return node.has_storage_role() && !node.is_reserve_exhausted();
       });
-  if (node_count >= kShardCount) co_return Result<void>();
-  co_return make_error(ErrorCode::kNoSpace,
-                       "{} storage nodes have space left in their reserve; compaction needs {}",
-                       node_count, kShardCount);
+  if (node_count < kShardCount) {
+    co_return make_error(ErrorCode::kNoSpace,
+                         "{} storage nodes have space left in their reserve; compaction needs {}",
+                         node_count, kShardCount);
+  }
+  // A write that waited for a node could time out after sending its shards, and leave them as
+  // garbage.
+  const auto writable_count =
+      std::ranges::count_if(context_.view.get_map()->nodes(), [](const proto::NodeRecord& node) {
+        return is_node_writable(node, /*may_use_reserve=*/true);
+      });
+  if (writable_count >= kShardCount) co_return Result<void>();
+  co_return make_error(ErrorCode::kUnavailable,
+                       "{} storage nodes accept writes; compaction needs {}", writable_count,
+                       kShardCount);
 }
 
 Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<SegmentId> segment_ids,

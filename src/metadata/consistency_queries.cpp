@@ -1,5 +1,6 @@
 #include "metadata/consistency_queries.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -60,13 +61,17 @@ Result<proto::ScanInodesResponse> scan_inodes(const PartitionTables& tables,
   proto::ScanInodesResponse page;
   // Only their regions tell their live extents from dead ones.
   std::set<InodeId> layered_inodes;
+  // Their extents are stored under the id of another inode.
+  std::set<InodeId> ended_generations;
   const int page_length = get_page_length(request.limit(), kMaxPageLength);
   tables.inodes.scan_inodes(request.start_inode_id(), time_slice,
                             [&](const proto::InodeRecord& inode) {
                               page.set_has_more(page.inodes_size() == page_length);
                               if (page.has_more()) return false;
                               *page.add_inodes() = export_attributes(inode);
-                              if (!inode.regions().empty()) {
+                              if (inode.original_inode_id() != 0) {
+                                ended_generations.insert(inode.attributes().inode_id());
+                              } else if (!inode.regions().empty()) {
                                 layered_inodes.insert(inode.attributes().inode_id());
                               }
                               return true;
@@ -82,6 +87,10 @@ Result<proto::ScanInodesResponse> scan_inodes(const PartitionTables& tables,
            !time_slice.has_ended());
   if (index < page.inodes_size()) page.set_has_more(true);
   page.mutable_inodes()->DeleteSubrange(index, page.inodes_size() - index);
+  for (const proto::InodeAttributes& inode : page.inodes()) {
+    if (ended_generations.contains(inode.inode_id())) page.add_omitted_inode_ids(inode.inode_id());
+  }
+  std::ranges::sort(*page.mutable_omitted_inode_ids());
   return page;
 }
 

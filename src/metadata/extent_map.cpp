@@ -42,7 +42,7 @@ ExtentMap::ExtentMap(GroupStore& store, ExtentStore& extents,
 
 ExtentMap::SectionList ExtentMap::list_sections(const proto::InodeRecord& inode, Range range) {
   SectionList sections;
-  ExtentLayer layer{inode.attributes().inode_id(), get_layer_index(inode, range.begin)};
+  ExtentLayer layer{get_original_inode_id(inode), get_layer_index(inode, range.begin)};
   for (auto next_region = find_next_region(inode, range.begin); range.begin < range.end;
        ++next_region) {
     const bool is_last = next_region == inode.regions().end();
@@ -113,6 +113,14 @@ void ExtentMap::clear_range(proto::InodeRecord& inode, Range range, size_t remov
   for (const Section& section : sections) store_garbage(section.layer, section.range);
 }
 
+void ExtentMap::move_layers(proto::InodeRecord& source, proto::InodeRecord& target) {
+  target.mutable_regions()->Swap(source.mutable_regions());
+  source.set_highest_layer(source.highest_layer() + 1);
+  source.set_lowest_layer(source.highest_layer());
+  assign_layer(source, {0, UINT64_MAX}, source.highest_layer());
+  source.mutable_attributes()->set_allocated_bytes(0);
+}
+
 bool ExtentMap::try_remove_extents(proto::InodeRecord& inode, const SectionList& sections,
                                    size_t removal_limit) {
   if (sections.size() > removal_limit) return false;
@@ -153,7 +161,7 @@ uint32_t ExtentMap::choose_empty_layer(proto::InodeRecord& inode,
                                        const SectionList& sections) const {
   const Range range{sections.front().range.begin, sections.back().range.end};
   for (const uint64_t offset : {std::max<uint64_t>(range.begin, 1) - 1, range.end}) {
-    const ExtentLayer layer{inode.attributes().inode_id(), get_layer_index(inode, offset)};
+    const ExtentLayer layer{get_original_inode_id(inode), get_layer_index(inode, offset)};
     const bool has_live_extents = std::ranges::any_of(
         sections, [&](const Section& section) { return section.layer.index == layer.index; });
     if (!has_live_extents && !has_garbage(layer, range)) return layer.index;
@@ -195,7 +203,9 @@ void ExtentMap::collect_garbage(InodeTable& inodes, size_t removal_limit) {
     proto::InodeRecord* inode = inodes.find_inode_for_update(inode_id);
     for (const FileExtent& extent : removals) {
       extents_.remove_extent_part(layer, extent, range);
-      if (inode != nullptr) subtract_allocated_bytes(*inode, extent.length);
+      if (inode != nullptr && layer_index >= inode->lowest_layer()) {
+        subtract_allocated_bytes(*inode, extent.length);
+      }
     }
     store_garbage(layer, {removals.size() == removal_limit ? removals.back().get_end() : end, end});
     removal_limit -= std::min(removal_limit, removals.size() + kRangeCost);

@@ -34,6 +34,10 @@ class ExtentMap {
   void clear_range(proto::InodeRecord& inode, Range range, size_t removal_limit = kRemovalLimit);
   // The extent's range must be a hole.
   void add_extent(proto::InodeRecord& inode, const FileExtent& extent);
+  // Gives all extents of `source` to the new inode `target`, whose `original_inode_id` is its id.
+  // New layers belong to `source`, so `target` may gain extents only where clear_range() had no
+  // limit.
+  static void move_layers(proto::InodeRecord& source, proto::InodeRecord& target);
 
   // Removes up to `removal_limit` dead extents.
   void collect_garbage(InodeTable& inodes, size_t removal_limit);

@@ -9,8 +9,6 @@
 namespace quorumfs {
 namespace {
 
-constexpr size_t kRetainedFileBatchLength = 16;
-
 Result<proto::InodeRecord*> find_writable_file(PartitionTables& tables, InodeId inode_id,
                                                uint64_t generation) {
   proto::InodeRecord* inode = tables.inodes.find_inode_for_update(inode_id);
@@ -37,9 +35,6 @@ proto::MutationResponse make_attributes_response(const proto::InodeRecord& inode
   *response.mutable_attributes() = export_attributes(inode);
   return response;
 }
-
-// A time before 1970 sorts first.
-uint64_t get_retention_order(int64_t time_ns) { return std::max<int64_t>(time_ns, 0); }
 
 }  // namespace
 
@@ -155,41 +150,6 @@ void delete_inode(PartitionTables& tables, proto::InodeRecord& inode) {
   erase_extended_attributes(tables, inode);
   tables.file_locks.release_inode_locks(inode);
   tables.inodes.erase_inode(inode);
-}
-
-void retain_file(PartitionTables& tables, const proto::InodeRecord& inode, int64_t time_ns) {
-  const std::string key = encode_key(keys::kRetainedFileTag, get_retention_order(time_ns),
-                                     inode.attributes().inode_id());
-  tables.store.put(key, {});
-  tables.retained_files_begin = std::min(tables.retained_files_begin, key);
-  proto::PartitionStatistics& statistics = tables.get_statistics();
-  statistics.set_retained_file_count(statistics.retained_file_count() + 1);
-}
-
-std::vector<std::string> list_retained_files(const PartitionTables& tables, int64_t before_ns,
-                                             size_t limit) {
-  std::vector<std::string> retained_keys;
-  if (tables.header.statistics().retained_file_count() == 0) return retained_keys;
-  tables.store.scan(tables.retained_files_begin,
-                    keys::FixedKey(keys::kRetainedFileTag, get_retention_order(before_ns)),
-                    [&](std::string_view key, std::string_view) {
-                      retained_keys.emplace_back(key);
-                      return retained_keys.size() < limit;
-                    });
-  return retained_keys;
-}
-
-void delete_retained_files(PartitionTables& tables, int64_t before_ns) {
-  proto::PartitionStatistics& statistics = tables.get_statistics();
-  for (const std::string& key : list_retained_files(tables, before_ns, kRetainedFileBatchLength)) {
-    const auto inode_id = decode_key_integer<InodeId>(key, key.size() - sizeof(InodeId));
-    if (proto::InodeRecord* inode = tables.inodes.find_inode_for_update(inode_id)) {
-      delete_inode(tables, *inode);
-    }
-    tables.store.erase(key);
-    tables.retained_files_begin = key;
-    statistics.set_retained_file_count(statistics.retained_file_count() - 1);
-  }
 }
 
 }  // namespace quorumfs

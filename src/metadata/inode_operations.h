@@ -27,12 +27,5 @@ void resize_file(PartitionTables& tables, proto::InodeRecord& inode, uint64_t si
 
 // Deletes the inode with everything that belongs to it. `inode` is invalid afterwards.
 void delete_inode(PartitionTables& tables, proto::InodeRecord& inode);
-// Keeps a file without links readable until delete_retained_files() reaches `time_ns`.
-void retain_file(PartitionTables& tables, const proto::InodeRecord& inode, int64_t time_ns);
-// Returns the retained files that were replaced before `before_ns`, as keys, oldest first.
-std::vector<std::string> list_retained_files(const PartitionTables& tables, int64_t before_ns,
-                                             size_t limit);
-// Deletes a bounded number of those files.
-void delete_retained_files(PartitionTables& tables, int64_t before_ns);
 
 }  // namespace quorumfs

@@ -43,7 +43,7 @@ Result<void> check_writable(const proto::InodeRecord* inode, InodeId inode_id,
                             uint64_t generation) {
   QFS_RETURN_IF_ERROR(check_readable(inode, inode_id, generation));
   if (inode->attributes().link_count() == 0) {
-    return make_error(ErrorCode::kFileGone, "inode_id={} was replaced by a rename", inode_id);
+    return make_error(ErrorCode::kFileGone, "inode_id={} was deleted or replaced", inode_id);
   }
   return {};
 }

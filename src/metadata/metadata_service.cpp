@@ -68,6 +68,30 @@ Task<Result<proto::SwapExtentsResponse>> handle_swap_extents(Replica& replica, P
       replica, std::move(command), request_context.deadline, Priority::kBackground);
 }
 
+// A renewal needs neither a log entry nor a read barrier.
+Task<Result<proto::UpdateClaimsResponse>> handle_update_claims(ServiceContext& context,
+                                                               Replica& replica,
+                                                               Partition& partition,
+                                                               proto::UpdateClaimsRequest request,
+                                                               RequestContext request_context) {
+  QFS_CO_RETURN_IF_ERROR(validate_list_length("changes", request.changes_size(), kMaxPageLength));
+  PartitionLeader* leader = context.find_leader(replica.get_group_id());
+  if (leader == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
+  leader->renew_claims(request.holder_id());
+  const ClaimTable& claims = partition.get_tables().claims;
+  if (request.changes().empty() || !claims.is_next_update(request)) {
+    co_return claims.make_response(request);
+  }
+  context.runtime.get_metrics()
+      .get_counter("metadata_claim_updates_total",
+                   "Changes of a client's set of open files that this node proposed")
+      .Increment();
+  proto::PartitionCommand command;
+  *command.mutable_update_claims() = std::move(request);
+  co_return co_await propose_command<proto::UpdateClaimsResponse>(replica, std::move(command),
+                                                                  request_context.deadline);
+}
+
 Task<Result<proto::Empty>> handle_clear_hints(Replica& replica, Partition& partition,
                                               proto::HintList request,
                                               RequestContext request_context) {
@@ -119,6 +143,8 @@ void MetadataService::register_with(GroupHost& group_host) {
   group_host.register_handler<Partition>(kRaiseCommitWatermark, Routing::kLeader,
                                          &handle_raise_commit_watermark);
   group_host.register_handler<Partition>(kSwapExtents, Routing::kLeader, &handle_swap_extents);
+  group_host.register_handler<Partition>(kUpdateClaims, Routing::kLeader,
+                                         std::bind_front(&handle_update_claims, std::ref(context)));
   group_host.register_handler<Partition>(kClearHints, Routing::kLeader, &handle_clear_hints);
 }
 

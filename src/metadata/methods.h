@@ -69,6 +69,9 @@ inline constexpr Method<proto::RenewLocksRequest, proto::RenewLocksResponse> kRe
     407, "renew_locks", Access::kClient, InputClass::kControl, kAlwaysUrgent};
 inline constexpr Method<proto::Empty, proto::PartitionStatistics> kGetPartitionStatistics{
     408, "get_partition_statistics", Access::kClient};
+// Urgent, because a late claim loses the contents of a deleted file.
+inline constexpr Method<proto::UpdateClaimsRequest, proto::UpdateClaimsResponse> kUpdateClaims{
+    412, "update_claims", Access::kClient, InputClass::kControl, kAlwaysUrgent};
 
 // Reclamation, compaction and fsck. Ids from 450 are in transaction_methods.h.
 inline constexpr Method<proto::GetLiveRangesRequest, proto::GetLiveRangesResponse> kGetLiveRanges{

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/methods.h"
 #include "metadata/partition_leader.h"
 #include "metadata/request_validation.h"
 
@@ -65,6 +66,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
     if (leader != nullptr) leader->renew_file_locks(request.session().client_id());
   }
 
+  request.set_retains_ended_generation(!find_mutated_handle(request));
   if (request.has_commit_write()) get_removal_throttle(partition_id).record_commit();
   if (request.has_create_inode()) get_removal_throttle(partition_id).record_creation();
 

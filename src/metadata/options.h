@@ -8,8 +8,6 @@ namespace quorumfs {
 
 // The [metadata] section. docs/design/metadata.md explains each key.
 struct MetadataOptions {
-  // How long a file that was replaced by rename stays readable through open handles.
-  Duration replaced_file_retention = 1h;
   // 0 grants no leases. A new leader waits this long, so it must be the same on all nodes.
   Duration directory_lease = 1s;
   // A client's flock and fcntl locks are released after this long without a renewal.
@@ -29,7 +27,6 @@ struct MetadataOptions {
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
-    visit("replaced_file_retention_ms", replaced_file_retention);
     visit("directory_lease_ms", directory_lease);
     visit("lock_timeout_ms", lock_timeout);
     visit("session_retention_ms", session_retention);

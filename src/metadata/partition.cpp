@@ -8,6 +8,7 @@
 #include "metadata/extended_attributes.h"
 #include "metadata/inode_operations.h"
 #include "metadata/reclamation_operations.h"
+#include "metadata/retention_operations.h"
 
 namespace quorumfs {
 namespace {
@@ -79,7 +80,16 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kExpireSessions:
       return encode_success(tables.sessions.expire_sessions(command.expire_sessions()));
     case Command::kDeleteRetainedBeforeNs:
-      delete_retained_files(tables, command.delete_retained_before_ns());
+      delete_files_retained_before(tables, command.delete_retained_before_ns());
+      return encode_empty_success();
+    case Command::kUpdateClaims:
+      tables.claims.update_claims(command.update_claims());
+      return encode_success(tables.claims.make_response(command.update_claims()));
+    case Command::kReleaseClaimsHolderId:
+      tables.claims.release_claims(command.release_claims_holder_id());
+      return encode_empty_success();
+    case Command::kDeleteUnclaimedFiles:
+      delete_unclaimed_files(tables, command.delete_unclaimed_files());
       return encode_empty_success();
     case Command::kReleaseLocksClientId:
       tables.file_locks.release_client_locks(tables.inodes, command.release_locks_client_id());

@@ -1,8 +1,10 @@
 #include "metadata/partition_leader.h"
 
+#include <deque>
+
 #include "common/log.h"
 #include "io/task_scope.h"
-#include "metadata/inode_operations.h"
+#include "metadata/claim_timing.h"
 #include "metadata/proposal.h"
 
 namespace quorumfs {
@@ -11,6 +13,7 @@ namespace {
 constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kProposalTimeout = 5s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr size_t kDeletionBatchLength = 128;
 
 }  // namespace
 
@@ -34,10 +37,16 @@ Task<void> PartitionLeader::run_background_work() {
   tasks.spawn(transaction_driver_.drive_transactions());
   tasks.spawn(spill_policy_.track_load());
   tasks.spawn(collect_garbage());
-  tasks.spawn(expire_file_locks());
+  tasks.spawn(delete_unclaimed_files());
+  tasks.spawn(expire_holders(
+      "file locks", [this]() -> auto& { return partition_.get_tables().file_locks.get_holders(); },
+      lock_renewal_times_, context_.options.lock_timeout,
+      &proto::PartitionCommand::set_release_locks_client_id));
+  tasks.spawn(expire_holders(
+      "claims", [this]() -> auto& { return partition_.get_tables().claims.get_holders(); },
+      claim_renewal_times_, kClaimTimeout, &proto::PartitionCommand::set_release_claims_holder_id));
   while (true) {
     co_await runtime_.sleep_for(kExpiryInterval);
-    co_await expire_retained_files();
     co_await expire_sessions();
   }
 }
@@ -64,41 +73,53 @@ Task<void> PartitionLeader::collect_garbage() {
 }
 
 // A holder that this leader has not heard from yet gets the whole timeout.
-Task<void> PartitionLeader::expire_file_locks() {
-  const auto holds_locks = [this](uint64_t client_id) {
-    return partition_.get_tables().file_locks.get_holders().contains(client_id);
-  };
+template <typename GetHolders>
+Task<void> PartitionLeader::expire_holders(
+    std::string_view resource_name, GetHolders get_holders, RenewalTimes& renewal_times,
+    Duration timeout, void (proto::PartitionCommand::*set_release_command)(uint64_t)) {
   while (true) {
     const TimePoint sleep_start_time = runtime_.get_time();
     co_await runtime_.sleep_for(kExpiryInterval);
     const TimePoint now = runtime_.get_time();
     // This process was paused, so renewals may be waiting in its sockets.
-    if (now - sleep_start_time > 2 * kExpiryInterval) lock_renewal_times_.clear();
-    std::erase_if(lock_renewal_times_,
-                  [&](const auto& holder) { return !holds_locks(holder.first); });
+    if (now - sleep_start_time > 2 * kExpiryInterval) renewal_times.clear();
+    std::erase_if(renewal_times,
+                  [&](const auto& entry) { return !get_holders().contains(entry.first); });
     std::vector<uint64_t> expired_ids;
-    for (const auto& [client_id, inode_count] : partition_.get_tables().file_locks.get_holders()) {
-      const TimePoint renewal_time = lock_renewal_times_.try_emplace(client_id, now).first->second;
-      if (now - renewal_time > context_.options.lock_timeout) expired_ids.push_back(client_id);
+    for (const auto& [holder_id, holder] : get_holders()) {
+      const TimePoint renewal_time = renewal_times.try_emplace(holder_id, now).first->second;
+      if (now - renewal_time > timeout) expired_ids.push_back(holder_id);
     }
-    for (const uint64_t client_id : expired_ids) {
-      QFS_LOG_INFO("partition {}: releasing the file locks of client {:x} after its timeout",
-                   partition_id_, client_id);
+    for (const uint64_t holder_id : expired_ids) {
+      QFS_LOG_INFO("partition {}: releasing the {} of holder {:x} after its timeout", partition_id_,
+                   resource_name, holder_id);
       proto::PartitionCommand command;
-      command.set_release_locks_client_id(client_id);
-      while (holds_locks(client_id)) co_await propose_cleanup(command, Priority::kForeground);
-      lock_renewal_times_.erase(client_id);
+      (command.*set_release_command)(holder_id);
+      while (get_holders().contains(holder_id)) {
+        co_await propose_cleanup(command, Priority::kForeground);
+      }
+      renewal_times.erase(holder_id);
     }
   }
 }
 
-Task<void> PartitionLeader::expire_retained_files() {
-  const int64_t before_ns =
-      runtime_.get_wall_time_ns() - context_.options.replaced_file_retention.count();
-  proto::PartitionCommand command;
-  command.set_delete_retained_before_ns(before_ns);
-  while (!list_retained_files(partition_.get_tables(), before_ns, 1).empty()) {
-    co_await propose_cleanup(command, Priority::kBackground);
+// The retention is counted in this leader's intervals, so that a pause or a failover, during which
+// no claim can arrive, does not shorten it.
+Task<void> PartitionLeader::delete_unclaimed_files() {
+  std::deque<uint64_t> end_ordinals(kUnclaimedFileRetention / kExpiryInterval, 0);
+  for (;; end_ordinals.pop_front()) {
+    end_ordinals.push_back(partition_.get_tables().retained_files.get_next_ordinal());
+    while (true) {
+      const std::vector<InodeId> inode_ids =
+          partition_.get_tables().retained_files.list_unclaimed_files(end_ordinals.front(),
+                                                                      kDeletionBatchLength);
+      if (inode_ids.empty()) break;
+      proto::PartitionCommand command;
+      command.mutable_delete_unclaimed_files()->mutable_inode_ids()->Add(inode_ids.begin(),
+                                                                         inode_ids.end());
+      co_await propose_cleanup(std::move(command), Priority::kBackground);
+    }
+    co_await runtime_.sleep_for(kExpiryInterval);
   }
 }
 

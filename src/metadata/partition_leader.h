@@ -27,11 +27,20 @@ class PartitionLeader {
   void renew_file_locks(uint64_t client_id) {
     lock_renewal_times_[client_id] = runtime_.get_time();
   }
+  // Postpones the release of the holder's claims.
+  void renew_claims(uint64_t holder_id) { claim_renewal_times_[holder_id] = runtime_.get_time(); }
 
  private:
+  using RenewalTimes = std::map<uint64_t, TimePoint>;
+
   Task<void> collect_garbage();
-  Task<void> expire_file_locks();
-  Task<void> expire_retained_files();
+  // Releases each key of the map `get_holders()` that has not been renewed for `timeout`, with the
+  // command that `set_release_command` selects.
+  template <typename GetHolders>
+  Task<void> expire_holders(std::string_view resource_name, GetHolders get_holders,
+                            RenewalTimes& renewal_times, Duration timeout,
+                            void (proto::PartitionCommand::*set_release_command)(uint64_t));
+  Task<void> delete_unclaimed_files();
   Task<void> expire_sessions();
   // Sleeps for a while after a failure.
   template <typename Response = proto::Empty>
@@ -45,7 +54,8 @@ class PartitionLeader {
   LeaseTable leases_;
   SpillPolicy spill_policy_;
   TransactionDriver transaction_driver_;
-  std::map<uint64_t, TimePoint> lock_renewal_times_;
+  RenewalTimes lock_renewal_times_;
+  RenewalTimes claim_renewal_times_;
 };
 
 }  // namespace quorumfs

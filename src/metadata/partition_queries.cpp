@@ -6,6 +6,7 @@
 #include "metadata/entry_errors.h"
 #include "metadata/methods.h"
 #include "metadata/request_validation.h"
+#include "metadata/retention_operations.h"
 
 namespace quorumfs {
 namespace {
@@ -35,10 +36,11 @@ Result<void> read_extent_page(const PartitionTables& tables, const proto::Extent
                               proto::ExtentPage& page) {
   QFS_RETURN_IF_ERROR(validate_partition(query.inode_id(), tables.partition_id));
   proto::InodeRecord buffer;
-  const proto::InodeRecord* inode = tables.inodes.find_inode(query.inode_id(), buffer);
-  QFS_RETURN_IF_ERROR(check_readable(inode, query.inode_id(), query.generation()));
+  QFS_ASSIGN_OR_RETURN(const proto::InodeRecord* const inode,
+                       find_readable_inode(tables, {query.inode_id(), query.generation()}, buffer));
   QFS_RETURN_IF_ERROR(check_regular_file(*inode));
   *page.mutable_attributes() = export_attributes(*inode);
+  page.mutable_attributes()->set_inode_id(query.inode_id());
   page.set_end_offset(query.offset() + std::min(query.length(), UINT64_MAX - query.offset()));
   page.set_is_unchanged(query.known_version() == inode->attributes().version());
   if (page.is_unchanged()) return {};
@@ -88,9 +90,11 @@ Result<proto::GetAttributesResponse> get_attributes(const PartitionTables& table
   proto::InodeRecord buffer;
   for (const InodeId inode_id : request.inode_ids()) {
     QFS_RETURN_IF_ERROR(validate_partition(inode_id, tables.partition_id));
-    const proto::InodeRecord* inode = tables.inodes.find_inode(inode_id, buffer);
+    const auto inode = find_readable_inode(tables, {inode_id, request.generation()}, buffer);
     proto::InodeAttributes& attributes = *response.add_attributes();
-    if (inode != nullptr) attributes = export_attributes(*inode);
+    if (!inode) continue;
+    attributes = export_attributes(**inode);
+    attributes.set_inode_id(inode_id);
   }
   return response;
 }

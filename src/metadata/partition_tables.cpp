@@ -37,7 +37,9 @@ PartitionTables::PartitionTables(PartitionId id, GroupStore& group_store)
       inodes(id, store, header),
       extents(store, get_statistics()),
       extent_map(store, extents, get_statistics()),
-      file_locks(store) {}
+      file_locks(store),
+      retained_files(store, inodes, get_statistics()),
+      claims(store, retained_files) {}
 
 void PartitionTables::trim_caches() {
   sessions.trim_cache();

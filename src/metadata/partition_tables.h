@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/claim_table.h"
 #include "metadata/extent_map.h"
 #include "metadata/file_lock_table.h"
 #include "metadata/inode_table.h"
@@ -29,8 +30,8 @@ struct PartitionTables {
   ExtentMap extent_map;
   FileLockTable file_locks;
   KeyLockTable key_locks;
-  // No retained file has a lower key. Scans start here, to skip the keys of deleted ones.
-  std::string retained_files_begin = keys::get_tag_begin(keys::kRetainedFileTag);
+  RetainedFileTable retained_files;
+  ClaimTable claims;
 };
 
 // A replica that cannot interpret its store or log would diverge, so the process must stop.

@@ -213,6 +213,7 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
   register_query(group_host, kGetPartitionStatistics,
                  [&context](const PartitionTables& tables, const proto::Empty&) {
                    proto::PartitionStatistics statistics = tables.header.statistics();
+                   statistics.set_unclaimed_file_count(tables.retained_files.get_unclaimed_count());
                    if (PartitionLeader* leader = context.find_leader(tables.partition_id)) {
                      statistics.set_commit_rate(leader->get_spill_policy().get_commit_rate());
                    }

@@ -74,6 +74,30 @@ RangeSet find_unchanged_ranges(const PartitionTables& tables, const proto::Inode
   return unchanged_ranges;
 }
 
+// Returns the number of swapped bytes.
+uint64_t swap_inode_extents(PartitionTables& tables, InodeId inode_id,
+                            const proto::SwapExtentsRequest& request, size_t removal_limit) {
+  proto::InodeRecord* inode = tables.inodes.find_inode_for_update(inode_id);
+  if (inode == nullptr || !S_ISREG(inode->attributes().mode())) return 0;
+
+  uint64_t swapped_bytes = 0;
+  const RangeSet unchanged_ranges = find_unchanged_ranges(tables, *inode, request);
+  for (const proto::Extent& replacement_extent : request.replacement_extents()) {
+    const FileExtent replacement = FileExtent::from_proto(replacement_extent);
+    for (const Range range : unchanged_ranges.get_intersection(replacement.get_range())) {
+      tables.extent_map.clear_range(*inode, range, removal_limit);
+      tables.extent_map.add_extent(*inode, replacement.get_slice(range));
+      swapped_bytes += range.get_length();
+    }
+  }
+  if (swapped_bytes > 0) {
+    proto::InodeAttributes& attributes = *inode->mutable_attributes();
+    attributes.set_version(attributes.version() + 1);
+    attributes.set_rewrite_version(attributes.version());
+  }
+  return swapped_bytes;
+}
+
 }  // namespace
 
 Result<void> check_segments_open(const PartitionTables& tables,
@@ -113,24 +137,15 @@ proto::GetLiveRangesResponse get_live_ranges(const PartitionTables& tables,
 Result<proto::SwapExtentsResponse> swap_extents(PartitionTables& tables,
                                                 const proto::SwapExtentsRequest& request) {
   QFS_RETURN_IF_ERROR(check_segments_open(tables, request.replacement_extents()));
+  uint64_t swapped_bytes =
+      swap_inode_extents(tables, request.inode_id(), request, ExtentMap::kRemovalLimit);
+  // kMaxComparedExtentCount bounds these removals.
+  for (const InodeId inode_id :
+       tables.retained_files.list_claimed_generations(request.inode_id())) {
+    swapped_bytes += swap_inode_extents(tables, inode_id, request, SIZE_MAX);
+  }
   proto::SwapExtentsResponse response;
-  proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
-  if (inode == nullptr || !S_ISREG(inode->attributes().mode())) return response;
-
-  const RangeSet unchanged_ranges = find_unchanged_ranges(tables, *inode, request);
-  for (const proto::Extent& replacement_extent : request.replacement_extents()) {
-    const FileExtent replacement = FileExtent::from_proto(replacement_extent);
-    for (const Range range : unchanged_ranges.get_intersection(replacement.get_range())) {
-      tables.extent_map.clear_range(*inode, range);
-      tables.extent_map.add_extent(*inode, replacement.get_slice(range));
-      response.set_swapped_bytes(response.swapped_bytes() + range.get_length());
-    }
-  }
-  if (response.swapped_bytes() > 0) {
-    proto::InodeAttributes& attributes = *inode->mutable_attributes();
-    attributes.set_version(attributes.version() + 1);
-    attributes.set_rewrite_version(attributes.version());
-  }
+  response.set_swapped_bytes(swapped_bytes);
   return response;
 }
 

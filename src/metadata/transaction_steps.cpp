@@ -2,6 +2,7 @@
 
 #include "metadata/inode_operations.h"
 #include "metadata/methods.h"
+#include "metadata/retention_operations.h"
 #include "metadata/transaction_plan.h"
 
 namespace quorumfs {
@@ -115,6 +116,9 @@ void commit_open(PartitionTables& tables, proto::InodeRecord& inode,
   const auto action = transaction.request().create_inode().existing_file_action();
   const bool recreates = action == proto::EXISTING_FILE_RECREATE;
   if (!S_ISREG(inode.attributes().mode())) return;
+  if (recreates && transaction.request().retains_ended_generation()) {
+    retain_generation(tables, inode, transaction.time_ns());
+  }
   if (recreates || action == proto::EXISTING_FILE_TRUNCATE) {
     resize_file(tables, inode, 0, transaction.time_ns());
   }
@@ -160,8 +164,9 @@ void commit_step(PartitionTables& tables, const proto::Transaction& transaction,
 
   *step.mutable_attributes() = export_attributes(*inode);
   if (step.kind() != Step::DROP_LINK || attributes.link_count() > 0) return;
-  if (request.has_rename_entry() && S_ISREG(attributes.mode())) {
-    retain_file(tables, *inode, time_ns);
+  if (S_ISREG(attributes.mode()) &&
+      (request.retains_ended_generation() || request.has_rename_entry())) {
+    tables.retained_files.add_file(*inode, time_ns);
   } else {
     delete_inode(tables, *inode);
   }

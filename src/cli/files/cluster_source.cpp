@@ -37,6 +37,7 @@ class ClusterSourceFile final : public SourceFile {
   Client& client_;
   GroupClient& group_client_;
   const SourceEntry file_;
+  const FileClaim claim_ = client_.claim_file(file_.attributes.handle);
 };
 
 }  // namespace

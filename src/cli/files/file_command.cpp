@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kConnectTimeout = 5s;
 // After this, backfill completes the shards of a slow node.
-constexpr Duration kLateShardTimeout = 200ms;
+constexpr Duration kShutdownTimeout = 200ms;
 
 mode_t read_umask() {
   const mode_t mask = umask(0);
@@ -37,7 +37,7 @@ Result<void> FileCommand::run() {
 Task<Result<void>> FileCommand::connect_and_run(EventLoop& loop, Client& client) {
   QFS_CO_RETURN_IF_ERROR(co_await client.connect(loop.get_time() + kConnectTimeout));
   const Result<void> result = co_await run_with_client(loop, client);
-  co_await client.wait_for_late_shards(loop.get_time() + kLateShardTimeout);
+  co_await client.shut_down(loop.get_time() + kShutdownTimeout);
   co_return result;
 }
 

@@ -86,7 +86,9 @@ class PartitionCheck {
   }
 
   void add_inode(const proto::InodeAttributes& inode) {
-    ++(S_ISDIR(inode.mode()) ? findings_.report.directory_count : findings_.report.file_count);
+    if (inode.link_count() > 0) {
+      ++(S_ISDIR(inode.mode()) ? findings_.report.directory_count : findings_.report.file_count);
+    }
     if (S_ISDIR(inode.mode())) directory_ids_.push_back(inode.inode_id());
     if (S_ISREG(inode.mode()) && inode.link_count() == 1 &&
         !suspects_.inode_ids.contains(inode.inode_id())) {

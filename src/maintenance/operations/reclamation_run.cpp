@@ -68,11 +68,21 @@ class ReclamationRun {
   Task<Result<void>> close_segments(PartitionId partition_id) {
     proto::RaiseCommitWatermarkRequest request;
     request.set_epoch(summary_.epoch);
+    QFS_CO_RETURN_IF_ERROR(
+        co_await call_partition(group_client_, partition_id, kRaiseCommitWatermark, request));
     QFS_CO_ASSIGN_OR_RETURN(
         proto::PartitionStatistics statistics,
-        co_await call_partition(group_client_, partition_id, kRaiseCommitWatermark, request));
+        co_await query_partition(group_client_, partition_id, kGetPartitionStatistics));
+    // Unclaimed files are deleted oldest first, so later deletions do not prolong the wait.
+    const uint64_t deletion_target =
+        statistics.unclaimed_deletion_count() + statistics.unclaimed_file_count();
+    const auto has_dead_extents = [&] {
+      return statistics.garbage_range_count() > 0 ||
+             (statistics.unclaimed_file_count() > 0 &&
+              statistics.unclaimed_deletion_count() < deletion_target);
+    };
     const Deadline deadline = runtime_.get_time() + kExtentRemovalTimeout;
-    while (statistics.garbage_range_count() > 0 && runtime_.get_time() < deadline) {
+    while (has_dead_extents() && runtime_.get_time() < deadline) {
       report_progress_("removing the extents of deleted files");
       co_await runtime_.sleep_for(kMaxPollInterval);
       QFS_CO_ASSIGN_OR_RETURN(statistics, co_await query_partition(group_client_, partition_id,

@@ -1,4 +1,5 @@
 #include "client_fixture.h"
+#include "metadata/claim_timing.h"
 #include "metadata/methods.h"
 
 namespace quorumfs {
@@ -48,6 +49,7 @@ TEST_F(ClientReadTest, ReadOfSeveralExtentPagesIsNotTornByAnOverwrite) {
 TEST_F(ClientReadTest, ConcurrentReadsGetTheirOwnResults) {
   const FileHandle removed_file = create_file("removed");
   ASSERT_TRUE(is_ok(run(*second, second->remove_file(kRootInodeId, "removed"))));
+  simulator.run_for(kUnclaimedFileRetention + 2s);
   const std::string text = "0123456789";
   ASSERT_TRUE(is_ok(append_text(*second, text)));
   std::vector<Task<Result<Buffer>>> reads;

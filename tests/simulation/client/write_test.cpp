@@ -1,4 +1,5 @@
 #include "client_fixture.h"
+#include "metadata/claim_timing.h"
 
 namespace quorumfs {
 namespace {
@@ -118,6 +119,7 @@ TEST_F(ClientWriteTest, RecreateEndsOnlyTheOldGeneration) {
   ASSERT_TRUE(is_ok(append_text(*first, "old")));
   const FileHandle new_handle = create_file("file", CreateMode::kRecreate);
   EXPECT_TRUE(is_error(append_text(*first, "old"), ErrorCode::kFileGone));
+  simulator.run_for(kUnclaimedFileRetention + 2s);
   EXPECT_TRUE(is_error(run(*first, first->get_attributes(file)), ErrorCode::kFileGone));
   file = new_handle;
   EXPECT_TRUE(is_ok(append_text(*first, "new")));

@@ -50,8 +50,13 @@ void FileModel::finish_write(uint64_t write_id, const Observation& start,
 }
 
 void FileModel::check_read(const Observation& start, const Result<std::string>& result) {
+  if (has_error(result, ErrorCode::kFileGone)) observation_.is_unreadable = true;
   if (!result) return check_file_gone(result.error().code);
-  EXPECT_FALSE(start.is_deleted) << name_ << ": a read succeeded after the delete";
+  EXPECT_FALSE(start.is_unreadable) << name_ << ": a read succeeded after another got file_gone";
+  if (start.is_deleted) {
+    if (!final_contents_) final_contents_ = *result;
+    EXPECT_TRUE(*result == final_contents_) << name_ << ": the contents changed after the delete";
+  }
   EXPECT_GE(result->size(), start.size) << name_ << ": a read misses earlier data";
   observation_.size = std::max(observation_.size, result->size());
   for (uint64_t offset = 0; offset < result->size();) {

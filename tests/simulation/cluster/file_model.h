@@ -27,6 +27,7 @@ class FileModel {
     uint64_t version = 0;
     uint64_t size = 0;
     bool is_deleted = false;
+    bool is_unreadable = false;
   };
 
   static constexpr size_t kMinRecordLength = 16;
@@ -67,6 +68,7 @@ class FileModel {
   std::map<uint64_t, uint64_t> write_ids_by_version_;
   std::map<uint64_t, uint64_t> write_ids_by_offset_;
   Observation observation_;
+  std::optional<std::string> final_contents_;
   bool may_be_deleted_ = false;
 };
 

@@ -234,7 +234,11 @@ Task<void> Workload::verify_with_client(Client& client) {
     EXPECT_TRUE(result || has_error(result, ErrorCode::kFileGone))
         << file.model.get_name() << ": " << format_error(result.error());
     const auto entry = co_await client.look_up_entry(file.directory_id, file.model.get_name());
-    EXPECT_TRUE(result || file.is_recreated ? is_ok(entry) : is_error(entry, ErrorCode::kNotFound))
+    const auto attributes = co_await client.get_attributes(file.handle);
+    const bool is_live = attributes && attributes->link_count > 0;
+    EXPECT_TRUE(is_live ? !file.model.get_observation().is_deleted : file.model.may_be_deleted())
+        << file.model.get_name();
+    EXPECT_TRUE(is_live || file.is_recreated ? is_ok(entry) : is_error(entry, ErrorCode::kNotFound))
         << file.model.get_name();
   }
   for (int i = 0; i < kClientCount; ++i) {

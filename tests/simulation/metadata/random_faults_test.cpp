@@ -165,7 +165,7 @@ class RandomFaultsTest : public testing::TestWithParam<uint64_t> {
   }
 
   // Short leases keep the directory workload busy although leaders change often.
-  MetadataCluster cluster{GetParam(), {.replaced_file_retention = 5s, .directory_lease = 20ms}};
+  MetadataCluster cluster{GetParam(), {.directory_lease = 20ms}};
   std::vector<InodeId> directory_ids;
   bool is_running = true;
   int success_count = 0;

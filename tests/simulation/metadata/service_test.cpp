@@ -1,6 +1,7 @@
 #include <array>
 #include <numeric>
 
+#include "metadata/claim_timing.h"
 #include "metadata/partition_queries.h"
 #include "metadata/spill_policy.h"
 #include "metadata_cluster.h"
@@ -250,13 +251,13 @@ TEST_F(ServiceTest, NewLeaderRemovesTheExtentsOfADeletedFile) {
 
 class ExpiryTest : public ServiceTest {
  protected:
-  ExpiryTest() : ServiceTest({.replaced_file_retention = 10s, .session_retention = 10s}) {}
+  ExpiryTest() : ServiceTest({.session_retention = 10s}) {}
 };
 
 TEST_F(ExpiryTest, ReplacedFileIsDeletedAfterItsRetention) {
   get_value(mutate(make_create(kRootInodeId, "new")));
   get_value(mutate(make_rename(kRootInodeId, "new", kRootInodeId, "file")));
-  simulator.run_for(9900ms);
+  simulator.run_for(kUnclaimedFileRetention - 100ms);
   EXPECT_EQ(get_statistics().file_count(), 2);
   simulator.run_for(2s);
   EXPECT_EQ(get_statistics().file_count(), 1);

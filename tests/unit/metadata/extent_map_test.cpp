@@ -125,6 +125,9 @@ class LargeExtentMapTest : public PartitionTest {
     store.operation_count = 0;
     get_value(mutate(request));
     EXPECT_LT(store.operation_count, kMaxOperationCount);
+    store.operation_count = 0;
+    delete_unclaimed_files();
+    EXPECT_LT(store.operation_count, kMaxOperationCount);
     restart();
     while (get_statistics().garbage_range_count() > 0) {
       store.operation_count = 0;

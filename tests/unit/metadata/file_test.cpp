@@ -61,6 +61,7 @@ TEST_F(FileTest, TruncatingOpenKeepsTheGenerationAndRecreateEndsIt) {
   const proto::InodeAttributes recreated = open_file(proto::EXISTING_FILE_RECREATE);
   EXPECT_EQ(recreated.inode_id(), file.inode_id());
   EXPECT_TRUE(is_error(mutate(make_append(file, make_extent(10))), ErrorCode::kFileGone));
+  delete_unclaimed_files();
   EXPECT_TRUE(is_error(read_page(make_extent_query(file)), ErrorCode::kFileGone));
   EXPECT_EQ(get_value(mutate(make_append(recreated, make_extent(10)))).offset(), 0);
 }
@@ -148,6 +149,7 @@ TEST_F(FileTest, ExtendedAttributesFollowTheFlagsAndDieWithTheInode) {
   get_value(mutate(make_set_attribute(file.inode_id(), "user.b", std::nullopt)));
   EXPECT_TRUE(is_error(get_extended_attributes(get_tables(), query), ErrorCode::kNoAttribute));
   get_value(mutate(make_remove(kRootInodeId, "file")));
+  delete_unclaimed_files();
   EXPECT_EQ(store.count_keys(keys::kExtendedAttributeTag), 0);
 }
 
@@ -187,6 +189,7 @@ TEST_F(FileTest, ByteRangeLocksConflictSplitAndSurviveARestart) {
   get_value(apply(release));
   EXPECT_TRUE(try_lock(proto::LOCK_TYPE_EXCLUSIVE, 0, 200));
   get_value(mutate(make_remove(kRootInodeId, "file")));
+  delete_unclaimed_files();
   EXPECT_TRUE(get_tables().file_locks.get_holders().empty());
   EXPECT_EQ(store.count_keys(keys::kFileLocksTag) + store.count_keys(keys::kLockHolderTag), 0);
 }

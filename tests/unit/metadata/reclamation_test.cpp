@@ -113,6 +113,7 @@ TEST_F(ReclamationTest, SwapSkipsBytesThatWereOverwrittenOrTruncated) {
 
 TEST_F(ReclamationTest, SwapOfADeletedFileOrUnsortedExtentsChangesNothing) {
   get_value(mutate(make_remove(kRootInodeId, "file")));
+  delete_unclaimed_files();
   EXPECT_EQ(get_value(apply_swap()), 0);
   EXPECT_EQ(get_statistics().extent_count(), 0);
   swap.mutable_expected_extents()->SwapElements(0, 1);

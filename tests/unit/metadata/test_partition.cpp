@@ -45,6 +45,7 @@ Result<proto::MutationResponse> TestPartition::apply_mutation(
   proto::PartitionCommand command;
   command.set_inode_partition_id(inode_partition_id);
   *command.mutable_mutation() = request;
+  command.mutable_mutation()->set_retains_ended_generation(true);
   return apply<proto::MutationResponse>(command);
 }
 
@@ -58,6 +59,15 @@ Result<proto::MutationResponse> TestPartition::mutate(proto::MutationRequest req
   command.set_commit_transaction_id(partition_->get_coordinator().get_records().rbegin()->first);
   get_value(apply(command));
   return apply_mutation(request);
+}
+
+void TestPartition::delete_unclaimed_files() {
+  for (const InodeId inode_id :
+       get_tables().retained_files.list_unclaimed_files(UINT64_MAX, SIZE_MAX)) {
+    proto::PartitionCommand command;
+    command.mutable_delete_unclaimed_files()->add_inode_ids(inode_id);
+    get_value(apply(command));
+  }
 }
 
 void TestPartition::collect_garbage_batch() {

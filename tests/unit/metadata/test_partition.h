@@ -54,6 +54,7 @@ class TestPartition {
   proto::InodeAttributes mutate_inode(proto::MutationRequest request) {
     return get_value(mutate(std::move(request))).attributes();
   }
+  void delete_unclaimed_files();
   void collect_garbage_batch();
 
   Result<proto::DirectoryEntry> look_up(InodeId directory_id, const std::string& name) const;

@@ -1,0 +1,86 @@
+#include "client/claim_reporter.h"
+
+#include "metadata/claim_timing.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+FileClaim ClaimReporter::claim_file(FileHandle handle) {
+  const auto [partition, is_new] = partitions_.try_emplace(get_inode_partition(handle.inode_id));
+  if (is_new) scope_.spawn(report_claims(partition->first));
+  OpenFile& file = partition->second[handle];
+  FileClaim claim = file.claim.lock();
+  if (!claim) {
+    file.claim = claim = std::make_shared<FileHandle>(handle);
+    file.open_time = runtime_.get_time();
+  }
+  return claim;
+}
+
+Task<bool> ClaimReporter::release_claims(Deadline deadline) {
+  claims_released_.set();
+  return scope_.join(deadline);
+}
+
+void ClaimReporter::collect_changes(OpenFiles& files, proto::UpdateClaimsRequest& request) const {
+  const TimePoint latest_open_time = runtime_.get_time() - kClaimInterval;
+  request.clear_changes();
+  for (auto entry = files.begin();
+       entry != files.end() && std::cmp_less(request.changes_size(), kMaxPageLength);) {
+    auto& [handle, file] = *entry;
+    const bool is_open = !file.claim.expired() && !claims_released_.is_set();
+    if (file.is_reported ? !is_open : is_open && file.open_time <= latest_open_time) {
+      proto::ClaimChange& change = *request.add_changes();
+      change.set_inode_id(handle.inode_id);
+      change.set_generation(handle.generation);
+      change.set_is_claimed(is_open);
+      file.is_reported = is_open;
+    }
+    entry = is_open ? std::next(entry) : files.erase(entry);
+  }
+}
+
+Task<uint64_t> ClaimReporter::deliver_update(PartitionId partition_id,
+                                             proto::UpdateClaimsRequest request) {
+  while (true) {
+    const Result<proto::UpdateClaimsResponse> response = co_await session_.send_query(
+        partition_id, kUpdateClaims, request, runtime_.get_time() + kClaimInterval);
+    if (response) co_return response->sequence();
+    co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+  }
+}
+
+Task<void> ClaimReporter::report_claims(PartitionId partition_id) {
+  OpenFiles& files = partitions_.at(partition_id);
+  proto::UpdateClaimsRequest request;
+  TimePoint renewal_time = kNoDeadline;
+  while (true) {
+    const TimePoint now = runtime_.get_time();
+    collect_changes(files, request);
+    if (!request.changes().empty()) {
+      if (request.sequence() == 0) request.set_holder_id(runtime_.get_random());
+      request.set_sequence(request.sequence() + 1);
+    }
+    if (!request.changes().empty() || now >= renewal_time) {
+      renewal_time = now + kClaimRenewalInterval - kClaimInterval;
+      if (co_await deliver_update(partition_id, request) != request.sequence()) {
+        // The last claim was released, the claims have expired, or the partition was restored.
+        for (auto& [handle, file] : files) file.is_reported = false;
+        request.clear_sequence();
+        renewal_time = kNoDeadline;
+        continue;
+      }
+    }
+    if (files.empty()) break;
+    if (std::cmp_equal(request.changes_size(), kMaxPageLength)) continue;
+    // The tasks of all partitions wake at the same time.
+    co_await claims_released_.wait(now + kClaimInterval - now.time_since_epoch() % kClaimInterval);
+  }
+  partitions_.erase(partition_id);
+}
+
+}  // namespace quorumfs

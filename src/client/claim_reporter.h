@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "client/file_types.h"
+#include "client/metadata_session.h"
+
+namespace quorumfs {
+
+// Tells the partitions, in the background, which files a client has open, so that they keep the
+// contents of those that are deleted. metadata/claim_timing.h has the intervals.
+class ClaimReporter {
+ public:
+  ClaimReporter(Runtime& runtime, MetadataSession& session)
+      : runtime_(runtime), session_(session), scope_(runtime) {}
+
+  // See Client::claim_file() and Client::shut_down().
+  FileClaim claim_file(FileHandle handle);
+  Task<bool> release_claims(Deadline deadline);
+
+ private:
+  struct OpenFile {
+    FileClaim::weak_type claim;
+    TimePoint open_time;
+    bool is_reported = false;
+  };
+  using OpenFiles = absl::btree_map<FileHandle, OpenFile>;
+
+  // Sets the changes of `request`, and counts them as reported.
+  void collect_changes(OpenFiles& files, proto::UpdateClaimsRequest& request) const;
+  // Repeats `request` until it is answered. Returns UpdateClaimsResponse.sequence.
+  Task<uint64_t> deliver_update(PartitionId partition_id, proto::UpdateClaimsRequest request);
+  Task<void> report_claims(PartitionId partition_id);
+
+  Runtime& runtime_;
+  MetadataSession& session_;
+  // Each entry has one task of report_claims().
+  std::map<PartitionId, OpenFiles> partitions_;
+  Event claims_released_;
+  TaskScope scope_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,158 @@
+#include "client_fixture.h"
+#include "maintenance/operations/consistency_check.h"
+#include "maintenance/operations/reclamation_run.h"
+#include "metadata/claim_timing.h"
+#include "metadata/methods.h"
+
+namespace quorumfs {
+namespace {
+
+class ClientClaimTest : public ClientFixture {
+ protected:
+  ClientClaimTest() { get_value(append_text(*second, "contents")); }
+
+  void remove_file() { get_value(run(*second, second->remove_file(kRootInodeId, "file"))); }
+
+  bool is_file_gone() {
+    return has_error(run(*second, second->read_file(file, 0, 1)), ErrorCode::kFileGone);
+  }
+
+  void pause_first_client(Duration duration) {
+    simulator.get_host("first").set_paused(true);
+    simulator.run_for(duration);
+    simulator.get_host("first").set_paused(false);
+  }
+
+  ReclamationSummary reclaim_space() {
+    return get_value(run(*second, run_reclamation(group_client, second->get_cluster_view())));
+  }
+
+  GroupClient group_client{second->get_rpc_client(), second->get_cluster_view()};
+  FileClaim claim = first->claim_file(file);
+};
+
+TEST_F(ClientClaimTest, FileOpenedJustBeforeItsDeleteIsReadableUntilItIsClosed) {
+  remove_file();
+  simulator.run_for(2 * kClaimTimeout);
+  reclaim_space();
+  EXPECT_EQ(read_text(*first), "contents");
+  EXPECT_EQ(get_value(run(*first, first->get_attributes(file))).link_count, 0);
+  EXPECT_TRUE(is_error(append_text(*first, "late"), ErrorCode::kFileGone));
+  EXPECT_TRUE(is_error(run(*first, first->create_hard_link(file.inode_id, kRootInodeId, "file")),
+                       ErrorCode::kNotFound));
+  claim.reset();
+  simulator.run_for(3 * kClaimInterval);
+  EXPECT_TRUE(is_file_gone());
+}
+
+TEST_F(ClientClaimTest, ReclamationRunFreesAFileThatWasJustClosedAndDeleted) {
+  simulator.run_for(3 * kClaimInterval);
+  claim.reset();
+  remove_file();
+  reclaim_space();
+  EXPECT_TRUE(is_file_gone());
+  // The gauge is updated every 5 s.
+  simulator.run_for(5s);
+  EXPECT_EQ(cluster.sum_metric("storage_fragments"), 0);
+}
+
+TEST_F(ClientClaimTest, ShortOpensAndRenewalsNeedNoLogEntry) {
+  simulator.run_for(3 * kClaimInterval);
+  const double update_count = cluster.sum_metric("metadata_claim_updates_total");
+  EXPECT_GT(update_count, 0);
+  const FileHandle other_file = create_file("other");
+  for (Duration duration = 0s; duration < 2 * kClaimRenewalInterval;
+       duration += kClaimInterval / 2) {
+    const FileClaim short_claim = first->claim_file(other_file);
+    simulator.run_for(kClaimInterval / 2);
+  }
+  EXPECT_EQ(cluster.sum_metric("metadata_claim_updates_total"), update_count);
+}
+
+TEST_F(ClientClaimTest, FirstClaimSurvivesAnOutageOfEveryMetadataNode) {
+  remove_file();
+  for (int index = 0; index < kMetadataNodeCount; ++index) cluster.crash_node(index);
+  simulator.run_for(2 * kClaimTimeout);
+  for (int index = 0; index < kMetadataNodeCount; ++index) get_value(cluster.start_node(index));
+  simulator.run_for(4 * kUnclaimedFileRetention);
+  EXPECT_EQ(read_text(*first), "contents");
+}
+
+TEST_F(ClientClaimTest, ClaimOfAPausedClientSurvivesAChangeOfLeader) {
+  simulator.run_for(3 * kClaimInterval);
+  simulator.get_host("first").set_paused(true);
+  for (const int index : cluster.get_leader_indexes()) cluster.crash_node(index);
+  remove_file();
+  pause_first_client(kClaimTimeout - kClaimRenewalInterval);
+  EXPECT_EQ(read_text(*first), "contents");
+}
+
+TEST_F(ClientClaimTest, ExpiredClaimLosesOnlyTheFilesThatWereDeletedMeanwhile) {
+  const FileClaim other_claim = first->claim_file(create_file("other"));
+  simulator.run_for(3 * kClaimInterval);
+  remove_file();
+  pause_first_client(kClaimTimeout + kUnclaimedFileRetention);
+  EXPECT_TRUE(is_error(run(*first, first->read_file(file, 0, 1)), ErrorCode::kFileGone));
+
+  get_value(run(*second, second->remove_file(kRootInodeId, "other")));
+  simulator.run_for(2 * kUnclaimedFileRetention);
+  EXPECT_TRUE(is_ok(run(*first, first->read_file(*other_claim, 0, 1))));
+}
+
+TEST_F(ClientClaimTest, FileStaysUntilItsLastReaderHasShutDown) {
+  FileClaim second_claim = second->claim_file(file);
+  remove_file();
+  simulator.run_for(2 * kUnclaimedFileRetention);
+  second_claim.reset();
+  simulator.run_for(3 * kClaimInterval);
+  EXPECT_FALSE(is_file_gone());
+  EXPECT_TRUE(run(*first, first->shut_down(simulator.get_time() + 1s)));
+  first.reset();
+  simulator.run_for(2 * kClaimInterval);
+  EXPECT_TRUE(is_file_gone());
+}
+
+TEST_F(ClientClaimTest, ClaimsBeyondOneRequestAreReportedAndExpire) {
+  std::vector<FileClaim> claims;
+  for (uint64_t generation = 1; generation <= uint64_t{10} * kMaxPageLength; ++generation) {
+    claims.push_back(first->claim_file({kRootInodeId, generation}));
+  }
+  remove_file();
+  simulator.run_for(2 * kUnclaimedFileRetention);
+  EXPECT_FALSE(is_file_gone());
+  first.reset();
+  simulator.run_for(kClaimTimeout);
+  EXPECT_TRUE(is_file_gone());
+}
+
+TEST_F(ClientClaimTest, RecreatedGenerationsAreCompactedAndPassTheConsistencyCheck) {
+  const auto write_generation = [&](std::string_view text) {
+    file = create_file("file", CreateMode::kRecreate);
+    get_value(append_text(*second, text));
+    return file;
+  };
+  write_generation(std::string(1000, 'x'));
+  const FileClaim middle_claim = first->claim_file(write_generation("middle"));
+  write_generation("current");
+  EXPECT_GT(reclaim_space().deleted_segment_count, 0);
+  EXPECT_EQ(read_text(*first), "current");
+  remove_file();
+  reclaim_space();
+
+  const ConsistencyReport report =
+      get_value(run(*second, check_consistency(second->get_rpc_client(), group_client,
+                                               second->get_cluster_view())));
+  EXPECT_TRUE(report.problems.empty());
+  EXPECT_EQ(report.file_count, 0);
+  EXPECT_EQ(report.extent_count, 2);
+  for (const auto& [handle, expected] :
+       {std::pair(*claim, "contents"), {*middle_claim, "middle"}}) {
+    file = handle;
+    EXPECT_EQ(read_text(*first), expected);
+    EXPECT_TRUE(get_value(run(*first, first->get_attributes(file))).handle == file);
+    EXPECT_TRUE(is_error(append_text(*first, "late"), ErrorCode::kFileGone));
+  }
+}
+
+}  // namespace
+}  // namespace quorumfs
