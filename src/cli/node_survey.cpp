@@ -34,8 +34,9 @@ Task<void> sample_node(ClusterConnection& cluster, NodeId node_id, bool probes_d
   if (probes_disks) {
     observation.disk_latency = std::min(observation.disk_latency, from_seconds(disk_seconds));
   }
-  observation.round_trip = std::min(
-      observation.round_trip, cluster.loop.get_time() - start_time - from_seconds(disk_seconds));
+  observation.round_trip =
+      std::min(observation.round_trip,
+               cluster.loop.get_time() - start_time - from_seconds(status->disk_probe_seconds()));
   observation.status = std::move(*status);
 }
 

@@ -26,13 +26,26 @@ bool is_name_less(const proto::NodeRecord& left, const proto::NodeRecord& right)
   return get_sort_key(left.name()) < get_sort_key(right.name());
 }
 
+Json describe_disks(const proto::NodeStatus& status) {
+  Json disks = Json::array();
+  for (const proto::DiskStatus& disk : status.disks()) {
+    const Duration latency = from_seconds(disk.latency_seconds());
+    disks.push_back(
+        {{"directory", disk.directory()},
+         {"latency_ms", latency == Duration::zero() ? Json() : to_milliseconds(latency)},
+         {"is_stalled", disk.is_probe_running()},
+         {"error", disk.error().empty() ? Json() : Json(disk.error())}});
+  }
+  return disks;
+}
+
 Json describe_node(const proto::NodeRecord& node, const NodeObservation& observation) {
   const proto::NodeStatus& status =
       observation.status ? *observation.status : proto::NodeStatus::default_instance();
   Json roles = Json::array();
   if (node.has_storage_role()) roles.push_back("storage");
   if (node.has_metadata_role()) roles.push_back("metadata");
-  const auto probe_failure_count = std::ranges::count_if(
+  const auto failed_disk_count = std::ranges::count_if(
       status.disks(), [](const proto::DiskStatus& disk) { return !disk.error().empty(); });
   const auto if_known = [&](uint64_t value) { return observation.status ? Json(value) : Json(); };
   return {{"name", node.name()},
@@ -47,7 +60,8 @@ Json describe_node(const proto::NodeRecord& node, const NodeObservation& observa
           {"is_full", node.is_full()},
           {"round_trip_ms", to_milliseconds(observation.round_trip)},
           {"disk_latency_ms", to_milliseconds(observation.disk_latency)},
-          {"failed_disk_count", std::max<int64_t>(status.failed_disk_count(), probe_failure_count)},
+          {"failed_disk_count", failed_disk_count},
+          {"disks", describe_disks(status)},
           {"capacity_bytes", node.capacity_bytes()},
           {"used_bytes", if_known(status.usage().used_bytes())},
           {"available_bytes", if_known(status.usage().available_bytes())},
@@ -143,7 +157,14 @@ std::vector<std::string> list_problems(const Json& report) {
     }
     if (node["is_slow"]) problems.push_back(name + " is slow");
     if (node["is_full"]) problems.push_back(name + " is full");
-    if (node["failed_disk_count"] != 0) problems.push_back(name + " has a failed disk");
+    for (const Json& disk : node["disks"]) {
+      const std::string directory = disk["directory"];
+      if (!disk["error"].is_null()) {
+        problems.push_back(fmt::format("{} has a failed disk: {}", name, directory));
+      } else if (disk["is_stalled"]) {
+        problems.push_back(fmt::format("{} has a slow or hung disk: {}", name, directory));
+      }
+    }
     writable_count += node["is_responding"] && !node["is_full"] && node["capacity_bytes"] != 0;
   }
   if (writable_count < kWriteQuorum) {

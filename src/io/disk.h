@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -48,6 +49,19 @@ struct DiskUsage {
 // Creation, renaming and removal are durable after sync_directory() of the parent.
 class Disk {
  public:
+  // Registers a run() or write_durably() for get_oldest_operation_id(), while it exists.
+  class Operation : public boost::intrusive::list_base_hook<
+                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    explicit Operation(Disk& disk) : id_(++disk.last_operation_id_) {
+      disk.operations_.push_back(*this);
+    }
+    uint64_t get_id() const { return id_; }
+
+   private:
+    uint64_t id_;
+  };
+
   virtual ~Disk() = default;
 
   // Runs `function` on a worker thread and returns its result. Cancellation waits for a function
@@ -55,6 +69,7 @@ class Disk {
   template <typename Function>
   Task<std::invoke_result_t<Function>> run(Function function) {
     std::optional<std::invoke_result_t<Function>> result;
+    Operation operation(*this);
     co_await run_on_worker([&] { result.emplace(function()); });
     co_return std::move(*result);
   }
@@ -79,6 +94,11 @@ class Disk {
   // Replaces the contents of `path` atomically and durably.
   Result<void> replace_file(const std::string& path, std::string_view contents);
 
+  // Returns nullopt while the disk is idle. Call it on the event loop.
+  std::optional<uint64_t> get_oldest_operation_id() const {
+    return operations_.empty() ? std::nullopt : std::optional(operations_.front().get_id());
+  }
+
   // Fault injection: delays every later run() and write_durably().
   void set_injected_delay(Duration delay) { injected_delay_ = delay; }
   Duration get_injected_delay() const { return injected_delay_; }
@@ -88,6 +108,8 @@ class Disk {
 
  private:
   Duration injected_delay_{0};
+  boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>> operations_;
+  uint64_t last_operation_id_ = 0;
 };
 
 // Returns the directory of `path`, which is relative to the root of a Disk. The root is "".

@@ -156,6 +156,7 @@ class LocalFile final : public File {
 
   Task<Result<void>> write_durably(uint64_t offset, Buffer bytes) override {
     QFS_CHECK(is_direct_);
+    Disk::Operation operation(disk_);
     Result<void> result;
     co_await disk_.run_on_journal_thread(
         [&] { result = write_with_flags(offset, bytes.get_view(), RWF_DSYNC); });

@@ -79,6 +79,9 @@ Task<Result<FragmentProber::Answers>> FragmentProber::fetch_ranges(
   for (const proto::RangeList& list : response->ranges()) {
     QFS_CO_ASSIGN_OR_RETURN(answers.emplace_back(), RangeSet::from_proto(list));
   }
+  for (const uint32_t index : response->unanswered_indexes()) {
+    if (index < answers.size()) answers[index].reset();
+  }
   co_return answers;
 }
 

@@ -20,10 +20,30 @@ Task<std::vector<proto::DiskStatus>> DiskProber::probe_disks(Deadline deadline) 
   for (const Probe& probe : probes_) {
     proto::DiskStatus& status = statuses.emplace_back(probe.status);
     if (probe.start_time) {
+      status.set_is_probe_running(true);
       status.set_latency_seconds(to_seconds(runtime_.get_time() - *probe.start_time));
     }
   }
   co_return statuses;
+}
+
+Task<std::vector<Disk*>> DiskProber::find_hung_disks(Deadline deadline) {
+  std::vector<std::optional<uint64_t>> operation_ids;
+  operation_ids.reserve(probes_.size());
+  for (const Probe& probe : probes_) operation_ids.push_back(probe.disk->get_oldest_operation_id());
+  const auto list_busy_disks = [&] {
+    std::vector<Disk*> disks;
+    for (size_t i = 0; i < probes_.size(); ++i) {
+      Disk* disk = probes_[i].disk;
+      const bool is_unchanged =
+          operation_ids[i] && operation_ids[i] == disk->get_oldest_operation_id();
+      if (probes_[i].start_time || is_unchanged) disks.push_back(disk);
+    }
+    return disks;
+  };
+  co_await probe_disks(deadline);
+  if (!list_busy_disks().empty()) co_await runtime_.sleep_until(deadline);
+  co_return list_busy_disks();
 }
 
 Task<void> DiskProber::run_probe(Probe& probe) {

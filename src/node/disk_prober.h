@@ -16,6 +16,8 @@ class DiskProber {
 
   // Returns at `deadline` at the latest. A probe that is still running is not started again.
   Task<std::vector<proto::DiskStatus>> probe_disks(Deadline deadline);
+  // Returns the disks on which a probe, or the oldest operation, has not ended by `deadline`.
+  Task<std::vector<Disk*>> find_hung_disks(Deadline deadline);
 
  private:
   struct Probe {

@@ -86,6 +86,10 @@ Task<void> Node::prepare_stop(Deadline deadline) {
   co_await runtime.sleep_until(std::min(deadline, runtime.get_time() + kStopDelay));
 }
 
+Task<std::vector<Disk*>> Node::find_hung_disks() {
+  return disk_prober_.find_hung_disks(environment_.runtime.get_time() + kDiskProbeTimeout);
+}
+
 void Node::register_handlers() {
   activity_table_.register_with(rpc_server_);
   rpc_server_.register_handler(
@@ -115,7 +119,20 @@ void Node::register_handlers() {
 }
 
 bool Node::has_working_replicas() {
-  return has_started_replicas_ && !metadata_->get_host().get_disk_error();
+  return has_started_replicas_ && !metadata_->get_host().get_disk_error() &&
+         !metadata_stall_detector_.has_timed_out();
+}
+
+Result<void> Node::check_disk(const Disk* disk) {
+  const auto position = std::ranges::find(identity_.disks, disk);
+  if (position == identity_.disks.end()) {
+    return make_error(ErrorCode::kIoError, "it was unusable when the node started");
+  }
+  if (storage_) QFS_RETURN_IF_ERROR(storage_->check_disk(position - identity_.disks.begin()));
+  if (metadata_ && disk == &get_metadata_disk() && !has_working_replicas()) {
+    return make_error(ErrorCode::kIoError, "its replicas have stopped");
+  }
+  return {};
 }
 
 // A role whose disks have failed is reported as lost, so that the cluster rebuilds it elsewhere.
@@ -151,10 +168,19 @@ proto::HeartbeatRequest Node::create_report() {
 
 Task<Result<proto::NodeStatus>> Node::get_status(proto::GetNodeStatusRequest request) {
   proto::NodeStatus status;
+  std::vector<proto::DiskStatus> probes(identity_.disks.size());
   if (request.probe_disks()) {
-    const Deadline deadline = environment_.runtime.get_time() + kDiskProbeTimeout;
-    for (proto::DiskStatus& disk : co_await disk_prober_.probe_disks(deadline)) {
-      *status.add_disks() = std::move(disk);
+    const TimePoint start_time = environment_.runtime.get_time();
+    probes = co_await disk_prober_.probe_disks(start_time + kDiskProbeTimeout);
+    status.set_disk_probe_seconds(to_seconds(environment_.runtime.get_time() - start_time));
+  }
+  for (const NodeDisk& source : environment_.disks) {
+    proto::DiskStatus& disk = *status.add_disks();
+    const auto position = std::ranges::find(identity_.disks, source.disk);
+    if (position != identity_.disks.end()) disk = probes[position - identity_.disks.begin()];
+    disk.set_directory(source.name);
+    if (const Result<void> health = check_disk(source.disk); !health) {
+      disk.set_error(health.error().message);
     }
   }
   const proto::HeartbeatRequest report = create_report();
@@ -163,10 +189,6 @@ Task<Result<proto::NodeStatus>> Node::get_status(proto::GetNodeStatusRequest req
   status.set_cluster_id(view_.get_map()->cluster_id());
   status.set_map_version(view_.get_map()->version());
   status.set_refusal(heartbeat_sender_->get_refusal());
-  const uint32_t storage_failure_count = storage_ ? storage_->get_status().failed_disk_count : 0;
-  status.set_failed_disk_count(
-      environment_.disks.size() - identity_.disks.size() +
-      std::max<uint32_t>(storage_failure_count, metadata_ && !has_working_replicas()));
   if (has_started_replicas_) {
     for (proto::ReplicaStatus& replica : metadata_->get_host().get_statuses()) {
       *status.add_replicas() = std::move(replica);

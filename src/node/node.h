@@ -7,6 +7,7 @@
 #include "cluster/map_subscriber.h"
 #include "cluster/methods.h"
 #include "config/node_config.h"
+#include "io/stall_detector.h"
 #include "maintenance/parity_scrubber.h"
 #include "metadata/segment_damage_reporter.h"
 #include "node/activity_table.h"
@@ -46,6 +47,8 @@ class Node {
   // Has the controller mark the node down and hands its leaderships over, so that destroying it
   // afterwards delays no write. Gives up at `deadline`.
   Task<void> prepare_stop(Deadline deadline);
+  // Returns the disks that destroying the node would wait for. Takes up to 250 ms.
+  Task<std::vector<Disk*>> find_hung_disks();
 
   NodeId get_node_id() const { return identity_.node_id; }
   ClusterView& get_cluster_view() { return view_; }
@@ -61,6 +64,8 @@ class Node {
   Task<Result<void>> start_roles();
   void register_handlers();
   bool has_working_replicas();
+  // Returns why `disk`, one of those of the environment, counts as failed.
+  Result<void> check_disk(const Disk* disk);
   proto::HeartbeatRequest create_report();
   Task<Result<proto::NodeStatus>> get_status(proto::GetNodeStatusRequest request);
   Task<Result<proto::Empty>> bootstrap_node(proto::BootstrapNodeRequest request);
@@ -78,6 +83,7 @@ class Node {
   MapCache map_cache_;
   ActivityTable activity_table_{environment_.runtime};
   DiskProber disk_prober_;
+  StallDetector metadata_stall_detector_{environment_.runtime, get_metadata_disk(), [] {}};
   SegmentDamageReporter damage_reporter_;
   ParityScrubber parity_scrubber_{rpc_client_, group_client_, view_, damage_reporter_};
   std::unique_ptr<StorageService> storage_;

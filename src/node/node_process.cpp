@@ -1,11 +1,17 @@
 #include "node/node_process.h"
 
+#include <unistd.h>
+
+#include <csignal>
 #include <filesystem>
+#include <map>
+#include <thread>
 
 #include "common/log.h"
 #include "io/delayed_network.h"
 #include "io/event_loop.h"
 #include "io/threaded_network.h"
+#include "node/hung_disk_exit.h"
 #include "node/metrics_endpoint.h"
 #include "node/node.h"
 #include "rpc/secure_network.h"
@@ -20,27 +26,37 @@ constexpr Duration kMaxIterationDuration = 40ms;
 constexpr Duration kGracefulStopTimeout = 2s;
 constexpr Duration kDiskSampleInterval = 5s;
 
-uint64_t sum_replica_file_sizes(const std::vector<std::string>& directories) {
+uint64_t sum_replica_file_sizes(const std::filesystem::path& directory) {
   uint64_t byte_count = 0;
-  for (const std::filesystem::path directory : directories) {
-    // The store deletes files at any time, so errors are expected.
-    std::error_code error;
-    std::filesystem::recursive_directory_iterator entry(directory / "replication", error);
-    for (; entry != end(entry); entry.increment(error)) {
-      const uintmax_t size = entry->file_size(error);
-      if (!error) byte_count += size;
-    }
+  // The store deletes files at any time, so errors are expected.
+  std::error_code error;
+  std::filesystem::recursive_directory_iterator entry(directory / "replication", error);
+  for (; entry != end(entry); entry.increment(error)) {
+    const uintmax_t size = entry->file_size(error);
+    if (!error) byte_count += size;
   }
   return byte_count;
 }
 
-Task<void> sample_metadata_size(Runtime& runtime, Disk& disk, const NodeConfig& config) {
+Task<void> sample_metadata_size(Runtime& runtime, Disk& disk, std::filesystem::path directory) {
   prometheus::Gauge& gauge = runtime.get_metrics().get_gauge(
       "metadata_disk_bytes", "Size of the replicas' store and journal");
   while (true) {
-    gauge.Set(co_await disk.run([&] { return sum_replica_file_sizes(config.directories); }));
+    gauge.Set(co_await disk.run([&] { return sum_replica_file_sizes(directory); }));
     co_await runtime.sleep_for(kDiskSampleInterval);
   }
+}
+
+// The kernel may assign a signal to a thread that waits for a hung disk, which cannot handle it.
+// So only one idle thread accepts these; later threads inherit the caller's mask.
+void dedicate_thread_to_termination_signals() {
+  std::thread([] {
+    while (true) ::pause();
+  }).detach();
+  sigset_t signal_set;
+  sigemptyset(&signal_set);
+  for (const int signal_number : {SIGINT, SIGTERM}) sigaddset(&signal_set, signal_number);
+  QFS_CHECK(pthread_sigmask(SIG_BLOCK, &signal_set, nullptr) == 0);
 }
 
 struct StopSignals {
@@ -53,21 +69,43 @@ Task<void> stop_gracefully(Node& node, Deadline deadline, Event& finished) {
   finished.set();
 }
 
+void exit_if_disks_hang(const std::vector<Disk*>& hung_disks,
+                        const std::map<const Disk*, std::filesystem::path>& directories) {
+  if (hung_disks.empty()) return;
+  std::vector<std::filesystem::path> working_directories;
+  for (const auto& [disk, directory] : directories) {
+    if (std::ranges::count(hung_disks, disk) == 0) {
+      working_directories.push_back(directory);
+    } else {
+      QFS_LOG_WARNING("exiting without waiting for {}", directory.native());
+    }
+  }
+  exit_with_hung_disks(working_directories);
+}
+
 Task<Result<void>> serve_until_stopped(NodeEnvironment environment, const NodeConfig& config,
                                        StopSignals& signals) {
   Runtime& runtime = environment.runtime;
+  std::map<const Disk*, std::filesystem::path> directories;
+  for (const NodeDisk& source : environment.disks) {
+    std::error_code error;
+    std::filesystem::path directory = std::filesystem::canonical(source.name, error);
+    if (source.disk != nullptr && !error) directories[source.disk] = std::move(directory);
+  }
   QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node,
                           co_await Node::start(std::move(environment), config.options));
   QFS_CO_ASSIGN_OR_RETURN(const std::shared_ptr<void> endpoint,
                           start_metrics_endpoint(runtime.get_metrics(), config.metrics_address));
   TaskScope scope(runtime);
   if (config.options.has_metadata_role) {
-    scope.spawn(sample_metadata_size(runtime, node->get_metadata_disk(), config));
+    Disk& disk = node->get_metadata_disk();
+    scope.spawn(sample_metadata_size(runtime, disk, directories[&disk]));
   }
   co_await signals.first.wait();
   QFS_LOG_INFO("stopping");
   scope.spawn(stop_gracefully(*node, runtime.get_time() + kGracefulStopTimeout, signals.second));
   co_await signals.second.wait();
+  exit_if_disks_hang(co_await node->find_hung_disks(), directories);
   co_return {};
 }
 
@@ -78,6 +116,7 @@ Result<void> run_node_process(const NodeConfig& config) {
   StopSignals signals;
   loop.handle_termination_signals(
       [&] { (signals.first.is_set() ? signals.second : signals.first).set(); });
+  dedicate_thread_to_termination_signals();
 
   QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
   if (key.access != Access::kNode) {

@@ -92,6 +92,7 @@ class SimulatedDisk::SimulatedFile final : public File {
   // Like O_DSYNC, it makes only its own bytes durable.
   Task<Result<void>> write_durably(uint64_t offset, Buffer bytes) override {
     QFS_CHECK(is_direct_);
+    Operation operation(disk_);
     co_await disk_.wait_for_latency();
     QFS_CO_RETURN_IF_ERROR(write(offset, bytes.get_view()));
     co_await disk_.wait_for_latency();

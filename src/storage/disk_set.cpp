@@ -1,119 +1,228 @@
 #include "storage/disk_set.h"
 
 #include <algorithm>
-#include <set>
+
+#include "io/concurrent_loop.h"
+#include "storage/batches.h"
 
 namespace quorumfs {
+namespace {
+
+std::vector<FragmentKey> select_keys(const std::vector<FragmentKey>& keys,
+                                     const std::vector<size_t>& indexes) {
+  std::vector<FragmentKey> selected_keys;
+  selected_keys.reserve(indexes.size());
+  for (const size_t index : indexes) selected_keys.push_back(keys[index]);
+  return selected_keys;
+}
+
+}  // namespace
+
+Result<void> DiskSet::open_disk(Disk& disk, size_t disk_index, NodeId node_id,
+                                const StorageOptions& options,
+                                FragmentStore::DamageHandler damage_handler) {
+  QFS_ASSIGN_OR_RETURN(auto store, FragmentStore::open(runtime_, disk, disk_index, node_id, options,
+                                                       directory_, std::move(damage_handler)));
+  disks_[disk_index] = std::make_unique<StorageDisk>(runtime_, disk, std::move(store));
+  return {};
+}
 
 Result<void> DiskSet::check_health() const {
-  for (const auto& store : stores_) {
-    if (!store->get_failure()) return {};
+  const StorageDisk* failed_disk = nullptr;
+  for (const auto& disk : disks_) {
+    if (!disk) continue;
+    if (disk->is_working()) return {};
+    failed_disk = disk.get();
   }
+  QFS_CHECK(failed_disk != nullptr);
   return make_error(ErrorCode::kIoError, "no disk works: {}",
-                    stores_.front()->get_failure()->message);
+                    failed_disk->check_health().error().message);
 }
 
-LocatedFragment DiskSet::choose_candidate(Candidates candidates) {
-  if (candidates.size() == 1) return std::move(candidates.front());
-  // A disk that returns after a failure may hold a second copy. Only the larger one is reported.
-  const auto largest = std::ranges::max_element(candidates, {}, [](const LocatedFragment& located) {
-    return located.fragment->get_ranges().get_total_length();
-  });
-  if (!largest->fragment->get_ranges().empty()) return std::move(*largest);
-  // A crash may undo a recent drop, and would then leave two copies.
-  for (LocatedFragment& candidate : candidates) {
-    if (candidate.fragment->get_drop_count() > 0) return std::move(candidate);
-  }
+StorageDisk* DiskSet::find_working_disk(size_t disk_index) const {
+  StorageDisk* disk = disks_[disk_index].get();
+  return disk != nullptr && disk->is_working() ? disk : nullptr;
+}
 
-  for (const SpaceClass space_class : {SpaceClass::kClient, SpaceClass::kReserve}) {
-    LocatedFragment* chosen = nullptr;
-    uint64_t total_bytes = 0;
-    for (LocatedFragment& candidate : candidates) {
-      const uint64_t bytes = candidate.store->get_space().get_available_bytes(space_class);
-      total_bytes += bytes;
-      if (bytes > 0 && runtime_.get_random_below(total_bytes) < bytes) chosen = &candidate;
+DiskSet::DiskList DiskSet::find_holders(FragmentKey key) const {
+  DiskList holders;
+  directory_.visit_entries(key, [&](FragmentKey entry_key, size_t disk_index) {
+    if (entry_key != key) return false;
+    if (StorageDisk* disk = find_working_disk(disk_index)) {
+      holders.insert(disk->is_stalled() ? holders.end() : holders.begin(), disk);
     }
-    if (chosen != nullptr) return std::move(*chosen);
+    return true;
+  });
+  return holders;
+}
+
+std::vector<std::vector<size_t>> DiskSet::group_by_disk(
+    const std::vector<FragmentKey>& keys) const {
+  std::vector<std::vector<size_t>> key_indexes(disks_.size());
+  for (size_t i = 0; i < keys.size(); ++i) {
+    for (const StorageDisk* disk : find_holders(keys[i])) {
+      key_indexes[disk->get_store().get_disk_index()].push_back(i);
+    }
   }
-  return std::move(candidates.front());
+  return key_indexes;
 }
 
-std::optional<LocatedFragment> DiskSet::locate_cached_fragment(FragmentKey key) {
-  Candidates candidates;
-  for (const auto& store : stores_) {
-    if (store->get_failure()) continue;
-    candidates.push_back({store.get(), store->find_loaded_fragment(key)});
-    if (!candidates.back().fragment) return std::nullopt;
+Result<StorageDisk*> DiskSet::choose_new_disk() {
+  QFS_RETURN_IF_ERROR(check_health());
+  // If every disk is full, any of them refuses the write.
+  StorageDisk* chosen_disk = nullptr;
+  for (const SpaceClass space_class : {SpaceClass::kClient, SpaceClass::kReserve}) {
+    for (const bool is_stalled : {false, true}) {
+      uint64_t total_bytes = 0;
+      for (size_t i = 0; i < disks_.size(); ++i) {
+        StorageDisk* disk = find_working_disk(i);
+        if (disk == nullptr || disk->is_stalled() != is_stalled) continue;
+        const uint64_t bytes = disk->get_store().get_space().get_available_bytes(space_class);
+        total_bytes += bytes;
+        if (bytes == total_bytes || runtime_.get_random_below(total_bytes) < bytes) {
+          chosen_disk = disk;
+        }
+      }
+      if (total_bytes > 0) return chosen_disk;
+    }
   }
-  if (candidates.empty()) return std::nullopt;
-  return choose_candidate(std::move(candidates));
+  return chosen_disk;
 }
 
-Task<Result<std::vector<LocatedFragment>>> DiskSet::locate_fragments(
-    std::vector<FragmentKey> keys) {
-  std::vector<Task<Result<std::vector<FragmentPointer>>>> tasks;
-  tasks.reserve(stores_.size());
-  for (const auto& store : stores_) tasks.push_back(store->load_fragments(keys));
-  // The results keep the fragments in the caches.
-  const auto results = co_await run_all(std::move(tasks));
-  for (size_t i = 0; i < stores_.size(); ++i) {
-    if (!results[i] && !stores_[i]->get_failure()) co_return Failure(results[i].error());
-  }
-  QFS_CO_RETURN_IF_ERROR(check_health());
-  std::vector<LocatedFragment> fragments;
-  fragments.reserve(keys.size());
-  for (const FragmentKey key : keys) fragments.push_back(locate_cached_fragment(key).value());
-  co_return fragments;
+Result<StorageDisk*> DiskSet::choose_write_disk(FragmentKey key) {
+  const DiskList holders = find_holders(key);
+  return holders.empty() ? choose_new_disk() : holders.front();
 }
 
-Task<Result<LocatedFragment>> DiskSet::locate_fragment(FragmentKey key) {
-  if (std::optional<LocatedFragment> located = locate_cached_fragment(key)) co_return *located;
-  QFS_CO_ASSIGN_OR_RETURN(std::vector<LocatedFragment> fragments, co_await locate_fragments({key}));
-  co_return std::move(fragments.front());
-}
-
-// Nothing suspends between the assignment of a new fragment and the addition of its first bytes,
+// Nothing suspends between the choice of a new fragment's disk and the addition of its first bytes,
 // so concurrent writes agree on the disk.
 Task<Result<void>> DiskSet::write_bytes(FragmentKey key, DataPiece piece, SpaceClass space_class,
                                         Deadline deadline) {
-  std::optional<LocatedFragment> located = locate_cached_fragment(key);
-  if (!located) {
-    QFS_CO_ASSIGN_OR_RETURN(located, co_await locate_fragment(key));
-  }
-  co_return co_await located->store->write_bytes(std::move(located->fragment), std::move(piece),
-                                                 space_class, deadline);
+  QFS_CO_ASSIGN_OR_RETURN(StorageDisk* const disk, choose_write_disk(key));
+  co_return co_await disk->write_bytes(key, std::move(piece), space_class, deadline);
 }
 
-// Probes the disk that a new fragment would be assigned to.
 Task<Result<void>> DiskSet::probe_write_path(SpaceClass space_class, Deadline deadline) {
-  QFS_CO_ASSIGN_OR_RETURN(const LocatedFragment located, co_await locate_fragment({}));
-  co_return co_await located.store->probe_write_path(space_class, deadline);
+  QFS_CO_ASSIGN_OR_RETURN(const StorageDisk* const disk, choose_new_disk());
+  co_return co_await disk->get_store().probe_write_path(space_class, deadline);
 }
 
-Task<Result<void>> DiskSet::delete_fragments(std::vector<FragmentKey> keys) {
-  std::vector<Task<Result<void>>> tasks;
-  tasks.reserve(stores_.size());
-  for (const auto& store : stores_) tasks.push_back(store->delete_fragments(keys));
-  const std::vector<Result<void>> results = co_await run_all(std::move(tasks));
-  for (size_t i = 0; i < stores_.size(); ++i) {
-    if (!results[i] && !stores_[i]->get_failure()) co_return results[i];
+Task<Result<void>> DiskSet::wait_until_durable(FragmentKey key, RangeSet ranges,
+                                               Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(check_health());
+  for (StorageDisk* disk : find_holders(key)) {
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer fragment,
+                            co_await disk->load_fragment(key, deadline));
+    FragmentStore& store = disk->get_store();
+    const RangeSet present_ranges = ranges.get_intersection(fragment->get_ranges());
+    for (const Range& range : present_ranges.get_difference(store.get_durable_ranges(*fragment))) {
+      QFS_CO_RETURN_IF_ERROR(co_await store.wait_until_durable(*fragment, range, deadline));
+    }
+    ranges.remove(present_ranges);
   }
+  if (ranges.empty()) co_return Result<void>();
+  co_return make_error(ErrorCode::kAborted, "bytes at offset {} of fragment {} were dropped",
+                       ranges.begin()->begin, format_fragment_key(key));
+}
+
+Task<Result<Buffer>> DiskSet::read_ranges(FragmentKey key, RangeSet ranges, CacheMode cache_mode,
+                                          Deadline deadline) {
+  const DiskList holders = find_holders(key);
+  if (holders.size() != 1) return read_from_copies(key, std::move(ranges), cache_mode, deadline);
+  return holders.front()->read_ranges(key, std::move(ranges), cache_mode, deadline);
+}
+
+Task<Result<Buffer>> DiskSet::read_from_copies(FragmentKey key, RangeSet ranges,
+                                               CacheMode cache_mode, Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(check_health());
+  std::vector<DataPiece> pieces;
+  RangeSet missing_ranges = ranges;
+  for (StorageDisk* disk : find_holders(key)) {
+    if (missing_ranges.empty()) break;
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer fragment,
+                            co_await disk->load_fragment(key, deadline));
+    const RangeSet part = missing_ranges.get_intersection(fragment->get_ranges());
+    QFS_CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                            co_await disk->read_ranges(key, part, cache_mode, deadline));
+    std::ranges::move(split_into_pieces(part, bytes), std::back_inserter(pieces));
+    missing_ranges.remove(part);
+  }
+  if (!missing_ranges.empty()) co_return make_missing_range_error(key, *missing_ranges.begin());
+  sort_pieces(pieces);
+  Buffer bytes = Buffer::allocate(ranges.get_total_length());
+  char* output = bytes.get_mutable_data();
+  for (const Range& range : ranges) {
+    copy_from_pieces(pieces, range, output);
+    output += range.get_length();
+  }
+  co_return bytes;
+}
+
+Task<Result<RangeSet>> DiskSet::get_present_ranges(FragmentKey key, Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(check_health());
+  RangeSet ranges;
+  for (StorageDisk* disk : find_holders(key)) {
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer fragment,
+                            co_await disk->load_fragment(key, deadline));
+    ranges.add(fragment->get_ranges());
+  }
+  co_return ranges;
+}
+
+Task<Result<std::vector<std::optional<RangeSet>>>> DiskSet::get_durable_ranges(
+    std::vector<FragmentKey> keys, size_t max_range_count, Deadline deadline) {
+  std::vector<std::optional<RangeSet>> answers(keys.size(), RangeSet());
+  const auto key_indexes = group_by_disk(keys);
+  size_t range_count = 0;
+  co_await run_concurrently(disks_.size(), [&](size_t disk_index) -> Task<void> {
+    constexpr size_t kBatchSize = 256;
+    for (const auto& batch : split_into_batches(key_indexes[disk_index], kBatchSize)) {
+      if (range_count > max_range_count) co_return;
+      const auto ranges =
+          co_await disks_[disk_index]->get_durable_ranges(select_keys(keys, batch), deadline);
+      for (size_t i = 0; i < batch.size(); ++i) {
+        std::optional<RangeSet>& answer = answers[batch[i]];
+        if (!ranges) answer.reset();
+        if (!answer) continue;
+        answer->add((*ranges)[i]);
+        range_count += (*ranges)[i].get_ranges().size();
+      }
+    }
+  });
+  QFS_CO_RETURN_IF_ERROR(check_health());
+  if (range_count <= max_range_count) co_return answers;
+  co_return make_error(ErrorCode::kTooLarge, "{} fragments have more than {} ranges", keys.size(),
+                       max_range_count);
+}
+
+Task<Result<void>> DiskSet::delete_fragments(std::vector<FragmentKey> keys, Deadline deadline) {
+  const auto key_indexes = group_by_disk(keys);
+  Result<void> outcome;
+  co_await run_concurrently(disks_.size(), [&](size_t disk_index) -> Task<void> {
+    if (key_indexes[disk_index].empty()) co_return;
+    StorageDisk& disk = *disks_[disk_index];
+    Result<void> result =
+        co_await disk.delete_fragments(select_keys(keys, key_indexes[disk_index]), deadline);
+    if (!result && disk.is_working()) outcome = std::move(result);
+  });
+  QFS_CO_RETURN_IF_ERROR(outcome);
   co_return check_health();
 }
 
-Task<Result<std::vector<FragmentKey>>> DiskSet::list_fragments(SegmentId first, SegmentId last,
-                                                               size_t limit) {
-  std::set<FragmentKey> all_keys;
-  for (const auto& store : stores_) {
-    if (store->get_failure()) continue;
-    QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKey> keys,
-                            co_await store->list_fragments(first, last, limit));
-    all_keys.insert(keys.begin(), keys.end());
-  }
-  QFS_CO_RETURN_IF_ERROR(check_health());
-  std::vector<FragmentKey> keys(all_keys.begin(), all_keys.end());
-  keys.resize(std::min(keys.size(), limit));
-  co_return keys;
+Result<std::vector<FragmentKey>> DiskSet::list_fragments(SegmentId first, SegmentId last,
+                                                         size_t limit) const {
+  QFS_RETURN_IF_ERROR(check_health());
+  std::vector<FragmentKey> keys;
+  directory_.visit_entries({first, 0}, [&](FragmentKey key, size_t disk_index) {
+    if (key.segment_id > last || keys.size() == limit) return false;
+    const StorageDisk* disk = find_working_disk(disk_index);
+    if (disk != nullptr && !disk->get_store().is_fragment_deleted(key) &&
+        (keys.empty() || keys.back() != key)) {
+      keys.push_back(key);
+    }
+    return true;
+  });
+  return keys;
 }
 
 }  // namespace quorumfs

@@ -6,49 +6,62 @@
 #include <optional>
 #include <vector>
 
-#include "storage/fragment_store.h"
+#include "storage/storage_disk.h"
 
 namespace quorumfs {
 
-struct LocatedFragment {
-  FragmentStore* store = nullptr;
-  FragmentPointer fragment;
-};
-
-// The disks of one node. A fragment lives on one of them, and is found by asking each, so that
-// disks can be added, removed and reordered between runs. A failed disk holds nothing.
+// The disks of one node. An operation waits only for the disks that hold its fragments. A disk that
+// is not working holds nothing, so its fragments are written to another. If it returns, such a
+// fragment has two copies, and consists of the ranges of both.
 class DiskSet {
  public:
-  explicit DiskSet(Runtime& runtime) : runtime_(runtime) {}
+  DiskSet(Runtime& runtime, size_t disk_count) : runtime_(runtime), disks_(disk_count) {}
 
-  // All stores, at least one, are added before the first operation.
-  void add_store(std::unique_ptr<FragmentStore> store) { stores_.push_back(std::move(store)); }
-  const std::vector<std::unique_ptr<FragmentStore>>& get_stores() const { return stores_; }
+  // Calls FragmentStore::open(). At least one call must succeed before the first operation.
+  Result<void> open_disk(Disk& disk, size_t disk_index, NodeId node_id,
+                         const StorageOptions& options,
+                         FragmentStore::DamageHandler damage_handler);
+  // By disk index. Null for a disk that could not be opened.
+  const std::vector<std::unique_ptr<StorageDisk>>& get_disks() const { return disks_; }
 
-  // Returns nullopt unless every working disk has the answer in memory. A fragment that no disk
-  // holds is assigned to one by available space; the assignment holds once it has bytes.
-  std::optional<LocatedFragment> locate_cached_fragment(FragmentKey key);
-  // Like locate_cached_fragment(), but reads the indexes if necessary.
-  // Errors: kIoError if every disk has failed.
-  Task<Result<std::vector<LocatedFragment>>> locate_fragments(std::vector<FragmentKey> keys);
-  Task<Result<LocatedFragment>> locate_fragment(FragmentKey key);
+  // Returns the disk that a write to the fragment would use. For a new fragment it is drawn by
+  // available space, from the disks that are not stalled if they have any.
+  Result<StorageDisk*> choose_write_disk(FragmentKey key);
 
-  // These are the FragmentStore operations, over all disks.
+  // These are the operations of StorageDisk and FragmentStore, over all disks.
+  // Errors: kIoError if no disk is working.
   Task<Result<void>> write_bytes(FragmentKey key, DataPiece piece, SpaceClass space_class,
                                  Deadline deadline);
   Task<Result<void>> probe_write_path(SpaceClass space_class, Deadline deadline);
-  Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys);
-  Task<Result<std::vector<FragmentKey>>> list_fragments(SegmentId first, SegmentId last,
-                                                        size_t limit);
+  Task<Result<void>> wait_until_durable(FragmentKey key, RangeSet ranges, Deadline deadline);
+  Task<Result<Buffer>> read_ranges(FragmentKey key, RangeSet ranges, CacheMode cache_mode,
+                                   Deadline deadline);
+  // Includes the bytes that are not durable yet.
+  Task<Result<RangeSet>> get_present_ranges(FragmentKey key, Deadline deadline);
+  // Has nullopt for a fragment whose disk gave an error, or no answer before `deadline`.
+  // Errors: kTooLarge beyond `max_range_count` ranges.
+  Task<Result<std::vector<std::optional<RangeSet>>>> get_durable_ranges(
+      std::vector<FragmentKey> keys, size_t max_range_count, Deadline deadline);
+  Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys, Deadline deadline);
+  Result<std::vector<FragmentKey>> list_fragments(SegmentId first, SegmentId last,
+                                                  size_t limit) const;
 
  private:
-  using Candidates = absl::InlinedVector<LocatedFragment, 4>;
+  using DiskList = absl::InlinedVector<StorageDisk*, 2>;
 
   Result<void> check_health() const;
-  LocatedFragment choose_candidate(Candidates candidates);
+  StorageDisk* find_working_disk(size_t disk_index) const;
+  // Returns the working disks that hold a copy of the fragment, the stalled ones last.
+  DiskList find_holders(FragmentKey key) const;
+  // Returns, for each disk index, the indexes of the `keys` that the disk holds.
+  std::vector<std::vector<size_t>> group_by_disk(const std::vector<FragmentKey>& keys) const;
+  Result<StorageDisk*> choose_new_disk();
+  Task<Result<Buffer>> read_from_copies(FragmentKey key, RangeSet ranges, CacheMode cache_mode,
+                                        Deadline deadline);
 
   Runtime& runtime_;
-  std::vector<std::unique_ptr<FragmentStore>> stores_;
+  FragmentDirectory directory_;
+  std::vector<std::unique_ptr<StorageDisk>> disks_;
 };
 
 }  // namespace quorumfs

@@ -6,11 +6,15 @@ namespace {
 constexpr int kMaxEvictionSteps = 16;
 }  // namespace
 
+FragmentPointer FragmentCache::find_fragment(FragmentKey key) const {
+  const auto entry = fragments_.find(key);
+  if (entry == fragments_.end()) return nullptr;
+  entry->second->is_recently_used = true;
+  return entry->second;
+}
+
 FragmentPointer FragmentCache::get_or_insert(FragmentKey key) {
-  if (const auto entry = fragments_.find(key); entry != fragments_.end()) {
-    entry->second->is_recently_used = true;
-    return entry->second;
-  }
+  if (FragmentPointer fragment = find_fragment(key)) return fragment;
   evict_unused_fragments();
   return fragments_.emplace(key, std::make_shared<Fragment>(key)).first->second;
 }

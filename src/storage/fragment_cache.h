@@ -6,12 +6,14 @@
 
 namespace quorumfs {
 
-// The one Fragment object of each recently used key, including keys that the disk does not hold.
+// The one Fragment object of each recently used key.
 // Beyond `capacity` it evicts, by the CLOCK algorithm, the fragments that nothing else refers to.
 class FragmentCache {
  public:
   explicit FragmentCache(size_t capacity) : capacity_(capacity) {}
 
+  // Returns null for a key that is not cached.
+  FragmentPointer find_fragment(FragmentKey key) const;
   // A new fragment is not loaded yet.
   FragmentPointer get_or_insert(FragmentKey key);
   // Returns the loaded fragments of the segments `first` to `last`, in order.

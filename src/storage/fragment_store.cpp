@@ -44,14 +44,20 @@ std::vector<ReadTarget> copy_pending_bytes(const Fragment& fragment, const Range
 
 }  // namespace
 
+Failure make_missing_range_error(FragmentKey key, Range range) {
+  return make_error(ErrorCode::kRangeMissing, "fragment {} lacks a part of bytes [{}, {})",
+                    format_fragment_key(key), range.begin, range.end);
+}
+
 FragmentStore::FragmentStore(Runtime& runtime, Disk& disk, size_t disk_index,
                              const StorageOptions& options,
                              std::unique_ptr<KeyValueStore> key_value_store,
-                             DamageHandler damage_handler)
+                             FragmentDirectory& directory, DamageHandler damage_handler)
     : runtime_(runtime),
       disk_(disk),
       disk_index_(disk_index),
       options_(options),
+      directory_(directory),
       damage_handler_(std::move(damage_handler)),
       index_(std::move(key_value_store)),
       cache_(kCachedFragmentCount),
@@ -84,6 +90,7 @@ void FragmentStore::record_failure(const Error& error) {
 
 void FragmentStore::mark_dirty(const FragmentPointer& fragment) {
   if (std::exchange(fragment->is_dirty, true)) return;
+  directory_.add_entry(fragment->get_key(), disk_index_);
   dirty_fragments_.push_back(fragment);
   if (dirty_fragments_.size() >= kMaxDirtyFragmentCount) request_checkpoint();
 }
@@ -101,7 +108,15 @@ uint64_t FragmentStore::append_record(RecordKind kind, FragmentKey key, Range ra
 
 FragmentPointer FragmentStore::find_loaded_fragment(FragmentKey key) {
   FragmentPointer fragment = cache_.get_or_insert(key);
-  return fragment->is_loaded() ? std::move(fragment) : nullptr;
+  if (fragment->is_loaded()) return fragment;
+  if (directory_.has_entry(key, disk_index_)) return nullptr;
+  fragment->load_stored_ranges({});
+  return fragment;
+}
+
+bool FragmentStore::is_fragment_deleted(FragmentKey key) const {
+  const FragmentPointer fragment = cache_.find_fragment(key);
+  return fragment && fragment->is_loaded() && fragment->get_ranges().empty();
 }
 
 Task<Result<std::vector<FragmentPointer>>> FragmentStore::load_fragments(
@@ -147,9 +162,7 @@ Task<Result<Buffer>> FragmentStore::read_ranges(FragmentPointer fragment, RangeS
   while (true) {
     QFS_CO_RETURN_IF_ERROR(check_health());
     for (const Range& range : ranges) {
-      if (fragment->get_ranges().contains(range)) continue;
-      co_return make_error(ErrorCode::kRangeMissing, "fragment {} lacks a part of bytes [{}, {})",
-                           format_fragment_key(key), range.begin, range.end);
+      if (!fragment->get_ranges().contains(range)) co_return make_missing_range_error(key, range);
     }
     Buffer output = Buffer::allocate(ranges.get_total_length());
     RangeSet damaged_pending_blocks;

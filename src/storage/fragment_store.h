@@ -10,11 +10,14 @@
 #include "io/journal.h"
 #include "storage/disk_space.h"
 #include "storage/fragment_cache.h"
+#include "storage/fragment_directory.h"
 #include "storage/fragment_file.h"
 #include "storage/fragment_index.h"
 #include "storage/fragment_record.h"
 
 namespace quorumfs {
+
+Failure make_missing_range_error(FragmentKey key, Range range);
 
 // The fragments on one disk (docs/design/storage.md). After a failed write or sync, every
 // operation returns that error. Not thread-safe. It must outlive the tasks that it returns.
@@ -22,16 +25,19 @@ class FragmentStore {
  public:
   using DamageHandler = std::function<void(SegmentId segment_id, bool needs_rewrite)>;
 
-  // Formats an empty disk or recovers a used one. `disk_index` labels messages and metrics.
-  // `damage_handler` is as for StorageService::set_damage_handler(). Blocks.
-  // Errors: kUnsupportedVersion; kInvalidArgument if the disk belongs to another node.
+  // Formats an empty disk or recovers a used one. The store keeps its entries of `directory` up to
+  // date. `damage_handler` is as for StorageService::set_damage_handler(). Blocks. Errors:
+  // kUnsupportedVersion; kInvalidArgument if the disk belongs to another node.
   static Result<std::unique_ptr<FragmentStore>> open(Runtime& runtime, Disk& disk,
                                                      size_t disk_index, NodeId node_id,
                                                      const StorageOptions& options,
+                                                     FragmentDirectory& directory,
                                                      DamageHandler damage_handler);
 
-  // Returns null unless the fragment is in memory.
+  // Returns null if the fragment has to be read from the index.
   FragmentPointer find_loaded_fragment(FragmentKey key);
+  // True if an entry of the directory remains only until the next checkpoint.
+  bool is_fragment_deleted(FragmentKey key) const;
   // Returns one fragment per key. Those that the disk does not hold have no ranges.
   Task<Result<std::vector<FragmentPointer>>> load_fragments(std::vector<FragmentKey> keys);
 
@@ -67,6 +73,7 @@ class FragmentStore {
   Task<Result<proto::ScrubProgress>> load_scrub_progress();
   Task<Result<void>> store_scrub_progress(proto::ScrubProgress progress);
 
+  size_t get_disk_index() const { return disk_index_; }
   const DiskSpace& get_space() const { return space_; }
   const std::optional<Error>& get_failure() const {
     return failure_ ? failure_ : journal_->get_failure();
@@ -76,7 +83,8 @@ class FragmentStore {
   using RecordKind = FragmentRecordHeader::Kind;
 
   FragmentStore(Runtime& runtime, Disk& disk, size_t disk_index, const StorageOptions& options,
-                std::unique_ptr<KeyValueStore> key_value_store, DamageHandler damage_handler);
+                std::unique_ptr<KeyValueStore> key_value_store, FragmentDirectory& directory,
+                DamageHandler damage_handler);
 
   // fragment_store.cpp
   Result<void> check_health() const;
@@ -123,6 +131,7 @@ class FragmentStore {
   Disk& disk_;
   size_t disk_index_;
   StorageOptions options_;
+  FragmentDirectory& directory_;
   DamageHandler damage_handler_;
   FragmentIndex index_;
   std::unique_ptr<Journal> journal_;

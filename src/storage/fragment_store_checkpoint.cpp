@@ -89,7 +89,12 @@ Task<Result<void>> FragmentStore::write_checkpoint() {
   QFS_CO_RETURN_IF_ERROR(check_health());
   QFS_CO_RETURN_IF_ERROR(co_await journal_->release_records(sequence));
 
-  for (size_t i = 0; i < fragments.size(); ++i) fragments[i]->finish_checkpoint(snapshots[i]);
+  for (size_t i = 0; i < fragments.size(); ++i) {
+    fragments[i]->finish_checkpoint(snapshots[i]);
+    if (snapshots[i].ranges.empty() && !fragments[i]->is_dirty) {
+      directory_.remove_entry(snapshots[i].key, disk_index_);
+    }
+  }
   checkpointed_bytes_ = checkpoint_start_bytes_;
   checkpoint_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
   co_return Result<void>();

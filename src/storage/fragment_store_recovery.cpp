@@ -1,4 +1,4 @@
-// Startup: reads the index rows of the fragments that the journal mentions, and no others.
+// Startup: lists the fragments in the index, and replays the journal.
 #include <cstring>
 
 #include "common/checksum.h"
@@ -28,13 +28,15 @@ bool is_record_valid(const FragmentRecordHeader& header, size_t data_length) {
 Result<std::unique_ptr<FragmentStore>> FragmentStore::open(Runtime& runtime, Disk& disk,
                                                            size_t disk_index, NodeId node_id,
                                                            const StorageOptions& options,
+                                                           FragmentDirectory& directory,
                                                            DamageHandler damage_handler) {
   QFS_RETURN_IF_ERROR(create_storage_directories(disk));
   QFS_RETURN_IF_ERROR(update_restart_reserve(disk, "storage/reserve",
                                              options.journal_bytes / kRestartReserveDivisor));
   QFS_ASSIGN_OR_RETURN(auto key_value_store, disk.open_key_value_store("storage/index"));
-  std::unique_ptr<FragmentStore> store(new FragmentStore(
-      runtime, disk, disk_index, options, std::move(key_value_store), std::move(damage_handler)));
+  std::unique_ptr<FragmentStore> store(new FragmentStore(runtime, disk, disk_index, options,
+                                                         std::move(key_value_store), directory,
+                                                         std::move(damage_handler)));
   QFS_RETURN_IF_ERROR(store->recover(node_id));
   store->tasks_.spawn(store->run_checkpoints());
   store->tasks_.spawn(store->watch_journal());
@@ -45,6 +47,10 @@ Result<std::unique_ptr<FragmentStore>> FragmentStore::open(Runtime& runtime, Dis
 Result<void> FragmentStore::recover(NodeId node_id) {
   QFS_ASSIGN_OR_RETURN(disk_state_, index_.load_or_format(node_id));
   space_.set_totals(disk_state_.used_bytes(), disk_state_.fragment_count());
+  QFS_RETURN_IF_ERROR(index_.visit_fragments(0, UINT64_MAX, [this](FragmentKey key) {
+    directory_.add_entry(key, disk_index_);
+    return true;
+  }));
   std::set<FragmentKey> synced_files;
   QFS_ASSIGN_OR_RETURN(journal_,
                        Journal::open(runtime_, disk_, "storage/journal", options_.journal_bytes,

@@ -38,6 +38,16 @@ DataPiece DataPiece::get_slice(Range range) const {
 
 bool DataPiece::is_intact() const { return compute_checksum_difference(*this) == 0; }
 
+std::vector<DataPiece> split_into_pieces(const RangeSet& ranges, const Buffer& bytes) {
+  std::vector<DataPiece> pieces;
+  size_t offset = 0;
+  for (const Range& range : ranges) {
+    pieces.emplace_back(range.begin, bytes.get_slice(offset, range.get_length()));
+    offset += range.get_length();
+  }
+  return pieces;
+}
+
 RangeSet get_piece_ranges(std::span<const DataPiece> pieces) {
   RangeSet ranges;
   for (const DataPiece& piece : pieces) ranges.add(piece.get_range());

@@ -33,6 +33,8 @@ struct DataPiece {
   uint32_t checksum;
 };
 
+// Returns one piece for each of `ranges`, of which `bytes` is the concatenation.
+std::vector<DataPiece> split_into_pieces(const RangeSet& ranges, const Buffer& bytes);
 RangeSet get_piece_ranges(std::span<const DataPiece> pieces);
 void sort_pieces(std::vector<DataPiece>& pieces);
 // Copies the bytes of `range` that the sorted `pieces` hold to `output`, which represents `range`.

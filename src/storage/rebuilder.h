@@ -9,7 +9,7 @@ namespace quorumfs {
 enum class RebuildClass { kBackfill, kRepair };
 
 // Stores missing ranges of this node's fragments, piece by piece, with bounded memory. Backfill and
-// repair have separate limits, so repair never delays backfill.
+// repair have separate limits on each disk, so neither repair nor a hung disk delays backfill.
 class Rebuilder {
  public:
   Rebuilder(Runtime& runtime, DiskSet& disks, uint64_t repair_bytes_per_second);
@@ -22,14 +22,21 @@ class Rebuilder {
                                       RebuildClass rebuild_class, Deadline deadline);
 
  private:
+  struct MemoryLimits {
+    MemoryLimits();
+
+    Semaphore backfill;
+    Semaphore repair;
+  };
+
   Task<Result<void>> rebuild_piece(FragmentKey key, const RangeSet& piece, SourceReader& sources,
                                    RebuildClass rebuild_class, Deadline deadline);
 
   Runtime& runtime_;
   DiskSet& disks_;
   RateLimiter repair_rate_limiter_;
-  Semaphore backfill_memory_;
-  Semaphore repair_memory_;
+  // By disk index.
+  std::vector<MemoryLimits> memory_limits_;
   prometheus::Counter& backfill_bytes_counter_;
   prometheus::Counter& repair_bytes_counter_;
 };

@@ -32,16 +32,6 @@ void move_to_end(std::vector<proto::FragmentLocation>& sources,
   sources = std::move(reordered);
 }
 
-std::vector<DataPiece> split_into_pieces(const RangeSet& ranges, const Buffer& bytes) {
-  std::vector<DataPiece> pieces;
-  size_t offset = 0;
-  for (const Range& range : ranges) {
-    pieces.emplace_back(range.begin, bytes.get_slice(offset, range.get_length()));
-    offset += range.get_length();
-  }
-  return pieces;
-}
-
 }  // namespace
 
 prometheus::Counter& get_unverified_bytes_counter(Metrics& metrics) {

@@ -24,8 +24,9 @@ struct StorageOptions {
   uint64_t capacity_bytes = 0;
   // Share of the capacity that client writes leave for rebuilds and compaction.
   double reserved_percent = 5;
-  // Limits for the node. A scrub rate of 0 turns scrubbing off; a repair rate of 0 is unlimited.
+  // For a node with up to ten disks; it grows in proportion beyond. 0 is unlimited.
   uint64_t repair_bytes_per_second = 50 << 20;
+  // 0 turns scrubbing off.
   uint64_t scrub_bytes_per_second = 20 << 20;
   // Shortest time between the starts of two scrub passes over a disk.
   Duration scrub_interval = 24h;

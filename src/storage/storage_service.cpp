@@ -1,8 +1,8 @@
 #include "storage/storage_service.h"
 
+#include <map>
+
 #include "common/log.h"
-#include "io/concurrent_loop.h"
-#include "storage/batches.h"
 #include "storage/block_digests.h"
 #include "storage/disk_set.h"
 #include "storage/methods.h"
@@ -15,7 +15,6 @@ namespace {
 constexpr size_t kMaxListingLimit = 10'000;
 constexpr size_t kMaxFragmentsPerRequest = 100'000;
 constexpr int kMaxSourceCount = 64;
-constexpr size_t kLookupBatchSize = 256;
 // A bound takes at most 5 bytes, so the ranges of a response fit in one message.
 constexpr size_t kMaxResponseRangeCount = 1 << 20;
 constexpr Duration kMetricsInterval = 5s;
@@ -75,30 +74,17 @@ Result<RangeSet> parse_ranges(const proto::RangeList& list) {
   return ranges;
 }
 
-Task<Result<void>> verify_file_lengths(const DiskSet& disks,
-                                       const std::vector<LocatedFragment>& fragments) {
-  const auto& stores = disks.get_stores();
-  co_return co_await run_until_error(stores.size(), stores.size(), [&](size_t index) {
-    std::vector<FragmentPointer> store_fragments;
-    for (const LocatedFragment& located : fragments) {
-      if (located.store == stores[index].get()) store_fragments.push_back(located.fragment);
-    }
-    return stores[index]->verify_file_lengths(std::move(store_fragments));
-  });
-}
-
 class DiskStorageService final : public StorageService {
  public:
   DiskStorageService(Runtime& runtime, RpcClient& client, ClusterView& view,
-                     const StorageOptions& options)
+                     const StorageOptions& options, size_t disk_count)
       : runtime_(runtime),
         client_(client),
         view_(view),
         options_(options),
         first_incarnation_(runtime.get_random() | 1),
-        disks_(runtime),
+        disks_(runtime, disk_count),
         rebuilder_(runtime, disks_, options.repair_bytes_per_second),
-        scrub_rate_limiter_(runtime, options.scrub_bytes_per_second),
         write_counter_(runtime.get_metrics().get_counter("storage_shard_writes_total",
                                                          "Shard writes that were acknowledged.")),
         failed_write_counter_(runtime.get_metrics().get_counter(
@@ -108,25 +94,20 @@ class DiskStorageService final : public StorageService {
         tasks_(runtime) {}
 
   Result<void> open_disks(NodeId node_id, const std::vector<Disk*>& disks) {
-    disk_count_ = disks.size();
-    std::optional<Error> first_error;
     for (size_t i = 0; i < disks.size(); ++i) {
-      auto store = FragmentStore::open(
-          runtime_, *disks[i], i, node_id, options_,
-          [this](SegmentId id, bool needs_rewrite) { damage_handler_(id, needs_rewrite); });
-      if (store) {
-        disks_.add_store(std::move(*store));
-        continue;
-      }
-      Error error{store.error().code, fmt::format("storage disk {}: {}", i, store.error().message)};
+      const Result<void> result =
+          disks_.open_disk(*disks[i], i, node_id, options_, std::ref(damage_handler_));
+      if (result) continue;
+      Error error{result.error().code,
+                  fmt::format("storage disk {}: {}", i, result.error().message)};
       if (error.code == ErrorCode::kUnsupportedVersion ||
           error.code == ErrorCode::kInvalidArgument) {
         return Failure(std::move(error));
       }
       QFS_LOG_ERROR("{}", format_error(error));
-      if (!first_error) first_error = std::move(error);
+      open_errors_[i] = std::move(error);
     }
-    if (disks_.get_stores().empty()) return Failure(*first_error);
+    if (open_errors_.size() == disks.size()) return Failure(open_errors_.at(0));
     return {};
   }
 
@@ -143,19 +124,20 @@ class DiskStorageService final : public StorageService {
     get_unverified_bytes_counter(runtime_.get_metrics());
     tasks_.spawn(publish_metrics());
     if (options_.scrub_bytes_per_second == 0) return;
-    for (const auto& store : disks_.get_stores()) {
-      tasks_.spawn(run_scrubber(runtime_, *store, scrub_rate_limiter_, options_.scrub_interval,
-                                std::ref(parity_checker_)));
+    for (const auto& disk : disks_.get_disks()) {
+      if (disk) disk->start_scrubber(options_, std::ref(parity_checker_));
     }
   }
 
   StorageStatus get_status() const override {
-    StorageStatus status{.disk_count = disk_count_, .failed_disk_count = disk_count_};
-    uint64_t lost_file_count = 0;
-    for (const auto& store : disks_.get_stores()) {
-      lost_file_count += store->get_lost_file_count();
-      if (store->get_failure()) continue;
-      const DiskSpace& space = store->get_space();
+    const auto disk_count = static_cast<uint32_t>(disks_.get_disks().size());
+    StorageStatus status{.disk_count = disk_count, .failed_disk_count = disk_count};
+    uint64_t change_count = 0;
+    for (const auto& disk : disks_.get_disks()) {
+      if (!disk) continue;
+      change_count += disk->get_change_count();
+      if (!disk->is_working()) continue;
+      const DiskSpace& space = disk->get_store().get_space();
       --status.failed_disk_count;
       status.capacity_bytes += space.get_capacity_bytes();
       status.used_bytes += space.get_used_bytes();
@@ -165,8 +147,13 @@ class DiskStorageService final : public StorageService {
     }
     status.is_full = status.available_bytes == 0;
     // The value stays odd, and so is never 0.
-    status.incarnation = first_incarnation_ + 2 * (status.failed_disk_count + lost_file_count);
+    status.incarnation = first_incarnation_ + 2 * change_count;
     return status;
+  }
+
+  Result<void> check_disk(size_t disk_index) const override {
+    if (const auto& disk = disks_.get_disks().at(disk_index)) return disk->check_health();
+    return Failure(open_errors_.at(disk_index));
   }
 
   void set_damage_handler(DamageHandler handler) override { damage_handler_ = std::move(handler); }
@@ -236,34 +223,20 @@ class DiskStorageService final : public StorageService {
       co_return make_error(ErrorCode::kInvalidArgument, "read of {} bytes exceeds the limit of {}",
                            length, kMaxPayloadBytes);
     }
-    const auto permit = co_await read_memory_.acquire(std::max(length, kMinReadCharge), deadline);
-    if (!permit) {
-      co_return make_error(ErrorCode::kOverloaded,
-                           "reads of {} bytes were in progress until the deadline",
-                           kReadMemoryBytes);
-    }
-    QFS_CO_ASSIGN_OR_RETURN(LocatedFragment located, co_await disks_.locate_fragment(key));
-    co_return co_await located.store->read_ranges(located.fragment, std::move(ranges), cache_mode);
+    co_return co_await disks_.read_ranges(key, std::move(ranges), cache_mode, deadline);
   }
 
   Task<Result<proto::GetDurableRangesResponse>> handle_get_durable_ranges(
-      proto::GetDurableRangesRequest request, RequestContext) {
+      proto::GetDurableRangesRequest request, RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKey> keys, parse_keys(request.fragments()));
+    // The caller must receive the answers of the other disks if one hangs.
+    const Deadline disk_deadline = context.deadline - (context.deadline - runtime_.get_time()) / 4;
+    QFS_CO_ASSIGN_OR_RETURN(const auto answers, co_await disks_.get_durable_ranges(
+                                                    keys, kMaxResponseRangeCount, disk_deadline));
     proto::GetDurableRangesResponse response;
-    size_t range_count = 0;
-    for (const auto& batch : split_into_batches(keys, kLookupBatchSize)) {
-      QFS_CO_ASSIGN_OR_RETURN(const std::vector<LocatedFragment> fragments,
-                              co_await disks_.locate_fragments(batch));
-      QFS_CO_RETURN_IF_ERROR(co_await verify_file_lengths(disks_, fragments));
-      for (const LocatedFragment& located : fragments) {
-        const RangeSet ranges = located.store->get_durable_ranges(*located.fragment);
-        range_count += ranges.get_ranges().size();
-        if (range_count > kMaxResponseRangeCount) {
-          co_return make_error(ErrorCode::kTooLarge, "{} fragments have more than {} ranges",
-                               keys.size(), kMaxResponseRangeCount);
-        }
-        *response.add_ranges() = ranges.to_proto();
-      }
+    for (const std::optional<RangeSet>& ranges : answers) {
+      if (!ranges) response.add_unanswered_indexes(response.ranges_size());
+      *response.add_ranges() = ranges ? ranges->to_proto() : proto::RangeList();
     }
     co_return response;
   }
@@ -289,9 +262,10 @@ class DiskStorageService final : public StorageService {
     co_return proto::Empty();
   }
 
-  Task<Result<proto::Empty>> handle_delete(proto::DeleteFragmentsRequest request, RequestContext) {
+  Task<Result<proto::Empty>> handle_delete(proto::DeleteFragmentsRequest request,
+                                           RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(std::vector<FragmentKey> keys, parse_keys(request.fragments()));
-    QFS_CO_RETURN_IF_ERROR(co_await disks_.delete_fragments(std::move(keys)));
+    QFS_CO_RETURN_IF_ERROR(co_await disks_.delete_fragments(std::move(keys), context.deadline));
     co_return proto::Empty();
   }
 
@@ -310,7 +284,7 @@ class DiskStorageService final : public StorageService {
                                               : std::min<size_t>(request.limit(), kMaxListingLimit);
     // A page ends between segments, so that the next one can start after its last segment.
     QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKey> keys,
-                            co_await disks_.list_fragments(first, last, limit + kShardCount));
+                            disks_.list_fragments(first, last, limit + kShardCount));
     for (size_t i = 0; i < keys.size(); ++i) {
       if (i >= limit && keys[i].segment_id != keys[i - 1].segment_id) {
         response.set_has_more(true);
@@ -338,21 +312,16 @@ class DiskStorageService final : public StorageService {
     }
   }
 
-  static constexpr uint64_t kReadMemoryBytes = 4 * kMaxPayloadBytes;
-  static constexpr uint64_t kMinReadCharge = 64 << 10;
-
   Runtime& runtime_;
   RpcClient& client_;
   ClusterView& view_;
   StorageOptions options_;
   uint64_t first_incarnation_;
-  uint32_t disk_count_ = 0;
+  std::map<size_t, Error> open_errors_;
   DamageHandler damage_handler_ = [](SegmentId, bool) {};
   ParityChecker parity_checker_ = [](SegmentId, RateLimiter&) -> Task<void> { co_return; };
   DiskSet disks_;
   Rebuilder rebuilder_;
-  RateLimiter scrub_rate_limiter_;
-  Semaphore read_memory_{kReadMemoryBytes};
   prometheus::Counter& write_counter_;
   prometheus::Counter& failed_write_counter_;
   prometheus::Counter& read_bytes_counter_;
@@ -367,7 +336,7 @@ Result<std::unique_ptr<StorageService>> StorageService::open(Runtime& runtime, R
                                                              const std::vector<Disk*>& disks,
                                                              const StorageOptions& options) {
   QFS_RETURN_IF_ERROR(validate_options(options, disks.size()));
-  auto service = std::make_unique<DiskStorageService>(runtime, client, view, options);
+  auto service = std::make_unique<DiskStorageService>(runtime, client, view, options, disks.size());
   QFS_RETURN_IF_ERROR(service->open_disks(node_id, disks));
   service->start(server);
   return service;

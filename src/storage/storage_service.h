@@ -52,6 +52,8 @@ class StorageService {
 
   // Does not block.
   virtual StorageStatus get_status() const = 0;
+  // Returns why the disk counts as failed. `disk_index` refers to the argument of open().
+  virtual Result<void> check_disk(size_t disk_index) const = 0;
 
   // `handler` is called after a read or the scrubber has dropped a corrupt range from the durable
   // set of this node's fragment of a segment, so that its owner can be told. With

@@ -32,9 +32,10 @@ std::map<SegmentId, std::vector<FragmentState>> read_all_fragments(SimulatedClus
     Simulator simulator(1);
     SimulatedHost& host = simulator.get_host("copy");
     host.get_disk().restore_contents(cluster.get_host(index).get_disk().copy_durable_contents());
+    FragmentDirectory directory;
     const auto store = get_value(FragmentStore::open(
         host, host.get_disk(), 0, node_id, SimulatedCluster::get_default_node_options().storage,
-        [](SegmentId, bool) {}));
+        directory, [](SegmentId, bool) {}));
     simulator.run_task(host, read_store(*store, node_id, segments));
   }
   return segments;

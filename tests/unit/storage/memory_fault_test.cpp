@@ -14,7 +14,7 @@ class MemoryFaultTest : public testing::Test {
   void open_store() {
     fragment.reset();
     store.reset();
-    store = get_value(FragmentStore::open(host, host.get_disk(), 0, 1, options,
+    store = get_value(FragmentStore::open(host, host.get_disk(), 0, 1, options, directory,
                                           [this](SegmentId, bool) { ++damage_report_count; }));
     fragment = get_value(simulator.run_task(host, store->load_fragments({kKey}))).front();
   }
@@ -42,6 +42,7 @@ class MemoryFaultTest : public testing::Test {
   SimulatedHost& host = simulator.get_host("node");
   StorageOptions options{.journal_bytes = 256 << 10};
   int damage_report_count = 0;
+  FragmentDirectory directory;
   std::unique_ptr<FragmentStore> store;
   FragmentPointer fragment;
 };

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "storage/fragment_layout.h"
+
+namespace quorumfs {
+
+// Which of a node's disks hold each fragment. It is built at startup and kept in memory, at about
+// 20 bytes per fragment, so that a lookup waits for no disk. An entry stays until the deletion of
+// its fragment is checkpointed, because a crash could undo the deletion.
+class FragmentDirectory {
+ public:
+  void add_entry(FragmentKey key, size_t disk_index) { entries_.emplace(key, disk_index); }
+  void remove_entry(FragmentKey key, size_t disk_index) { entries_.erase({key, disk_index}); }
+  bool has_entry(FragmentKey key, size_t disk_index) const {
+    return entries_.contains({key, disk_index});
+  }
+
+  // Calls `visitor(key, disk_index)` for the entries from `first`, in order, until it returns
+  // false.
+  template <typename Visitor>
+  void visit_entries(FragmentKey first, Visitor visitor) const {
+    for (auto entry = entries_.lower_bound({first, 0}); entry != entries_.end(); ++entry) {
+      if (!visitor(FragmentKey{entry->segment_id, entry->shard_index}, entry->disk_index)) return;
+    }
+  }
+
+ private:
+  struct Entry {
+    Entry(FragmentKey key, size_t index)
+        : segment_id(key.segment_id), shard_index(key.shard_index), disk_index(index) {}
+    auto operator<=>(const Entry&) const = default;
+
+    SegmentId segment_id;
+    uint8_t shard_index;
+    uint32_t disk_index;
+  };
+
+  absl::btree_set<Entry> entries_;
+};
+
+}  // namespace quorumfs

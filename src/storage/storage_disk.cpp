@@ -1,0 +1,128 @@
+#include "storage/storage_disk.h"
+
+#include "common/log.h"
+#include "rpc/frame.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr uint64_t kReadMemoryBytes = 4 * kMaxPayloadBytes;
+constexpr uint64_t kMaxOperationCount = 1024;
+constexpr uint64_t kMinReadCharge = kReadMemoryBytes / kMaxOperationCount;
+
+template <typename T>
+struct Outcome {
+  Result<T> result;
+  Event finished;
+};
+
+template <typename T>
+Task<void> complete_operation(Task<Result<T>> operation, Semaphore::Permit permit,
+                              std::shared_ptr<Outcome<T>> outcome) {
+  outcome->result = co_await operation;
+  outcome->finished.set();
+}
+
+Task<Result<std::vector<RangeSet>>> load_durable_ranges(FragmentStore& store,
+                                                        std::vector<FragmentKey> keys) {
+  QFS_CO_ASSIGN_OR_RETURN(const auto fragments, co_await store.load_fragments(std::move(keys)));
+  QFS_CO_RETURN_IF_ERROR(co_await store.verify_file_lengths(fragments));
+  std::vector<RangeSet> ranges;
+  ranges.reserve(fragments.size());
+  for (const FragmentPointer& fragment : fragments) {
+    ranges.push_back(store.get_durable_ranges(*fragment));
+  }
+  co_return ranges;
+}
+
+}  // namespace
+
+StorageDisk::StorageDisk(Runtime& runtime, Disk& disk, std::unique_ptr<FragmentStore> store)
+    : runtime_(runtime),
+      store_(std::move(store)),
+      stall_detector_(runtime, disk, [this] { handle_timeout_change(); }),
+      read_memory_(kReadMemoryBytes),
+      operation_slots_(kMaxOperationCount),
+      tasks_(runtime) {}
+
+void StorageDisk::start_scrubber(const StorageOptions& options, ParityChecker parity_checker) {
+  scrub_rate_limiter_.emplace(runtime_, options.scrub_bytes_per_second);
+  tasks_.spawn(run_scrubber(runtime_, *store_, *scrub_rate_limiter_, options.scrub_interval,
+                            std::move(parity_checker)));
+}
+
+// Cancelling a Disk::run() would block the event loop until the disk responds.
+template <typename T>
+Task<Result<T>> StorageDisk::run_detached(Task<Result<T>> operation, Semaphore& limit,
+                                          uint64_t units, Deadline deadline) {
+  std::optional<Semaphore::Permit> permit = co_await limit.acquire(units, deadline);
+  if (!permit) {
+    co_return make_error(ErrorCode::kOverloaded, "the queue of disk {} was full until the deadline",
+                         store_->get_disk_index());
+  }
+  const auto outcome = std::make_shared<Outcome<T>>();
+  tasks_.spawn(complete_operation(std::move(operation), std::move(*permit), outcome));
+  if (co_await outcome->finished.wait(deadline)) co_return std::move(outcome->result);
+  co_return make_error(ErrorCode::kDeadlineExceeded, "disk {} did not respond before the deadline",
+                       store_->get_disk_index());
+}
+
+Task<Result<FragmentPointer>> StorageDisk::load_fragment(FragmentKey key, Deadline deadline) {
+  if (FragmentPointer fragment = store_->find_loaded_fragment(key)) co_return fragment;
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::vector<FragmentPointer> fragments,
+      co_await run_detached(store_->load_fragments({key}), operation_slots_, 1, deadline));
+  co_return fragments.front();
+}
+
+Task<Result<void>> StorageDisk::write_bytes(FragmentKey key, DataPiece piece,
+                                            SpaceClass space_class, Deadline deadline) {
+  QFS_CO_ASSIGN_OR_RETURN(FragmentPointer fragment, co_await load_fragment(key, deadline));
+  const bool reads_present_bytes =
+      !fragment->get_ranges().get_intersection(piece.get_range()).empty();
+  const uint64_t charge = std::max(piece.bytes.size(), kMinReadCharge);
+  Task<Result<void>> write =
+      store_->write_bytes(std::move(fragment), std::move(piece), space_class, deadline);
+  if (!reads_present_bytes) co_return co_await write;
+  co_return co_await run_detached(std::move(write), read_memory_, charge, deadline);
+}
+
+Task<Result<Buffer>> StorageDisk::read_ranges(FragmentKey key, RangeSet ranges,
+                                              CacheMode cache_mode, Deadline deadline) {
+  QFS_CO_ASSIGN_OR_RETURN(FragmentPointer fragment, co_await load_fragment(key, deadline));
+  const uint64_t charge = std::max(ranges.get_total_length(), kMinReadCharge);
+  co_return co_await run_detached(
+      store_->read_ranges(std::move(fragment), std::move(ranges), cache_mode), read_memory_, charge,
+      deadline);
+}
+
+Task<Result<std::vector<RangeSet>>> StorageDisk::get_durable_ranges(std::vector<FragmentKey> keys,
+                                                                    Deadline deadline) {
+  return run_detached(load_durable_ranges(*store_, std::move(keys)), operation_slots_, 1, deadline);
+}
+
+Task<Result<void>> StorageDisk::delete_fragments(std::vector<FragmentKey> keys, Deadline deadline) {
+  return run_detached(store_->delete_fragments(std::move(keys)), operation_slots_, 1, deadline);
+}
+
+Result<void> StorageDisk::check_health() const {
+  if (store_->get_failure()) return Failure(*store_->get_failure());
+  if (!stall_detector_.has_timed_out()) return {};
+  return make_error(ErrorCode::kIoError, "disk {} has not completed an operation within {} s",
+                    store_->get_disk_index(), StallDetector::kTimeout / 1s);
+}
+
+uint64_t StorageDisk::get_change_count() const {
+  return timeout_change_count_ + store_->get_lost_file_count() + (store_->get_failure() ? 1 : 0);
+}
+
+void StorageDisk::handle_timeout_change() {
+  ++timeout_change_count_;
+  if (const Result<void> health = check_health(); !health) {
+    QFS_LOG_ERROR("{}", health.error().message);
+  } else {
+    QFS_LOG_WARNING("disk {} responds again", store_->get_disk_index());
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/stall_detector.h"
+#include "storage/fragment_store.h"
+#include "storage/scrubber.h"
+
+namespace quorumfs {
+
+// One disk as requests see it: a FragmentStore with deadlines and with limits of its own, so that a
+// hung disk holds nothing that the other disks need.
+//
+// The operations are those of FragmentStore. At `deadline` they fail with kOverloaded if they have
+// not started, and otherwise with kDeadlineExceeded, without being cancelled.
+class StorageDisk {
+ public:
+  StorageDisk(Runtime& runtime, Disk& disk, std::unique_ptr<FragmentStore> store);
+
+  void start_scrubber(const StorageOptions& options, ParityChecker parity_checker);
+
+  Task<Result<void>> write_bytes(FragmentKey key, DataPiece piece, SpaceClass space_class,
+                                 Deadline deadline);
+  Task<Result<Buffer>> read_ranges(FragmentKey key, RangeSet ranges, CacheMode cache_mode,
+                                   Deadline deadline);
+  Task<Result<FragmentPointer>> load_fragment(FragmentKey key, Deadline deadline);
+  // Verifies the lengths of the files first.
+  Task<Result<std::vector<RangeSet>>> get_durable_ranges(std::vector<FragmentKey> keys,
+                                                         Deadline deadline);
+  Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys, Deadline deadline);
+
+  FragmentStore& get_store() const { return *store_; }
+  // False after an error of the disk, and while it has timed out.
+  bool is_working() const { return !store_->get_failure() && !stall_detector_.has_timed_out(); }
+  // Returns why the disk is not working.
+  Result<void> check_health() const;
+  bool is_stalled() const { return stall_detector_.is_stalled(); }
+  // Increases whenever fragments disappear or reappear without a request.
+  uint64_t get_change_count() const;
+
+ private:
+  template <typename T>
+  Task<Result<T>> run_detached(Task<Result<T>> operation, Semaphore& limit, uint64_t units,
+                               Deadline deadline);
+  void handle_timeout_change();
+
+  Runtime& runtime_;
+  std::unique_ptr<FragmentStore> store_;
+  uint64_t timeout_change_count_ = 0;
+  StallDetector stall_detector_;
+  Semaphore read_memory_;
+  Semaphore operation_slots_;
+  std::optional<RateLimiter> scrub_rate_limiter_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs
