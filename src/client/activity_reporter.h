@@ -17,9 +17,13 @@ class ActivityReporter {
   void record_write(uint64_t byte_count, Duration latency);
   void record_failed_write();
   void record_read(uint64_t byte_count);
+  // Reports the open interval now, and waits briefly for the node's answer.
+  Task<void> flush_report();
 
  private:
   proto::ClientActivity& get_open_interval();
+  proto::ClientActivity take_report();
+  std::optional<Peer> choose_peer() const;
   void send_report();
 
   RpcClient& rpc_client_;

@@ -78,6 +78,7 @@ FileClaim Client::claim_file(FileHandle handle) {
 Task<bool> Client::shut_down(Deadline deadline) {
   const bool is_released = co_await components_->claim_reporter.release_claims(deadline);
   const bool is_delivered = co_await wait_for_late_shards(deadline);
+  co_await components_->activity_reporter.flush_report();
   co_return is_released&& is_delivered;
 }
 

@@ -61,7 +61,7 @@ Task<void> Mount::run_until_stopped() {
   if (!co_await run_with_deadline(finish_work(), runtime.get_time() + kShutdownTimeout)) {
     QFS_LOG_WARNING("stopping with unfinished requests or buffered writes");
   }
-  co_await context_->client.wait_for_late_shards(runtime.get_time() + kLateShardTimeout);
+  co_await context_->client.shut_down(runtime.get_time() + kLateShardTimeout);
 }
 
 Task<bool> Mount::finish_work() {

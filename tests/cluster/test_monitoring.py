@@ -172,6 +172,26 @@ def test_dashboard_page_withdraws_its_figures_while_the_server_hangs(shared_clus
         wait_until(lambda: ">Unknown: " not in page.get_document())
 
 
+def test_dashboard_ranks_a_short_lived_client_and_a_mount(start_cluster, tmp_path):
+    cluster = start_cluster()
+    (tmp_path / "input").write_bytes(os.urandom(1 << 20))
+    mount_name = f"{socket.gethostname()}:{cluster.get_pid(0, role='client')}"
+
+    def find_activity_of_both():
+        cluster.run_command("put", tmp_path / "input", "/large")
+        with open(cluster.mounts[0] / "small", "ab", buffering=0) as small_file:
+            for _ in range(20):
+                small_file.write(b"x")
+        activity = wait_for_state(url, bool)["activity"]
+        names = [client["name"] for client in activity["busiest_clients"]]
+        return len(names) > 1 and names[0] == mount_name and activity
+
+    with run_dashboard(cluster) as (url, _):
+        busiest_client = wait_until(find_activity_of_both)["busiest_clients_by_bytes"][0]
+    assert busiest_client["name"] != mount_name
+    assert busiest_client["written_bytes_per_second"] == pytest.approx((1 << 20) / 5)
+
+
 def test_alert_rules_use_exported_metrics_and_have_runbooks(shared_cluster, tmp_path):
     rules = RULES_PATH.read_text()
     runbooks = (REPOSITORY_DIRECTORY / "docs/monitoring.md").read_text()
