@@ -116,6 +116,14 @@ partition that hides exactly the intact three. Each simulation now has a fault t
 | Replication, random faults | First failure at seed 1 |
 | Whole cluster | 6 of 10 seeds fail |
 
+With the poll of six, the model held and 3,000 seeds passed. Longer runs did not:
+
+| Seed | Failure | Cause | Fix |
+|---|---|---|---|
+| 200373 | A committed entry was lost | During a promotion from 4 voters to 5, the new voter and the two old disks were a quorum. Nobody else knew that it was a voter. The model has no promotions | If a promotion leaves the quorum size unchanged, the new voter counts in no quorum until it is committed. Applying that to commits alone would keep a leader that can never end a follower's recovery |
+| 210909, 224877 | A follower needed over 5 s to catch up | A lazy follower got one batch per delay, even a full one | Full batches are sent at once |
+| 201828, 228084 | No leader, for ever | Caused by polling learners: one reported the promotion of another, whose position then counted although it did not know that it could campaign | A responder's position is ignored while its own log calls it a learner |
+
 The new fault changes what each seed does, so the test that repeated seeds 4632, 5712 and 17020 was replaced by scripted tests of their two causes.
 
 ### `backfill wait`

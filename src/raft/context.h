@@ -25,6 +25,21 @@ struct Context {
 
   const Log& get_log() const { return state.get_log(); }
 
+  // Returns the voter that counts in no quorum until its promotion is committed, or 0. Every quorum
+  // thereby contains a quorum of the previous voters, who are all that a restarted replica may
+  // poll.
+  NodeId get_pending_voter_id() const {
+    if (get_log().get_membership_index() <= state.get_commit_index()) return 0;
+    const Membership& membership = get_log().get_membership();
+    const Membership previous =
+        get_log().get_memberships_from(get_log().get_membership_index() - 1).front();
+    if (get_quorum_size(membership) > get_quorum_size(previous)) return 0;
+    for (const NodeId voter_id : membership.voter_ids()) {
+      if (!is_voter(previous, voter_id)) return voter_id;
+    }
+    return 0;
+  }
+
   // Queues a message of the current term. The reference is valid until the next call.
   Message& add_message(NodeId destination, proto::RaftMessageType type) {
     OutgoingMessage& outgoing = outbox.emplace_back();

@@ -72,8 +72,10 @@ void Consensus::start_campaign(Role role) {
 void Consensus::advance_campaign() {
   if (role_ == Role::kFollower || !context_.state.is_vote_durable()) return;
   const Membership& membership = get_log().get_membership();
-  const auto vote_count = std::ranges::count_if(
-      supporter_ids_, [&](NodeId node_id) { return is_voter(membership, node_id); });
+  const NodeId pending_voter_id = context_.get_pending_voter_id();
+  const auto vote_count = std::ranges::count_if(supporter_ids_, [&](NodeId node_id) {
+    return is_voter(membership, node_id) && node_id != pending_voter_id;
+  });
   if (vote_count < get_quorum_size(membership)) return;
   if (role_ == Role::kPreCandidate) return start_campaign(Role::kCandidate);
   role_ = Role::kLeader;

@@ -161,7 +161,8 @@ void Leader::handle_heartbeat_timer() {
   const bool was_active = is_active_;
   is_active_ &= context_.now - last_command_time_ < timeouts.get_active_election_timeout() &&
                 !is_group_slow();
-  int responsive_count = 1;
+  const NodeId pending_voter_id = context_.get_pending_voter_id();
+  int responsive_count = context_.node_id != pending_voter_id ? 1 : 0;
   for (Follower& follower : followers_) {
     follower.needs_message |=
         was_active != is_active_ || context_.now - follower.last_send_time >= interval / 2;
@@ -171,17 +172,20 @@ void Leader::handle_heartbeat_timer() {
       follower.catch_up_index = context_.state.get_commit_index();
       follower.lagging_time = 0s;
     }
-    responsive_count +=
-        follower.is_in_quorums() && follower.silent_time <= timeouts.get_election_timeout();
+    responsive_count += follower.is_in_quorums() && follower.node_id != pending_voter_id &&
+                        follower.silent_time <= timeouts.get_election_timeout();
   }
   has_quorum_ = responsive_count >= get_quorum_size(log_.get_membership());
   schedule_heartbeat();
 }
 
 uint64_t Leader::get_quorum_value(uint64_t Follower::* member, uint64_t own_value) const {
-  absl::InlinedVector<uint64_t, 16> values{own_value};
+  const NodeId pending_voter_id = context_.get_pending_voter_id();
+  absl::InlinedVector<uint64_t, 16> values{context_.node_id != pending_voter_id ? own_value : 0};
   for (const Follower& follower : followers_) {
-    if (follower.is_voter) values.push_back(follower.is_recovering ? 0 : follower.*member);
+    if (!follower.is_voter) continue;
+    values.push_back(
+        follower.is_recovering || follower.node_id == pending_voter_id ? 0 : follower.*member);
   }
   const auto quorum_value = values.begin() + get_quorum_size(log_.get_membership()) - 1;
   std::ranges::nth_element(values, quorum_value, std::greater());
@@ -277,7 +281,10 @@ void Leader::send_messages() {
     const bool has_entries = can_send_entries(follower);
     const bool is_in_read_round = starts_read_round && follower.is_in_quorums();
     if (!follower.needs_message && !has_entries && !is_in_read_round) continue;
-    if (follower.needs_message || follower.is_eager || includes_lazy_followers ||
+    // A full batch cannot grow by waiting.
+    const bool has_full_batch = has_entries && log_.get_bytes_after(follower.next_index - 1) >=
+                                                   context_.options.max_batch_bytes;
+    if (follower.needs_message || follower.is_eager || has_full_batch || includes_lazy_followers ||
         follower.node_id == transfer_target_id_) {
       send_append(follower, has_entries, is_in_read_round || !has_entries);
     } else {

@@ -20,7 +20,9 @@ void RecoveryPoll::start_phase() {
 
 void RecoveryPoll::handle_response(NodeId sender_id, const Message& response) {
   if (response.sequence() != sequence_ || response.term() < fenced_term_) return;
-  responses_[sender_id] = get_log_position(response);
+  responses_[sender_id] = {
+      get_log_position(response),
+      !response.memberships().empty() && is_learner(*response.memberships().rbegin(), sender_id)};
   // Of two equal logs, the one with fewer memberships has the higher commit index.
   const bool is_newer = get_log_position(response) == highest_position_
                             ? response.memberships_size() < std::ssize(memberships_)
@@ -54,7 +56,7 @@ bool RecoveryPoll::has_enough_responses(const Membership& membership) const {
     const auto response = responses_.find(voter_id);
     if (response == responses_.end()) {
       ++silent_count;
-    } else if (response->second.index != 0) {
+    } else if (response->second.log_position.index != 0) {
       ++log_count;
     }
   }
@@ -71,13 +73,15 @@ bool RecoveryPoll::is_phase_complete() const {
          });
 }
 
-// A responder that has turned out not to be a voter is ignored: it could not be elected, so no
-// candidate might ever reach its position.
+// A responder that is no voter, or lacks the entry that promotes it, is ignored: it does not
+// campaign, so no candidate might ever reach its position.
 LogPosition RecoveryPoll::get_highest_voter_position() const {
   LogPosition position;
   for (const Membership& membership : memberships_) {
-    for (const auto& [node_id, last_position] : responses_) {
-      if (is_voter(membership, node_id)) position = std::max(position, last_position);
+    for (const auto& [node_id, response] : responses_) {
+      if (is_voter(membership, node_id) && !response.is_learner) {
+        position = std::max(position, response.log_position);
+      }
     }
   }
   return position;

@@ -34,6 +34,12 @@ class RecoveryPoll {
   TimePoint get_next_deadline() const { return send_time_; }
 
  private:
+  struct Response {
+    LogPosition log_position;
+    // According to the responder's own log.
+    bool is_learner = false;
+  };
+
   void start_phase();
   LogPosition get_highest_voter_position() const;
   std::set<NodeId> get_silent_members() const;
@@ -46,8 +52,8 @@ class RecoveryPoll {
   uint64_t fenced_term_;
   TimePoint send_time_;
   TimePoint phase_start_time_;
-  // The last log position of each responder in the current phase.
-  std::map<NodeId, LogPosition> responses_;
+  // Those of the current phase.
+  std::map<NodeId, Response> responses_;
   // Those of the most recent log so far; this replica's own may be old.
   LogPosition highest_position_;
   std::vector<Membership> memberships_;

@@ -329,6 +329,37 @@ TEST(SingleVoterTest, ReplicaThatForgotPromotionsLearnsThemFromLearners) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.get_commit_index() > commit_index; }, 3s));
 }
 
+TEST(FourVoterTest, TwoRollbacksDuringPromotionLoseNoCommit) {
+  constexpr NodeId kLearnerId = 5;
+  RaftCluster cluster(/*seed=*/1, /*voter_count=*/4, /*node_count=*/5);
+  cluster.run_for(1s);
+  const NodeId leader_id = cluster.find_leader();
+  const auto change_role = [&](MemberRole role) {
+    cluster.update_node(leader_id, [&](Consensus& consensus) {
+      ASSERT_TRUE(consensus.get_leader()->change_membership(kLearnerId, role));
+    });
+  };
+  change_role(MemberRole::kLearner);
+  cluster.run_for(3s);
+  std::map<NodeId, RaftCluster::Disk> old_disks;
+  for (const NodeId id : {leader_id, leader_id % 4 + 1}) old_disks[id] = cluster.get_node(id).disk;
+  // The promotion reaches three of five, of which only two were voters before.
+  for (NodeId id = 1; id <= 4; ++id) {
+    if (!old_disks.contains(id)) cluster.blocked_links.insert({leader_id, id});
+  }
+  change_role(MemberRole::kVoter);
+  cluster.run_for(20ms);
+  cluster.crash(kLearnerId);
+  for (const auto& [node_id, disk] : old_disks) {
+    cluster.crash(node_id);
+    cluster.get_node(node_id).disk = disk;
+    cluster.start(node_id);
+  }
+  cluster.blocked_links.clear();
+  const uint64_t commit_index = cluster.get_commit_index();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_commit_index() > commit_index; }, 5s));
+}
+
 TEST_P(ScenarioTest, LeaderForgetsAcknowledgementsOfRestartedFollower) {
   const NodeId leader_id = cluster_.find_leader();
   const std::vector<NodeId> followers = get_followers();

@@ -193,5 +193,19 @@ TEST_F(RestartTest, PositionOfResponderThatIsNoVoterIsNotRequired) {
   EXPECT_FALSE(exchange(2, make_message(proto::RAFT_VOTE, 7, {5, 8})).is_rejected());
 }
 
+TEST_F(RestartTest, PositionOfVoterThatLacksItsPromotionIsNotRequired) {
+  answer_poll(expire_timer(), 5, {5, 8});
+  const Message poll = persist_and_take_message();
+  answer_poll(poll, 6, {5, 8});
+  Message response = make_message(proto::RAFT_RECOVERY_POLL_RESPONSE, 6, {5, 10}, poll.sequence());
+  *response.add_memberships() = consensus_.get_log().get_membership();
+  consensus_.handle_message(4, response);
+  set_log_position(response, {5, 9});
+  *response.mutable_memberships(0) = assign_role(response.memberships(0), 3, MemberRole::kLearner);
+  consensus_.handle_message(3, response);
+  consensus_.advance();
+  EXPECT_FALSE(exchange(2, make_message(proto::RAFT_VOTE, 7, {5, 8})).is_rejected());
+}
+
 }  // namespace
 }  // namespace quorumfs::raft
