@@ -87,8 +87,12 @@ void mark_slow_nodes(NodeObservations& observations) {
   const Duration network = compute_slow_threshold(observations, &NodeObservation::round_trip);
   const Duration disk = compute_slow_threshold(observations, &NodeObservation::disk_latency);
   for (auto& [node_id, observation] : observations) {
-    observation.is_slow =
-        observation.status && (observation.round_trip > network || observation.disk_latency > disk);
+    observation.is_network_slow = observation.status && observation.round_trip > network;
+    // Over a slow network, the answer to a disk probe can miss the deadline.
+    const bool is_disk_measured = observation.disk_latency != Duration::max();
+    observation.is_disk_slow = observation.status && observation.disk_latency > disk &&
+                               (is_disk_measured || !observation.is_network_slow);
+    observation.is_slow = observation.is_network_slow || observation.is_disk_slow;
   }
 }
 

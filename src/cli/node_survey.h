@@ -14,7 +14,10 @@ struct NodeObservation {
   // The lowest of a few samples. The disk latency is that of the node's slowest disk.
   Duration round_trip = Duration::max();
   Duration disk_latency = Duration::max();
-  // Either latency is far above the cluster's median.
+  // The latency is far above the cluster's median. A busy processor also lengthens the round trip.
+  bool is_network_slow = false;
+  bool is_disk_slow = false;
+  // Either of the two.
   bool is_slow = false;
 };
 
