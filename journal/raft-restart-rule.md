@@ -124,6 +124,7 @@ With the poll of six, the model held and 3,000 seeds passed. Longer runs did not
 | 210909, 224877 | A follower needed over 5 s to catch up | A lazy follower got one batch per delay, even a full one | Full batches are sent at once |
 | 201828, 228084 | No leader, for ever | Caused by polling learners: one reported the promotion of another, whose position then counted although it did not know that it could campaign | A responder's position is ignored while its own log calls it a learner |
 
+After these fixes, seeds 200,000 to 231,999 pass, with 11.1 million commits and 578,000 rollbacks.
 The new fault changes what each seed does, so the test that repeated seeds 4632, 5712 and 17020 was replaced by scripted tests of their two causes.
 
 ### `backfill wait`
