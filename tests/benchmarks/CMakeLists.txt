@@ -13,3 +13,8 @@ target_link_libraries(connection_benchmark PRIVATE quorumfs_rpc CLI11::CLI11)
 if(NOT QUORUMFS_SANITIZERS)
   target_link_libraries(connection_benchmark PRIVATE ${mimalloc_library})
 endif()
+
+add_executable(hung_disk_benchmark hung_disk_benchmark.cpp)
+target_include_directories(hung_disk_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_compile_options(hung_disk_benchmark PRIVATE ${quorumfs_warnings})
+target_link_libraries(hung_disk_benchmark PRIVATE quorumfs_test_support CLI11::CLI11 GTest::gtest)
