@@ -54,6 +54,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} has stopped using a disk'
+      - alert: QuorumfsParityMismatch
+        expr: increase(quorumfs_storage_parity_mismatches_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has found shards that disagree despite valid checksums'
       - alert: QuorumfsCapacityLow
         expr: sum(quorumfs_storage_available_bytes) / sum(quorumfs_storage_capacity_bytes) < 0.15
         for: 10m
