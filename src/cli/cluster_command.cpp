@@ -10,10 +10,15 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kConnectTimeout = 5s;
+constexpr Duration kConfirmationTimeout = 1s;
 
 Task<Result<void>> run_after_first_map(MapSubscriber& subscriber, ClusterConnection& cluster,
                                        const ConnectedFunction& function) {
-  QFS_CO_RETURN_IF_ERROR(co_await subscriber.wait_for_map(cluster.get_deadline(kConnectTimeout)));
+  const Deadline deadline = cluster.get_deadline(kConnectTimeout);
+  if (!co_await subscriber.wait_for_map(cluster.get_deadline(kConfirmationTimeout))) {
+    subscriber.accept_unconfirmed_map();
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await subscriber.wait_for_map(deadline));
   co_return co_await function(cluster);
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cli/identity_problems.h"
 #include "cli/node_survey.h"
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
@@ -220,7 +221,12 @@ Task<MaintenanceSummary> fetch_maintenance_summary(ClusterConnection& cluster,
 Task<Json> collect_status_report(ClusterConnection& cluster) {
   NodeObservations observations = co_await survey_nodes(cluster);
   const std::shared_ptr<const proto::ClusterMap> map = cluster.view.get_map();
+  std::optional<std::vector<std::string>> identity_problems;
+  TaskScope scope(cluster.loop);
+  scope.spawn(
+      detail::store_result(list_identity_problems(cluster, observations), identity_problems));
   const MaintenanceSummary maintenance = co_await fetch_maintenance_summary(cluster, observations);
+  co_await scope.join();
 
   const Json nodes = describe_nodes(*map, observations);
   Json slow_nodes = Json::array();
@@ -249,6 +255,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster) {
                  {"controller", controller},
                  {"partitions", partitions}};
   report["problems"] = list_problems(report);
+  for (const std::string& problem : *identity_problems) report["problems"].push_back(problem);
   report["is_healthy"] = report["problems"].empty();
   co_return report;
 }

@@ -44,6 +44,35 @@ Task<Result<void>> MapSubscriber::wait_for_map(Deadline deadline) {
                        seed_addresses_.size(), latest_failure_);
 }
 
+void MapSubscriber::accept_unconfirmed_map() {
+  accepts_unconfirmed_map_ = true;
+  const auto cluster = std::ranges::max_element(unconfirmed_clusters_, {}, [](const auto& entry) {
+    return entry.second.seed_addresses.size();
+  });
+  if (cluster == unconfirmed_clusters_.end()) return;
+  std::ignore = apply_map_update(view_, cluster->second.newest_update);
+}
+
+Result<void> MapSubscriber::apply_update(const std::string& source_address,
+                                         proto::ClusterMapUpdate update) {
+  if (view_.get_map()->version() != 0 || update.map().version() == 0 || update.is_confirmed() ||
+      accepts_unconfirmed_map_) {
+    return apply_map_update(view_, std::move(update));
+  }
+  UnconfirmedCluster& cluster = unconfirmed_clusters_[update.map().cluster_id()];
+  cluster.seed_addresses.insert(source_address);
+  if (update.map().version() > cluster.newest_update.map().version()) {
+    cluster.newest_update = std::move(update);
+  }
+  if (2 * cluster.seed_addresses.size() > seed_addresses_.size()) {
+    return apply_map_update(view_, cluster.newest_update);
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "it has no contact with the controller, and only {} seeds are known to be in its cluster",
+      cluster.seed_addresses.size());
+}
+
 bool MapSubscriber::is_eligible_source(NodeId node_id) const {
   const proto::NodeRecord* node = view_.find_node(node_id);
   if (node == nullptr || node->state() != proto::NODE_STATE_UP) return false;
@@ -72,7 +101,7 @@ Task<bool> MapSubscriber::fetch_map(Peer source, Duration wait_duration) {
       source, kGetClusterMap, request, runtime_.get_time() + wait_duration + kResponseTimeout);
   const uint64_t source_version = update ? update->map().version() : 0;
   const Result<void> result =
-      update ? apply_map_update(view_, std::move(*update)) : Failure(update.error());
+      update ? apply_update(source.address, std::move(*update)) : Failure(update.error());
   if (!result) {
     latest_failure_ = fmt::format("{}: {}", source.address, format_error(result.error()));
   } else if (source_version == 0) {
@@ -86,6 +115,7 @@ Task<void> MapSubscriber::fetch_first_map() {
   TaskScope requests(runtime_);
   for (size_t attempt = 0; view_.get_map()->version() == 0; ++attempt) {
     requests.spawn(discard_result(fetch_map(choose_source(true), 0s)));
+    if (!unconfirmed_clusters_.empty() && attempt + 1 < seed_addresses_.size()) continue;
     const size_t round_count = 1 + attempt / seed_addresses_.size();
     const Duration delay = std::min<Duration>(kMinRetryDelay * round_count, kMaxRetryDelay);
     co_await view_.get_change_queue().wait(runtime_.get_time() + runtime_.add_jitter(delay));
@@ -94,6 +124,7 @@ Task<void> MapSubscriber::fetch_first_map() {
 
 Task<void> MapSubscriber::run_long_polls() {
   co_await fetch_first_map();
+  unconfirmed_clusters_.clear();
   scope_.spawn(serve_refresh_requests());
   scope_.spawn(prefetch_node_addresses());
   Duration retry_delay = kMinRetryDelay;

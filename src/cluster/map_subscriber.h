@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +19,9 @@ enum class MapSource { kAnyNode, kControllerReplica };
 // node. ClusterView::request_refresh() makes it ask another node too, at a limited rate. The seeds
 // are used until the first map arrives, and whenever the nodes of the map do not answer.
 // It also looks up the host name of every node, so that a first connection needs no DNS server.
+//
+// A seed may have the disk of an earlier cluster with the same key. So the first map must come from
+// a node that its controller has confirmed, or from a cluster that has most of the seeds.
 class MapSubscriber {
  public:
   MapSubscriber(RpcClient& rpc_client, ClusterView& view, std::vector<std::string> seed_addresses,
@@ -25,8 +30,17 @@ class MapSubscriber {
   // Succeeds once the view has a map.
   // Errors: kUnavailable at `deadline`, with the cause of the latest failed request.
   Task<Result<void>> wait_for_map(Deadline deadline);
+  // Takes the first map from the cluster with the most seeds that have answered, or else from the
+  // next one to answer. For commands that diagnose or repair a cluster without a controller.
+  void accept_unconfirmed_map();
 
  private:
+  struct UnconfirmedCluster {
+    std::set<std::string> seed_addresses;
+    proto::ClusterMapUpdate newest_update;
+  };
+
+  Result<void> apply_update(const std::string& source_address, proto::ClusterMapUpdate update);
   bool is_eligible_source(NodeId node_id) const;
   Peer choose_source(bool prefer_seed);
   Task<bool> fetch_map(Peer source, Duration wait_duration);
@@ -42,6 +56,9 @@ class MapSubscriber {
   MapSource source_;
   size_t next_seed_index_;
   std::string latest_failure_ = "no response";
+  // By cluster id, until the first map.
+  std::map<uint64_t, UnconfirmedCluster> unconfirmed_clusters_;
+  bool accepts_unconfirmed_map_ = false;
   TaskScope scope_;
 };
 

@@ -1,5 +1,8 @@
 #include "node/heartbeat_sender.h"
 
+#include <sys/utsname.h>
+#include <unistd.h>
+
 #include "cluster/map_update.h"
 #include "common/log.h"
 #include "controller/methods.h"
@@ -7,11 +10,14 @@
 namespace quorumfs {
 
 HeartbeatSender::HeartbeatSender(RpcClient& rpc_client, ClusterView& view,
-                                 const ControllerOptions& options, ReportFunction create_report)
+                                 const ControllerOptions& options, ReportFunction create_report,
+                                 std::function<void()> stop_roles)
     : runtime_(rpc_client.get_runtime()),
       view_(view),
       interval_(options.heartbeat_interval),
       create_report_(std::move(create_report)),
+      stop_roles_(std::move(stop_roles)),
+      down_timeout_(options.down_timeout),
       // Hedges from every node would multiply the load on a leader that is slow already.
       group_client_(rpc_client, view, {.is_hedging_enabled = false}),
       scope_(runtime_) {
@@ -40,6 +46,7 @@ Task<void> HeartbeatSender::send_heartbeats() {
 
 Task<void> HeartbeatSender::send_heartbeat(proto::HeartbeatRequest request, Deadline deadline) {
   request.set_cluster_id(view_.get_map()->cluster_id());
+  request.set_clone_process(clone_process_);
   request.set_known_map_version(view_.get_map()->version());
   Result<proto::ClusterMapUpdate> update = co_await group_client_.call(
       kControllerGroupId, kHeartbeat, std::move(request), deadline, {.is_read_only = true});
@@ -52,6 +59,13 @@ Task<void> HeartbeatSender::send_heartbeat(proto::HeartbeatRequest request, Dead
   const std::string refusal = result ? "" : result.error().message;
   if (refusal != std::exchange(refusal_, refusal) && !refusal.empty()) {
     QFS_LOG_ERROR("the controller refuses this node: {}", refusal);
+  }
+  if (result) confirmation_expiry_ = runtime_.get_time() + down_timeout_;
+  if (has_error(result, ErrorCode::kConflict) && clone_process_.empty()) {
+    utsname system{};
+    ::uname(&system);
+    clone_process_ = fmt::format("process {} on {}", ::getpid(), system.nodename);
+    stop_roles_();
   }
 }
 

@@ -12,16 +12,19 @@ namespace quorumfs {
 // Reports a node to the controller periodically, from the first cluster map on.
 class HeartbeatSender {
  public:
-  // Fills in `node` and `usage`.
+  // Fills in `node`, `usage` and `start_id`.
   using ReportFunction = std::function<proto::HeartbeatRequest()>;
 
+  // `stop_roles` is called once if this process is a clone. Later heartbeats only report that.
   HeartbeatSender(RpcClient& rpc_client, ClusterView& view, const ControllerOptions& options,
-                  ReportFunction create_report);
+                  ReportFunction create_report, std::function<void()> stop_roles);
 
   // Ends the periodic heartbeats and asks the controller to mark the node down now.
   Task<void> announce_stop(Deadline deadline);
   // Why the controller refused the latest heartbeat that it answered. Empty if it did not.
   const std::string& get_refusal() const { return refusal_; }
+  // True if the controller has accepted a heartbeat within the down timeout.
+  bool is_confirmed() const { return runtime_.get_time() < confirmation_expiry_; }
 
  private:
   Task<void> send_heartbeats();
@@ -31,8 +34,12 @@ class HeartbeatSender {
   ClusterView& view_;
   const Duration interval_;
   const ReportFunction create_report_;
+  const std::function<void()> stop_roles_;
+  const Duration down_timeout_;
   GroupClient group_client_;
   std::string refusal_;
+  std::string clone_process_;
+  TimePoint confirmation_expiry_;
   TaskScope scope_;
 };
 

@@ -9,6 +9,7 @@ MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_ser
                            GroupClient& group_client, ClusterView& view, NodeId node_id,
                            const NodeOptions& options)
     : node_id_(node_id),
+      clone_detector_(rpc_client, options.controller),
       controller_service_(rpc_client.get_runtime(), group_client, view, options.controller),
       metadata_service_(rpc_client.get_runtime(), group_client, view, options.metadata),
       maintenance_service_(rpc_client, group_client, view, options.maintenance),

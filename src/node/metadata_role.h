@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/node_config.h"
+#include "controller/clone_detector.h"
 #include "controller/controller_service.h"
 #include "maintenance/maintenance_service.h"
 #include "metadata/metadata_service.h"
@@ -16,11 +17,13 @@ class MetadataRole {
                ClusterView& view, NodeId node_id, const NodeOptions& options);
 
   GroupHost& get_host() { return host_; }
+  CloneDetector& get_clone_detector() { return clone_detector_; }
   // Creates the replicas that version 1 of the map gives this node.
   Task<Result<void>> bootstrap_groups(const proto::BootstrapNodeRequest& request);
 
  private:
   const NodeId node_id_;
+  CloneDetector clone_detector_;
   ControllerService controller_service_;
   MetadataService metadata_service_;
   MaintenanceService maintenance_service_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/foreign_seeds.h"
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "common/log.h"
@@ -32,7 +33,7 @@ Node::Node(NodeEnvironment environment, NodeOptions options, NodeIdentity identi
     : environment_(std::move(environment)),
       options_(std::move(options)),
       identity_(std::move(identity)),
-      incarnation_(environment_.runtime.get_random()),
+      start_id_(environment_.runtime.get_random()),
       rpc_client_(environment_.runtime, environment_.network),
       rpc_server_(environment_.runtime, environment_.network, identity_.node_id),
       group_client_(rpc_client_, view_),
@@ -69,12 +70,39 @@ Task<Result<void>> Node::start_roles() {
   QFS_CO_RETURN_IF_ERROR(rpc_server_.listen(options_.listen_address));
   map_subscriber_.emplace(rpc_client_, view_, environment_.seed_addresses,
                           MapSource::kControllerReplica);
-  heartbeat_sender_.emplace(rpc_client_, view_, options_.controller,
-                            [this] { return create_report(); });
+  heartbeat_sender_.emplace(
+      rpc_client_, view_, options_.controller, [this] { return create_report(); },
+      [this] { stop_roles(); });
+  seed_check_.spawn(report_foreign_seeds());
   QFS_LOG_INFO("node {} ({:016x}) listens on {}{}", options_.name, get_node_id(),
                options_.listen_address,
                view_.get_map()->version() == 0 ? " and waits for a cluster map" : "");
   co_return {};
+}
+
+// The process keeps running, because a service manager would start it again, and it could then take
+// the node's place during a restart of the node.
+void Node::stop_roles() {
+  rpc_server_.stop();
+  has_started_replicas_ = false;
+  metadata_.reset();
+  storage_.reset();
+}
+
+Task<void> Node::report_foreign_seeds() {
+  while (true) {
+    co_await environment_.runtime.sleep_for(options_.controller.down_timeout);
+    const uint64_t cluster_id = view_.get_map()->cluster_id();
+    if (cluster_id == 0 || heartbeat_sender_->is_confirmed()) continue;
+    const std::vector<std::string> seeds =
+        co_await describe_foreign_seeds(rpc_client_, environment_.seed_addresses, cluster_id);
+    if (seeds.empty()) continue;
+    QFS_LOG_ERROR(
+        "no controller of cluster {:016x} accepts this node, and {}; erase the directories of one "
+        "of the two if they are from an earlier cluster",
+        cluster_id, seeds.front());
+    co_return;
+  }
 }
 
 Task<void> Node::prepare_stop(Deadline deadline) {
@@ -97,8 +125,10 @@ void Node::register_handlers() {
       [this](proto::GetClusterMapRequest request,
              RequestContext) -> Task<Result<proto::ClusterMapUpdate>> {
         const Duration wait = std::min<Duration>(request.wait_ms() * 1ms, kMaxMapWait);
-        co_return co_await wait_for_map_update(view_, request.known_version(),
-                                               environment_.runtime.get_time() + wait);
+        proto::ClusterMapUpdate update = co_await wait_for_map_update(
+            view_, request.known_version(), environment_.runtime.get_time() + wait);
+        update.set_is_confirmed(heartbeat_sender_->is_confirmed());
+        co_return update;
       });
   rpc_server_.register_handler(kGetNodeStatus, [this](auto request, RequestContext) {
     return get_status(std::move(request));
@@ -138,6 +168,7 @@ Result<void> Node::check_disk(const Disk* disk) {
 // A role whose disks have failed is reported as lost, so that the cluster rebuilds it elsewhere.
 proto::HeartbeatRequest Node::create_report() {
   proto::HeartbeatRequest report;
+  report.set_start_id(start_id_);
   proto::NodeRecord& node = *report.mutable_node();
   node.set_node_id(get_node_id());
   node.set_name(options_.name);
@@ -145,7 +176,7 @@ proto::HeartbeatRequest Node::create_report() {
   node.set_rack(options_.rack);
   node.set_has_storage_role(options_.has_storage_role);
   node.set_has_metadata_role(has_working_replicas());
-  node.set_incarnation(incarnation_);
+  node.set_incarnation(start_id_);
   if (!storage_) {
     if (!node.has_metadata_role()) node.set_state(proto::NODE_STATE_DOWN);
     return report;
@@ -179,15 +210,20 @@ Task<Result<proto::NodeStatus>> Node::get_status(proto::GetNodeStatusRequest req
     const auto position = std::ranges::find(identity_.disks, source.disk);
     if (position != identity_.disks.end()) disk = probes[position - identity_.disks.begin()];
     disk.set_directory(source.name);
-    if (const Result<void> health = check_disk(source.disk); !health) {
-      disk.set_error(health.error().message);
-    }
+    const Result<void> health = source.open_result ? check_disk(source.disk) : source.open_result;
+    if (!health) disk.set_error(health.error().message);
   }
   const proto::HeartbeatRequest report = create_report();
   *status.mutable_node() = report.node();
   *status.mutable_usage() = report.usage();
   status.set_cluster_id(view_.get_map()->cluster_id());
   status.set_map_version(view_.get_map()->version());
+  status.set_start_id(start_id_);
+  if (metadata_) {
+    for (std::string& clone : metadata_->get_clone_detector().describe_clones()) {
+      status.add_clone_reports(std::move(clone));
+    }
+  }
   status.set_refusal(heartbeat_sender_->get_refusal());
   if (has_started_replicas_) {
     for (proto::ReplicaStatus& replica : metadata_->get_host().get_statuses()) {

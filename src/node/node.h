@@ -62,6 +62,8 @@ class Node {
   Node(NodeEnvironment environment, NodeOptions options, NodeIdentity identity);
 
   Task<Result<void>> start_roles();
+  void stop_roles();
+  Task<void> report_foreign_seeds();
   void register_handlers();
   bool has_working_replicas();
   // Returns why `disk`, one of those of the environment, counts as failed.
@@ -74,8 +76,8 @@ class Node {
   const NodeEnvironment environment_;
   const NodeOptions options_;
   const NodeIdentity identity_;
-  // Of a node without the storage role.
-  const uint64_t incarnation_;
+  // Also the incarnation of a node without the storage role.
+  const uint64_t start_id_;
   ClusterView view_;
   RpcClient rpc_client_;
   RpcServer rpc_server_;
@@ -91,6 +93,7 @@ class Node {
   bool has_started_replicas_ = false;
   std::optional<MapSubscriber> map_subscriber_;
   std::optional<HeartbeatSender> heartbeat_sender_;
+  TaskScope seed_check_{environment_.runtime};
 };
 
 }  // namespace quorumfs

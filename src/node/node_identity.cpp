@@ -9,8 +9,6 @@
 namespace quorumfs {
 namespace {
 
-const std::string kIdentityPath = "identity";
-
 struct DiskContents {
   const NodeDisk* source = nullptr;
   // Absent on an empty disk.

@@ -9,11 +9,14 @@
 
 namespace quorumfs {
 
+inline constexpr const char* kIdentityPath = "identity";
+
 struct NodeDisk {
   // Null if the directory could not be opened.
   Disk* disk = nullptr;
   // For messages.
   std::string name = "disk";
+  Result<void> open_result;
 };
 
 struct NodeIdentity {

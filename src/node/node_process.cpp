@@ -11,9 +11,11 @@
 #include "io/delayed_network.h"
 #include "io/event_loop.h"
 #include "io/threaded_network.h"
+#include "node/directory_check.h"
 #include "node/hung_disk_exit.h"
 #include "node/metrics_endpoint.h"
 #include "node/node.h"
+#include "node/node_check.h"
 #include "rpc/secure_network.h"
 
 namespace quorumfs {
@@ -118,11 +120,7 @@ Result<void> run_node_process(const NodeConfig& config) {
       [&] { (signals.first.is_set() ? signals.second : signals.first).set(); });
   dedicate_thread_to_termination_signals();
 
-  QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
-  if (key.access != Access::kNode) {
-    return make_error(ErrorCode::kInvalidArgument, "key_file {} is a client key, not the node key",
-                      config.key_file);
-  }
+  QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_node_key(config));
   const std::unique_ptr<Network> network =
       create_threaded_network(loop, /*thread_count=*/0, [&](EventLoop& network_loop) {
         return create_secure_network(network_loop, network_loop.get_network(), key, config.encrypt);
@@ -137,13 +135,17 @@ Result<void> run_node_process(const NodeConfig& config) {
       .update_process_metrics = [&] { update_process_metrics(loop.get_metrics()); }};
   std::vector<std::unique_ptr<Disk>> disks;
   for (const std::string& directory : config.directories) {
-    Result<std::unique_ptr<Disk>> disk = loop.open_disk(directory);
+    Result<std::unique_ptr<Disk>> disk =
+        check_disk_is_mounted(directory, config.directories).and_then([&] {
+          return loop.open_disk(directory);
+        });
     if (!disk && (has_error(disk, ErrorCode::kBusy) || config.directories.size() == 1)) {
       return Failure(disk.error());
     }
     if (!disk) QFS_LOG_ERROR("{}", format_error(disk.error()));
+    const Result<void> open_result = disk.map([](const auto&) {});
     disks.push_back(disk ? std::move(*disk) : nullptr);
-    environment.disks.push_back({disks.back().get(), directory});
+    environment.disks.push_back({disks.back().get(), directory, open_result});
   }
   return loop.run_task(serve_until_stopped(std::move(environment), config, signals));
 }

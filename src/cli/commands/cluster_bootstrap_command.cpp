@@ -1,5 +1,6 @@
 #include "cli/cluster_command.h"
 #include "cli/cluster_readiness.h"
+#include "cluster/foreign_seeds.h"
 #include "controller/bootstrap.h"
 
 namespace quorumfs {
@@ -33,7 +34,10 @@ class ClusterBootstrapCommand final : public Command {
         const bool is_new,
         co_await bootstrap_cluster(cluster.rpc_client, addresses_, partition_count_, deadline));
     if (!is_new) {
-      co_return make_error(ErrorCode::kAlreadyExists, "the cluster has been bootstrapped already");
+      const auto members = co_await describe_foreign_seeds(cluster.rpc_client, addresses_, 0);
+      co_return make_error(ErrorCode::kAlreadyExists,
+                           "{} of the {} nodes have been bootstrapped already{}", members.size(),
+                           addresses_.size(), members.empty() ? "" : ": " + members.front());
     }
     for (Result<void> readiness; !(readiness = co_await check_readiness(cluster, addresses_));) {
       if (cluster.loop.get_time() >= deadline) co_return readiness;

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "common/log.h"
+#include "node/node_check.h"
 #include "node/node_process.h"
 
 namespace quorumfs {
@@ -11,12 +12,13 @@ class NodeCommand final : public Command {
     app.add_option("--config", config_path_, "Node configuration file")
         ->type_name("FILE")
         ->required();
-    app.add_flag("--check", is_check_only_, "Validate the configuration file and exit");
+    app.add_flag("--check", is_check_only_,
+                 "Check the configuration, the key and the directories, and exit");
   }
 
   Result<void> run() override {
     QFS_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(config_path_));
-    if (is_check_only_) return {};
+    if (is_check_only_) return check_node_setup(config);
     set_log_level(LogLevel::kInfo);
     return run_node_process(config);
   }

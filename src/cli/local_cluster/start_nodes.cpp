@@ -1,5 +1,9 @@
+#include <sys/stat.h>
+
 #include "cli/cluster_readiness.h"
+#include "cli/config_writer.h"
 #include "cli/local_cluster/lifecycle.h"
+#include "config/node_config.h"
 #include "config/text_file.h"
 #include "controller/bootstrap.h"
 
@@ -44,7 +48,18 @@ class NodeStarter {
     bool has_predecessor = false;
   };
 
+  // To a node, an absent directory is a disk that is not mounted. The node reports any failure.
+  Result<void> create_node_directories(int index) const {
+    QFS_ASSIGN_OR_RETURN(const NodeConfig config,
+                         load_node_config(layout_.get_node_config_path(index)));
+    for (const std::filesystem::path directory : config.directories) {
+      if (create_directory_tree(directory.parent_path())) ::mkdir(directory.c_str(), S_IRWXU);
+    }
+    return {};
+  }
+
   Result<void> spawn_node(int index) {
+    QFS_RETURN_IF_ERROR(create_node_directories(index));
     NodeProcess& node = nodes_[index];
     QFS_ASSIGN_OR_RETURN(node.process, Process::spawn({"node", layout_.get_node_argument(index)},
                                                       layout_.get_node_log_path(index)));

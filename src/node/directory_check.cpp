@@ -1,0 +1,68 @@
+#include "node/directory_check.h"
+
+#include <fcntl.h>
+#include <mntent.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <memory>
+
+#include "node/node_identity.h"
+
+namespace quorumfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_mount_point(const fs::path& path) {
+  struct statx status{};
+  return statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+Result<void> check_fstab(const fs::path& directory, const std::string& fstab_path) {
+  const std::unique_ptr<FILE, decltype(&endmntent)> file(setmntent(fstab_path.c_str(), "r"),
+                                                         endmntent);
+  mntent entry{};
+  std::array<char, 4096> buffer{};
+  while (file && getmntent_r(file.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
+    const bool is_ancestor =
+        (directory / "").native().starts_with((fs::path(entry.mnt_dir) / "").native());
+    if (is_ancestor && *entry.mnt_dir == '/' && !is_mount_point(entry.mnt_dir)) {
+      return make_error(ErrorCode::kNotFound, "the disk of {} is not mounted: {} lists {}",
+                        directory.native(), fstab_path, entry.mnt_dir);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_disk_is_mounted(const std::string& directory,
+                                   const std::vector<std::string>& directories,
+                                   const std::string& fstab_path) {
+  std::error_code ignored;
+  fs::path path = fs::weakly_canonical(directory, ignored);
+  // Opening the directory reports why its path cannot be resolved.
+  if (path.empty()) return {};
+  if (!path.has_filename()) path = path.parent_path();
+  QFS_RETURN_IF_ERROR(check_fstab(path, fstab_path));
+  if (fs::exists(path, ignored)) return {};
+
+  const bool is_new_node = std::ranges::none_of(directories, [&](const fs::path& other) {
+    return fs::exists(other / kIdentityPath, ignored);
+  });
+  // A mount point without its disk is absent or empty.
+  const fs::path parent = path.parent_path();
+  if (is_new_node &&
+      (is_mount_point(parent) || (fs::exists(parent, ignored) && !fs::is_empty(parent, ignored)))) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "{} does not exist; mount its disk, or create the directory on a new disk",
+                    directory);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace quorumfs {
+
+// Refuses `directory`, one of the node's `directories`, if its disk may not be mounted: the node
+// would store data on the file system below the mount point. An absent directory is accepted only
+// for a new node. Blocks.
+// Errors: kNotFound.
+Result<void> check_disk_is_mounted(const std::string& directory,
+                                   const std::vector<std::string>& directories,
+                                   const std::string& fstab_path = "/etc/fstab");
+
+}  // namespace quorumfs

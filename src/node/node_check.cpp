@@ -1,0 +1,49 @@
+#include "node/node_check.h"
+
+#include "io/concurrent_loop.h"
+#include "node/directory_check.h"
+
+namespace quorumfs {
+namespace {
+
+// Below the handshake's own timeout, which has the error code of a wrong key.
+constexpr Duration kConnectTimeout = 2s;
+
+Task<Result<void>> check_key_with_seeds(Runtime& runtime, Network& network,
+                                        const NodeConfig& config) {
+  bool is_accepted = false;
+  Result<void> refusal;
+  const auto connect_to_seed = [&](size_t index) -> Task<void> {
+    const auto stream = co_await network.connect(config.seeds[index]);
+    is_accepted |= stream.has_value();
+    if (!has_error(stream, ErrorCode::kUnauthenticated)) co_return;
+    refusal = make_error(ErrorCode::kUnauthenticated, "the seed {} refuses {}: {}",
+                         config.seeds[index], config.key_file, stream.error().message);
+  };
+  TaskScope scope(runtime);
+  scope.spawn(run_concurrently(config.seeds.size(), connect_to_seed));
+  co_await scope.join(runtime.get_time() + kConnectTimeout);
+  co_return is_accepted ? Result<void>() : refusal;
+}
+
+}  // namespace
+
+Result<ClusterKey> read_node_key(const NodeConfig& config) {
+  QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
+  if (key.access == Access::kNode) return key;
+  return make_error(ErrorCode::kInvalidArgument, "key_file {} is a client key, not the node key",
+                    config.key_file);
+}
+
+Result<void> check_node_setup(const NodeConfig& config) {
+  QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_node_key(config));
+  EventLoop loop;
+  const auto network = create_secure_network(loop, loop.get_network(), key, config.encrypt);
+  QFS_RETURN_IF_ERROR(loop.run_task(check_key_with_seeds(loop, *network, config)));
+  for (const std::string& directory : config.directories) {
+    QFS_RETURN_IF_ERROR(check_disk_is_mounted(directory, config.directories));
+  }
+  return {};
+}
+
+}  // namespace quorumfs
