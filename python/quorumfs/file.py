@@ -112,7 +112,8 @@ class File(io.RawIOBase):
 
     def write(self, data: ReadableBuffer, /) -> int:
         """Writes all of `data`. That is atomic up to MAX_TRANSFER_BYTES."""
-        handle = self._get_writable_handle()
+        # A local variable for the handle would keep the file open for the lifetime of a traceback.
+        self._get_writable_handle()
         with memoryview(data) as view:
             byte_count = view.nbytes
         # Each block has its own deadline, which a small one meets on a slow network too. The
@@ -123,9 +124,9 @@ class File(io.RawIOBase):
             block = memoryview(data).cast("B")[start:start + block_bytes]
             start_time = time.monotonic()
             if self._is_appending:
-                self._position = handle.append(block)
+                self._position = self.append(block)
             else:
-                handle.write(self._position, block)
+                self.pwrite(block, self._position)
             self._position += len(block)
             start += len(block)
             if time.monotonic() - start_time < _FAST_WRITE_SECONDS:
@@ -135,11 +136,11 @@ class File(io.RawIOBase):
         return byte_count
 
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
-        handle = self._get_handle()
+        self._get_handle()
         if whence == os.SEEK_CUR:
             offset += self._position
         elif whence == os.SEEK_END:
-            offset += handle.get_status().size
+            offset += self.stat().size
         elif whence != os.SEEK_SET:
             raise ValueError(f"whence must be SEEK_SET, SEEK_CUR or SEEK_END: {whence}")
         self._position = _check_not_negative("position", offset)

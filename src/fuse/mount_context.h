@@ -23,6 +23,8 @@ struct OpenFile {
   std::shared_ptr<WriteBuffer> write_buffer;
   // Why pages of a mapping of the file were lost while this handle was open.
   std::optional<Error> page_write_error;
+  // Present if the handle can read. The kernel releases a handle only after its last mapping.
+  FileClaim claim;
 };
 
 // The entries listed since the start of the directory. An offset is an index into them, so it keeps

@@ -21,6 +21,9 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   const RequestOrigin origin{node->handle.inode_id, request.get_caller().uid,
                              request.get_caller().pid};
   OpenFile open_file{.node = node, .origin = origin};
+  if ((file.flags & O_ACCMODE) != O_WRONLY) {
+    open_file.claim = context.client.claim_file(node->handle);
+  }
   if (is_writable(file.flags)) context.client.prepare_for_writes();
   if (is_writable(file.flags) && context.options.is_writeback &&
       (file.flags & (O_DSYNC | O_DIRECT)) == 0) {

@@ -138,13 +138,12 @@ def test_fallocate_extends_and_punches_holes(paths):
     assert paths[1].read_bytes() == b"01" + bytes(3) + b"56789" + bytes(2)
 
 
-def test_reads_and_writes_fail_after_unlink(paths):
+def test_only_writes_fail_after_unlink(paths):
     with open_descriptor(paths[0], os.O_RDWR) as descriptor:
         os.write(descriptor, b"contents")
         paths[1].unlink()
         paths[1].write_bytes(b"other")
-        with expect_errno(errno.ESTALE):
-            os.pread(descriptor, 8, 0)
+        assert os.pread(descriptor, 8, 0) == b"contents"
         with expect_errno(errno.ESTALE):
             os.write(descriptor, b"more")
     assert paths[0].read_bytes() == b"other"
