@@ -97,7 +97,9 @@ NONLINEARIZABLE_HISTORIES = {
     "lost_file": [create_operation("open", 0, 1, "absent")],
     "file_missing_from_listing": [create_operation("list", 0, 1, value=False)],
     "file_gone_without_delete": [create_write(0, 1, [1], "gone")],
-    "read_after_unlink": [create_operation("unlink", 0, 1), create_read(2, 3, [])],
+    "unlink_changes_the_contents": [
+        create_write(0, 1, [1]), create_operation("unlink", 2, 3), create_read(4, 5, []),
+    ],
     "old_name_after_rename": [create_operation("move", 0, 1), create_operation("open", 2, 3)],
     "enoent_during_rename_over": [
         create_operation("set", 0, 1, tokens=[1]), create_operation("set", 2, 4, tokens=[2]),
@@ -127,7 +129,7 @@ def test_nonlinearizable_history_is_rejected(name):
     ("resurrection", [create_operation("unlink", 0, 1), create_operation("open", 2, 3)]),
     ("unreadable", [create_write(0, 1, [1]), create_read(2, 3, None, "unreadable")]),
     ("hung", [create_write(0, math.inf, [1], "hung")]),
-    ("unexpected", [create_operation("get", 0, 1, "gone")]),
+    ("open_file_lost", [create_operation("get", 0, 1, "gone")]),
     ("deadline", [create_write(0, 2.01, [1], "refused")]),
 ])
 def test_violation_names_its_rule(rule, operations):

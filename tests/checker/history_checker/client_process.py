@@ -17,6 +17,7 @@ from .file_workload import (
 )
 from .history import HistoryWriter
 from .interfaces import FileSystem, Library, Mount, WritebackMount
+from .lock_workload import run_lock_thread
 from .path_workload import PathWorkload
 from .recorder import Recorder, start_thread
 from .serial_workload import run_serial_reader
@@ -72,6 +73,10 @@ def run_workload(options: ClientOptions, interval: float, stream_interval: float
             file_system, recorder, root, client, stream_interval, stop_event
         ),
     }
+    if options.mount:
+        functions["locker"] = functools.partial(
+            run_lock_thread, options.mount / root, recorder, stop_event
+        )
     if client == 0:
         functions["swapper"] = paths.run_directory_swapper
     # The threads of one client use different files, because the kernel queues writers per inode.

@@ -28,6 +28,8 @@ _SETTINGS = {
     "replication.journal_bytes": 4 << 20,
     # Serial reads then use witnesses at once, and concurrent ones a read barrier.
     "client.witnessed_read_threshold": 1,
+    # A paused or cut-off client then loses its lock.
+    "metadata.lock_timeout_ms": 2000,
     "controller.epoch_interval_ms": 6000,
     "maintenance.check_interval_ms": 1000,
     "maintenance.commit_grace_period_ms": 1500,

@@ -20,7 +20,6 @@ class Phase(enum.Enum):
     NOT_CREATED = enum.auto()
     NAMED = enum.auto()
     MOVED = enum.auto()
-    REPLACED = enum.auto()
     DELETED = enum.auto()
 
 
@@ -30,13 +29,13 @@ class FileState(NamedTuple):
 
 
 _WRITABLE_PHASES = (Phase.NAMED, Phase.MOVED)
-_READABLE_PHASES = (*_WRITABLE_PHASES, Phase.REPLACED)
+_READABLE_PHASES = (*_WRITABLE_PHASES, Phase.DELETED)
 _TRANSITIONS = {
     "create": (Phase.NOT_CREATED, Phase.NAMED),
     "unlink": (Phase.NAMED, Phase.DELETED),
     "move": (Phase.NAMED, Phase.MOVED),
     "remove": (Phase.MOVED, Phase.DELETED),
-    "replace": (Phase.MOVED, Phase.REPLACED),
+    "replace": (Phase.MOVED, Phase.DELETED),
 }
 
 
@@ -140,8 +139,7 @@ def _get_observations(operation: Operation) -> list[Callable[[FileState], bool]]
     if action in _TRANSITIONS:
         return [lambda state: state.phase != _TRANSITIONS[action][0]]
     if not is_ok:
-        phases = (Phase.DELETED, Phase.REPLACED) if action in CONTENT_ACTIONS else (Phase.DELETED,)
-        return [lambda state: operation.result == Result.GONE and state.phase in phases]
+        return [lambda state: operation.result == Result.GONE and state.phase == Phase.DELETED]
     if action == "size":
         return [has_size]
     begin = operation.arguments["offset"]
@@ -159,7 +157,7 @@ def _create_mutation(
         old_phase, new_phase = _TRANSITIONS[action]
         if state.phase != old_phase:
             return None
-        return FileState(new_phase, () if new_phase == Phase.DELETED else state.cells)
+        return FileState(new_phase, state.cells)
 
     def change_contents(state: FileState) -> FileState | None:
         if state.phase not in _WRITABLE_PHASES:

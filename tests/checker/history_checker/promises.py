@@ -7,7 +7,9 @@ from dataclasses import dataclass, field
 
 from .cells import CORRUPT_TOKEN
 from .history import Fault, History, LoadInterval, Operation, Result
+from .lock_workload import LOCK_KEY, find_exclusion_violations
 from .models import CONTENT_ACTIONS, READ_ACTIONS, WRITE_ACTIONS, find_model_violation
+from .open_files import find_lost_open_files
 
 WRITE_DEADLINE_SECONDS = 2.0
 WRITE_QUORUM = 12
@@ -73,7 +75,9 @@ def check_history(history: History) -> Report:
             if operation.client not in history.writeback_clients:
                 _check_deadline(operation, history, report)
                 _check_availability(operation, history, report)
+    _check_locks(operations_by_key.pop(LOCK_KEY, []), report)
     for operations in operations_by_key.values():
+        _check_open_files(operations, history, report)
         _check_tokens(operations, report)
         _check_fencing(operations, report)
         if description := find_model_violation(operations):
@@ -90,9 +94,23 @@ def check_history(history: History) -> Report:
 def _check_result(operation: Operation, report: Report) -> None:
     if operation.result in (Result.HUNG, Result.UNREADABLE, Result.UNEXPECTED):
         report.add_violation(operation.result.value, operation)
-    elif operation.action in ("get", "set") and operation.result == Result.GONE:
-        # A replaced file stays readable, and the sources of the renames are never deleted.
+    elif operation.action == "set" and operation.result == Result.GONE:
+        # The sources of the renames are never deleted.
         report.add_violation("unexpected", operation)
+
+
+def _check_locks(operations: list[Operation], report: Report) -> None:
+    report.counts.update(f"{operation.action}: {operation.result}" for operation in operations)
+    for description in find_exclusion_violations(operations):
+        report.add_violation("mutual_exclusion", description)
+
+
+def _check_open_files(operations: list[Operation], history: History, report: Report) -> None:
+    def may_delay_claim(client: int, start: float, end: float) -> bool:
+        return _count_failed_nodes(_get_faults(history, start, end), client) is None
+
+    for read in find_lost_open_files(operations, may_delay_claim):
+        report.add_violation("open_file_lost", read)
 
 
 def _check_tokens(operations: list[Operation], report: Report) -> None:
