@@ -60,7 +60,7 @@ class ClusterCommand : public Command {
 // Calls a method of the controller, and waits until the view has the resulting map.
 template <typename Request, typename Response>
 Task<Result<Response>> change_cluster_map(ClusterConnection& cluster,
-                                          Method<Request, Response> method, Request request) {
+                                          GroupMethod<Request, Response> method, Request request) {
   const Deadline deadline = cluster.get_deadline(15s);
   QFS_CO_ASSIGN_OR_RETURN(const Response response,
                           co_await cluster.group_client.call(kControllerGroupId, method, request,

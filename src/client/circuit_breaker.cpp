@@ -10,7 +10,7 @@ constexpr Duration kProbeInterval = 50ms;
 // Writes that follow a refusal within this period may have been queued behind it.
 constexpr Duration kQuietPeriod = 100ms;
 constexpr Duration kProbeWaitTimeout = 150ms;
-constexpr Duration kPauseThreshold = 500ms;
+constexpr Duration kMinSilence = 500ms;
 
 }  // namespace
 
@@ -21,21 +21,19 @@ CircuitBreaker::CircuitBreaker(Runtime& runtime, std::string target_name, Probe 
       scope_(runtime) {}
 
 Task<Result<void>> CircuitBreaker::admit_write() {
-  if (runtime_.get_time() - last_refusal_time_ > kQuietPeriod) {
+  if (cause_ && runtime_.get_time() - last_refusal_time_ > kQuietPeriod) {
     co_await closed_.wait(runtime_.get_time() + kProbeWaitTimeout);
   }
   if (!cause_) co_return Result<void>{};
   last_refusal_time_ = runtime_.get_time();
-  const bool is_overloaded = cause_->code == ErrorCode::kOverloaded;
-  co_return make_error(is_overloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
-                       "writes are refused until {} answers again: {}", target_name_,
-                       cause_->message);
+  co_return make_error(ErrorCode::kUnavailable, "writes are refused until {} answers again: {}",
+                       target_name_, cause_->message);
 }
 
 void CircuitBreaker::record_failure(const Error& error, TimePoint start_time, Deadline deadline) {
   const TimePoint now = runtime_.get_time();
-  if (last_success_time_ > start_time + (now - start_time) / 2) return;
-  if (now > deadline + kPauseThreshold) return;
+  if (last_response_time_ > start_time + (now - start_time) / 2) return;
+  if (now < start_time + kMinSilence || now > deadline + kMinSilence) return;
   last_refusal_time_ = now;
   if (cause_) return;
   cause_ = error;
@@ -52,7 +50,7 @@ Task<void> CircuitBreaker::run_probes() {
   }
   QFS_LOG_INFO("{} answers again", target_name_);
   cause_.reset();
-  record_success();
+  record_response();
   closed_.notify_all();
 }
 

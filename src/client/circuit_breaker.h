@@ -18,14 +18,14 @@ class CircuitBreaker {
   CircuitBreaker(Runtime& runtime, std::string target_name, Probe probe);
 
   bool is_open() const { return cause_.has_value(); }
-  // Requires is_open(). The first write after a quiet period waits briefly for the probe, so that
-  // it succeeds if the target has just returned. Errors: kUnavailable, kOverloaded.
+  // The first write after a quiet period waits briefly for the probe, so that
+  // it succeeds if the target has just returned. Errors: kUnavailable.
   Task<Result<void>> admit_write();
 
-  void record_success() { last_success_time_ = runtime_.get_time(); }
+  void record_response() { last_response_time_ = runtime_.get_time(); }
   // Opens the breaker, unless the target has answered in the second half of the time since
-  // `start_time`, or the failure came so long after `deadline` that this process must have been
-  // paused.
+  // `start_time`, that time is too short to show anything, or the failure came so long after
+  // `deadline` that this process must have been paused.
   void record_failure(const Error& error, TimePoint start_time, Deadline deadline);
 
  private:
@@ -35,7 +35,7 @@ class CircuitBreaker {
   const std::string target_name_;
   const Probe probe_;
   std::optional<Error> cause_;
-  TimePoint last_success_time_;
+  TimePoint last_response_time_;
   TimePoint last_refusal_time_;
   WaitQueue closed_;
   TaskScope scope_;

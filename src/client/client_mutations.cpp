@@ -76,11 +76,11 @@ void update_directory_cache(DirectoryCache& cache, const proto::MutationRequest&
   }
 }
 
-void remember_ended_generations(FileWriter& writer, const proto::MutationResponse& response) {
+void record_ended_generations(GoneFileTable& gone_files, const proto::MutationResponse& response) {
   for (const proto::InodeAttributes* inode :
        {&response.attributes(), &response.replaced_attributes()}) {
     if (S_ISREG(inode->mode()) && inode->link_count() == 0) {
-      writer.remember_file_gone({inode->inode_id(), inode->generation()});
+      gone_files.record_file_gone({inode->inode_id(), inode->generation()});
     }
   }
 }
@@ -140,7 +140,7 @@ Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
   if (!has_error(response, ErrorCode::kOutcomeUnknown)) std::move(invalidate_cache).Cancel();
   if (response) {
     update_directory_cache(directory_cache, request, *response);
-    remember_ended_generations(writer, *response);
+    record_ended_generations(writer.get_gone_files(), *response);
   }
   co_return response;
 }

@@ -1,17 +1,15 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include <deque>
 #include <map>
 
 #include "client/circuit_breaker.h"
 #include "client/client_options.h"
-#include "client/data/congestion_window.h"
 #include "client/data/data_path.h"
 #include "client/file_types.h"
+#include "client/gone_file_table.h"
 #include "client/lock_manager.h"
 #include "client/metadata_session.h"
+#include "client/write_window.h"
 
 namespace quorumfs {
 
@@ -23,8 +21,7 @@ class FileWriter {
 
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
                                        SetIdBits set_id_bits);
-  // Makes later writes to `handle` fail without a request. The oldest records are dropped.
-  void remember_file_gone(FileHandle handle);
+  GoneFileTable& get_gone_files() { return gone_files_; }
 
  private:
   struct Write {
@@ -35,32 +32,27 @@ class FileWriter {
     // The last time at which the commit may be sent.
     Deadline data_deadline;
     Deadline commit_deadline;
+
+    bool is_small() const;
   };
 
-  struct Partition {
-    Partition(FileWriter& writer, PartitionId partition_id);
+  // The storage nodes, or one partition.
+  struct Target {
+    Target(Runtime& runtime, const ClientOptions& options, std::string name,
+           CircuitBreaker::Probe probe);
 
     CircuitBreaker breaker;
-    // A write holds its permit from before its shards until the end of its commit.
-    CongestionWindow window;
+    WriteWindow window;
   };
 
-  struct CommitPermits {
-    CongestionWindow::Permit partition;
-    CongestionWindow::Permit all_partitions;
-  };
-
-  Duration get_timeout() const;
-  Duration get_commit_reserve() const;
   Result<void> validate_write(const Write& write) const;
-  Result<void> check_file_exists(FileHandle handle) const;
   Task<Result<WriteResult>> execute_write(const Write& write);
+  Task<Result<WriteResult>> store_and_commit(const Write& write);
   Task<Result<std::vector<proto::Extent>>> store_data(const Write& write);
-  Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents,
-                                           const CommitPermits& permits);
-  Partition& get_partition(FileHandle handle);
+  Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents);
+  Target& get_partition(FileHandle handle);
   template <typename T>
-  void record_outcome(CircuitBreaker& breaker, const Result<T>& result, TimePoint start_time,
+  void record_outcome(Target& target, const Result<T>& result, TimePoint start_time,
                       Deadline deadline);
   Task<Result<void>> probe_storage(Deadline deadline);
 
@@ -68,17 +60,13 @@ class FileWriter {
   MetadataSession& session_;
   DataPath& data_path_;
   LockManager& lock_manager_;
+  GoneFileTable gone_files_{session_};
   const ClientOptions& options_;
   prometheus::Histogram& latency_histogram_;
   prometheus::Counter& written_bytes_counter_;
-  uint32_t pending_write_count_ = 0;
-  absl::flat_hash_set<FileHandle> gone_handles_;
-  std::deque<FileHandle> gone_handles_by_age_;
-  CircuitBreaker storage_breaker_;
-  // Shrinks only while the leaders are saturated. A client can have too few writes per partition
-  // for the windows of `partitions_` to keep a short queue.
-  CongestionWindow all_partitions_window_;
-  std::map<PartitionId, Partition> partitions_;
+  Semaphore pending_write_slots_;
+  Target storage_;
+  std::map<PartitionId, Target> partitions_;
 };
 
 }  // namespace quorumfs

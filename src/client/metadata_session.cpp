@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kAbortTimeout = 1s;
 constexpr Duration kAbortRetryDelay = 20ms;
+// An unanswered mutation is aborted this long before its deadline.
+constexpr Duration kAbortMargin = 300ms;
 
 }  // namespace
 
@@ -24,10 +26,15 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_mutation(proto::Muta
                                                                      GroupCallOptions options) {
   const PartitionId partition_id = get_mutation_partition(request);
   while (true) {
-    QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
+    QFS_CO_RETURN_IF_ERROR(
+        co_await wait_until_settled(partition_id, std::min(deadline, options.send_deadline)));
     const Epoch epoch = cluster_view_.get_map()->epoch();
     Result<proto::MutationResponse> result =
         co_await send_sequence(partition_id, request, deadline, options);
+    if (has_error(result, ErrorCode::kAborted)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "partition {} did not apply the mutation in time", partition_id);
+    }
     // GroupClient reports kSessionExpired only if no attempt was applied.
     if (!has_error(result, ErrorCode::kSessionExpired)) co_return result;
     if (!co_await wait_for_epoch_after(epoch, deadline)) {
@@ -78,8 +85,24 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
     partition.unsettled_epochs.emplace(sequence, epoch);
     scope_.spawn(settle_sequence(partition_id, sequence));
   };
+  // The abort can take any route to the leader, and gives a definite result in place of a lost one.
+  std::optional<Result<proto::MutationResponse>> abort_result;
+  TaskScope abort_scope(runtime_);
+  Callback start_abort([&] {
+    abort_scope.spawn(
+        detail::store_result(send_abort(partition_id, sequence, epoch, deadline), abort_result));
+  });
+  const TimePoint now = runtime_.get_time();
+  runtime_.schedule_at(start_abort, deadline - std::min(kAbortMargin, (deadline - now) / 3));
+
+  const auto& method = request.has_commit_write() ? kCommit : kMutate;
   Result<proto::MutationResponse> result =
-      co_await group_client_.call(partition_id, kMutate, std::move(request), deadline, options);
+      co_await group_client_.call(partition_id, method, std::move(request), deadline, options);
+  if (has_error(result, ErrorCode::kOutcomeUnknown) && abort_result &&
+      (*abort_result ||
+       classify_attempt_error(abort_result->error().code) == AttemptOutcome::kFinal)) {
+    result = std::move(*abort_result);
+  }
   if (!has_error(result, ErrorCode::kOutcomeUnknown)) {
     std::move(start_settlement).Cancel();
     partition.unresolved_sequences.erase(sequence);
@@ -97,6 +120,16 @@ void MetadataSession::set_session_header(proto::MutationRequest& request,
   header.set_epoch(epoch);
 }
 
+Task<Result<proto::MutationResponse>> MetadataSession::send_abort(PartitionId partition_id,
+                                                                  uint64_t sequence, Epoch epoch,
+                                                                  Deadline deadline) {
+  proto::MutationRequest request;
+  request.mutable_abort_mutation();
+  set_session_header(request, partitions_[partition_id], sequence, epoch);
+  return group_client_.call(partition_id, kAbort, std::move(request), deadline,
+                            {.prefers_any_replica = true});
+}
+
 Task<bool> MetadataSession::wait_for_epoch_after(Epoch epoch, Deadline deadline) {
   cluster_view_.request_refresh();
   return cluster_view_.get_change_queue().wait_until(
@@ -110,15 +143,10 @@ Task<void> MetadataSession::settle_sequence(PartitionId partition_id, uint64_t s
   if (partition.unsettled_epochs.begin()->first != sequence) {
     co_await partition.became_settled.wait();
   }
-  while (true) {
-    proto::MutationRequest request;
-    request.mutable_abort_mutation();
-    set_session_header(request, partition, sequence, partition.unsettled_epochs.at(sequence));
-    // Any other result proves that the sequence can no longer be applied.
-    if (!is_transient_failure(co_await group_client_.call(partition_id, kMutate, std::move(request),
-                                                          runtime_.get_time() + kAbortTimeout))) {
-      break;
-    }
+  // Any other result proves that the sequence can no longer be applied.
+  while (is_transient_failure(co_await send_abort(partition_id, sequence,
+                                                  partition.unsettled_epochs.at(sequence),
+                                                  runtime_.get_time() + kAbortTimeout))) {
     co_await runtime_.sleep_for(runtime_.add_jitter(kAbortRetryDelay));
   }
   partition.unsettled_epochs.erase(sequence);

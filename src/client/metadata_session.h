@@ -34,7 +34,7 @@ class MetadataSession {
 
   // Sends a request that changes nothing.
   template <typename Request, typename Response>
-  Task<Result<Response>> send_query(PartitionId partition_id, Method<Request, Response> method,
+  Task<Result<Response>> send_query(PartitionId partition_id, GroupMethod<Request, Response> method,
                                     Request request, Deadline deadline,
                                     GroupCallOptions options = {}) {
     QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
@@ -45,7 +45,7 @@ class MetadataSession {
 
   // Like send_query(), but faster, for a method of GroupHost::register_read_handler().
   template <typename Request, typename Response>
-  Task<Result<Response>> send_read(PartitionId partition_id, Method<Request, Response> method,
+  Task<Result<Response>> send_read(PartitionId partition_id, GroupMethod<Request, Response> method,
                                    Request request, Deadline deadline,
                                    bool prefers_any_replica = false) {
     QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
@@ -58,17 +58,6 @@ class MetadataSession {
   Task<Result<void>> wait_until_settled(PartitionId partition_id, Deadline deadline);
   // Succeeds once the partition has replicated a mutation that changes nothing.
   Task<Result<void>> probe_partition(PartitionId partition_id, Deadline deadline);
-
-  // See GroupClient::has_refused_calls().
-  bool has_refused_requests(PartitionId partition_id) const {
-    return group_client_.has_refused_calls(partition_id);
-  }
-
-  // See GroupClient::get_peak_latency().
-  Duration get_peak_latency() const { return group_client_.get_peak_latency(); }
-
-  // See GroupClient::get_saturation().
-  const SaturationEstimate& get_saturation() const { return group_client_.get_saturation(); }
 
   uint64_t get_client_id() const { return client_id_; }
 
@@ -86,6 +75,9 @@ class MetadataSession {
                                                       Deadline deadline, GroupCallOptions options);
   void set_session_header(proto::MutationRequest& request, const PartitionState& partition,
                           uint64_t sequence, Epoch epoch) const;
+  // Returns the result of the mutation, or kAborted if it was not applied.
+  Task<Result<proto::MutationResponse>> send_abort(PartitionId partition_id, uint64_t sequence,
+                                                   Epoch epoch, Deadline deadline);
   Task<bool> wait_for_epoch_after(Epoch epoch, Deadline deadline);
   Task<void> settle_sequence(PartitionId partition_id, uint64_t sequence);
 

@@ -177,27 +177,24 @@ std::unique_ptr<StateMachine> ControllerService::create_controller(Replica& repl
 }
 
 void ControllerService::register_with(GroupHost& group_host) {
-  group_host.register_handler<Controller>(kHeartbeat, Routing::kLeader, &handle_heartbeat);
-  group_host.register_handler<Controller>(kRaiseEpoch, Routing::kLeader, &handle_raise_epoch);
-  group_host.register_handler<Controller>(kDrainNode, Routing::kLeader, &handle_drain_node);
+  group_host.register_handler<Controller>(kHeartbeat, &handle_heartbeat);
+  group_host.register_handler<Controller>(kRaiseEpoch, &handle_raise_epoch);
+  group_host.register_handler<Controller>(kDrainNode, &handle_drain_node);
   group_host.register_handler<Controller>(
-      kRemoveNode, Routing::kLeader,
+      kRemoveNode,
       [this](Replica& replica, Controller& controller, auto request, RequestContext context) {
         return handle_remove_node(group_client_, replica, controller, request.node_id(),
                                   context.deadline);
       });
   group_host.register_handler<Controller>(
-      kReplaceDownVoters, Routing::kLeader,
+      kReplaceDownVoters,
       [this](Replica& replica, Controller& controller, auto, RequestContext context) {
         return handle_replace_down_voters(options_, replica, controller, context.deadline);
       });
-  group_host.register_handler<Controller>(kRetainData, Routing::kLeader, &handle_retain_data);
-  group_host.register_handler<Controller>(kGetRetention, Routing::kAnyReplica,
-                                          &handle_get_retention);
-  group_host.register_handler<Controller>(kSuspendPartitions, Routing::kLeader,
-                                          &handle_suspend_partitions);
-  group_host.register_handler<Controller>(kGetClusterUsage, Routing::kLeader,
-                                          &handle_get_cluster_usage);
+  group_host.register_handler<Controller>(kRetainData, &handle_retain_data);
+  group_host.register_handler<Controller>(kGetRetention, &handle_get_retention);
+  group_host.register_handler<Controller>(kSuspendPartitions, &handle_suspend_partitions);
+  group_host.register_handler<Controller>(kGetClusterUsage, &handle_get_cluster_usage);
   group_host.add_leader_task([this](Replica& replica) -> Task<void> {
     auto* controller = dynamic_cast<Controller*>(&replica.get_state_machine());
     if (controller != nullptr) co_await run_leader_tasks(*controller);

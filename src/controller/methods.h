@@ -2,7 +2,7 @@
 
 #include "proto/common.pb.h"
 #include "proto/controller.pb.h"
-#include "rpc/method.h"
+#include "replication/group_method.h"
 
 namespace quorumfs {
 
@@ -11,34 +11,34 @@ namespace quorumfs {
 // Registers the node or keeps it up.
 // Errors: kConflict (another cluster); kNotPermitted (the node was removed); kAlreadyExists (a
 // process at another address has the same id); kInvalidArgument.
-inline constexpr Method<proto::HeartbeatRequest, proto::ClusterMapUpdate> kHeartbeat{
-    600, "heartbeat", Access::kNode, InputClass::kControl, kAlwaysUrgent};
+inline constexpr GroupMethod<proto::HeartbeatRequest, proto::ClusterMapUpdate> kHeartbeat{
+    {600, "heartbeat", Access::kNode}, Routing::kLeader};
 // Returns an epoch above every epoch that was announced before the call.
-inline constexpr Method<proto::Empty, proto::RaiseEpochResponse> kRaiseEpoch{601, "raise_epoch",
-                                                                             Access::kNode};
+inline constexpr GroupMethod<proto::Empty, proto::RaiseEpochResponse> kRaiseEpoch{
+    {601, "raise_epoch", Access::kNode}, Routing::kLeader};
 // Errors: kNotFound; kInvalidArgument if too few nodes would remain.
-inline constexpr Method<proto::DrainNodeRequest, proto::MapVersionResponse> kDrainNode{
-    602, "drain_node", Access::kNode};
+inline constexpr GroupMethod<proto::DrainNodeRequest, proto::MapVersionResponse> kDrainNode{
+    {602, "drain_node", Access::kNode}, Routing::kLeader};
 // Succeeds if the node is absent.
 // Errors: kBusy if the node is up and not drained, or a group needs it to regain its quorum.
-inline constexpr Method<proto::RemoveNodeRequest, proto::MapVersionResponse> kRemoveNode{
-    603, "remove_node", Access::kNode};
+inline constexpr GroupMethod<proto::RemoveNodeRequest, proto::MapVersionResponse> kRemoveNode{
+    {603, "remove_node", Access::kNode}, Routing::kLeader};
 // Starts to move replicas away from the nodes that are down, as if they were dead, up to
 // `max_replica_moves` at a time. Repeat it to start the remaining moves.
-inline constexpr Method<proto::Empty, proto::MapVersionResponse> kReplaceDownVoters{
-    612, "replace_down_voters", Access::kClient};
+inline constexpr GroupMethod<proto::Empty, proto::MapVersionResponse> kReplaceDownVoters{
+    {612, "replace_down_voters", Access::kClient}, Routing::kLeader};
 // Returns the sums over the storage nodes that are not dead, in raw bytes, about a second old.
-inline constexpr Method<proto::Empty, proto::StorageUsage> kGetClusterUsage{
-    604, "get_cluster_usage", Access::kClient};
+inline constexpr GroupMethod<proto::Empty, proto::StorageUsage> kGetClusterUsage{
+    {604, "get_cluster_usage", Access::kClient}, Routing::kLeader};
 
 // Starts or extends ClusterMap.backup_retention for a backup that is about to be taken.
-inline constexpr Method<proto::RetainDataRequest, proto::MapVersionResponse> kRetainData{
-    605, "retain_data", Access::kNode};
+inline constexpr GroupMethod<proto::RetainDataRequest, proto::MapVersionResponse> kRetainData{
+    {605, "retain_data", Access::kNode}, Routing::kLeader};
 // Returns ClusterMap.backup_retention, linearizably.
-inline constexpr Method<proto::Empty, proto::BackupRetention> kGetRetention{607, "get_retention",
-                                                                            Access::kNode};
+inline constexpr GroupMethod<proto::Empty, proto::BackupRetention> kGetRetention{
+    {607, "get_retention", Access::kNode}, Routing::kAnyReplica};
 // Sets ClusterMap.are_partitions_suspended. Suspending also starts an epoch that no segment has.
-inline constexpr Method<proto::SuspendPartitionsRequest, proto::MapVersionResponse>
-    kSuspendPartitions{606, "suspend_partitions", Access::kNode};
+inline constexpr GroupMethod<proto::SuspendPartitionsRequest, proto::MapVersionResponse>
+    kSuspendPartitions{{606, "suspend_partitions", Access::kNode}, Routing::kLeader};
 
 }  // namespace quorumfs

@@ -23,9 +23,7 @@ class DelayedNetwork::DelayedStream final : public Stream {
   size_t get_queued_bytes() const override {
     return delayed_bytes_ + transport_->get_queued_bytes();
   }
-  void set_input_class(InputClass input_class) override {
-    transport_->set_input_class(input_class);
-  }
+  void enable_scheduled_reads() override { transport_->enable_scheduled_reads(); }
   std::string get_remote_address() const override { return transport_->get_remote_address(); }
   Access get_peer_access() const override { return transport_->get_peer_access(); }
 

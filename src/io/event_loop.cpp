@@ -13,14 +13,14 @@
 #include "io/descriptor.h"
 #include "io/local_disk.h"
 #include "io/loop_threads.h"
-#include "io/poller.h"
 #include "io/tcp_network.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr std::array kTerminationSignals{SIGINT, SIGTERM};
-constexpr int kDeferredSliceLength = 6;
+// Exceeds the number of clients, so that no descriptor waits an iteration behind theirs.
+constexpr int kMaxEventCount = 4096;
 
 uint64_t generate_seed() {
   std::random_device device;
@@ -46,9 +46,9 @@ void record_signal(int) {
 }  // namespace
 
 struct EventLoop::State {
-  Poller poller;
+  Descriptor epoll{throw_on_failure(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
+  std::array<epoll_event, kMaxEventCount> events;
   std::span<epoll_event> undispatched_events;
-  IntrusiveList<WorkItem> deferred_items;
 
   // When run_due_work() has to run next, and when `timer` expires.
   TimePoint wakeup_time = kNoDeadline;
@@ -70,13 +70,8 @@ struct EventLoop::State {
   std::unique_ptr<Network> network;
 };
 
-DescriptorWatch::DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler,
-                                 InputClass input_class)
-    : loop_(loop),
-      descriptor_(descriptor),
-      handler_(std::move(handler)),
-      events_(events),
-      input_class_(input_class) {
+DescriptorWatch::DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler)
+    : loop_(loop), descriptor_(descriptor), handler_(std::move(handler)), events_(events) {
   update_registration(EPOLL_CTL_ADD);
 }
 
@@ -92,26 +87,20 @@ void DescriptorWatch::set_events(uint32_t events) {
   update_registration(EPOLL_CTL_MOD);
 }
 
-void DescriptorWatch::set_input_class(InputClass input_class) {
-  loop_.state_->poller.change_class(descriptor_, {.events = events_, .data = {.ptr = this}},
-                                    std::exchange(input_class_, input_class), input_class);
-}
-
 void DescriptorWatch::update_registration(int operation) {
-  loop_.state_->poller.update_registration(
-      operation, descriptor_, {.events = events_, .data = {.ptr = this}}, input_class_);
+  epoll_event event{.events = events_, .data = {.ptr = this}};
+  const int return_value =
+      ::epoll_ctl(loop_.state_->epoll.get_number(), operation, descriptor_, &event);
+  if (operation != EPOLL_CTL_DEL) throw_on_failure(return_value, "epoll_ctl");
 }
 
-EventLoop::EventLoop(int backlog_event_count, Duration max_iteration_duration)
-    : Runtime(generate_seed()),
-      state_(new State{.poller = Poller(backlog_event_count, max_iteration_duration)}) {
+EventLoop::EventLoop() : Runtime(generate_seed()), state_(std::make_unique<State>()) {
   // Edge-triggered, so that these descriptors need not be read.
   state_->timer_watch.emplace(*this, state_->timer.get_number(), EPOLLIN | EPOLLET,
                               [this](uint32_t) { state_->timer_due_time = kNoDeadline; });
-  state_->interrupter_watch.emplace(
-      *this, state_->interrupter.get_number(), EPOLLIN | EPOLLET,
-      [this](uint32_t) { run_posted_functions(); }, InputClass::kCompletion);
-  state_->threads.emplace(state_->poller.get_number(), [this] { run_as_follower(); });
+  state_->interrupter_watch.emplace(*this, state_->interrupter.get_number(), EPOLLIN | EPOLLET,
+                                    [this](uint32_t) { run_posted_functions(); });
+  state_->threads.emplace(state_->epoll.get_number(), [this] { run_as_follower(); });
   state_->network = create_tcp_network(*this);
 }
 
@@ -143,7 +132,7 @@ void EventLoop::run_as_follower() {
 bool EventLoop::run_as_leader() {
   const CurrentGuard guard(*this);
   while (!state_->is_stop_requested.exchange(false)) {
-    const bool is_idle = state_->wakeup_time > get_time() && state_->deferred_items.empty();
+    const bool is_idle = state_->wakeup_time > get_time();
     if (is_idle) arm_timer();
     // A leader that slept here would keep the threads whose calls return from completing them.
     const bool releases_idle_loop = state_->offered_call || state_->threads->has_running_calls();
@@ -155,7 +144,6 @@ bool EventLoop::run_as_leader() {
     }
     state_->wakeup_time = kNoDeadline;
     run_due_work();
-    run_deferred_items();
   }
   delegate_offered_call();
   state_->threads->stop_followers();
@@ -195,9 +183,15 @@ void EventLoop::delegate_offered_call() {
 
 // Returns false if there is no event.
 bool EventLoop::poll_events(bool may_block) {
-  state_->undispatched_events =
-      state_->poller.poll_events(may_block, !state_->deferred_items.empty());
-  return !state_->undispatched_events.empty();
+  int event_count = -1;
+  // A wait is interrupted when the process continues after SIGSTOP.
+  for (int timeout_ms = may_block ? -1 : 0; event_count < 0; timeout_ms = 0) {
+    event_count =
+        ::epoll_wait(state_->epoll.get_number(), state_->events.data(), kMaxEventCount, timeout_ms);
+    QFS_CHECK(event_count >= 0 || errno == EINTR);
+  }
+  state_->undispatched_events = std::span(state_->events).first(event_count);
+  return event_count > 0;
 }
 
 void EventLoop::dispatch_events() {
@@ -206,17 +200,6 @@ void EventLoop::dispatch_events() {
     const epoll_event event = events.front();
     events = events.subspan(1);
     if (auto* watch = static_cast<DescriptorWatch*>(event.data.ptr)) watch->handler_(event.events);
-  }
-}
-
-// Timers and output run after every slice, so a slow iteration does not delay Raft's heartbeats.
-void EventLoop::run_deferred_items() {
-  IntrusiveList<WorkItem>& items = state_->deferred_items;
-  for (int slice_count = 0; !items.empty() && state_->poller.admits_deferred_slice(slice_count);
-       ++slice_count) {
-    for (int i = 0; !items.empty() && i < kDeferredSliceLength; ++i) schedule(items.front());
-    state_->wakeup_time = kNoDeadline;
-    run_due_work();
   }
 }
 
@@ -282,12 +265,6 @@ void EventLoop::handle_termination_signals(std::function<void()> handler) {
 }
 
 TimePoint EventLoop::get_time() const { return BootClock::now(); }
-
-bool EventLoop::is_saturated() const { return state_->poller.is_saturated(get_time()); }
-
-bool EventLoop::has_backlog() const { return state_->poller.has_backlog(); }
-
-void EventLoop::schedule_deferred(WorkItem& item) { state_->deferred_items.push_back(item); }
 
 int64_t EventLoop::get_wall_time_ns() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();

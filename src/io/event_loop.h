@@ -16,20 +16,17 @@ namespace quorumfs {
 class EventLoop;
 
 // Calls a handler in each iteration of the loop in which a descriptor has one of the requested
-// epoll events. Destroy it before the descriptor is closed. Outside InputClass::kDefault, an event
-// may be reported twice.
+// epoll events. Destroy it before the descriptor is closed.
 class DescriptorWatch {
  public:
   // Receives the events that occurred.
   using Handler = std::function<void(uint32_t)>;
 
-  DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler,
-                  InputClass input_class = InputClass::kDefault);
+  DescriptorWatch(EventLoop& loop, int descriptor, uint32_t events, Handler handler);
   DescriptorWatch(const DescriptorWatch&) = delete;
   ~DescriptorWatch();
 
   void set_events(uint32_t events);
-  void set_input_class(InputClass input_class);
 
  private:
   friend class EventLoop;
@@ -40,7 +37,6 @@ class DescriptorWatch {
   int descriptor_;
   Handler handler_;
   uint32_t events_;
-  InputClass input_class_;
 };
 
 // Blocking work for EventLoop::offer_blocking_call(), which calls either delegate_call(), or
@@ -61,13 +57,7 @@ class BlockingCall {
 // thread-safe.
 class EventLoop final : public Runtime {
  public:
-  // With a backlog of ready descriptors, an iteration handles `backlog_event_count` of them, and
-  // the share of each InputClass. Fewer shorten the wait of those classes, but timeouts can then
-  // expire ahead of input that is ready. While such iterations exceed `max_iteration_duration`, the
-  // counts of kDefault, kConnectionSetup and deferred items fall to as little as an eighth. After
-  // half of it, an iteration starts no further slice of deferred items.
-  explicit EventLoop(int backlog_event_count = 256,
-                     Duration max_iteration_duration = Duration::max());
+  EventLoop();
   ~EventLoop() override;
 
   // Runs work until stop(), on the calling thread unless offer_blocking_call() is used.
@@ -107,9 +97,6 @@ class EventLoop final : public Runtime {
 
   TimePoint get_time() const override;
   int64_t get_wall_time_ns() const override;
-  bool is_saturated() const override;
-  bool has_backlog() const override;
-  void schedule_deferred(WorkItem& item) override;
 
  private:
   friend class DescriptorWatch;
@@ -122,7 +109,6 @@ class EventLoop final : public Runtime {
   void delegate_offered_call();
   bool poll_events(bool may_block);
   void dispatch_events();
-  void run_deferred_items();
   void arm_timer();
   void run_posted_functions();
   Task<void> stop_after(Task<void> task);

@@ -17,20 +17,6 @@ class EventLoop;
 // What the peer of a connection has proved that it may do.
 enum class Access { kNone, kClient, kNode };
 
-// While more descriptors are ready than an event loop handles in one iteration, each class has a
-// share of every iteration, so that its input does not queue behind that of kDefault.
-enum class InputClass {
-  // Listeners, and streams until their owner sets another class.
-  kConnectionSetup,
-  // Includes shards, whose timeout is a definite error.
-  kDefault,
-  // Other requests. Those that are not urgent wait again after they have been read.
-  kControl,
-  // Input that ends accepted work: Raft messages, responses to requests of kControl, and disk
-  // completions.
-  kCompletion,
-};
-
 // An ordered, reliable byte stream. Destroying it closes it and drops unsent bytes.
 class Stream {
  public:
@@ -68,8 +54,9 @@ class Stream {
     encoder(buffers);
     send(buffers);
   }
-  // Requires start_receiving().
-  virtual void set_input_class(InputClass input_class) {}
+  // From now on, input is read in the turns of Runtime::get_input_scheduler(). Requires
+  // start_receiving().
+  virtual void enable_scheduled_reads() {}
   virtual size_t get_queued_bytes() const = 0;
   virtual std::string get_remote_address() const = 0;
   // A network without authentication trusts every peer.

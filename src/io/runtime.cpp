@@ -3,11 +3,19 @@
 #include <utility>
 
 #include "common/check.h"
+#include "io/fair_scheduler.h"
 
 namespace quorumfs {
 namespace {
 thread_local Runtime* current_runtime = nullptr;
 }
+
+Runtime::Runtime(uint64_t seed)
+    : random_engine_(seed),
+      request_scheduler_(std::make_unique<FairScheduler>(*this)),
+      input_scheduler_(std::make_unique<FairScheduler>(*this)) {}
+
+Runtime::~Runtime() = default;
 
 Runtime::CurrentGuard::CurrentGuard(Runtime& runtime)
     : previous_(std::exchange(current_runtime, &runtime)) {}

@@ -5,6 +5,7 @@
 #include <coroutine>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <random>
 
 #include "common/metrics.h"
@@ -50,6 +51,8 @@ class Callback final : public WorkItem {
   std::function<void()> function_;
 };
 
+class FairScheduler;
+
 // The clock, random numbers and scheduler of one single-threaded event loop, real or simulated.
 // Protocol code uses no other source of time, randomness or threads, and never iterates over a
 // hash container where the order matters, so that a simulation is reproducible from its seed.
@@ -58,8 +61,8 @@ class Runtime {
  public:
   class SleepAwaiter;
 
-  explicit Runtime(uint64_t seed) : random_engine_(seed) {}
-  virtual ~Runtime() = default;
+  explicit Runtime(uint64_t seed);
+  virtual ~Runtime();
 
   // Returns the runtime whose work this thread is running.
   static Runtime& get_current();
@@ -75,10 +78,10 @@ class Runtime {
   Duration add_jitter(Duration duration);
   std::mt19937_64& get_random_engine() { return random_engine_; }
 
-  // True if input has recently been arriving faster than the loop handles it.
-  virtual bool is_saturated() const { return false; }
-  // True while there is more input than one iteration of the loop handles.
-  virtual bool has_backlog() const { return false; }
+  // For requests and background work, and for streams whose input may wait unread. Under load, the
+  // two get equal time.
+  FairScheduler& get_request_scheduler() { return *request_scheduler_; }
+  FairScheduler& get_input_scheduler() { return *input_scheduler_; }
 
   Metrics& get_metrics() { return metrics_; }
 
@@ -89,9 +92,8 @@ class Runtime {
   // Runs `item` once no other work is ready, before the loop waits. This forms batches without
   // adding delay. Does nothing if `item` is scheduled already.
   void schedule_when_idle(WorkItem& item);
-  // Runs `item` after the deferred items before it. An iteration runs a limited number of them, and
-  // a backlog lasts until none is left. `item` must not be scheduled already.
-  virtual void schedule_deferred(WorkItem& item) { schedule(item); }
+  // Runs `item` now. A simulation adds its processor time.
+  virtual void run_work_item(WorkItem& item) { item.run(); }
 
   SleepAwaiter sleep_until(TimePoint due_time);
   SleepAwaiter sleep_for(Duration duration);
@@ -112,8 +114,6 @@ class Runtime {
   // Asks the implementation to call run_due_work() at `due_time` or earlier. TimePoint::min()
   // means as soon as possible.
   virtual void request_wakeup(TimePoint due_time) = 0;
-  // A simulation adds the processor time of `item`.
-  virtual void run_work_item(WorkItem& item) { item.run(); }
   // Runs expired timers, then ready and idle work until there is none.
   void run_due_work();
 
@@ -126,6 +126,8 @@ class Runtime {
   bool is_running_work_ = false;
   std::mt19937_64 random_engine_;
   Metrics metrics_;
+  std::unique_ptr<FairScheduler> request_scheduler_;
+  std::unique_ptr<FairScheduler> input_scheduler_;
 };
 
 class Runtime::SleepAwaiter final : public WorkItem {

@@ -11,6 +11,7 @@
 
 #include "common/log.h"
 #include "io/descriptor.h"
+#include "io/fair_scheduler.h"
 #include "io/host_resolver.h"
 #include "io/socket_address.h"
 
@@ -51,7 +52,7 @@ Descriptor create_socket(const SocketAddress& address) {
   return socket;
 }
 
-class TcpStream final : public Stream {
+class TcpStream final : public Stream, private AdmissionQueue::Entry {
  public:
   TcpStream(EventLoop& loop, Descriptor socket, const SocketAddress& remote_address)
       : loop_(&loop), remote_address_(remote_address), socket_(std::move(socket)) {}
@@ -70,8 +71,8 @@ class TcpStream final : public Stream {
     if (!is_sending_blocked_) send_queued_buffers();
   }
 
-  void set_input_class(InputClass input_class) override {
-    if (watch_) watch_->set_input_class(input_class);
+  void enable_scheduled_reads() override {
+    if (!std::exchange(has_scheduled_reads_, true) && watch_) update_watch();
   }
 
   size_t get_queued_bytes() const override { return queued_bytes_; }
@@ -89,24 +90,32 @@ class TcpStream final : public Stream {
 
  private:
   void update_watch() {
-    const uint32_t events = (receiver_ ? EPOLLIN : 0U) | (is_sending_blocked_ ? EPOLLOUT : 0U);
+    const uint32_t events = (receiver_ ? EPOLLIN : 0U) | (is_sending_blocked_ ? EPOLLOUT : 0U) |
+                            (has_scheduled_reads_ ? EPOLLET | EPOLLRDHUP : 0U);
     if (watch_) return watch_->set_events(events);
-    watch_.emplace(
-        *loop_, socket_->get_number(), events,
-        [this](uint32_t ready_events) { handle_events(ready_events); },
-        InputClass::kConnectionSetup);
+    watch_.emplace(*loop_, socket_->get_number(), events,
+                   [this](uint32_t ready_events) { handle_events(ready_events); });
   }
 
   void handle_events(uint32_t events) {
     if (is_sending_blocked_ && (events & EPOLLOUT) != 0) send_queued_buffers();
-    if (receiver_ != nullptr && (events & ~EPOLLOUT) != 0) receive_bytes();
+    if (receiver_ == nullptr || (events & ~EPOLLOUT) == 0) return;
+    has_input_ended_ |= (events & ~(EPOLLIN | EPOLLOUT)) != 0;
+    has_scheduled_reads_ ? schedule_read() : receive_bytes();
   }
 
-  // One read per iteration: the watch is level-triggered, so no read has to end in EAGAIN.
+  // The watch is edge-triggered, so a stream costs nothing while it waits for its turn.
+  void schedule_read() { loop_->get_input_scheduler().schedule_entry(/*flow_id=*/0, *this); }
+  void run() override { receive_bytes(); }
+
+  // No read has to end in EAGAIN: a short one has emptied the socket.
   void receive_bytes() {
     // Receivers do not keep bytes, so one buffer serves all streams of a thread.
     thread_local Buffer input = Buffer::allocate(kReceiveBufferBytes);
     const ssize_t size = ::recv(socket_->get_number(), input.get_mutable_data(), input.size(), 0);
+    if (has_scheduled_reads_ && size > 0 && (has_input_ended_ || size == kReceiveBufferBytes)) {
+      schedule_read();
+    }
     if (size > 0) return receiver_->handle_bytes({input.data(), static_cast<size_t>(size)});
     if (size < 0 && errno == EAGAIN) return;
     const Error error{ErrorCode::kNoResponse,
@@ -165,6 +174,8 @@ class TcpStream final : public Stream {
   std::deque<Buffer> output_;
   size_t queued_bytes_ = 0;
   bool is_sending_blocked_ = false;
+  bool has_scheduled_reads_ = false;
+  bool has_input_ended_ = false;
   bool is_closed_ = false;
 };
 
@@ -207,7 +218,7 @@ class TcpListener final : public Listener {
   Descriptor socket_;
   Network::AcceptHandler handler_;
   DescriptorWatch watch_{loop_, socket_.get_number(), EPOLLIN,
-                         [this](uint32_t) { accept_connections(); }, InputClass::kConnectionSetup};
+                         [this](uint32_t) { accept_connections(); }};
   Callback resume_accepting_{[this] { watch_.set_events(EPOLLIN); }};
 };
 
@@ -264,9 +275,8 @@ class TcpNetwork final : public Network {
     if (::connect(socket.get_number(), target.get_pointer(), target.length) == 0) co_return 0;
     if (errno != EINPROGRESS) co_return errno;
     Event has_ended;
-    const DescriptorWatch watch(
-        loop_, socket.get_number(), EPOLLOUT, [&](uint32_t) { has_ended.set(); },
-        InputClass::kConnectionSetup);
+    const DescriptorWatch watch(loop_, socket.get_number(), EPOLLOUT,
+                                [&](uint32_t) { has_ended.set(); });
     co_await has_ended.wait(loop_.get_time() + timeout);
     // A repeated call returns the result, also one that a busy loop has not polled yet.
     if (::connect(socket.get_number(), target.get_pointer(), target.length) == 0) co_return 0;

@@ -24,7 +24,9 @@ constexpr size_t kConcurrentSweepCount = 16;
 }  // namespace
 
 FragmentSweeper::FragmentSweeper(const LeaderContext& context)
-    : context_(context), tasks_(context.runtime) {
+    : context_(context),
+      deletion_limiter_(1 / to_seconds(kDeletionSpacing), /*max_token_count=*/0),
+      tasks_(context.runtime) {
   // A node that is not up may have missed the deletions of earlier leaders.
   const bool has_stale_locations = context.table.get_header().has_stale_locations();
   for (const proto::NodeRecord& node : context.view.get_map()->nodes()) {
@@ -58,7 +60,7 @@ Task<Result<void>> FragmentSweeper::wait_for_deletions_on_full_nodes() {
   co_await run_concurrently(node_ids.size(), [&](size_t index) -> Task<void> {
     const NodeId node_id = node_ids[index];
     if (!co_await is_node_full(node_id)) co_return;
-    last_deletion_time_ = {};
+    deletion_limiter_.add_tokens(std::numeric_limits<double>::infinity());
     space_needed_.notify_all();
     const auto has_finished = [&] { return !deletion_queues_.contains(node_id); };
     if (co_await deletions_finished_.wait_until(has_finished, deadline)) co_return;
@@ -147,9 +149,7 @@ Task<Result<std::vector<proto::FragmentId>>> FragmentSweeper::exclude_referenced
 Task<void> FragmentSweeper::drain_queue(NodeId node_id) {
   std::vector<proto::FragmentId>& queue = deletion_queues_[node_id];
   while (!queue.empty() && context_.is_node_up(node_id)) {
-    last_deletion_time_ =
-        std::max(last_deletion_time_ + kDeletionSpacing, context_.runtime.get_time());
-    co_await space_needed_.wait(last_deletion_time_);
+    co_await space_needed_.wait(deletion_limiter_.reserve_tokens(context_.runtime.get_time()));
     const auto sent_count = std::ssize(queue);
     if (co_await delete_fragments(node_id, queue)) {
       queue.erase(queue.begin(), queue.begin() + sent_count);

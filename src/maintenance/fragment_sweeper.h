@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "common/token_bucket.h"
 #include "io/task_scope.h"
 #include "maintenance/leader_context.h"
 #include "proto/storage.pb.h"
@@ -49,7 +50,7 @@ class FragmentSweeper {
   std::map<NodeId, std::vector<proto::FragmentId>> deletion_queues_;
   WaitQueue deletions_finished_;
   // When the last scheduled deletion request is sent. `space_needed_` sends all of them at once.
-  TimePoint last_deletion_time_;
+  TokenBucket deletion_limiter_;
   WaitQueue space_needed_;
   std::set<NodeId> requested_nodes_;
   Semaphore adoption_mutex_{1};

@@ -52,10 +52,10 @@ struct MaintenanceService::State {
 
   // `handler` does not suspend, because the leadership can end at any suspension.
   template <typename Request, typename Response, typename Handler>
-  void register_leader_handler(GroupHost& group_host, Method<Request, Response> method,
+  void register_leader_handler(GroupHost& group_host, GroupMethod<Request, Response> method,
                                Handler handler) {
     group_host.register_handler<Partition>(
-        method, Routing::kLeader,
+        method,
         [this, handler](Replica& replica, Partition&, Request request,
                         RequestContext) -> Task<Result<Response>> {
           const auto entry = partitions.find(replica.get_group_id());

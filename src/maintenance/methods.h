@@ -3,15 +3,15 @@
 #pragma once
 
 #include "proto/segments.pb.h"
-#include "rpc/method.h"
+#include "replication/group_method.h"
 
 namespace quorumfs {
 
-inline constexpr Method<proto::GetMaintenanceStatusRequest, proto::MaintenanceStatus>
-    kGetMaintenanceStatus{551, "get_maintenance_status", Access::kClient};
-inline constexpr Method<proto::WaitForBackfillRequest, proto::WaitForBackfillResponse>
-    kWaitForBackfill{552, "wait_for_backfill", Access::kClient};
-inline constexpr Method<proto::RunReclamationRequest, proto::RunReclamationResponse>
-    kRunReclamation{553, "run_reclamation", Access::kNode};
+inline constexpr GroupMethod<proto::GetMaintenanceStatusRequest, proto::MaintenanceStatus>
+    kGetMaintenanceStatus{{551, "get_maintenance_status", Access::kClient}, Routing::kLeader};
+inline constexpr GroupMethod<proto::WaitForBackfillRequest, proto::WaitForBackfillResponse>
+    kWaitForBackfill{{552, "wait_for_backfill", Access::kClient}, Routing::kLeader};
+inline constexpr GroupMethod<proto::RunReclamationRequest, proto::RunReclamationResponse>
+    kRunReclamation{{553, "run_reclamation", Access::kNode}, Routing::kLeader};
 
 }  // namespace quorumfs

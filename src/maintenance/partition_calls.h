@@ -11,7 +11,7 @@ inline constexpr Duration kPartitionCallTimeout = 5s;
 // Calls a method that is idempotent, without hedging and with kPartitionCallTimeout.
 template <typename Request, typename Response>
 Task<Result<Response>> call_partition(GroupClient& group_client, PartitionId partition_id,
-                                      Method<Request, Response> method, Request request = {}) {
+                                      GroupMethod<Request, Response> method, Request request = {}) {
   co_return co_await group_client.call(partition_id, method, std::move(request),
                                        Runtime::get_current().get_time() + kPartitionCallTimeout,
                                        {.is_long_running = true});
@@ -20,7 +20,8 @@ Task<Result<Response>> call_partition(GroupClient& group_client, PartitionId par
 // Like call_partition(), for a method that changes nothing and that any replica serves.
 template <typename Request, typename Response>
 Task<Result<Response>> query_partition(GroupClient& group_client, PartitionId partition_id,
-                                       Method<Request, Response> method, Request request = {}) {
+                                       GroupMethod<Request, Response> method,
+                                       Request request = {}) {
   co_return co_await group_client.call(
       partition_id, method, std::move(request),
       Runtime::get_current().get_time() + kPartitionCallTimeout,

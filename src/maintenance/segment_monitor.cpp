@@ -272,16 +272,14 @@ Task<void> SegmentMonitor::start_wait(uint64_t wait_id) {
   co_await request_checks(segment_ids);
 }
 
-// Hundreds of checks start together and get their answers together. In one iteration of a saturated
-// loop, they would delay commits and heartbeats.
-Task<void> SegmentMonitor::yield_if_saturated() {
-  if (!context_.runtime.is_saturated()) co_return;
-  const auto slot = co_await iteration_slots_.acquire();
-  co_await context_.runtime.yield();
+// Hundreds of checks start together and get their answers together. They share one flow, so they
+// delay a client's request by one turn.
+FairScheduler::TurnAwaiter SegmentMonitor::wait_for_turn() {
+  return context_.runtime.get_request_scheduler().wait_for_turn(/*flow_id=*/0, kNoDeadline);
 }
 
 Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {
-  co_await yield_if_saturated();
+  co_await wait_for_turn();
   TrackedSegment& segment = segments_.at(segment_id);
   segment.is_check_requested = false;
   segment.due_time = kNoDeadline;
@@ -314,7 +312,7 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   CheckedRedundancy redundancy = get_best_redundancy(record->layout());
   SegmentSnapshot snapshot = co_await prober_.probe_segment(record->layout());
   keep_answering_nodes(snapshot, redundancy);
-  co_await yield_if_saturated();
+  co_await wait_for_turn();
   SegmentAssessment assessment(*record, std::move(snapshot));
   // Unless the same processes answered the last check, a range with few shards may be a loss
   // instead of a stripe in flight.

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "io/fair_scheduler.h"
 #include "maintenance/backfill_waits.h"
 #include "maintenance/rebuild_planner.h"
 
@@ -64,7 +65,7 @@ class SegmentMonitor {
   Task<void> check_closed_segments();
   Task<void> start_wait(uint64_t wait_id);
 
-  Task<void> yield_if_saturated();
+  FairScheduler::TurnAwaiter wait_for_turn();
   Task<void> run_check(SegmentId segment_id, CheckQueue& queue);
   // Returns the delay until the next check, or nullopt if the segment needs none.
   Task<std::optional<Duration>> check_segment(SegmentId segment_id, SegmentHealth& health);
@@ -90,7 +91,6 @@ class SegmentMonitor {
   TimePoint tick_origin_;
   RebuildScheduler scheduler_;
   RebuildPlanner planner_;
-  Semaphore iteration_slots_{32};
   TaskScope tasks_;
 };
 

@@ -125,27 +125,26 @@ void MetadataService::register_with(GroupHost& group_host) {
   group_host.add_leader_task(
       [&context](Replica& replica) { return lead_partition(context, replica); });
   register_read_handlers(group_host, context);
+  for (const auto& method : {kMutate, kCommit, kAbort}) {
+    group_host.register_handler<Partition>(
+        method, [this](Replica& replica, Partition& partition, proto::MutationRequest request,
+                       const RequestContext& request_context) {
+          return state_->mutation_handler.handle_mutation(replica, partition, std::move(request),
+                                                          request_context.deadline);
+        });
+  }
   group_host.register_handler<Partition>(
-      kMutate, Routing::kLeader,
-      [this](Replica& replica, Partition& partition, proto::MutationRequest request,
-             const RequestContext& request_context) {
-        return state_->mutation_handler.handle_mutation(replica, partition, std::move(request),
-                                                        request_context.deadline);
-      });
-  group_host.register_handler<Partition>(
-      kPrepareBranch, Routing::kLeader,
-      [&context](Replica& replica, Partition&, proto::PrepareBranchRequest request,
-                 const RequestContext& request_context) {
+      kPrepareBranch, [&context](Replica& replica, Partition&, proto::PrepareBranchRequest request,
+                                 const RequestContext& request_context) {
         return handle_prepare_branch(context, replica, std::move(request),
                                      request_context.deadline);
       });
-  group_host.register_handler<Partition>(kFinishBranch, Routing::kLeader, &handle_finish_branch);
-  group_host.register_handler<Partition>(kRaiseCommitWatermark, Routing::kLeader,
-                                         &handle_raise_commit_watermark);
-  group_host.register_handler<Partition>(kSwapExtents, Routing::kLeader, &handle_swap_extents);
-  group_host.register_handler<Partition>(kUpdateClaims, Routing::kLeader,
+  group_host.register_handler<Partition>(kFinishBranch, &handle_finish_branch);
+  group_host.register_handler<Partition>(kRaiseCommitWatermark, &handle_raise_commit_watermark);
+  group_host.register_handler<Partition>(kSwapExtents, &handle_swap_extents);
+  group_host.register_handler<Partition>(kUpdateClaims,
                                          std::bind_front(&handle_update_claims, std::ref(context)));
-  group_host.register_handler<Partition>(kClearHints, Routing::kLeader, &handle_clear_hints);
+  group_host.register_handler<Partition>(kClearHints, &handle_clear_hints);
 }
 
 }  // namespace quorumfs

@@ -7,7 +7,7 @@
 
 #include "common/ids.h"
 #include "proto/metadata.pb.h"
-#include "rpc/method.h"
+#include "replication/group_method.h"
 
 namespace quorumfs {
 
@@ -40,53 +40,52 @@ inline int get_page_length(uint32_t limit, uint32_t max_length) {
   return limit == 0 ? max_length : std::min(limit, max_length);
 }
 
-// A commit that is late has an unknown outcome. The client's next commit waits for the abort that
-// settles it. Other operations have a longer timeout.
-inline bool is_commit_or_abort(const proto::MutationRequest& request) {
-  return request.has_commit_write() || request.has_abort_mutation();
-}
-
 // Every error but kUnavailable, kOverloaded, kOutcomeUnknown and kSessionExpired is the final
 // result of the sequence.
-inline constexpr Method<proto::MutationRequest, proto::MutationResponse> kMutate{
-    400, "mutate", Access::kClient, InputClass::kControl, is_commit_or_abort};
+inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kMutate{
+    {400, "mutate", Access::kClient}, Routing::kLeader};
+// Like kMutate. As another method, a client's commits do not wait behind its other mutations.
+inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kCommit{
+    {415, "commit", Access::kClient}, Routing::kLeader};
+// Like kMutate, for an AbortMutation only. It also serves a client that cannot reach the leader.
+inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kAbort{
+    {416, "abort", Access::kClient}, Routing::kForwardedToLeader};
 
 // Reads go to the partition of the directory or inode that they name. Any replica serves them.
-inline constexpr Method<proto::LookupRequest, proto::LookupResponse> kLookup{401, "lookup",
-                                                                             Access::kClient};
-inline constexpr Method<proto::GetAttributesRequest, proto::GetAttributesResponse> kGetAttributes{
-    402, "get_attributes", Access::kClient};
-inline constexpr Method<proto::ReadDirectoryRequest, proto::ReadDirectoryResponse> kReadDirectory{
-    403, "read_directory", Access::kClient};
-inline constexpr Method<proto::ReadExtentsRequest, proto::ReadExtentsResponse> kReadExtents{
-    404, "read_extents", Access::kClient};
-inline constexpr Method<proto::GetExtendedAttributesRequest, proto::GetExtendedAttributesResponse>
-    kGetExtendedAttributes{405, "get_extended_attributes", Access::kClient};
-inline constexpr Method<proto::TestFileLockRequest, proto::TestFileLockResponse> kTestFileLock{
-    406, "test_file_lock", Access::kClient};
-// Urgent, because late renewals lose locks.
-inline constexpr Method<proto::RenewLocksRequest, proto::RenewLocksResponse> kRenewLocks{
-    407, "renew_locks", Access::kClient, InputClass::kControl, kAlwaysUrgent};
-inline constexpr Method<proto::Empty, proto::PartitionStatistics> kGetPartitionStatistics{
-    408, "get_partition_statistics", Access::kClient};
-// Urgent, because a late claim loses the contents of a deleted file.
-inline constexpr Method<proto::UpdateClaimsRequest, proto::UpdateClaimsResponse> kUpdateClaims{
-    412, "update_claims", Access::kClient, InputClass::kControl, kAlwaysUrgent};
+inline constexpr GroupMethod<proto::LookupRequest, proto::LookupResponse> kLookup{
+    {401, "lookup", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::GetAttributesRequest, proto::GetAttributesResponse>
+    kGetAttributes{{402, "get_attributes", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::ReadDirectoryRequest, proto::ReadDirectoryResponse>
+    kReadDirectory{{403, "read_directory", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::ReadExtentsRequest, proto::ReadExtentsResponse> kReadExtents{
+    {404, "read_extents", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::GetExtendedAttributesRequest,
+                             proto::GetExtendedAttributesResponse>
+    kGetExtendedAttributes{{405, "get_extended_attributes", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::TestFileLockRequest, proto::TestFileLockResponse> kTestFileLock{
+    {406, "test_file_lock", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::RenewLocksRequest, proto::RenewLocksResponse> kRenewLocks{
+    {407, "renew_locks", Access::kClient}, Routing::kLeader};
+inline constexpr GroupMethod<proto::Empty, proto::PartitionStatistics> kGetPartitionStatistics{
+    {408, "get_partition_statistics", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::UpdateClaimsRequest, proto::UpdateClaimsResponse> kUpdateClaims{
+    {412, "update_claims", Access::kClient}, Routing::kLeader};
 
 // Reclamation, compaction and fsck. Ids from 450 are in transaction_methods.h.
-inline constexpr Method<proto::GetLiveRangesRequest, proto::GetLiveRangesResponse> kGetLiveRanges{
-    420, "get_live_ranges", Access::kClient};
-inline constexpr Method<proto::ScanInodesRequest, proto::ScanInodesResponse> kScanInodes{
-    421, "scan_inodes", Access::kClient};
-inline constexpr Method<proto::RaiseCommitWatermarkRequest, proto::PartitionStatistics>
-    kRaiseCommitWatermark{422, "raise_commit_watermark", Access::kNode};
-inline constexpr Method<proto::SwapExtentsRequest, proto::SwapExtentsResponse> kSwapExtents{
-    423, "swap_extents", Access::kNode};
-inline constexpr Method<proto::ListHintsRequest, proto::HintList> kListHints{424, "list_hints",
-                                                                             Access::kNode};
-inline constexpr Method<proto::HintList, proto::Empty> kClearHints{425, "clear_hints",
-                                                                   Access::kNode};
-inline constexpr Method<proto::ReferencePosition, proto::ScanReferencesResponse> kScanReferences{
-    426, "scan_references", Access::kClient};
+inline constexpr GroupMethod<proto::GetLiveRangesRequest, proto::GetLiveRangesResponse>
+    kGetLiveRanges{{420, "get_live_ranges", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::ScanInodesRequest, proto::ScanInodesResponse> kScanInodes{
+    {421, "scan_inodes", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::RaiseCommitWatermarkRequest, proto::PartitionStatistics>
+    kRaiseCommitWatermark{{422, "raise_commit_watermark", Access::kNode}, Routing::kLeader};
+inline constexpr GroupMethod<proto::SwapExtentsRequest, proto::SwapExtentsResponse> kSwapExtents{
+    {423, "swap_extents", Access::kNode}, Routing::kLeader};
+inline constexpr GroupMethod<proto::ListHintsRequest, proto::HintList> kListHints{
+    {424, "list_hints", Access::kNode}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::HintList, proto::Empty> kClearHints{
+    {425, "clear_hints", Access::kNode}, Routing::kLeader};
+inline constexpr GroupMethod<proto::ReferencePosition, proto::ScanReferencesResponse>
+    kScanReferences{{426, "scan_references", Access::kClient}, Routing::kAnyReplica};
 
 }  // namespace quorumfs

@@ -158,11 +158,10 @@ uint64_t get_common_inode_id(const proto::ReadExtentsRequest& request) {
 // Registers a function with the signature of those above.
 template <typename Request, typename Response, typename Handler>
 void register_handler(GroupHost& group_host, ServiceContext& context,
-                      Method<Request, Response> method, Routing routing, Handler handler) {
+                      GroupMethod<Request, Response> method, Handler handler) {
   group_host.register_handler<Partition>(
-      method, routing,
-      [&context, handler](Replica& replica, Partition& partition, Request request,
-                          const RequestContext& request_context) {
+      method, [&context, handler](Replica& replica, Partition& partition, Request request,
+                                  const RequestContext& request_context) {
         return handler(context, replica, partition, std::move(request), request_context.deadline);
       });
 }
@@ -170,7 +169,7 @@ void register_handler(GroupHost& group_host, ServiceContext& context,
 // Registers handler(context, partition, request, deadline), which runs after a read barrier.
 template <typename Request, typename Response, typename Handler>
 void register_read_handler(GroupHost& group_host, ServiceContext& context,
-                           Method<Request, Response> method, Handler handler) {
+                           GroupMethod<Request, Response> method, Handler handler) {
   group_host.register_read_handler<Partition>(
       method, [&context, handler](Replica&, Partition& partition, Request request,
                                   const RequestContext& request_context) {
@@ -180,7 +179,7 @@ void register_read_handler(GroupHost& group_host, ServiceContext& context,
 
 // Answers with query(tables, request[, time_slice]) after a read barrier, on any replica.
 template <typename Request, typename Response, typename Query>
-void register_query(GroupHost& group_host, Method<Request, Response> method, Query query,
+void register_query(GroupHost& group_host, GroupMethod<Request, Response> method, Query query,
                     uint64_t (*get_object_id)(const Request&) = nullptr) {
   group_host.register_read_handler<Partition>(
       method,
@@ -198,13 +197,12 @@ void register_query(GroupHost& group_host, Method<Request, Response> method, Que
 }  // namespace
 
 void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
-  constexpr Routing kAnyReplica = Routing::kAnyReplica;
   register_read_handler(group_host, context, kLookup, &handle_lookup);
   register_read_handler(group_host, context, kGetAttributes, &handle_get_attributes);
-  register_handler(group_host, context, kReadDirectory, kAnyReplica, &handle_read_directory);
-  register_handler(group_host, context, kScanInodes, kAnyReplica, &handle_scan_inodes);
-  register_handler(group_host, context, kTestFileLock, kAnyReplica, &handle_test_file_lock);
-  register_handler(group_host, context, kRenewLocks, Routing::kLeader, &handle_renew_locks);
+  register_handler(group_host, context, kReadDirectory, &handle_read_directory);
+  register_handler(group_host, context, kScanInodes, &handle_scan_inodes);
+  register_handler(group_host, context, kTestFileLock, &handle_test_file_lock);
+  register_handler(group_host, context, kRenewLocks, &handle_renew_locks);
   register_query(group_host, kReadExtents, &read_extents, &get_common_inode_id);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);

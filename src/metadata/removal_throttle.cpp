@@ -16,18 +16,15 @@ constexpr Duration kCommitActivityPeriod = 20ms;
 
 RemovalThrottle::RemovalThrottle(Runtime& runtime, uint64_t removals_per_second)
     : runtime_(runtime),
-      interval_(removals_per_second == 0
-                    ? Duration(0)
-                    : from_seconds(1 / static_cast<double>(removals_per_second))),
+      rate_limiter_(static_cast<double>(removals_per_second), kBurstRemovalCount),
       slots_(kMaxConcurrentRemovalCount) {}
 
 Task<std::optional<Semaphore::Permit>> RemovalThrottle::admit_removal(Deadline deadline) {
   std::optional<Semaphore::Permit> slot = co_await slots_.acquire(1, deadline);
   const TimePoint now = runtime_.get_time();
   if (!slot || now > last_commit_time_ + kCommitActivityPeriod) co_return slot;
-  const TimePoint start_time = std::max(next_removal_time_, now - kBurstRemovalCount * interval_);
-  if (start_time > std::max(now, deadline)) co_return std::nullopt;
-  next_removal_time_ = start_time + interval_;
+  if (rate_limiter_.get_available_time(now) > std::max(now, deadline)) co_return std::nullopt;
+  const TimePoint start_time = rate_limiter_.reserve_tokens(now);
   if (start_time > now) co_await runtime_.sleep_until(start_time);
   co_return slot;
 }

@@ -169,20 +169,16 @@ Task<Result<proto::ScanSegmentsResponse>> handle_scan_segments(Replica& replica,
 
 void register_segment_handlers(GroupHost& group_host, ClusterView& cluster_view) {
   group_host.register_handler<Partition>(
-      kOpenSegment, Routing::kLeader,
-      [&cluster_view](Replica& replica, Partition& partition, proto::OpenSegmentRequest request,
-                      RequestContext context) {
+      kOpenSegment, [&cluster_view](Replica& replica, Partition& partition,
+                                    proto::OpenSegmentRequest request, RequestContext context) {
         return handle_open_segment(cluster_view, replica, partition, std::move(request),
                                    context.deadline);
       });
-  group_host.register_handler<Partition>(kGetLayouts, Routing::kAnyReplica, &handle_get_layouts);
-  group_host.register_handler<Partition>(kReportDamage, Routing::kLeader, &handle_report_damage);
-  group_host.register_handler<Partition>(kReportLostReferences, Routing::kLeader,
-                                         &handle_report_lost_references);
-  group_host.register_handler<Partition>(kGetSegmentCounts, Routing::kAnyReplica,
-                                         &handle_get_segment_counts);
-  group_host.register_handler<Partition>(kScanSegments, Routing::kAnyReplica,
-                                         &handle_scan_segments);
+  group_host.register_handler<Partition>(kGetLayouts, &handle_get_layouts);
+  group_host.register_handler<Partition>(kReportDamage, &handle_report_damage);
+  group_host.register_handler<Partition>(kReportLostReferences, &handle_report_lost_references);
+  group_host.register_handler<Partition>(kGetSegmentCounts, &handle_get_segment_counts);
+  group_host.register_handler<Partition>(kScanSegments, &handle_scan_segments);
 }
 
 Task<Result<void>> propose_segment_updates(Replica& replica,

@@ -21,7 +21,7 @@ constexpr uint64_t kMinCommitsPerFile = 5;
 constexpr size_t kBurstClientCount = 64;
 // A token per spilled file, so that files with few commits are not spilled for long.
 constexpr uint64_t kMaxBurstTokenCount = 16384;
-constexpr uint64_t kBurstTokensPerInterval = 32;
+constexpr double kBurstTokensPerSecond = 64;
 
 }  // namespace
 
@@ -33,7 +33,7 @@ SpillPolicy::SpillPolicy(Runtime& runtime, Partition& partition, GroupClient& gr
       cluster_view_(cluster_view),
       partition_id_(partition.get_tables().partition_id),
       commit_rate_threshold_(commit_rate_threshold),
-      burst_token_count_(kMaxBurstTokenCount) {}
+      burst_limiter_(kBurstTokensPerSecond, kMaxBurstTokenCount) {}
 
 Task<void> SpillPolicy::track_load() {
   double target_rate = commit_rate_threshold_;
@@ -47,8 +47,6 @@ Task<void> SpillPolicy::track_load() {
         partition_.get_tables().header.next_inode_counter() - start_inode_counter;
     commit_rate_ = commit_count / to_seconds(runtime_.get_time() - start_time);
     creating_client_ids_.clear();
-    burst_token_count_ =
-        std::min(kMaxBurstTokenCount, burst_token_count_ + kBurstTokensPerInterval);
 
     if (commit_rate_threshold_ == 0 || commit_count < kMinCommitsPerFile * file_count) {
       spill_fraction_ = 0;
@@ -100,9 +98,7 @@ bool SpillPolicy::try_acquire_burst_token(uint64_t client_id) {
     creating_client_ids_.insert(client_id);
     return false;
   }
-  if (commit_rate_threshold_ == 0 || burst_token_count_ == 0) return false;
-  --burst_token_count_;
-  return true;
+  return commit_rate_threshold_ > 0 && burst_limiter_.try_acquire_token(runtime_.get_time());
 }
 
 PartitionId SpillPolicy::choose_partition(uint64_t client_id) {

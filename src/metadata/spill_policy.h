@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "common/token_bucket.h"
 #include "metadata/partition.h"
 #include "replication/group_client.h"
 
@@ -46,7 +47,7 @@ class SpillPolicy {
   std::vector<PartitionId> target_ids_;
   // The first clients that created files in the current sampling interval.
   absl::flat_hash_set<uint64_t> creating_client_ids_;
-  uint64_t burst_token_count_;
+  TokenBucket burst_limiter_;
 };
 
 }  // namespace quorumfs

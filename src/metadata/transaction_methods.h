@@ -1,15 +1,14 @@
-// The methods with which a transaction's coordinator calls its participants. They are urgent: the
-// transaction holds locks meanwhile, and aborts if a branch is prepared late.
+// The methods with which a transaction's coordinator calls its participants.
 #pragma once
 
 #include "proto/partition.pb.h"
-#include "rpc/method.h"
+#include "replication/group_method.h"
 
 namespace quorumfs {
 
-inline constexpr Method<proto::PrepareBranchRequest, proto::BranchResponse> kPrepareBranch{
-    450, "prepare_branch", Access::kNode, InputClass::kControl, kAlwaysUrgent};
-inline constexpr Method<proto::FinishBranchRequest, proto::BranchResponse> kFinishBranch{
-    451, "finish_branch", Access::kNode, InputClass::kControl, kAlwaysUrgent};
+inline constexpr GroupMethod<proto::PrepareBranchRequest, proto::BranchResponse> kPrepareBranch{
+    {450, "prepare_branch", Access::kNode}, Routing::kLeader};
+inline constexpr GroupMethod<proto::FinishBranchRequest, proto::BranchResponse> kFinishBranch{
+    {451, "finish_branch", Access::kNode}, Routing::kLeader};
 
 }  // namespace quorumfs

@@ -21,10 +21,6 @@
 namespace quorumfs {
 namespace {
 
-// Keeps Raft's round trips short while hundreds of clients have requests queued.
-constexpr int kBacklogEventCount = 8;
-// A commit takes about four iterations on its leader, however little processor time that gets.
-constexpr Duration kMaxIterationDuration = 40ms;
 constexpr Duration kGracefulStopTimeout = 2s;
 constexpr Duration kDiskSampleInterval = 5s;
 
@@ -114,7 +110,7 @@ Task<Result<void>> serve_until_stopped(NodeEnvironment environment, const NodeCo
 }  // namespace
 
 Result<void> run_node_process(const NodeConfig& config) {
-  EventLoop loop(kBacklogEventCount, kMaxIterationDuration);
+  EventLoop loop;
   StopSignals signals;
   loop.handle_termination_signals(
       [&] { (signals.first.is_set() ? signals.second : signals.first).set(); });

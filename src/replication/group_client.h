@@ -5,14 +5,15 @@
 #include <optional>
 
 #include "cluster/cluster_view.h"
+#include "replication/group_method.h"
 #include "rpc/rpc_client.h"
 
 namespace quorumfs {
 
 struct GroupClientOptions {
-  // Off: an attempt is repeated only after it has failed or `attempt_timeout` has passed.
+  // Off: another member is asked only after an attempt has failed or `attempt_timeout` has passed.
   bool is_hedging_enabled = true;
-  // Off: retries and hedges are neither limited nor delayed.
+  // Off: retries have no backoff.
   bool is_retry_budget_enabled = true;
   Duration attempt_timeout = 400ms;
 
@@ -29,23 +30,35 @@ struct GroupCallOptions {
   bool is_read_only = false;
   // Sends the first attempt to a replica of this client's choice instead of the leader.
   bool prefers_any_replica = false;
-  // The handler may take long, so a slow attempt is repeated only after `attempt_timeout`.
+  // The handler may take long, so another member is asked only after `attempt_timeout`.
   bool is_long_running = false;
-  Lane lane = Lane::kLatency;
-  // While the replicas are saturated, a call that has had no effect by then fails with kOverloaded.
-  // A leader that is too busy to accept a connection would not answer in the remaining time.
-  Deadline saturated_send_deadline = kNoDeadline;
+  // A call to the leader that has had no effect by then fails with a definite error.
+  Deadline send_deadline = kNoDeadline;
 };
+
+enum class AttemptOutcome {
+  // An error that holds for every attempt.
+  kFinal,
+  // Not worth retrying, but says nothing about other attempts.
+  kFinalForAttempt,
+  kNoEffect,
+  kUnknown,
+};
+
+AttemptOutcome classify_attempt_error(ErrorCode code);
 
 // Calls handlers that were registered with GroupHost::register_handler(). It must outlive its
 // calls.
 class GroupClient {
  public:
+  // Sends the request with a routing header, and returns the response's payload.
+  using Attempt = std::function<Task<Result<Buffer>>(Peer, Buffer)>;
+
   GroupClient(RpcClient& rpc_client, ClusterView& cluster_view, GroupClientOptions options = {});
   ~GroupClient();
 
-  // Sends `request` to the group's presumed leader, and repeats it on other replicas after a
-  // failure or a delay, until `deadline`. The request must therefore be idempotent.
+  // Sends `request` according to the method's Routing, and repeats it after a failure or a change
+  // of the leader, until `deadline`. The request must therefore be idempotent.
   //
   // A handler's kUnavailable, kOverloaded, kNotLeader or kNotSent means that this attempt had no
   // effect; its kOutcomeUnknown, kNoResponse or kDeadlineExceeded that it may have one. These are
@@ -53,40 +66,29 @@ class GroupClient {
   // Errors: the handler's; kUnavailable or kOverloaded (no attempt had or will have an effect);
   // kOutcomeUnknown.
   template <typename Request, typename Response>
-  Task<Result<Response>> call(GroupId group_id, Method<Request, Response> method, Request request,
-                              Deadline deadline, GroupCallOptions options = {}) {
+  Task<Result<Response>> call(GroupId group_id, GroupMethod<Request, Response> method,
+                              Request request, Deadline deadline, GroupCallOptions options = {}) {
     std::optional<Response> response;
     const Attempt attempt = [&](Peer peer, Buffer header) -> Task<Result<Buffer>> {
-      QFS_CO_ASSIGN_OR_RETURN(
-          Envelope<Response> envelope,
-          co_await rpc_client_.call_with_payload(peer, method, request, std::move(header), deadline,
-                                                 options.lane));
+      QFS_CO_ASSIGN_OR_RETURN(Envelope<Response> envelope,
+                              co_await rpc_client_.call_with_payload(peer, method, request,
+                                                                     std::move(header), deadline));
       response = std::move(envelope.message);
       co_return std::move(envelope.payload);
     };
-    QFS_CO_RETURN_IF_ERROR(co_await run_attempts(group_id, attempt, deadline, options,
-                                                 method.is_urgent_request(request)));
+    QFS_CO_RETURN_IF_ERROR(
+        co_await run_attempts(group_id, attempt, deadline, options, method.routing));
     co_return std::move(*response);
   }
 
   // Returns 0 if no response has named the leader yet.
   NodeId get_presumed_leader(GroupId group_id) const;
-  // Returns the PeakLatency of the leaders of all groups, which is at most `attempt_timeout`.
-  // While the replicas are saturated, it is at least half of that.
-  Duration get_peak_latency() const;
-  // Covers the replicas of all groups.
-  const SaturationEstimate& get_saturation() const;
-  // Returns true while a call that the group has refused with kOverloaded is being retried.
-  bool has_refused_calls(GroupId group_id) const;
 
  private:
-  class Call;
   struct State;
-  // Sends the request with a routing header, and returns the response's leader hint.
-  using Attempt = std::function<Task<Result<Buffer>>(Peer, Buffer)>;
 
   Task<Result<void>> run_attempts(GroupId group_id, const Attempt& attempt, Deadline deadline,
-                                  GroupCallOptions options, bool is_urgent);
+                                  GroupCallOptions options, Routing routing);
 
   RpcClient& rpc_client_;
   std::unique_ptr<State> state_;

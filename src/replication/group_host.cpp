@@ -52,8 +52,8 @@ class GroupHost::State {
 
  private:
   void deliver_batch(const proto::RaftBatch& batch);
-  Task<Result<Envelope<proto::Empty>>> propose_forwarded_command(
-      proto::ForwardProposalRequest request, RequestContext context);
+  Task<Result<Envelope<proto::Empty>>> wait_for_later_leader(proto::ReplicaTerm known_term,
+                                                             RequestContext context);
   void balance_leaders();
   void update_gauges();
   uint64_t sum_commit_indexes() const;
@@ -73,8 +73,8 @@ void GroupHost::State::register_handlers(RpcServer& rpc_server) {
       });
   batch_subscription_ = environment.rpc_client.subscribe_to_notifications(
       kDeliverRaftBatch, [this](const proto::RaftBatch& batch) { deliver_batch(batch); });
-  rpc_server.register_handler(kForwardProposal, [this](auto request, RequestContext context) {
-    return propose_forwarded_command(std::move(request), std::move(context));
+  rpc_server.register_handler(kWaitForLeader, [this](auto request, RequestContext context) {
+    return wait_for_later_leader(std::move(request), std::move(context));
   });
   rpc_server.register_handler(
       kGetReplicaStatuses,
@@ -113,16 +113,14 @@ void GroupHost::State::deliver_batch(const proto::RaftBatch& batch) {
   }
 }
 
-Task<Result<Envelope<proto::Empty>>> GroupHost::State::propose_forwarded_command(
-    proto::ForwardProposalRequest request, RequestContext context) {
-  QFS_CO_ASSIGN_OR_RETURN(const auto replica, replicas.get_replica(request.group_id()));
-  const Priority priority = request.is_background() ? Priority::kBackground : Priority::kForeground;
-  // The copy keeps the log from holding on to the whole receive buffer.
-  QFS_CO_ASSIGN_OR_RETURN(
-      const std::string result,
-      co_await replica->propose_as_leader(Buffer::copy_from(context.payload.get_view()),
-                                          context.deadline, priority));
-  co_return Envelope<proto::Empty>{{}, Buffer::copy_from(result)};
+Task<Result<Envelope<proto::Empty>>> GroupHost::State::wait_for_later_leader(
+    proto::ReplicaTerm known_term, RequestContext context) {
+  QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(context.payload));
+  QFS_CO_ASSIGN_OR_RETURN(const auto replica, replicas.get_replica(header.group_id));
+  const std::optional<Leadership> leadership =
+      co_await replica->wait_for_later_leader({known_term.lineage(), known_term.term()},
+                                              environment.runtime.get_time() + kLeaderWaitDuration);
+  co_return Envelope<proto::Empty>{{}, leadership ? encode_leadership(*leadership) : Buffer()};
 }
 
 std::vector<proto::ReplicaStatus> GroupHost::State::get_statuses() const {
@@ -199,24 +197,20 @@ GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcSer
       rpc_server_(rpc_server),
       state_(std::make_unique<State>(runtime, disk, rpc_client, rpc_server, cluster_view, node_id,
                                      options, std::move(state_machine_factory))) {
-  // On a node without replicas a queue delays no commit, and a shorter one refuses more writes.
-  rpc_server.enable_saturation_reports();
   state_->register_handlers(rpc_server);
   register_handler<StateMachine>(
-      kReplaceVoter, Routing::kLeaderEvenIfSuspended,
-      [this](Replica& replica, StateMachine&, auto request, RequestContext context) {
+      kReplaceVoter, [this](Replica& replica, StateMachine&, auto request, RequestContext context) {
         return replace_voter(static_cast<RaftReplica&>(replica), state_->environment,
                              std::move(request), context.deadline);
       });
   register_handler<StateMachine>(
-      kCheckReplication, Routing::kLeaderEvenIfSuspended,
+      kCheckReplication,
       [](Replica& replica, StateMachine&, auto mark,
          RequestContext) -> Task<Result<proto::CheckReplicationResponse>> {
         co_return check_replication(static_cast<RaftReplica&>(replica), std::move(mark));
       });
   register_handler<StateMachine>(
-      kPauseProposals, Routing::kLeader,
-      [](Replica& replica, StateMachine&, auto request, RequestContext context) {
+      kPauseProposals, [](Replica& replica, StateMachine&, auto request, RequestContext context) {
         return static_cast<RaftReplica&>(replica).pause_proposals(1ms * request.duration_ms(),
                                                                   context.deadline);
       });
@@ -274,7 +268,7 @@ Task<Result<GroupHost::PreparedRead>> GroupHost::prepare_read(const RequestConte
   }
   QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(context.payload));
   QFS_CO_ASSIGN_OR_RETURN(const auto replica, state_->replicas.get_replica(header.group_id));
-  PreparedRead read{replica};
+  PreparedRead read{replica, header.term};
   const bool is_leader = replica->can_serve_witnessed_reads();
   const bool skips_barrier = is_leader && header.read_proof == ReadProof::kWitnessed;
   if (header.read_proof != ReadProof::kBarrier) {
@@ -298,7 +292,7 @@ Task<Result<GroupHost::PreparedRead>> GroupHost::prepare_read(const RequestConte
 }
 
 Result<Buffer> GroupHost::finish_read(PreparedRead& read, const Error* error) {
-  QFS_ASSIGN_OR_RETURN(Buffer leader_hint, finish_request(*read.replica));
+  QFS_ASSIGN_OR_RETURN(Buffer leader_hint, finish_request(*read.replica, read.client_term));
   // After kUnavailable the client tries again, so that error needs no proof.
   if (error != nullptr && (!read.certificate || error->code == ErrorCode::kUnavailable)) {
     return Failure(*error);
@@ -312,31 +306,42 @@ Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& co
                                                         Routing routing) {
   QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(context.payload));
   QFS_CO_ASSIGN_OR_RETURN(auto replica, state_->replicas.get_replica(header.group_id));
-  if (routing == Routing::kAnyReplica) co_return Route{std::move(replica)};
-  QFS_CO_ASSIGN_OR_RETURN(const NodeId leader_id,
-                          co_await replica->wait_for_leader(context.deadline));
-  if (routing == Routing::kLeader) QFS_CO_RETURN_IF_ERROR(replica->check_not_suspended());
-  if (leader_id == state_->environment.node_id) co_return Route{std::move(replica)};
-  std::optional<Peer> leader = state_->environment.cluster_view.find_peer(leader_id);
-  if (header.is_forwarded || !leader) {
-    co_return make_error(ErrorCode::kNotLeader, "node_id={:016x} does not lead group_id={}",
-                         state_->environment.node_id, header.group_id);
+  Route route{replica, header.term};
+  if (routing == Routing::kAnyReplica) co_return route;
+  const NodeId node_id = state_->environment.node_id;
+  const bool is_for_any_term = routing == Routing::kForwardedToLeader;
+  // A leader that has just been elected first applies the entries of earlier terms.
+  if (is_for_any_term || (replica->get_leader_id() == node_id && !replica->is_leader())) {
+    QFS_CO_RETURN_IF_ERROR(co_await replica->wait_for_leader(context.deadline));
   }
-  co_return Route{std::move(replica), std::move(leader),
-                  encode_routing_header({header.group_id, true})};
+  if (routing != Routing::kLeaderEvenIfSuspended)
+    QFS_CO_RETURN_IF_ERROR(replica->check_not_suspended());
+  if (!replica->is_stopped() && replica->get_leader_id() == node_id &&
+      (is_for_any_term || header.term == replica->get_term())) {
+    co_return route;
+  }
+  route.leader = state_->environment.cluster_view.find_peer(replica->get_leader_id());
+  if (!is_for_any_term || header.is_forwarded || !route.leader) {
+    co_return make_error(ErrorCode::kNotLeader,
+                         "node_id={:016x} does not lead term={} of group_id={}", node_id,
+                         header.term, header.group_id);
+  }
+  route.forwarded_header =
+      encode_routing_header({header.group_id, header.term, /*is_forwarded=*/true});
+  co_return route;
 }
 
 Task<void> GroupHost::run_until_leader_changes(Replica& replica, Task<void> call) {
   return static_cast<RaftReplica&>(replica).run_until_leader_changes(std::move(call));
 }
 
-Result<Buffer> GroupHost::finish_request(Replica& replica) {
+Result<Buffer> GroupHost::finish_request(Replica& replica, uint64_t client_term) {
   if (static_cast<RaftReplica&>(replica).is_stopped()) {
     return make_error(ErrorCode::kOutcomeUnknown, "the replica of group_id={} has stopped",
                       replica.get_group_id());
   }
-  const NodeId leader_id = replica.get_leader_id();
-  return encode_leader_hint(leader_id == state_->environment.node_id ? 0 : leader_id);
+  if (replica.get_leader_id() == 0 || replica.get_term() == client_term) return Buffer();
+  return encode_leadership(static_cast<RaftReplica&>(replica).get_leadership());
 }
 
 }  // namespace quorumfs

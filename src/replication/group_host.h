@@ -7,6 +7,7 @@
 #include "cluster/cluster_view.h"
 #include "io/disk.h"
 #include "io/task_scope.h"
+#include "replication/group_method.h"
 #include "replication/options.h"
 #include "replication/replica.h"
 #include "replication/routing_header.h"
@@ -14,9 +15,6 @@
 #include "rpc/rpc_server.h"
 
 namespace quorumfs {
-
-// Where a group handler runs. For the leader, a follower forwards the whole request.
-enum class Routing { kAnyReplica, kLeader, kLeaderEvenIfSuspended };
 
 // All replicas of one node, with their shared journal and store in the directory "replication" of
 // `disk`. It follows the cluster map: it starts an empty replica of each group whose member_ids
@@ -43,12 +41,13 @@ class GroupHost {
   // `handler` is called as handler(Replica&, Machine&, Request, RequestContext) and returns
   // Task<Result<Response>>. It lives as long as the RpcServer, so it may capture.
   template <typename Machine, typename Request, typename Response, typename Handler>
-  void register_handler(Method<Request, Response> method, Routing routing, Handler handler) {
+  void register_handler(GroupMethod<Request, Response> method, Handler handler) {
     rpc_server_.register_handler(
         method,
-        [this, method, routing, handler = std::move(handler)](
+        [this, method, handler = std::move(handler)](
             Request request, RequestContext context) -> Task<Result<Envelope<Response>>> {
-          QFS_CO_ASSIGN_OR_RETURN(const Route route, co_await route_request(context, routing));
+          QFS_CO_ASSIGN_OR_RETURN(const Route route,
+                                  co_await route_request(context, method.routing));
           if (route.leader) {
             std::optional<Result<Envelope<Response>>> forwarded;
             co_await run_until_leader_changes(
@@ -60,14 +59,14 @@ class GroupHost {
               co_return make_error(ErrorCode::kOutcomeUnknown, "the leader of group_id={} changed",
                                    route.replica->get_group_id());
             }
-            if (*forwarded) (*forwarded)->payload = encode_leader_hint(route.leader->node_id);
             co_return std::move(*forwarded);
           }
           QFS_CO_ASSIGN_OR_RETURN(Machine * machine,
                                   get_machine<Machine>(*route.replica, method.name));
           Result<Response> response =
               co_await handler(*route.replica, *machine, std::move(request), std::move(context));
-          QFS_CO_ASSIGN_OR_RETURN(Buffer leader_hint, finish_request(*route.replica));
+          QFS_CO_ASSIGN_OR_RETURN(Buffer leader_hint,
+                                  finish_request(*route.replica, route.client_term));
           if (!response) co_return Failure(std::move(response.error()));
           co_return Envelope<Response>{std::move(*response), std::move(leader_hint)};
         });
@@ -78,7 +77,7 @@ class GroupHost {
   // `get_object_id` returns the only object that a request reads, or 0; see HotReadPacer.
   template <typename Machine, typename Request, typename Response, typename Handler>
   void register_read_handler(
-      Method<Request, Response> method, Handler handler,
+      GroupMethod<Request, Response> method, Handler handler,
       uint64_t (*get_object_id)(const std::type_identity_t<Request>&) = nullptr) {
     rpc_server_.register_handler(
         method,
@@ -122,6 +121,7 @@ class GroupHost {
   class State;
   struct Route {
     std::shared_ptr<Replica> replica;
+    uint64_t client_term = 0;
     // Set if the request must be forwarded.
     std::optional<Peer> leader;
     Buffer forwarded_header;
@@ -129,6 +129,7 @@ class GroupHost {
 
   struct PreparedRead {
     std::shared_ptr<Replica> replica;
+    uint64_t client_term = 0;
     // Present for a WitnessedReader.
     std::optional<proto::ReadCertificate> certificate;
   };
@@ -142,11 +143,11 @@ class GroupHost {
 
   Task<Result<PreparedRead>> prepare_read(const RequestContext& context, uint64_t object_id);
   // Returns the response's payload. `error` is the handler's, or null.
-  Result<Buffer> finish_read(PreparedRead& read, const Error* error);
+  static Result<Buffer> finish_read(PreparedRead& read, const Error* error);
   Task<Result<Route>> route_request(const RequestContext& context, Routing routing);
   static Task<void> run_until_leader_changes(Replica& replica, Task<void> call);
   // Returns the leader hint, or kOutcomeUnknown if `replica` stopped while the handler ran.
-  Result<Buffer> finish_request(Replica& replica);
+  static Result<Buffer> finish_request(Replica& replica, uint64_t client_term);
 
   RpcClient& rpc_client_;
   RpcServer& rpc_server_;

@@ -14,16 +14,18 @@ constexpr Duration kReleaseInterval = 4ms;
 HotReadPacer::HotReadPacer(Runtime& runtime, uint32_t max_reads_per_second,
                            std::function<uint64_t()> get_write_count)
     : runtime_(runtime),
-      slot_interval_(max_reads_per_second == 0 ? 0s : Duration(1s) / max_reads_per_second),
+      max_reads_per_second_(max_reads_per_second),
       get_write_count_(std::move(get_write_count)) {}
 
 Duration HotReadPacer::reserve_slot(uint64_t object_id, uint64_t connection_id) {
-  if (object_id == 0 || slot_interval_ == 0s) return 0s;
+  if (object_id == 0 || max_reads_per_second_ == 0) return 0s;
   const TimePoint now = runtime_.get_time();
   if (now >= period_end_time_) start_period(now);
   if (!has_writes_) return 0s;
 
-  Object& object = objects_[object_id];
+  Object& object =
+      objects_.try_emplace(object_id, TokenBucket(max_reads_per_second_, /*max_token_count=*/0))
+          .first->second;
   auto& connection_ids = object.connection_ids;
   if (connection_ids.size() < kMinHotConnectionCount &&
       std::ranges::count(connection_ids, connection_id) == 0) {
@@ -32,8 +34,9 @@ Duration HotReadPacer::reserve_slot(uint64_t object_id, uint64_t connection_id) 
   }
   if (!object.is_hot) return 0s;
 
-  const TimePoint slot_time = std::clamp(object.next_slot_time, now, now + kMaxDelay);
-  object.next_slot_time = slot_time + slot_interval_;
+  const TimePoint slot_time = object.rate_limiter.get_available_time(now) > now + kMaxDelay
+                                  ? now + kMaxDelay
+                                  : object.rate_limiter.reserve_tokens(now);
   return std::max<Duration>(slot_time - slot_time.time_since_epoch() % kReleaseInterval - now, 0s);
 }
 

@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "common/token_bucket.h"
 #include "io/runtime.h"
 
 namespace quorumfs {
@@ -30,16 +31,16 @@ class HotReadPacer {
 
  private:
   struct Object {
+    TokenBucket rate_limiter;
     // The readers in this period, at most kMinHotConnectionCount.
     absl::InlinedVector<uint64_t, 2> connection_ids;
     bool is_hot = false;
-    TimePoint next_slot_time;
   };
 
   void start_period(TimePoint now);
 
   Runtime& runtime_;
-  const Duration slot_interval_;
+  const uint32_t max_reads_per_second_;
   const std::function<uint64_t()> get_write_count_;
   uint64_t write_count_ = 0;
   bool has_writes_ = false;

@@ -3,7 +3,7 @@
 #include "proto/common.pb.h"
 #include "proto/raft.pb.h"
 #include "proto/replication.pb.h"
-#include "rpc/method.h"
+#include "replication/group_method.h"
 
 namespace quorumfs {
 
@@ -12,19 +12,24 @@ inline constexpr Method<proto::GetReplicaStatusesRequest, proto::GetReplicaStatu
     kGetReplicaStatuses{300, "get_replica_statuses", Access::kClient};
 inline constexpr Method<proto::GetTermRequest, proto::ReplicaTerm> kGetTerm{306, "get_term",
                                                                             Access::kClient};
+// The request's payload is a RoutingHeader. The response's is a Leadership that is later than the
+// request's term, or empty if the replica has learnt of none within kLeaderWaitDuration.
+inline constexpr Method<proto::ReplicaTerm, proto::Empty> kWaitForLeader{308, "wait_for_leader",
+                                                                         Access::kClient};
+inline constexpr Duration kLeaderWaitDuration = 2s;
 
 // Addressed to a group through GroupClient. The added node must be in the group's
 // GroupRecord::member_ids before the first call, and the removed node must stay there until the
 // response has `is_complete`.
-inline constexpr Method<proto::ReplaceVoterRequest, proto::ReplaceVoterResponse> kReplaceVoter{
-    301, "replace_voter", Access::kNode};
+inline constexpr GroupMethod<proto::ReplaceVoterRequest, proto::ReplaceVoterResponse> kReplaceVoter{
+    {301, "replace_voter", Access::kNode}, Routing::kLeaderEvenIfSuspended};
 // Addressed to a group through GroupClient.
-inline constexpr Method<proto::PauseProposalsRequest, proto::PauseProposalsResponse>
-    kPauseProposals{305, "pause_proposals", Access::kNode};
+inline constexpr GroupMethod<proto::PauseProposalsRequest, proto::PauseProposalsResponse>
+    kPauseProposals{{305, "pause_proposals", Access::kNode}, Routing::kLeader};
 // Addressed to a group through GroupClient. The first request is empty, and each later one repeats
 // the mark of the previous response.
-inline constexpr Method<proto::ReplicationMark, proto::CheckReplicationResponse> kCheckReplication{
-    307, "check_replication", Access::kClient};
+inline constexpr GroupMethod<proto::ReplicationMark, proto::CheckReplicationResponse>
+    kCheckReplication{{307, "check_replication", Access::kClient}, Routing::kLeaderEvenIfSuspended};
 
 // Addressed to a node that the cluster map names as a member of the group. After an import or a
 // recovery, kReplaceVoter promotes each of the other members.
@@ -38,9 +43,6 @@ inline constexpr Method<proto::RecoverGroupRequest, proto::Empty> kRecoverGroup{
 
 // Between replicas.
 inline constexpr Method<proto::RaftBatch, proto::Empty> kDeliverRaftBatch{
-    310, "deliver_raft_batch", Access::kNode, InputClass::kCompletion};
-inline constexpr Method<proto::ForwardProposalRequest, proto::Empty> kForwardProposal{
-    311, "forward_proposal", Access::kNode, InputClass::kControl,
-    [](const proto::ForwardProposalRequest& request) { return !request.is_background(); }};
+    310, "deliver_raft_batch", Access::kNode, Queueing::kNone};
 
 }  // namespace quorumfs

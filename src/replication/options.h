@@ -17,7 +17,7 @@ struct ReplicationOptions : raft::Options {
   uint64_t write_buffer_bytes = 1 << 20;
   // Per replica: entries that are kept for a member that lags. Beyond that it needs a snapshot.
   uint64_t retained_log_bytes = 16 << 20;
-  // Per replica: proposals beyond this many unapplied entries are refused with kOverloaded.
+  // Per replica: proposals beyond this many unapplied entries wait.
   uint32_t max_pending_proposals = 8192;
   // Per replica: background proposals beyond this many unapplied ones wait.
   uint32_t max_background_proposals = 2;

@@ -102,7 +102,6 @@ void RaftReplica::handle_message(NodeId sender_id, const proto::RaftMessage& mes
 void RaftReplica::advance() {
   if (is_stopped()) return;
   consensus_.set_time(runtime_.get_time());
-  consensus_.set_saturated(runtime_.is_saturated());
   consensus_.advance();
   write_journal();
   send_messages();

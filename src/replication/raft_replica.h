@@ -51,8 +51,10 @@ class RaftReplica final : public Replica {
   proto::ReplicaStatus get_status() const override;
 
   void handle_message(NodeId sender_id, const proto::RaftMessage& message);
-  // Like propose(), but fails with kNotLeader instead of forwarding.
-  Task<Result<std::string>> propose_as_leader(Buffer command, Deadline deadline, Priority priority);
+  Leadership get_leadership() const { return {descriptor_.lineage(), get_term(), get_leader_id()}; }
+  // Returns nullopt if this replica knows no leader after `known_leadership` by `deadline`.
+  Task<std::optional<Leadership>> wait_for_later_leader(Leadership known_leadership,
+                                                        Deadline deadline);
   // Returns the leader's id, which is this node's only if is_leader() or the group is suspended.
   // Waits a short time for one.
   // Errors: kUnavailable.
@@ -108,7 +110,6 @@ class RaftReplica final : public Replica {
   // raft_replica_requests.cpp
   Failure make_unavailable_error() const;
   Deadline get_leader_wait_deadline(Deadline deadline) const;
-  Task<Result<std::string>> forward_proposal(Buffer command, Deadline deadline, Priority priority);
   Task<Result<void>> wait_until_applied(uint64_t index, Deadline deadline);
   bool is_suspended() const;
   bool is_overloaded() const;
@@ -150,6 +151,7 @@ class RaftReplica final : public Replica {
   // Ordered by position.
   IntrusiveList<PendingProposal> pending_proposals_;
   TimePoint pause_end_time_;
+  Semaphore proposal_slots_{environment_.options.max_pending_proposals};
   Semaphore background_slots_;
   uint32_t background_proposal_count_ = 0;
   prometheus::Counter& proposal_counter_;

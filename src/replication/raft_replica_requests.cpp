@@ -1,7 +1,6 @@
 // The part of RaftReplica that serves proposals and read barriers.
 #include <absl/cleanup/cleanup.h>
 
-#include "replication/methods.h"
 #include "replication/raft_replica.h"
 
 namespace quorumfs {
@@ -58,23 +57,14 @@ Task<Result<NodeId>> RaftReplica::wait_for_leader(Deadline deadline) {
   co_return make_unavailable_error();
 }
 
-Task<Result<std::string>> RaftReplica::propose(std::string command, Deadline deadline,
-                                               Priority priority) {
-  QFS_CO_RETURN_IF_ERROR(check_command_size(command.size()));
-  const Buffer shared_command = Buffer::copy_from(command);
-  const Deadline wait_deadline = get_leader_wait_deadline(deadline);
+Task<std::optional<Leadership>> RaftReplica::wait_for_later_leader(Leadership known_leadership,
+                                                                   Deadline deadline) {
   while (!is_stopped()) {
-    const auto leader = announced_leader_;
-    if (get_leader_id() != 0) {
-      Result<std::string> result =
-          co_await (consensus_.get_leader() != nullptr
-                        ? propose_as_leader(shared_command, deadline, priority)
-                        : forward_proposal(shared_command, deadline, priority));
-      if (!has_error(result, ErrorCode::kNotLeader)) co_return result;
-    }
-    if (leader == announced_leader_ && !co_await leader_changed_.wait(wait_deadline)) break;
+    if (get_leader_id() != 0 && get_leadership().is_later_than(known_leadership))
+      co_return get_leadership();
+    if (!co_await leader_changed_.wait(deadline)) break;
   }
-  co_return make_unavailable_error();
+  co_return std::nullopt;
 }
 
 bool RaftReplica::is_overloaded() const {
@@ -87,8 +77,8 @@ bool RaftReplica::is_overloaded() const {
          log.get_bytes_after(durable_index) >= 4 * kMaxPendingProposalBytes;
 }
 
-Task<Result<std::string>> RaftReplica::propose_as_leader(Buffer command, Deadline deadline,
-                                                         Priority priority) {
+Task<Result<std::string>> RaftReplica::propose(std::string command, Deadline deadline,
+                                               Priority priority) {
   QFS_CO_RETURN_IF_ERROR(check_command_size(command.size()));
   const bool is_background = priority == Priority::kBackground;
   background_proposal_count_ += is_background;
@@ -97,6 +87,8 @@ Task<Result<std::string>> RaftReplica::propose_as_leader(Buffer command, Deadlin
   if (is_background && background_proposal_count_ <= kMaxWaitingBackgroundProposals) {
     background_slot = co_await background_slots_.acquire(1, get_leader_wait_deadline(deadline));
   }
+  std::optional<Semaphore::Permit> slot = proposal_slots_.try_acquire();
+  if (!slot) slot = co_await proposal_slots_.acquire(1, get_leader_wait_deadline(deadline));
   while (!is_stopped() && consensus_.get_leader() != nullptr) {
     const bool is_paused = runtime_.get_time() < pause_end_time_;
     if (!is_paused && !consensus_.get_leader()->is_transferring()) break;
@@ -112,7 +104,8 @@ Task<Result<std::string>> RaftReplica::propose_as_leader(Buffer command, Deadlin
     co_return make_error(ErrorCode::kNotLeader, "node_id={:016x} does not lead group_id={}",
                          environment_.node_id, get_group_id());
   }
-  if ((is_background && !background_slot) || is_overloaded()) {
+  if (!slot || (is_background && !background_slot) || is_overloaded() ||
+      runtime_.get_time() >= deadline) {
     runtime_.get_metrics()
         .get_counter("raft_refused_proposals_total", "Proposals refused because of overload")
         .Increment();
@@ -122,7 +115,7 @@ Task<Result<std::string>> RaftReplica::propose_as_leader(Buffer command, Deadlin
 
   PendingProposal proposal;
   proposal.position = {get_term(),
-                       update_consensus().get_leader()->append_command(std::move(command))};
+                       update_consensus().get_leader()->append_command(Buffer::copy_from(command))};
   pending_proposals_.push_back(proposal);
   proposal_counter_.Increment();
   co_await proposal.completed.wait(deadline);
@@ -164,30 +157,6 @@ Task<void> RaftReplica::run_until_leader_changes(Task<void> call) {
   scope.spawn(run_call());
   scope.spawn(watch_leader());
   co_await has_ended.wait();
-}
-
-Task<Result<std::string>> RaftReplica::forward_proposal(Buffer command, Deadline deadline,
-                                                        Priority priority) {
-  const std::optional<Peer> leader = environment_.cluster_view.find_peer(get_leader_id());
-  if (!leader) co_return make_unavailable_error();
-  proto::ForwardProposalRequest request;
-  request.set_group_id(get_group_id());
-  request.set_is_background(priority == Priority::kBackground);
-
-  std::optional<Result<Envelope<proto::Empty>>> response;
-  co_await run_until_leader_changes(
-      detail::store_result(environment_.rpc_client.call_with_payload(*leader, kForwardProposal,
-                                                                     request, command, deadline),
-                           response));
-
-  if (response && *response) co_return std::string((*response)->payload.get_view());
-  Error error = response ? response->error() : Error{ErrorCode::kNoResponse, "leader changed"};
-  if (error.code == ErrorCode::kNotSent) error.code = ErrorCode::kNotLeader;
-  if (error.code != ErrorCode::kNotLeader && error.code != ErrorCode::kUnavailable &&
-      error.code != ErrorCode::kOverloaded) {
-    error.code = ErrorCode::kOutcomeUnknown;
-  }
-  co_return Failure(std::move(error));
 }
 
 Task<Result<proto::PauseProposalsResponse>> RaftReplica::pause_proposals(Duration duration,

@@ -29,10 +29,9 @@ class Replica {
   virtual GroupStore& get_store() = 0;
   virtual StateMachine& get_state_machine() = 0;
 
-  // Replicates `command` and returns the result of applying it. A follower forwards it to the
-  // leader, so its own store may not contain the command on return. Without a leader it waits a
-  // short time for one. It appends `command` at most once. Cancellation does not withdraw it.
-  // Errors: kUnavailable, kOverloaded, kTooLarge (never applied); kOutcomeUnknown.
+  // Replicates `command` and returns the result of applying it. It appends `command` at most
+  // once, and not after `deadline`. Cancellation does not withdraw it.
+  // Errors: kNotLeader, kUnavailable, kOverloaded, kTooLarge (never applied); kOutcomeUnknown.
   virtual Task<Result<std::string>> propose(std::string command, Deadline deadline,
                                             Priority priority = Priority::kForeground) = 0;
 

@@ -6,11 +6,11 @@ namespace quorumfs {
 
 Buffer encode_routing_header(RoutingHeader header) {
   const uint8_t flags = static_cast<uint8_t>(header.read_proof) << 1 | header.is_forwarded;
-  return Buffer::copy_from(encode_key(header.group_id, flags));
+  return Buffer::copy_from(encode_key(header.group_id, header.term, flags));
 }
 
 Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
-  constexpr size_t kHeaderBytes = sizeof(GroupId) + 1;
+  constexpr size_t kHeaderBytes = sizeof(GroupId) + sizeof(uint64_t) + 1;
   if (payload.size() != kHeaderBytes) {
     return make_error(ErrorCode::kProtocolError, "routing header: expected {} bytes, actual {}",
                       kHeaderBytes, payload.size());
@@ -20,16 +20,21 @@ Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
   if (read_proof > ReadProof::kWitnessed) {
     return make_error(ErrorCode::kProtocolError, "routing header: unknown flags {:#x}", flags);
   }
-  return RoutingHeader{decode_key_integer<GroupId>(payload.get_view(), 0), (flags & 1) != 0,
-                       read_proof};
+  return RoutingHeader{decode_key_integer<GroupId>(payload.get_view(), 0),
+                       decode_key_integer<uint64_t>(payload.get_view(), sizeof(GroupId)),
+                       (flags & 1) != 0, read_proof};
 }
 
-Buffer encode_leader_hint(NodeId leader_id) {
-  return leader_id == 0 ? Buffer() : Buffer::copy_from(encode_key(leader_id));
+Buffer encode_leadership(const Leadership& leadership) {
+  return Buffer::copy_from(encode_key(leadership.lineage, leadership.term, leadership.leader_id));
 }
 
-NodeId decode_leader_hint(const Buffer& payload) {
-  return payload.size() == sizeof(NodeId) ? decode_key_integer<NodeId>(payload.get_view(), 0) : 0;
+Leadership decode_leadership(const Buffer& payload) {
+  if (payload.size() != sizeof(Leadership)) return {};
+  const auto decode_field = [&](size_t index) {
+    return decode_key_integer<uint64_t>(payload.get_view(), index * sizeof(uint64_t));
+  };
+  return {decode_field(0), decode_field(1), decode_field(2)};
 }
 
 }  // namespace quorumfs

@@ -19,6 +19,8 @@ enum class ReadProof : uint8_t {
 
 struct RoutingHeader {
   GroupId group_id = 0;
+  // The latest term whose leader the client knows, or 0.
+  uint64_t term = 0;
   // A replica has forwarded the request already, so it is not forwarded again.
   bool is_forwarded = false;
   ReadProof read_proof = ReadProof::kBarrier;
@@ -28,8 +30,20 @@ Buffer encode_routing_header(RoutingHeader header);
 // Errors: kProtocolError.
 Result<RoutingHeader> decode_routing_header(const Buffer& payload);
 
-// A response names the leader if that is another node than the responder. 0 is no hint.
-Buffer encode_leader_hint(NodeId leader_id);
-NodeId decode_leader_hint(const Buffer& payload);
+struct Leadership {
+  uint64_t lineage = 0;
+  uint64_t term = 0;
+  NodeId leader_id = 0;
+
+  bool operator==(const Leadership&) const = default;
+  bool is_later_than(const Leadership& other) const {
+    return std::pair(lineage, term) > std::pair(other.lineage, other.term);
+  }
+};
+
+// A response names the leadership if the request's term was not the current one. An empty payload
+// decodes to the earliest possible leadership.
+Buffer encode_leadership(const Leadership& leadership);
+Leadership decode_leadership(const Buffer& payload);
 
 }  // namespace quorumfs

@@ -25,8 +25,8 @@ class WitnessedReader {
 
   // The contract is that of GroupClient::call(). `options.is_read_only` must be set.
   template <typename Request, typename Response>
-  Task<Result<Response>> call(GroupId group_id, Method<Request, Response> method, Request request,
-                              Deadline deadline, GroupCallOptions options) {
+  Task<Result<Response>> call(GroupId group_id, GroupMethod<Request, Response> method,
+                              Request request, Deadline deadline, GroupCallOptions options) {
     const RunningRead running_read(*this);
     if (const std::optional<Peer> leader = select_leader(group_id)) {
       Response response;

@@ -13,12 +13,9 @@
 namespace quorumfs {
 
 inline constexpr uint32_t kFrameMagic = 0x31534651;  // "QFS1"
-inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr uint8_t kProtocolVersion = 2;
 
 enum class FrameKind : uint8_t { kRequest = 1, kOneWayRequest = 2, kResponse = 3, kError = 4 };
-
-// In the `method_id` of a kResponse frame: see Runtime::is_saturated().
-inline constexpr uint16_t kSaturatedFlag = 1;
 
 // Precedes the message and the payload of every frame, little-endian. The message of a kError
 // frame is an ErrorRecord; with request_id 0 it explains why the connection is being closed.

@@ -10,12 +10,6 @@ void FrameConnection::attach_stream(std::unique_ptr<Stream> stream) {
   flush_output();
 }
 
-void FrameConnection::raise_input_class(InputClass input_class) {
-  if (input_class <= input_class_) return;
-  input_class_ = input_class;
-  stream_->set_input_class(input_class);
-}
-
 void FrameConnection::send_frame(const FrameHeader& header, std::string_view message,
                                  Buffer payload) {
   if (is_closed_) return;

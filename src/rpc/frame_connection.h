@@ -25,11 +25,7 @@ class FrameConnection final : private Stream::Receiver {
   // Frames that were queued earlier are sent now.
   void attach_stream(std::unique_ptr<Stream> stream);
   // Null before attach_stream().
-  const Stream* get_stream() const { return stream_.get(); }
-
-  // Does nothing if the stream has `input_class` or a later one. Requires attach_stream().
-  void raise_input_class(InputClass input_class);
-  InputClass get_input_class() const { return input_class_; }
+  Stream* get_stream() const { return stream_.get(); }
 
   void send_frame(const FrameHeader& header, std::string_view message, Buffer payload);
   void send_error(uint64_t request_id, const Error& error);
@@ -54,7 +50,6 @@ class FrameConnection final : private Stream::Receiver {
   std::vector<Buffer> output_;
   size_t output_bytes_ = 0;
   bool is_closed_ = false;
-  InputClass input_class_ = InputClass::kConnectionSetup;
   Callback flush_{[this] { flush_output(); }};
   std::unique_ptr<Stream> stream_;
 };

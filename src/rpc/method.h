@@ -13,6 +13,17 @@ namespace quorumfs {
 inline constexpr size_t kMaxMessageBytes = 16 << 20;
 inline constexpr size_t kMaxPayloadBytes = 16 << 20;
 
+// Where the requests of a method wait while their server is busy.
+enum class Queueing {
+  // In Runtime::get_request_scheduler(), with one flow per connection and method. A request that
+  // has waited for half of its timeout is refused with kOverloaded.
+  kAfterReading,
+  // In the socket, for methods whose main cost is their transfer. That applies to all further input
+  // of the connection, so they need one of their own.
+  kBeforeReading,
+  kNone,
+};
+
 // Declares an RPC. Each service lists its methods in its methods.h, with ids from its own block:
 // 1xx node and cluster map, 2xx storage, 3xx replication, 4xx metadata, 5xx segments and
 // maintenance, 6xx controller. Ids never change.
@@ -21,21 +32,11 @@ struct Method {
   using Request = RequestType;
   using Response = ResponseType;
 
-  bool is_urgent_request(const Request& request) const {
-    return is_urgent != nullptr && is_urgent(request);
-  }
-
   uint16_t id;
   const char* name;
   Access required_access;
-  // A connection has the highest class of the requests that it has carried.
-  InputClass input_class = InputClass::kControl;
-  // During a backlog, a request on a connection of kControl is deferred unless this returns true.
-  bool (*is_urgent)(const Request&) = nullptr;
+  Queueing queueing = Queueing::kAfterReading;
 };
-
-// For Method::is_urgent.
-inline constexpr auto kAlwaysUrgent = [](const auto&) { return true; };
 
 // A Protocol Buffers message and raw bytes that travel beside it without being parsed.
 template <typename Message>

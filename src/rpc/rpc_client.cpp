@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "common/stripe_geometry.h"
 #include "io/task_scope.h"
 #include "rpc/frame_connection.h"
 
@@ -17,8 +16,6 @@ constexpr Duration kConnectTimeout = 5s;
 // After a failed connection attempt, requests fail at once for this long.
 constexpr Duration kReconnectDelay = 50ms;
 constexpr Duration kIdleTimeout = 60s;
-// A write does not wait for this many of its storage nodes.
-constexpr size_t kMaskedStorageNodeCount = kShardCount - kWriteQuorum;
 
 struct PendingCall {
   std::optional<Result<Envelope<Buffer>>> result;
@@ -31,11 +28,10 @@ struct PendingCall {
 class RpcClient::Channel {
  public:
   Channel(Runtime& runtime, Network& network, const NotificationHandlers& notification_handlers,
-          SaturationEstimate& saturation, std::string address, Lane lane)
+          std::string address, Lane lane)
       : runtime_(runtime),
         network_(network),
         notification_handlers_(notification_handlers),
-        saturation_(saturation),
         address_(std::move(address)),
         lane_(lane),
         scope_(runtime) {}
@@ -82,6 +78,10 @@ class RpcClient::Channel {
     co_return Failure(connect_error_);
   }
 
+  void start_connecting() {
+    if (runtime_.get_time() >= reconnect_time_) record_use(runtime_.get_time());
+  }
+
   bool is_idle(TimePoint now) const { return now - last_use_time_ >= kIdleTimeout; }
 
  private:
@@ -124,8 +124,6 @@ class RpcClient::Channel {
     if (!stream) co_return connection_->close({ErrorCode::kNotSent, "connect timed out"});
     if (!*stream) co_return connection_->close(stream->error());
     connection_->attach_stream(std::move(**stream));
-    connection_->raise_input_class(lane_ == Lane::kLatency ? InputClass::kCompletion
-                                                           : InputClass::kDefault);
   }
 
   void handle_notification(const Frame& frame) {
@@ -136,9 +134,6 @@ class RpcClient::Channel {
 
   void handle_frame(Frame frame) {
     if (frame.header.kind == FrameKind::kOneWayRequest) return handle_notification(frame);
-    if (frame.header.kind == FrameKind::kResponse) {
-      saturation_.record_response(address_hash_, (frame.header.method_id & kSaturatedFlag) != 0);
-    }
     const auto found = pending_calls_.find(frame.header.request_id);
     if (found == pending_calls_.end()) return;
     PendingCall& call = *found->second;
@@ -168,9 +163,7 @@ class RpcClient::Channel {
   Runtime& runtime_;
   Network& network_;
   const NotificationHandlers& notification_handlers_;
-  SaturationEstimate& saturation_;
   std::string address_;
-  const uint64_t address_hash_ = std::hash<std::string>{}(address_);
   Lane lane_;
   std::unique_ptr<FrameConnection> connection_;
   Callback discard_connection_{[this] { connection_.reset(); }};
@@ -184,19 +177,14 @@ class RpcClient::Channel {
 };
 
 struct RpcClient::State {
-  struct LaneState {
-    SaturationEstimate saturation;
-    absl::btree_map<std::string, std::shared_ptr<Channel>> channels;
-  };
+  using Channels = absl::btree_map<std::string, std::shared_ptr<Channel>>;
 
   State(Runtime& owner_runtime, Network& owner_network)
       : runtime(owner_runtime), network(owner_network) {}
 
-  LaneState& get_lane(Lane lane) { return lanes[static_cast<int>(lane)]; }
-
   void close_idle_channels() {
-    for (LaneState& lane : lanes) {
-      absl::erase_if(lane.channels, [this](const auto& entry) {
+    for (Channels& channels : lanes) {
+      absl::erase_if(channels, [this](const auto& entry) {
         return entry.second.use_count() == 1 && entry.second->is_idle(runtime.get_time());
       });
     }
@@ -207,9 +195,7 @@ struct RpcClient::State {
   Network& network;
   NotificationHandlers notification_handlers;
   // Indexed by Lane.
-  std::array<LaneState, kLaneCount> lanes{{{SaturationEstimate(runtime, kMaskedStorageNodeCount)},
-                                           {SaturationEstimate(runtime, kMaskedStorageNodeCount)},
-                                           {SaturationEstimate(runtime)}}};
+  std::array<Channels, kLaneCount> lanes;
   Callback idle_timer{[this] { close_idle_channels(); }};
 };
 
@@ -223,7 +209,7 @@ RpcClient::~RpcClient() = default;
 Network& RpcClient::get_network() { return state_->network; }
 
 bool RpcClient::is_connected(const Peer& peer, Lane lane) const {
-  const auto& channels = state_->get_lane(lane).channels;
+  const auto& channels = state_->lanes[static_cast<int>(lane)];
   const auto found = channels.find(peer.address);
   return found != channels.end() && found->second->is_connected();
 }
@@ -233,16 +219,17 @@ Task<Result<void>> RpcClient::wait_until_connected(const Peer& peer, Lane lane, 
   co_return co_await channel->wait_until_connected(deadline);
 }
 
-const SaturationEstimate& RpcClient::get_saturation(Lane lane) const {
-  return state_->get_lane(lane).saturation;
+std::shared_ptr<void> RpcClient::hold_connection(const Peer& peer, Lane lane) {
+  std::shared_ptr<Channel> channel = get_channel(peer, lane);
+  channel->start_connecting();
+  return channel;
 }
 
 std::shared_ptr<RpcClient::Channel> RpcClient::get_channel(const Peer& peer, Lane lane) {
-  State::LaneState& lane_state = state_->get_lane(lane);
-  std::shared_ptr<Channel>& channel = lane_state.channels[peer.address];
+  std::shared_ptr<Channel>& channel = state_->lanes[static_cast<int>(lane)][peer.address];
   if (!channel) {
     channel = std::make_shared<Channel>(runtime_, state_->network, state_->notification_handlers,
-                                        lane_state.saturation, peer.address, lane);
+                                        peer.address, lane);
   }
   return channel;
 }

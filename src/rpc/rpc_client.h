@@ -11,12 +11,11 @@
 #include "io/runtime.h"
 #include "io/task.h"
 #include "rpc/method.h"
-#include "rpc/saturation_estimate.h"
 
 namespace quorumfs {
 
-// Each lane has its own connection, so that large transfers do not delay small ones, and a node
-// with both roles can serve commits ahead of shards.
+// Each lane has its own connection, so that large transfers do not delay small ones, and no other
+// request waits behind those of Queueing::kBeforeReading.
 enum class Lane { kSmallData, kBulk, kLatency };
 inline constexpr size_t kLaneCount = 3;
 
@@ -63,8 +62,9 @@ class RpcClient {
   // Opens the connection, so that a later request is sent at once. Errors: kNotSent.
   Task<Result<void>> wait_until_connected(const Peer& peer, Lane lane, Deadline deadline);
 
-  // Covers the peers that have responded on `lane`. It lives as long as this client.
-  const SaturationEstimate& get_saturation(Lane lane) const;
+  // Opens the connection in the background, and keeps it open while idle until the result is
+  // destroyed, which must not outlive this client.
+  [[nodiscard]] std::shared_ptr<void> hold_connection(const Peer& peer, Lane lane);
 
   // Calls handler(Request) for each RpcServer::send_notification() of `method` that arrives, until
   // the result is destroyed. Malformed notifications and those without a handler are dropped.

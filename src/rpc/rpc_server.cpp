@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/log.h"
+#include "io/fair_scheduler.h"
 #include "io/task_scope.h"
 #include "rpc/frame_connection.h"
 
@@ -24,24 +25,9 @@ struct RpcServer::State {
   struct Registration {
     const char* name;
     Access required_access;
-    InputClass input_class;
+    Queueing queueing;
     RawHandler handler;
     size_t running_request_bytes = 0;
-  };
-
-  // The deferred requests of one connection. They resume together, so that their responses can
-  // share a system call.
-  struct DeferredBatch final : WorkItem {
-    DeferredBatch(State& owner, uint64_t id) : server(owner), connection_id(id) {}
-
-    void run() override {
-      requests.notify_all();
-      server.deferred_batches.erase(uint64_t{connection_id});
-    }
-
-    State& server;
-    const uint64_t connection_id;
-    WaitQueue requests;
   };
 
   State(Runtime& owner_runtime, Network& owner_network, NodeId owner_node_id)
@@ -50,7 +36,8 @@ struct RpcServer::State {
   void add_connection(std::unique_ptr<Stream> stream) {
     const uint64_t connection_id = ++last_connection_id;
     auto connection = std::make_unique<FrameConnection>(
-        runtime, [this, connection_id](Frame frame) { admit(connection_id, std::move(frame)); },
+        runtime,
+        [this, connection_id](Frame frame) { accept_request(connection_id, std::move(frame)); },
         [this, connection_id](const Error& cause) {
           scope.spawn(remove_connection(connection_id, cause));
         });
@@ -94,17 +81,17 @@ struct RpcServer::State {
     return &registration;
   }
 
-  void admit(uint64_t connection_id, Frame frame) {
+  void accept_request(uint64_t connection_id, Frame frame) {
     FrameConnection& connection = *connections.at(connection_id);
     const Access access = connection.get_stream()->get_peer_access();
     const Result<Registration*> registration = find_registration(frame.header, access);
-    if (!registration) return respond(connection_id, frame.header, Failure(registration.error()));
-    connection.raise_input_class((*registration)->input_class);
-    RequestContext context{.payload = std::move(frame.payload),
-                           .access = access,
-                           .connection_id = connection_id,
-                           .is_deferrable = runtime.has_backlog() &&
-                                            connection.get_input_class() == InputClass::kControl};
+    if (!registration)
+      return send_response(connection_id, frame.header, Failure(registration.error()));
+    if ((*registration)->queueing == Queueing::kBeforeReading) {
+      connection.get_stream()->enable_scheduled_reads();
+    }
+    RequestContext context{
+        .payload = std::move(frame.payload), .access = access, .connection_id = connection_id};
     if (frame.header.timeout_ms != 0) {
       context.deadline = runtime.get_time() + frame.header.timeout_ms * 1ms;
     }
@@ -120,12 +107,25 @@ struct RpcServer::State {
 
   Task<void> run_handler(uint64_t connection_id, FrameHeader header, Registration& registration,
                          RawTask handler_task) {
-    respond(connection_id, header, co_await handler_task);
+    // The other half is left for the handler and the response.
+    const Deadline start_deadline =
+        header.timeout_ms == 0 ? kNoDeadline : runtime.get_time() + header.timeout_ms * 500us;
+    if (registration.queueing != Queueing::kAfterReading ||
+        co_await runtime.get_request_scheduler().wait_for_turn(
+            connection_id << 16 | header.method_id, start_deadline)) {
+      send_response(connection_id, header, co_await handler_task);
+    } else {
+      expired_request_counter.Increment();
+      send_response(connection_id, header,
+                    make_error(ErrorCode::kOverloaded,
+                               "{} waited on node {:016x} for half of its timeout of {} ms",
+                               registration.name, node_id, header.timeout_ms));
+    }
     registration.running_request_bytes -= get_request_cost(header);
   }
 
-  void respond(uint64_t connection_id, const FrameHeader& request,
-               Result<Envelope<std::string>> response) {
+  void send_response(uint64_t connection_id, const FrameHeader& request,
+                     Result<Envelope<std::string>> response) {
     const auto found = connections.find(connection_id);
     if (request.kind == FrameKind::kOneWayRequest || found == connections.end()) return;
     FrameConnection& connection = *found->second;
@@ -138,10 +138,8 @@ struct RpcServer::State {
                             request.method_id);
     }
     if (!response) return connection.send_error(request.request_id, response.error());
-    const uint16_t flags = reports_saturation && runtime.is_saturated() ? kSaturatedFlag : 0;
-    connection.send_frame(
-        {.kind = FrameKind::kResponse, .method_id = flags, .request_id = request.request_id},
-        response->message, std::move(response->payload));
+    connection.send_frame({.kind = FrameKind::kResponse, .request_id = request.request_id},
+                          response->message, std::move(response->payload));
   }
 
   Runtime& runtime;
@@ -149,9 +147,9 @@ struct RpcServer::State {
   NodeId node_id;
   std::map<uint16_t, Registration> registrations;
   absl::btree_map<uint64_t, std::unique_ptr<FrameConnection>> connections;
-  std::map<uint64_t, DeferredBatch> deferred_batches;
   uint64_t last_connection_id = 0;
-  bool reports_saturation = false;
+  prometheus::Counter& expired_request_counter = runtime.get_metrics().get_counter(
+      "rpc_expired_requests_total", "Requests that were refused after waiting for their turn");
   prometheus::Gauge& connection_gauge =
       runtime.get_metrics().get_gauge("rpc_connections", "Open inbound connections");
   std::unique_ptr<Listener> listener;
@@ -162,8 +160,6 @@ RpcServer::RpcServer(Runtime& runtime, Network& network, NodeId node_id)
     : state_(std::make_unique<State>(runtime, network, node_id)) {}
 
 RpcServer::~RpcServer() = default;
-
-void RpcServer::enable_saturation_reports() { state_->reports_saturation = true; }
 
 Result<std::string> RpcServer::listen(const std::string& address) {
   QFS_ASSIGN_OR_RETURN(state_->listener,
@@ -176,15 +172,7 @@ Result<std::string> RpcServer::listen(const std::string& address) {
 void RpcServer::stop() {
   state_->listener.reset();
   state_->scope.cancel_all();
-  state_->deferred_batches.clear();
   state_->connections.clear();
-}
-
-WaitQueue::Awaiter RpcServer::defer_request(uint64_t connection_id) {
-  const auto [batch, is_new] =
-      state_->deferred_batches.try_emplace(connection_id, *state_, connection_id);
-  if (is_new) state_->runtime.schedule_deferred(batch->second);
-  return batch->second.requests.wait();
 }
 
 bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id,
@@ -201,10 +189,10 @@ bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id
 }
 
 void RpcServer::register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                                     InputClass input_class, RawHandler handler) {
+                                     Queueing queueing, RawHandler handler) {
   const bool is_new = state_->registrations
-                          .emplace(method_id, State::Registration{name, required_access,
-                                                                  input_class, std::move(handler)})
+                          .emplace(method_id, State::Registration{name, required_access, queueing,
+                                                                  std::move(handler)})
                           .second;
   QFS_CHECK(is_new);
 }

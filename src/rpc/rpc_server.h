@@ -20,21 +20,17 @@ struct RequestContext {
   Access access = Access::kNode;
   // For send_notification(). A newer connection has a higher id.
   uint64_t connection_id = 0;
-  // The request arrived during a backlog, on a connection of InputClass::kControl.
-  bool is_deferrable = false;
 };
 
-// Runs one task per request, started in arrival order, except that a backlog defers some requests;
-// see Method::is_urgent. Requests beyond a memory limit are refused with kOverloaded. Call stop()
-// before destroying anything that a handler uses.
+// Runs one task per request; see Queueing. Those of one connection and method start in arrival
+// order. Requests beyond a memory limit are refused with kOverloaded. Call stop() before destroying
+// anything that a handler uses.
 class RpcServer {
  public:
   // Refuses requests that are addressed to another id than `node_id`.
   RpcServer(Runtime& runtime, Network& network, NodeId node_id);
   ~RpcServer();
 
-  // Makes responses carry kSaturatedFlag while the runtime is saturated.
-  void enable_saturation_reports();
   // Returns the bound address.
   Result<std::string> listen(const std::string& address);
   // Closes all connections and cancels running handlers.
@@ -45,15 +41,12 @@ class RpcServer {
   template <typename Request, typename Response, typename Handler>
   void register_handler(Method<Request, Response> method, Handler handler) {
     register_raw_handler(
-        method.id, method.name, method.required_access, method.input_class,
-        [this, method, handler = std::move(handler)](Buffer message,
-                                                     RequestContext context) -> RawTask {
+        method.id, method.name, method.required_access, method.queueing,
+        [handler = std::move(handler)](Buffer message, RequestContext context) -> RawTask {
           Request request;
           if (!request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
             co_return make_error(ErrorCode::kProtocolError, "malformed {}", request.GetTypeName());
           }
-          if (context.is_deferrable && !method.is_urgent_request(request))
-            co_await defer_request(context.connection_id);
           QFS_CO_ASSIGN_OR_RETURN(auto response,
                                   co_await handler(std::move(request), std::move(context)));
           if constexpr (std::is_same_v<decltype(response), Response>) {
@@ -79,8 +72,7 @@ class RpcServer {
   struct State;
 
   void register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                            InputClass input_class, RawHandler handler);
-  WaitQueue::Awaiter defer_request(uint64_t connection_id);
+                            Queueing queueing, RawHandler handler);
   bool send_raw_notification(uint64_t connection_id, uint16_t method_id, std::string_view message);
 
   std::unique_ptr<State> state_;

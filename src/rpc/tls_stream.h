@@ -35,9 +35,7 @@ class TlsStream final : public Stream, private Stream::Receiver {
   void start_receiving(Stream::Receiver& receiver) override;
   void send(std::span<const Buffer> buffers) override;
   size_t get_queued_bytes() const override { return transport_->get_queued_bytes(); }
-  void set_input_class(InputClass input_class) override {
-    transport_->set_input_class(input_class);
-  }
+  void enable_scheduled_reads() override { transport_->enable_scheduled_reads(); }
   std::string get_remote_address() const override { return transport_->get_remote_address(); }
   Access get_peer_access() const override { return peer_access_; }
   void detach_from_loop() override { transport_->detach_from_loop(); }

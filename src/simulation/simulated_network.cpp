@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "io/fair_scheduler.h"
 #include "simulation/simulator.h"
 
 namespace quorumfs {
@@ -29,7 +30,7 @@ void consume_transfer_time(SimulatedHost& host, size_t byte_count) {
   host.consume_processor_time(costs.system_call + costs.kibibyte * byte_count / 1024);
 }
 
-class SimulatedStream final : public Stream {
+class SimulatedStream final : public Stream, private AdmissionQueue::Entry {
  public:
   SimulatedStream(SimulatedHost& host, SimulatedHost& remote_host)
       : host_(host), remote_host_(remote_host) {}
@@ -59,6 +60,8 @@ class SimulatedStream final : public Stream {
     for (const Buffer& buffer : buffers) peer_->add_input({arrival_time, buffer});
   }
 
+  void enable_scheduled_reads() override { has_scheduled_reads_ = true; }
+
   size_t get_queued_bytes() const override {
     return peer_ ? std::max(peer_->input_bytes_, kSocketBufferBytes) - kSocketBufferBytes : 0;
   }
@@ -85,6 +88,8 @@ class SimulatedStream final : public Stream {
     peer_->add_input({host_.get_time() + latency, std::nullopt});
     std::exchange(peer_, nullptr)->peer_ = nullptr;
   }
+
+  void run() override { deliver_input(); }
 
   void deliver_input() {
     const TimePoint now = host_.get_time();
@@ -122,7 +127,11 @@ class SimulatedStream final : public Stream {
   Receiver* receiver_ = nullptr;
   std::deque<Packet> input_;
   size_t input_bytes_ = 0;
-  Callback delivery_{[this] { deliver_input(); }};
+  bool has_scheduled_reads_ = false;
+  Callback delivery_{[this] {
+    has_scheduled_reads_ ? host_.get_input_scheduler().schedule_entry(/*flow_id=*/0, *this)
+                         : deliver_input();
+  }};
 };
 
 }  // namespace

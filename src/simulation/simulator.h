@@ -55,37 +55,25 @@ class SimulatedHost final : public Runtime {
   void consume_processor_time(Duration duration);
   Duration get_processor_time() const { return processor_time_; }
 
-  // Simulated hosts have no processor limit, so a test has to declare this.
-  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
-  bool is_saturated() const override { return is_saturated_; }
-  // With a positive `delay`, the host has a backlog in which each deferred item waits that long.
-  void set_deferral_delay(Duration delay) { deferral_delay_ = delay; }
-  bool has_backlog() const override { return deferral_delay_ > Duration(0); }
-  void schedule_deferred(WorkItem& item) override {
-    schedule_at(item, get_time() + deferral_delay_);
-  }
-
   // Counts the calls of Stream::send(), each of which would be a system call.
   void count_send() { ++send_count_; }
   uint64_t get_send_count() const { return send_count_; }
 
+  void run_work_item(WorkItem& item) override;
   TimePoint get_time() const override;
   int64_t get_wall_time_ns() const override;
 
  private:
   void request_wakeup(TimePoint due_time) override;
-  void run_work_item(WorkItem& item) override;
   void handle_wakeup(TimePoint wakeup_time);
 
   Simulator& simulator_;
   std::string name_;
   bool is_paused_ = false;
-  bool is_saturated_ = false;
   uint64_t send_count_ = 0;
   TimePoint next_wakeup_time_ = kNoDeadline;
   Duration wall_clock_offset_{0};
   Duration network_delay_{0};
-  Duration deferral_delay_{0};
   ProcessorCosts processor_costs_;
   Duration processor_time_{0};
   TimePoint busy_end_time_;

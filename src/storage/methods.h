@@ -6,9 +6,9 @@
 namespace quorumfs {
 
 inline constexpr Method<proto::WriteShardRequest, proto::Empty> kWriteShard{
-    200, "write_shard", Access::kClient, InputClass::kDefault};
+    200, "write_shard", Access::kClient, Queueing::kBeforeReading};
 inline constexpr Method<proto::ReadFragmentRequest, proto::Empty> kReadFragment{
-    201, "read_fragment", Access::kClient, InputClass::kDefault};
+    201, "read_fragment", Access::kClient, Queueing::kBeforeReading};
 inline constexpr Method<proto::GetDurableRangesRequest, proto::GetDurableRangesResponse>
     kGetDurableRanges{202, "get_durable_ranges", Access::kClient};
 inline constexpr Method<proto::RebuildFragmentRequest, proto::Empty> kRebuildFragment{

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <algorithm>
-
+#include "common/token_bucket.h"
 #include "io/runtime.h"
 #include "io/task.h"
 
@@ -11,23 +10,20 @@ namespace quorumfs {
 class RateLimiter {
  public:
   RateLimiter(Runtime& runtime, uint64_t bytes_per_second)
-      : runtime_(runtime), bytes_per_second_(static_cast<double>(bytes_per_second)) {}
+      : runtime_(runtime), bytes_(static_cast<double>(bytes_per_second), /*max_token_count=*/0) {}
 
   // Waits until `length` bytes may be transferred. Returns false at once, and reserves nothing, if
   // that is after `deadline`.
   Task<bool> acquire_bytes(uint64_t length, Deadline deadline = kNoDeadline) {
-    if (bytes_per_second_ == 0) co_return true;
-    const TimePoint start_time = std::max(next_start_time_, runtime_.get_time());
-    if (start_time > deadline) co_return false;
-    next_start_time_ = start_time + from_seconds(static_cast<double>(length) / bytes_per_second_);
-    co_await runtime_.sleep_until(start_time);
+    const TimePoint now = runtime_.get_time();
+    if (bytes_.get_available_time(now) > deadline) co_return false;
+    co_await runtime_.sleep_until(bytes_.reserve_tokens(now, static_cast<double>(length)));
     co_return true;
   }
 
  private:
   Runtime& runtime_;
-  double bytes_per_second_;
-  TimePoint next_start_time_;
+  TokenBucket bytes_;
 };
 
 }  // namespace quorumfs

@@ -14,12 +14,12 @@ from local_cluster import run_quorumfs
 FRAME_MAGIC = 0x31534651
 HEADER_FORMAT = struct.Struct("<IBBHQQIIII")
 CLIENT_METHOD_IDS = {
-    100, 101, 110, 111, 200, 201, 202, 300, 306, *range(400, 409), 420, 421, 426,
-    *range(500, 505), 550, 551, 552, 604,
+    100, 101, 110, 111, 200, 201, 202, 300, 306, 307, 308, 400, 401, 402, 403, 404, 405, 406,
+    407, 408, 412, 415, 416, 420, 421, 426, 500, 501, 502, 503, 504, 550, 551, 552, 604, 612,
 }
 
 
-def encode_header(magic=FRAME_MAGIC, version=1, kind=1, message_length=0, payload_length=0):
+def encode_header(magic=FRAME_MAGIC, version=2, kind=1, message_length=0, payload_length=0):
     return HEADER_FORMAT.pack(magic, version, kind, 200, 1, 0, 0, message_length, payload_length, 0)
 
 
@@ -91,7 +91,7 @@ def test_malformed_and_oversized_frames_get_errors(cluster):
     address = get_listen_address(cluster)
     for request, expected_message in [
         (encode_header(magic=7), b"malformed frame: magic is 0x7"),
-        (encode_header(version=2), b"protocol version 2"),
+        (encode_header(version=1), b"protocol version 1"),
         (encode_header(kind=9), b"unknown kind 9"),
         (encode_header(payload_length=2**32 - 1), b"oversized frame"),
         (encode_header(message_length=4) + b"data", b"expected checksum"),

@@ -277,7 +277,7 @@ void BatchRead::record_success(bool is_hedged, Duration latency) {
     // The request is cancelled now, so a probe finds out whether the node is slow.
     if (context_.options.use_avoidance) health_.start_probing(*shard.nodes.back(), lane_);
   }
-  if (late_count == 0) return statistics_.hedge_policy.record_useless_hedge();
+  if (late_count == 0) return statistics_.hedge_policy.record_redundant_hedge();
   statistics_.spare_source_end_time = context_.runtime.get_time() + kSpareSourcePeriod;
 }
 

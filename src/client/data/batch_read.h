@@ -5,7 +5,7 @@
 #include "client/data/batch_decoder.h"
 #include "client/data/layout_cache.h"
 #include "client/data/node_health.h"
-#include "rpc/hedge_policy.h"
+#include "common/hedge_policy.h"
 
 namespace quorumfs {
 

@@ -3,24 +3,11 @@
 #include <algorithm>
 #include <limits>
 
-#include "client/data/congestion_window.h"
 #include "client/data/read_cache.h"
 #include "client/data/stripe_writer.h"
 #include "io/batch_scheduler.h"
 
 namespace quorumfs {
-namespace {
-
-// Approximate memory of a stripe's 14 requests, beyond their payloads.
-constexpr uint64_t kStripeOverheadBytes = 16 << 10;
-// The part of the write buffer that only small stripes use, so that they never queue behind large.
-constexpr uint64_t kSmallBufferDivisor = 4;
-
-uint64_t get_stripe_cost(uint64_t stripe_length) {
-  return uint64_t{get_shard_length(stripe_length)} * kShardCount + kStripeOverheadBytes;
-}
-
-}  // namespace
 
 struct DataPath::Components {
   explicit Components(const DataPathContext& initial_context) : context(initial_context) {}
@@ -29,13 +16,7 @@ struct DataPath::Components {
     return {lane, context.options.use_write_quorum ? kWriteQuorum : kShardCount};
   }
 
-  CongestionWindow make_window(std::string name, Lane lane) const {
-    return {context.runtime, std::move(name), context.options.congestion_latency,
-            &context.rpc_client.get_saturation(lane)};
-  }
-
   Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode);
-  Task<Result<CongestionWindow::Permit>> admit_write(uint64_t length, Deadline deadline);
 
   DataPathContext context;
   const uint64_t placement_seed = context.runtime.get_random();
@@ -43,16 +24,8 @@ struct DataPath::Components {
   LayoutCache layouts{context};
 
   WriteAdmission admission{context};
-  CongestionWindow small_window = make_window("small stripes", Lane::kSmallData);
-  CongestionWindow large_window = make_window("large stripes", Lane::kBulk);
   BatchScheduler small_stripe_scheduler{context.runtime, context.options.max_batch_delay};
   ShardSender sender{context, health, admission};
-  // Each buffer admits at least one stripe.
-  Semaphore small_buffer_bytes{std::max(context.options.write_buffer_bytes / kSmallBufferDivisor,
-                                        get_stripe_cost(kLargeTransferBytes))};
-  Semaphore large_buffer_bytes{std::max(
-      context.options.write_buffer_bytes - context.options.write_buffer_bytes / kSmallBufferDivisor,
-      get_stripe_cost(kMaxStripeLength))};
   StripeWriter small_writer{
       context, health, layouts, sender, make_quorum_class(Lane::kSmallData), placement_seed};
   StripeWriter large_writer{context,       health, layouts, sender, make_quorum_class(Lane::kBulk),
@@ -71,9 +44,7 @@ Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Dead
   const bool is_small = mode != WriteMode::kCompaction && data.size() < kLargeTransferBytes;
   BatchScheduler::Request request(small_stripe_scheduler);
   if (is_small) co_await request.wait_until_sendable();
-  Semaphore& buffer_bytes = is_small ? small_buffer_bytes : large_buffer_bytes;
-  const auto permit = co_await buffer_bytes.acquire(get_stripe_cost(data.size()), deadline);
-  if (!permit || context.runtime.get_time() >= deadline) {
+  if (context.runtime.get_time() >= deadline) {
     co_return make_error(ErrorCode::kOverloaded,
                          "the deadline passed before a stripe of {} bytes could be sent",
                          data.size());
@@ -81,17 +52,6 @@ Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Dead
   StripeWriter& quorum_writer = is_small ? small_writer : large_writer;
   co_return co_await (mode == WriteMode::kCompaction ? compaction_writer : quorum_writer)
       .write_stripe(data, deadline);
-}
-
-Task<Result<CongestionWindow::Permit>> DataPath::Components::admit_write(uint64_t length,
-                                                                         Deadline deadline) {
-  Runtime& runtime = context.runtime;
-  QFS_CO_ASSIGN_OR_RETURN(const Duration delay, admission.get_write_delay());
-  if (delay > Duration(0)) {
-    co_await runtime.sleep_for(std::min(delay, (deadline - runtime.get_time()) / 2));
-  }
-  CongestionWindow& window = length < kLargeTransferBytes ? small_window : large_window;
-  co_return co_await window.acquire_permit(deadline);
 }
 
 DataPath::DataPath(Runtime& runtime, RpcClient& rpc_client, ClusterView& cluster_view,
@@ -110,28 +70,16 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
     co_return make_error(ErrorCode::kTooLarge, "a write of {} bytes exceeds the limit of {}",
                          data.size(), kMaxWriteLength);
   }
-  std::optional<CongestionWindow::Permit> permit;
-  // The probes of many clients would keep saturated nodes saturated.
-  const bool is_paced_probe =
-      mode == WriteMode::kProbe &&
-      components_->context.rpc_client.get_saturation(Lane::kSmallData).is_saturated();
-  if (mode == WriteMode::kQuorum || is_paced_probe) {
-    QFS_CO_ASSIGN_OR_RETURN(auto granted, co_await components_->admit_write(data.size(), deadline));
-    permit.emplace(std::move(granted));
+  if (mode == WriteMode::kQuorum) {
+    QFS_CO_ASSIGN_OR_RETURN(const Duration delay, components_->admission.get_write_delay());
+    if (delay > 0s)
+      co_await runtime.sleep_for(std::min(delay, (deadline - runtime.get_time()) / 2));
   }
-  // A probe would take one of the window's rare turns, so the next write serves as the probe.
-  if (is_paced_probe && permit->is_duty_cycle()) co_return std::vector<proto::Extent>();
-  // Later stripes queue behind the first, so only its latency shows the load of the nodes.
-  const auto record_first_result = [&, start_time = runtime.get_time()](const auto& extent) {
-    if (permit) permit->record_result(extent, runtime.get_time() - start_time);
-  };
 
   const size_t stripe_count = (data.size() + kMaxStripeLength - 1) / kMaxStripeLength;
   std::vector<proto::Extent> extents(stripe_count);
   if (stripe_count == 1) {
-    Result<proto::Extent> extent = co_await components_->write_stripe(data, deadline, mode);
-    record_first_result(extent);
-    QFS_CO_ASSIGN_OR_RETURN(extents[0], std::move(extent));
+    QFS_CO_ASSIGN_OR_RETURN(extents[0], co_await components_->write_stripe(data, deadline, mode));
     co_return extents;
   }
 
@@ -141,7 +89,6 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
     const size_t length = std::min<size_t>(kMaxStripeLength, data.size() - offset);
     Result<proto::Extent> extent =
         co_await components_->write_stripe(data.get_slice(offset, length), deadline, mode);
-    if (index == 0) record_first_result(extent);
     if (extent) {
       extents[index] = std::move(*extent);
       extents[index].set_file_offset(offset);

@@ -16,9 +16,6 @@ enum class WriteMode {
   kQuorum,
   // Succeeds at 14 durable shards, may use reserved space, and has segments of its own.
   kCompaction,
-  // Like kQuorum, but takes part in the congestion window only while the nodes are saturated. It
-  // may then succeed without storing anything.
-  kProbe,
 };
 
 enum class ReadMode { kCached, kUncached };

@@ -19,13 +19,9 @@ constexpr Duration kMaxSlowMargin = 300ms;
 constexpr int kSlowMarginLifetimeFactor = 100;
 // At most one node in this many is excluded as slow, but always up to kParityShardCount.
 constexpr size_t kSlowShareDivisor = 4;
-// Below the time after which RpcClient closes an idle connection.
-constexpr Duration kOpenConnectionPeriod = 30s;
 constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kMinProbeInterval = 50ms;
 constexpr Duration kMaxProbeInterval = 1s;
-// For slow nodes while the nodes are saturated, when every client probes the same few.
-constexpr Duration kSaturatedProbeInterval = 4s;
 constexpr Duration kProbingPeriod = 1min;
 // Consecutive timely probes that make a slow node healthy.
 constexpr int kRecoveryProbeCount = 2;
@@ -62,8 +58,7 @@ Duration NodeHealthTable::get_slow_threshold(Duration peer_latency) const {
 }
 
 bool NodeHealthTable::has_open_connection(const NodeHealth& node, Lane lane) const {
-  return context_.runtime.get_time() <
-         node.last_response_times[static_cast<int>(lane)] + kOpenConnectionPeriod;
+  return context_.rpc_client.is_connected(node.peer, lane);
 }
 
 void NodeHealthTable::record_response(NodeHealth& node, Lane lane) {
@@ -160,18 +155,15 @@ Task<void> NodeHealthTable::follow_cluster_map() {
 Task<void> NodeHealthTable::probe_until_healthy(NodeHealth& node, Lane lane) {
   Runtime& runtime = context_.runtime;
   Duration interval = kMinProbeInterval;
-  int timely_count = 0;
+  int successful_probe_count = 0;
   const TimePoint start_time = runtime.get_time();
   while (runtime.get_time() < node.last_use_time + kProbingPeriod) {
-    timely_count = co_await probe_node(node, lane) ? timely_count + 1 : 0;
+    successful_probe_count = co_await probe_node(node, lane) ? successful_probe_count + 1 : 0;
     if (node.condition == NodeCondition::kHealthy) break;
-    if (node.condition == NodeCondition::kSlow && timely_count >= kRecoveryProbeCount) break;
-    if (timely_count > 0) interval = kMinProbeInterval;
-    const bool is_queue_likely = node.condition == NodeCondition::kSlow &&
-                                 context_.rpc_client.get_saturation(lane).is_saturated();
-    co_await probe_requested_.wait(
-        runtime.get_time() +
-        runtime.add_jitter(is_queue_likely ? kSaturatedProbeInterval : interval));
+    if (node.condition == NodeCondition::kSlow && successful_probe_count >= kRecoveryProbeCount)
+      break;
+    if (successful_probe_count > 0) interval = kMinProbeInterval;
+    co_await probe_requested_.wait(runtime.get_time() + runtime.add_jitter(interval));
     interval = std::min(2 * interval, kMaxProbeInterval);
   }
   if (node.condition == NodeCondition::kSlow &&

@@ -28,7 +28,7 @@ struct NodeHealth {
   NodeCondition condition = NodeCondition::kHealthy;
   // Bytes of unanswered shards that no write waits for any more.
   uint64_t late_bytes = 0;
-  // Per Lane. A request on a new connection includes the handshake, and is not compared.
+  // Per Lane.
   std::array<TimePoint, kLaneCount> last_response_times{};
   TimePoint last_use_time;
   bool is_being_probed = false;
@@ -48,6 +48,7 @@ class NodeHealthTable {
   Duration get_slow_threshold(Duration peer_latency) const;
   // A node is slow after this time without a response even if its connection is new.
   static constexpr Duration kConnectionAllowance = 300ms;
+  // A request on a new connection includes the handshake, and is not compared.
   bool has_open_connection(const NodeHealth& node, Lane lane) const;
 
   void record_response(NodeHealth& node, Lane lane);

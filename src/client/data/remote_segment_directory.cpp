@@ -7,10 +7,8 @@ namespace {
 
 constexpr uint32_t kMaxOpenAttemptCount = 4;
 // Doubles with each further partition. It is long because every request that loses leaves an
-// empty segment for its owner to check; GroupClient's hedges cover a slow leader.
+// empty segment for its owner to check; GroupClient follows a change of the leader.
 constexpr Duration kFirstOpenHedgeDelay = 400ms;
-// Saturated leaders defer the request, so a delay does not indicate a failure.
-constexpr Duration kSaturatedOpenHedgeDelay = 3s;
 
 }  // namespace
 
@@ -42,12 +40,8 @@ Task<Result<SegmentId>> RemoteSegmentDirectory::open_segment(SegmentNodes nodes,
   const uint64_t first_partition = runtime_.get_random_below(partition_count);
   for (uint32_t i = 0; i < std::min(partition_count, kMaxOpenAttemptCount) && !result; ++i) {
     attempts.spawn(call_partition((first_partition + i) % partition_count));
-    const TimePoint start_time = runtime_.get_time();
-    if (!co_await attempt_finished.wait(
-            std::min(deadline, start_time + kFirstOpenHedgeDelay * (1 << i))) &&
-        !result && group_client_.get_saturation().is_saturated()) {
-      co_await attempt_finished.wait(std::min(deadline, start_time + kSaturatedOpenHedgeDelay));
-    }
+    co_await attempt_finished.wait(
+        std::min(deadline, runtime_.get_time() + kFirstOpenHedgeDelay * (1 << i)));
   }
   while (!result && attempts.get_task_count() > 0) co_await attempt_finished.wait();
   co_return result;

@@ -19,7 +19,9 @@ constexpr Duration kMinOpenInterval = 5ms;
 constexpr Duration kOpenRetryInterval = 100ms;
 constexpr Duration kMaxEpochJitter = 5s;
 constexpr Duration kSingleSlowMemberTolerance = 30s;
-constexpr Duration kConnectionProbeInterval = 20s;
+// The standby follows the first write after this multiple of the time that the active segment took
+// to open. Clients that start together therefore open theirs once the cluster is less busy.
+constexpr int kStandbyDelayFactor = 30;
 // Writes wait for probes during at most kRefusalDelay in each kRefusalDelayInterval, so that a
 // queue of writers is refused in about the time of one.
 constexpr Duration kRefusalDelay = 50ms;
@@ -35,6 +37,7 @@ SegmentPool::SegmentPool(DataPathContext& context, NodeHealthTable& health, Layo
       layouts_(layouts),
       write_class_(write_class),
       placement_seed_(placement_seed),
+      avoidance_limiter_(1 / to_seconds(kAvoidanceInterval), kAvoidanceBurstCount),
       opened_counter_(context.runtime.get_metrics().get_counter("client_segments_opened_total",
                                                                 "Segments that clients opened")),
       tasks_(context.runtime) {}
@@ -59,8 +62,12 @@ std::shared_ptr<OpenSegment> SegmentPool::find_segment() {
     if (impaired_count < write_class_.get_tolerated_loss_count()) break;
   }
   if (best == nullptr) return nullptr;
-  if (!std::exchange(needs_standby_, true) ||
-      best->segment->next_fragment_offset >= max_fragment_length_) {
+  Runtime& runtime = context_.runtime;
+  if (standby_time_ == kNoDeadline) {
+    standby_time_ = runtime.get_time() + runtime.add_jitter(kStandbyDelayFactor * open_duration_);
+    health_.get_change_queue().notify_all();
+  }
+  if (best->segment->next_fragment_offset >= max_fragment_length_) {
     health_.get_change_queue().notify_all();
   }
   return best->segment;
@@ -114,7 +121,10 @@ void SegmentPool::abandon_epoch(Epoch epoch) {
 
 void SegmentPool::record_use() {
   last_use_time_ = context_.runtime.get_time();
-  if (tasks_.get_task_count() == 0) tasks_.spawn(maintain_segments());
+  if (tasks_.get_task_count() > 0) return;
+  // The segments of an earlier epoch may have been closed while the pool was idle.
+  min_epoch_ = std::max(min_epoch_, context_.cluster_view.get_map()->epoch());
+  tasks_.spawn(maintain_segments());
 }
 
 bool SegmentPool::can_append(const Slot& slot) const {
@@ -211,48 +221,53 @@ Task<void> SegmentPool::maintain_segments() {
   while (runtime.get_time() < last_use_time_ + kIdlePeriod) {
     Result<bool> has_opened = co_await maintain_slot(kActiveSlot);
     open_error_ = has_opened ? std::nullopt : std::optional(has_opened.error());
-    if (has_opened == false && needs_standby_ && !write_class_.may_use_reserve) {
+    if (has_opened == false && runtime.get_time() >= standby_time_ &&
+        !write_class_.may_use_reserve) {
       has_opened = co_await maintain_slot(kStandbySlot);
     }
     segments_changed_.notify_all();
     if (has_opened == false) {
-      co_await health_.get_change_queue().wait(runtime.get_time() + kMaintenanceInterval);
+      const TimePoint now = runtime.get_time();
+      co_await health_.get_change_queue().wait(
+          std::min(now + kMaintenanceInterval, standby_time_ > now ? standby_time_ : kNoDeadline));
     } else {
       co_await runtime.sleep_for(
           runtime.add_jitter(has_opened ? kMinOpenInterval : kOpenRetryInterval));
     }
   }
-  slots_ = {};
-  needs_standby_ = false;
+  standby_time_ = kNoDeadline;
 }
 
 Task<Result<bool>> SegmentPool::maintain_slot(size_t slot_index) {
   Runtime& runtime = context_.runtime;
   Slot& slot = slots_[slot_index];
   const bool needs_segment = slot.segment == nullptr || is_rotation_due(slot);
-  if (!needs_segment) keep_connections_open(slot);
+  if (!needs_segment) {
+    for (NodeHealth* node : slot.segment->members) node->last_use_time = runtime.get_time();
+  }
   if (!needs_segment && !needs_other_nodes(slot)) co_return false;
   const bool avoids_slowness =
       !needs_segment && std::ranges::all_of(slot.segment->members, [&](const NodeHealth* node) {
         return compute_node_cost(*node) <= kSlowNodeCost;
       });
-  if (avoids_slowness && runtime.get_time() < next_avoidance_time_) co_return false;
+  if (avoids_slowness && !avoidance_limiter_.has_token(runtime.get_time())) co_return false;
   // wait_for_segment() reports a failure of placement.
   const Result<SegmentNodes> nodes = choose_nodes(slot_index);
   if (!nodes || (!needs_segment && !is_improvement(*nodes, *slot.segment))) co_return false;
 
-  if (avoids_slowness) {
-    next_avoidance_time_ =
-        kAvoidanceInterval +
-        std::max(next_avoidance_time_,
-                 runtime.get_time() - (kAvoidanceBurstCount - 1) * kAvoidanceInterval);
-  }
+  if (avoids_slowness) avoidance_limiter_.reserve_tokens(runtime.get_time());
   const Epoch min_epoch = std::max(min_epoch_, context_.cluster_view.get_map()->epoch());
   auto segment = std::make_shared<OpenSegment>();
-  for (int i = 0; i < kShardCount; ++i) segment->members[i] = &health_.get_node((*nodes)[i]);
-  QFS_CO_ASSIGN_OR_RETURN(segment->segment_id,
-                          co_await context_.segment_directory.open_segment(
-                              *nodes, min_epoch, runtime.get_time() + kOpenTimeout));
+  decltype(Slot::connections) connections;
+  for (int i = 0; i < kShardCount; ++i) {
+    segment->members[i] = &health_.get_node((*nodes)[i]);
+    connections[i] =
+        context_.rpc_client.hold_connection(segment->members[i]->peer, write_class_.lane);
+  }
+  const TimePoint start_time = runtime.get_time();
+  QFS_CO_ASSIGN_OR_RETURN(segment->segment_id, co_await context_.segment_directory.open_segment(
+                                                   *nodes, min_epoch, start_time + kOpenTimeout));
+  open_duration_ = runtime.get_time() - start_time;
   opened_counter_.Increment();
   const uint64_t segment_bytes = std::min(context_.options.segment_bytes,
                                           get_segment_byte_limit(*context_.cluster_view.get_map()));
@@ -262,21 +277,9 @@ Task<Result<bool>> SegmentPool::maintain_slot(size_t slot_index) {
   // Between a half of the maximum age and all of it, so that clients do not rotate together.
   slot = {.segment = std::move(segment),
           .rotation_time = runtime.get_time() + context_.options.segment_age / 4 +
-                           runtime.add_jitter(context_.options.segment_age / 2)};
+                           runtime.add_jitter(context_.options.segment_age / 2),
+          .connections = std::move(connections)};
   co_return true;
-}
-
-void SegmentPool::keep_connections_open(Slot& slot) {
-  const TimePoint now = context_.runtime.get_time();
-  if (now < slot.next_probe_time) return;
-  slot.next_probe_time = now + kConnectionProbeInterval / 4;
-  for (NodeHealth* node : slot.segment->members) {
-    node->last_use_time = now;
-    if (now >=
-        node->last_response_times[static_cast<int>(write_class_.lane)] + kConnectionProbeInterval) {
-      health_.start_probing(*node, write_class_.lane);
-    }
-  }
 }
 
 }  // namespace quorumfs

@@ -6,12 +6,13 @@
 
 #include "client/data/layout_cache.h"
 #include "client/data/open_segment.h"
+#include "common/token_bucket.h"
 
 namespace quorumfs {
 
 // Keeps an active segment and, on other nodes where possible, a standby for hedges and for times
 // when the active one has slow members. A background task opens a segment's successor before it is
-// needed. After a minute without writes the pool opens nothing, and its task ends.
+// needed. After a minute without writes that task ends; the segments and their connections stay.
 class SegmentPool {
  public:
   // Pools with equal `placement_seed` use the same nodes.
@@ -41,7 +42,7 @@ class SegmentPool {
     // From its age, or from a new epoch.
     TimePoint rotation_time;
     TimePoint impaired_since = kNoDeadline;
-    TimePoint next_probe_time;
+    std::array<std::shared_ptr<void>, kShardCount> connections;
     bool has_seen_new_epoch = false;
   };
   static constexpr size_t kActiveSlot = 0;
@@ -61,7 +62,6 @@ class SegmentPool {
   Task<void> maintain_segments();
   // Returns true if it opened a segment.
   Task<Result<bool>> maintain_slot(size_t slot_index);
-  void keep_connections_open(Slot& slot);
 
   DataPathContext& context_;
   NodeHealthTable& health_;
@@ -73,8 +73,11 @@ class SegmentPool {
   std::array<Slot, 2> slots_;
   Epoch min_epoch_ = 0;
   TimePoint last_use_time_;
-  TimePoint next_avoidance_time_ = TimePoint::min();
-  bool needs_standby_ = false;
+  TokenBucket avoidance_limiter_;
+  // Of the latest segment.
+  Duration open_duration_{0};
+  // When the standby is opened.
+  TimePoint standby_time_ = kNoDeadline;
   // Why the latest attempt to open the active segment failed, if it did.
   std::optional<Error> open_error_;
   // A write that cannot be placed waits until this time for probes, and then fails.

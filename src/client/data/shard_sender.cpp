@@ -151,6 +151,9 @@ void ShardSender::start_sending(StripeTransfer& transfer, int first_shard_index,
 }
 
 Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
+  const ShardSet connected_members = transfer.segment->select_members([&](const NodeHealth& node) {
+    return health_.has_open_connection(node, transfer.write_class.lane);
+  });
   while (transfer.get_pending_shards().any() && !transfer.median_latency) {
     co_await transfer.sender_queue.wait();
   }
@@ -166,9 +169,7 @@ Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
     co_await context_.runtime.sleep_for(kSlownessConfirmationDelay);
     for (int i = 0; i < kShardCount; ++i) {
       NodeHealth& node = *transfer.segment->members[i];
-      if (transfer.get_pending_shards()[i] &&
-          (includes_new_connections ||
-           health_.has_open_connection(node, transfer.write_class.lane))) {
+      if (transfer.get_pending_shards()[i] && (includes_new_connections || connected_members[i])) {
         health_.record_slowness(node);
       }
     }

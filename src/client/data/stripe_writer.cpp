@@ -31,19 +31,19 @@ proto::Extent make_extent(const StripeCopy& copy, uint32_t stripe_length) {
   return extent;
 }
 
-// True if enough nodes for a quorum have answered this or an earlier shard since `transfer` began.
-bool is_quorum_responding(const StripeTransfer& transfer) {
+// True if enough nodes for a quorum have answered this or an earlier shard recently.
+bool is_quorum_responding(const StripeTransfer& transfer, TimePoint now) {
   const ShardSet responding_members = transfer.segment->select_members([&](const NodeHealth& node) {
     return node.last_response_times[static_cast<int>(transfer.write_class.lane)] >
-           transfer.start_time;
+           std::min(transfer.start_time, now - kMinUnreachableTimeout);
   });
   return std::cmp_greater_equal((responding_members & ~transfer.failed_shards).count(),
                                 transfer.write_class.required_shard_count);
 }
 
-Failure describe_failure(const StripeTransfer& transfer) {
+Failure describe_failure(const StripeTransfer& transfer, TimePoint now) {
   ErrorCode code =
-      is_quorum_responding(transfer) ? ErrorCode::kOverloaded : ErrorCode::kUnavailable;
+      is_quorum_responding(transfer, now) ? ErrorCode::kOverloaded : ErrorCode::kUnavailable;
   if (transfer.has_failed() && (transfer.last_error->code == ErrorCode::kOverloaded ||
                                 transfer.last_error->code == ErrorCode::kNoSpace)) {
     code = transfer.last_error->code;
@@ -93,7 +93,7 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
     const bool may_start_transfer = copies.size() < kMaxTransferCount;
     if (!copies.empty() && (now >= deadline || (!has_pending_transfer && !may_start_transfer))) {
       for (const StripeCopy& copy : copies) record_timeout(*copy.transfer);
-      co_return describe_failure(*copies.back().transfer);
+      co_return describe_failure(*copies.back().transfer, now);
     }
 
     std::shared_ptr<OpenSegment> segment;
@@ -101,12 +101,12 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
     if (!has_pending_transfer) {
       if (!copies.empty() && copies.back().transfer->last_error->code == ErrorCode::kOverloaded) {
         // The shards were retried already; more copies would only add load.
-        co_return describe_failure(*copies.back().transfer);
+        co_return describe_failure(*copies.back().transfer, now);
       }
       if (!copies.empty() && write_class.may_use_reserve &&
           copies.back().transfer->last_error->code == ErrorCode::kNoSpace) {
         // More copies would only take the reserve of the other nodes.
-        co_return describe_failure(*copies.back().transfer);
+        co_return describe_failure(*copies.back().transfer, now);
       }
       segment = pool_.find_segment();
       if (segment == nullptr) {
@@ -138,7 +138,7 @@ void StripeWriter::record_success(std::span<const StripeCopy> copies, const Stri
   if (!is_hedged) {
     hedge_policy_.record_unhedged_request();
   } else if (&winner == &copies.front()) {
-    hedge_policy_.record_useless_hedge();
+    hedge_policy_.record_redundant_hedge();
   } else {
     winning_hedge_counter_.Increment();
     hedge_credit_ += static_cast<double>(copies.size());

@@ -2,7 +2,7 @@
 
 #include "client/data/segment_pool.h"
 #include "client/data/shard_sender.h"
-#include "rpc/hedge_policy.h"
+#include "common/hedge_policy.h"
 
 namespace quorumfs {
 

@@ -131,10 +131,12 @@ TEST_F(ClientClaimTest, RecreatedGenerationsAreCompactedAndPassTheConsistencyChe
     get_value(append_text(*second, text));
     return file;
   };
-  write_generation(std::string(1000, 'x'));
+  write_generation(std::string(100'000, 'x'));
   const FileClaim middle_claim = first->claim_file(write_generation("middle"));
   write_generation("current");
-  EXPECT_GT(reclaim_space().deleted_segment_count, 0);
+  simulator.run_for(2 * kUnclaimedFileRetention);
+  reclaim_space();
+  EXPECT_GT(cluster.sum_metric("compaction_written_bytes_total"), 0);
   EXPECT_EQ(read_text(*first), "current");
   remove_file();
   reclaim_space();

@@ -61,7 +61,8 @@ TEST_F(ClientWriteTest, ThreePausedStorageNodesGiveADefiniteErrorUntilOneReturns
   EXPECT_TRUE(is_error(append_text(*first, "refused"), ErrorCode::kUnavailable));
   EXPECT_LT(elapsed, 2s);
   EXPECT_TRUE(is_error(append_text(*first, "refused"), ErrorCode::kUnavailable));
-  EXPECT_EQ(elapsed, 0s);
+  // The write waits only for the partition to confirm that the file exists.
+  EXPECT_LT(elapsed, 1ms);
 
   simulator.run_for(10s);
   cluster.get_host(kMetadataNodeCount).set_paused(false);
@@ -112,6 +113,66 @@ TEST_F(ClientWriteTest, FileGoneIsRememberedWithoutFurtherRequests) {
   for (Client* client : {first.get(), second.get()}) {
     EXPECT_TRUE(is_error(append_text(*client, "a"), ErrorCode::kFileGone));
     EXPECT_EQ(elapsed, 0s);
+  }
+}
+
+TEST_F(ClientWriteTest, FileGoneTakesPrecedenceOverRefusalsOfStorage) {
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  for (int i = 0; i < 3; ++i) cluster.get_host(kMetadataNodeCount + i).set_paused(true);
+  // The first write waits for its shards, and the second meets the open circuit breaker.
+  for (const std::string name : {"first", "second"}) {
+    file = create_file(name);
+    ASSERT_TRUE(is_ok(run(*second, second->remove_file(kRootInodeId, name))));
+    EXPECT_TRUE(is_error(append_text(*first, "b"), ErrorCode::kFileGone));
+    EXPECT_LT(elapsed, 2s);
+  }
+  file = create_file("third");
+  EXPECT_TRUE(is_error(append_text(*first, "b"), ErrorCode::kUnavailable));
+  create_file("third", CreateMode::kRecreate);
+  EXPECT_TRUE(is_error(append_text(*first, "b"), ErrorCode::kFileGone));
+}
+
+TEST_F(ClientWriteTest, ClientThatLosesOnlyTheLeadersGetsADefiniteResult) {
+  for (const bool loses_requests : {false, true}) {
+    ASSERT_TRUE(is_ok(append_text(*first, "a")));
+    for (const int index : cluster.get_leader_indexes()) {
+      const std::string& leader_name = cluster.get_host(index).get_name();
+      simulator.block_link(leader_name, "first");
+      if (loses_requests) simulator.block_link("first", leader_name);
+    }
+    const Result<WriteResult> result = append_text(*first, "b");
+    EXPECT_TRUE(loses_requests ? is_error(result, ErrorCode::kUnavailable) : is_ok(result));
+    EXPECT_LT(elapsed, 2s);
+    simulator.unblock_all_links();
+    simulator.run_for(2s);
+  }
+  EXPECT_EQ(read_text(*second), "aba");
+}
+
+TEST_F(ClientWriteTest, PausedVoterDoesNotDeliverTheMutationOfADeadClient) {
+  for (int paused_index = 0; paused_index < kMetadataNodeCount; ++paused_index) {
+    SimulatedHost& paused_host = cluster.get_host(paused_index);
+    std::unique_ptr<Client> client = cluster.connect_client("third");
+    ASSERT_TRUE(is_ok(append_text(*client, "a")));
+    paused_host.set_paused(true);
+    for (int index = 0; index < kMetadataNodeCount; ++index) {
+      if (index != paused_index) simulator.block_link("third", cluster.get_host(index).get_name());
+    }
+    ASSERT_FALSE(run(*client, client->remove_file(kRootInodeId, "file")));
+    client.reset();
+
+    simulator.run_for(10s);
+    file = create_file("file", CreateMode::kRecreate);
+    ASSERT_TRUE(is_ok(append_text(*second, "kept")));
+    paused_host.set_paused(false);
+    simulator.run_for(5s);
+    ASSERT_EQ(read_text(*second), "kept");
+    // The kernel of a dead client does not retransmit for this long.
+    for (const int index : cluster.get_leader_indexes()) cluster.crash_node(index);
+    simulator.unblock_all_links();
+    for (int index = 0; index < kMetadataNodeCount; ++index)
+      ASSERT_TRUE(is_ok(cluster.start_node(index)));
+    simulator.run_for(5s);
   }
 }
 

@@ -67,7 +67,7 @@ class ControllerTest : public testing::TestWithParam<uint64_t> {
   }
 
   template <typename Request, typename Response>
-  Result<Response> call_controller(Method<Request, Response> method, Request request = {}) {
+  Result<Response> call_controller(GroupMethod<Request, Response> method, Request request = {}) {
     return simulator_.run_task(
         host_, group_client_.call(kControllerGroupId, method, request, host_.get_time() + 10s));
   }

@@ -27,8 +27,7 @@ class ChunkWriterTest : public testing::Test {
     ++write_count;
     max_running_write_count = std::max(max_running_write_count, ++running_write_count);
     const absl::Cleanup finish_write = [this] { --running_write_count; };
-    QFS_CO_RETURN_IF_ERROR(co_await cluster.data_path->write_data(
-        bytes, cluster.simulator.get_time() + FakeCluster::kWriteTimeout));
+    QFS_CO_RETURN_IF_ERROR(co_await cluster.write_through_window(window, bytes));
     EXPECT_TRUE(bytes.get_view() == chunk.get_view().substr(offset % kChunkBytes, bytes.size()));
     written_ranges.add({offset, offset + bytes.size()});
     last_write_length = bytes.size();
@@ -52,6 +51,8 @@ class ChunkWriterTest : public testing::Test {
   }
 
   FakeCluster cluster{kShardCount};
+  WriteWindow window{cluster.client_host, DataPathOptions().congestion_latency,
+                     DataPathOptions().write_buffer_bytes};
   ChunkWriter writer{cluster.client_host};
   const Buffer chunk = Buffer::copy_from(cluster.generate_data(kChunkBytes));
   std::optional<ErrorCode> error;

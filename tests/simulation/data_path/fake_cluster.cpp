@@ -13,7 +13,6 @@ FakeStorageNode::FakeStorageNode(SimulatedHost& host, NodeId node_id)
 
 void FakeStorageNode::start() {
   server_ = std::make_unique<RpcServer>(host, host.get_network(), node_id);
-  server_->enable_saturation_reports();
   server_->register_handler(kWriteShard, [this](auto request, RequestContext context) {
     return handle_write(std::move(request), std::move(context.payload));
   });
@@ -130,6 +129,15 @@ std::string FakeCluster::generate_data(size_t length) {
   }
   data.resize(length);
   return data;
+}
+
+Task<Result<void>> FakeCluster::write_through_window(WriteWindow& window, Buffer data) {
+  const Deadline deadline = simulator.get_time() + kWriteTimeout;
+  WriteWindow::Permit permit(window, data.size() + (16 << 10), /*is_small=*/false);
+  QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(deadline));
+  QFS_CO_RETURN_IF_ERROR(co_await data_path->write_data(data, deadline));
+  permit.record_success();
+  co_return Result<void>{};
 }
 
 Result<Extents> FakeCluster::write_data(std::string_view data, WriteMode mode) {

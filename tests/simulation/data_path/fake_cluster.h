@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/data/data_path.h"
+#include "client/write_window.h"
 #include "common/range_set.h"
 #include "proto/storage.pb.h"
 #include "rpc/rpc_server.h"
@@ -87,6 +88,7 @@ class FakeCluster {
   std::string generate_data(size_t length);
   // These run the simulation until the operation ends, and set `last_latency`.
   Result<Extents> write_data(std::string_view data, WriteMode mode = WriteMode::kQuorum);
+  Task<Result<void>> write_through_window(WriteWindow& window, Buffer data);
   Result<std::string> read_range(const Extents& extents, uint64_t offset, uint64_t length,
                                  ReadMode mode = ReadMode::kUncached);
   Result<std::string> read_data(const Extents& extents, ReadMode mode = ReadMode::kUncached);

@@ -7,7 +7,7 @@
 namespace quorumfs {
 namespace {
 
-TEST(NodeHealthTest, ResponseOpensOnlyTheConnectionOfItsLane) {
+TEST(NodeHealthTest, EachLaneHasItsOwnConnection) {
   constexpr std::array kLanes{Lane::kSmallData, Lane::kBulk, Lane::kLatency};
   FakeCluster cluster(kShardCount);
   cluster.simulator.run_for(1min);
@@ -15,8 +15,9 @@ TEST(NodeHealthTest, ResponseOpensOnlyTheConnectionOfItsLane) {
                           cluster.options};
   for (const Lane used_lane : kLanes) {
     NodeHealthTable health(context);
-    NodeHealth& node = health.get_node(cluster.nodes[0]->node_id);
-    health.record_response(node, used_lane);
+    NodeHealth& node = health.get_node(cluster.nodes[static_cast<int>(used_lane)]->node_id);
+    const auto connection = cluster.rpc_client.hold_connection(node.peer, used_lane);
+    cluster.simulator.run_for(10ms);
     for (const Lane lane : kLanes) {
       EXPECT_EQ(health.has_open_connection(node, lane), lane == used_lane);
     }

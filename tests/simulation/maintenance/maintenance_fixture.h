@@ -39,7 +39,8 @@ class MaintenanceFixture : public testing::Test {
     return simulator_.run_task(simulator_.get_host("writer"), std::move(task));
   }
   template <typename Request, typename Response>
-  Response call_group(GroupId group_id, Method<Request, Response> method, Request request = {}) {
+  Response call_group(GroupId group_id, GroupMethod<Request, Response> method,
+                      Request request = {}) {
     return get_value(
         run_as_administrator(call_partition(*group_client_, group_id, method, request)));
   }

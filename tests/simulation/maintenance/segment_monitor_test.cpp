@@ -32,10 +32,10 @@ class SegmentMonitorTest : public MaintenanceFixture {
 
   // Runs a monitor until it has assessed `assessed_count` segments, and then destroys it. Returns
   // the most checks that started, and that were assessed, in one iteration of the loop.
-  Counts run_monitor(bool is_saturated, int assessed_count) {
+  Counts run_monitor(Duration work_item_cost, int assessed_count) {
     const int leader_index = get_leader_index(0);
     SimulatedHost& host = cluster_->get_host(leader_index);
-    host.set_saturated(is_saturated);
+    host.get_processor_costs().work_item = work_item_cost;
     const auto replica = cluster_->find_node(leader_index)->find_group_host()->find_replica(0);
     auto& partition = dynamic_cast<Partition&>(replica->get_state_machine());
     const auto client = cluster_->connect_client(host.get_name());
@@ -60,20 +60,20 @@ class SegmentMonitorTest : public MaintenanceFixture {
   }
 };
 
-TEST_F(SegmentMonitorTest, ChecksShareAnIterationWithoutSaturation) {
-  const Counts peaks = run_monitor(/*is_saturated=*/false, kSegmentCount);
+TEST_F(SegmentMonitorTest, ChecksShareAnIterationOnAFastProcessor) {
+  const Counts peaks = run_monitor(/*work_item_cost=*/0us, kSegmentCount);
   EXPECT_EQ(peaks.started_count, kSegmentCount);
   EXPECT_EQ(peaks.assessed_count, kSegmentCount);
 }
 
-TEST_F(SegmentMonitorTest, ChecksSpreadOverIterationsUnderSaturation) {
-  const Counts peaks = run_monitor(/*is_saturated=*/true, kSegmentCount);
+TEST_F(SegmentMonitorTest, ChecksSpreadOverIterationsOnASlowProcessor) {
+  const Counts peaks = run_monitor(/*work_item_cost=*/50us, kSegmentCount);
   EXPECT_LT(peaks.started_count, kSegmentCount / 4);
   EXPECT_LT(peaks.assessed_count, kSegmentCount / 4);
 }
 
 TEST_F(SegmentMonitorTest, DestructionCancelsChecksThatWaitForAnIteration) {
-  run_monitor(/*is_saturated=*/true, /*assessed_count=*/1);
+  run_monitor(/*work_item_cost=*/50us, /*assessed_count=*/1);
   EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
 }
 

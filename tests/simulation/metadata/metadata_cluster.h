@@ -23,8 +23,8 @@ class MetadataClient {
 
   // Repeats a read until a replica answers. It goes to the leader unless `uses_any_replica`.
   template <typename Request, typename Response>
-  Task<Result<Response>> read(InodeId inode_id, Method<Request, Response> method, Request request,
-                              bool uses_any_replica = false) {
+  Task<Result<Response>> read(InodeId inode_id, GroupMethod<Request, Response> method,
+                              Request request, bool uses_any_replica = false) {
     while (true) {
       Result<Response> response = co_await group_client.call(
           get_inode_partition(inode_id), method, request, host.get_time() + 2s,

@@ -302,9 +302,15 @@ TEST(AvailabilityTest, ForegroundProposalOvertakesBackgroundAndQueuesAreBounded)
 
   results.clear();
   spawn_proposals(15, "foreground", Priority::kForeground);
-  cluster.simulator.run_for(1s);
-  for (int i = 0; i < 5; ++i) EXPECT_TRUE(is_error(results[i], ErrorCode::kOverloaded));
-  for (int i = 5; i < 15; ++i) EXPECT_TRUE(is_ok(results[i]));
+  uint64_t max_pending_count = 0;
+  const auto have_all_ended = [&] {
+    const proto::ReplicaStatus status = replica.get_status();
+    max_pending_count = std::max(max_pending_count, status.last_index() - status.applied_index());
+    return results.size() == 15;
+  };
+  ASSERT_TRUE(cluster.simulator.run_until(have_all_ended, 1s));
+  EXPECT_EQ(max_pending_count, 10);
+  for (const auto& result : results) EXPECT_TRUE(is_ok(result));
 }
 
 TEST(AvailabilityTest, PauseHoldsProposalsUntilItIsEndedOrExpires) {

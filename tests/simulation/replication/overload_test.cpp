@@ -1,6 +1,5 @@
 // Groups whose requests queue, with no failed node.
 #include "replicated_cluster.h"
-#include "replication/hedge_schedule.h"
 #include "support/open_loop_load.h"
 
 namespace quorumfs {
@@ -20,8 +19,7 @@ Task<Result<void>> insert_key(ReplicatedCluster& cluster, GroupId group_id) {
 Task<Result<proto::KeyValueRecord>> insert_within_reserve(ReplicatedCluster& cluster) {
   proto::KeyValueRecord record;
   record.set_key("a");
-  const Deadline deadline =
-      cluster.simulator.get_time() + 900ms + cluster.group_client.get_peak_latency();
+  const Deadline deadline = cluster.simulator.get_time() + 900ms;
   return cluster.group_client.call(0, kInsert, record, deadline);
 }
 
@@ -34,7 +32,6 @@ void pause_leader_and_three_followers(ReplicatedCluster& cluster, int rotation) 
   }
 }
 
-// From 16 concurrent calls, the retry budget does not cover their hedges.
 void expect_calls_to_survive_four_paused_voters(
     const std::function<void(ReplicatedCluster&)>& prepare_cluster) {
   for (const int call_count : {1, 16, 25, 64, 500}) {
@@ -105,31 +102,13 @@ TEST(GroupOverloadTest, CallsAfterALatencySpikeSurviveFourPausedVoters) {
   }
 }
 
-TEST(GroupOverloadTest, CallsThatExhaustTheRetryBudgetSurviveFourPausedVoters) {
+TEST(GroupOverloadTest, ConcurrentCallsSurviveFourPausedVoters) {
   expect_calls_to_survive_four_paused_voters([](ReplicatedCluster&) {});
 }
 
-TEST(GroupOverloadTest, CallsAfterReportsOfSaturationSurviveFourPausedVoters) {
-  expect_calls_to_survive_four_paused_voters([](ReplicatedCluster& cluster) {
-    cluster.get_host(cluster.find_leader()).set_saturated(true);
-    cluster.insert_keys(10);
-  });
-}
-
-TEST(GroupOverloadTest, HedgeAfterAnErrorLeavesTimeForFurtherReplicas) {
-  const HedgeSchedule schedule{.mean_latency = 0s, .peak_latency = 400ms, .attempt_timeout = 400ms};
-  EXPECT_EQ(schedule.get_first_delay(), 400ms);
-  Duration remaining_time = 500ms;
-  for (int outstanding_count = 0; outstanding_count < 4; ++outstanding_count) {
-    remaining_time -= schedule.get_later_delay(outstanding_count, remaining_time);
-  }
-  EXPECT_GE(remaining_time, 100ms);
-}
-
-TEST(GroupOverloadTest, AttemptAfterAnErrorIsHedgedEarlierThanAFirstAttempt) {
+TEST(GroupOverloadTest, PausedFollowerDelaysTheSearchForALeaderOnlyBriefly) {
   for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
     ReplicatedCluster cluster;
-    cluster.get_host(cluster.find_leader()).set_saturated(true);
     cluster.insert_keys(30);
     cluster.get_host(cluster.get_followers()[rotation]).set_paused(true);
     cluster.crash_node(cluster.find_leader());
@@ -139,88 +118,31 @@ TEST(GroupOverloadTest, AttemptAfterAnErrorIsHedgedEarlierThanAFirstAttempt) {
   }
 }
 
-TEST(GroupOverloadTest, SuddenDelayOfASaturatedLeaderCausesNoHedge) {
-  for (const bool is_saturated : {false, true}) {
-    ReplicatedCluster cluster;
-    cluster.get_host(cluster.find_leader()).set_saturated(is_saturated);
-    cluster.insert_keys(30);
-    const double retry_count = cluster.get_retry_count();
-    cluster.client_host.set_network_delay(300ms);
-    cluster.insert_keys(1);
-    EXPECT_EQ(cluster.get_retry_count() == retry_count, is_saturated);
-  }
-}
-
-Task<Result<proto::KeyValueRecord>> call_deferrable_method(ReplicatedCluster& cluster,
-                                                           Duration timeout = 10s) {
-  return cluster.group_client.call(0, kGetLeader, {}, cluster.simulator.get_time() + timeout);
-}
-
-TEST(GroupOverloadTest, CallThatASaturatedLeaderMayHaveDeferredIsNotHedgedForSeconds) {
-  for (const bool is_saturated : {false, true}) {
-    ReplicatedCluster cluster;
-    cluster.get_host(cluster.find_leader()).set_saturated(is_saturated);
-    cluster.insert_keys(30);
-    const double retry_count = cluster.get_retry_count();
-    cluster.client_host.set_network_delay(2s);
-    EXPECT_TRUE(is_ok(cluster.run_on_client(call_deferrable_method(cluster))));
-    EXPECT_EQ(cluster.get_retry_count() == retry_count, is_saturated);
-  }
-}
-
-TEST(GroupOverloadTest, DeferrableCallSurvivesFourPausedVoters) {
-  for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
-    ReplicatedCluster cluster;
-    cluster.get_host(cluster.find_leader()).set_saturated(true);
-    cluster.insert_keys(30);
-    pause_leader_and_three_followers(cluster, rotation);
-    // The timeout ends before the client's estimate of saturation expires.
-    EXPECT_TRUE(is_ok(cluster.run_on_client(call_deferrable_method(cluster, 4s))));
-  }
-}
-
-TEST(GroupOverloadTest, DeferrableCallFollowsAnUrgentOneToTheNewLeader) {
+TEST(GroupOverloadTest, SlowAttemptIsNotRepeatedInItsTerm) {
   ReplicatedCluster cluster;
-  cluster.get_host(cluster.find_leader()).set_saturated(true);
   cluster.insert_keys(30);
-  cluster.get_host(cluster.find_leader()).set_paused(true);
-  std::vector<Task<Result<proto::KeyValueRecord>>> calls;
-  calls.push_back(call_deferrable_method(cluster));
-  calls.push_back(insert_within_reserve(cluster));
-  const TimePoint start_time = cluster.simulator.get_time();
-  for (const auto& result : cluster.run_on_client(run_all(std::move(calls))))
-    EXPECT_TRUE(is_ok(result));
-  EXPECT_LT(cluster.simulator.get_time() - start_time, 1s);
+  const double retry_count = cluster.get_retry_count();
+  cluster.client_host.set_network_delay(1500ms);
+  cluster.insert_keys(1);
+  EXPECT_EQ(cluster.get_retry_count(), retry_count);
 }
 
-TEST(GroupOverloadTest, CallThatASaturatedLeaderDoesNotAcceptInTimeHasNoEffect) {
-  for (const bool is_saturated : {false, true}) {
-    ReplicatedCluster cluster;
-    const NodeId leader_id = cluster.find_leader();
-    ReadingClient client(cluster, "new_client");
-    const auto insert_with_send_deadline = [&](const std::string& key) {
-      proto::KeyValueRecord record;
-      record.set_key(key);
-      const Deadline send_deadline = cluster.simulator.get_time() + 10ms;
-      return cluster.simulator.run_task(
-          client.host, client.group_client.call(0, kInsert, record, cluster.get_deadline(),
-                                                {.saturated_send_deadline = send_deadline}));
-    };
-    // The client learns the leader from a follower, but can never connect to it.
-    cluster.simulator.block_link("new_client", cluster.get_host(leader_id).get_name());
-    for (const NodeId node_id : cluster.get_followers()) {
-      cluster.get_host(node_id).set_saturated(is_saturated);
-    }
-    for (int i = 0; i < 4; ++i) {
-      ASSERT_TRUE(is_ok(cluster.simulator.run_task(
-          client.host, client.group_client.call(0, kGetLeader, {}, cluster.get_deadline()))));
-    }
-    const auto first_result = insert_with_send_deadline("first");
-    EXPECT_TRUE(is_saturated ? is_error(first_result, ErrorCode::kOverloaded)
-                             : is_ok(first_result));
-    EXPECT_TRUE(is_ok(insert_with_send_deadline("second")));
-    EXPECT_EQ(cluster.look_up("first").has_value(), !is_saturated);
-  }
+TEST(GroupOverloadTest, CallThatIsUnsentAtItsSendDeadlineHasNoEffect) {
+  ReplicatedCluster cluster;
+  ReadingClient client(cluster, "new_client");
+  cluster.simulator.block_link("new_client", cluster.get_host(cluster.find_leader()).get_name());
+  proto::KeyValueRecord record;
+  record.set_key("a");
+  const Deadline send_deadline = cluster.simulator.get_time() + 500ms;
+  EXPECT_TRUE(
+      is_error(cluster.simulator.run_task(
+                   client.host, client.group_client.call(0, kInsert, record, cluster.get_deadline(),
+                                                         {.send_deadline = send_deadline})),
+               ErrorCode::kUnavailable));
+  EXPECT_EQ(cluster.simulator.get_time(), send_deadline);
+  cluster.simulator.unblock_all_links();
+  cluster.simulator.run_for(5s);
+  EXPECT_TRUE(is_error(cluster.look_up("a"), ErrorCode::kNotFound));
 }
 
 TEST(GroupOverloadTest, ConnectionThatOpensTooLateGivesADefiniteError) {

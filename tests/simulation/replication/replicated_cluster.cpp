@@ -65,10 +65,10 @@ ReplicatedCluster::Process::Process(SimulatedHost& host, NodeId node_id,
       group_host(
           host, host.get_disk(), rpc_client, rpc_server, cluster_view, node_id, options,
           [](Replica& replica) { return std::make_unique<InsertionTable>(replica.get_store()); }) {
-  group_host.register_handler<InsertionTable>(kInsert, Routing::kAnyReplica, handle_insert);
+  group_host.register_handler<InsertionTable>(kInsert, handle_insert);
   group_host.register_read_handler<InsertionTable>(kLookUp, handle_look_up);
   group_host.register_handler<InsertionTable>(
-      kGetLeader, Routing::kLeader,
+      kGetLeader,
       [node_id](Replica&, InsertionTable&, Record, RequestContext) -> Task<Result<Record>> {
         co_return make_record({}, std::to_string(node_id));
       });

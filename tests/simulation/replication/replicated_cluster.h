@@ -11,16 +11,16 @@
 
 namespace quorumfs {
 
-// The test service. An insertion is urgent, like a commit. A key is inserted once; the response's
+// The test service. A key is inserted once; the response's
 // value is the number of its insertion.
-inline constexpr Method<proto::KeyValueRecord, proto::KeyValueRecord> kInsert{
-    900, "insert", Access::kClient, InputClass::kControl, kAlwaysUrgent};
+inline constexpr GroupMethod<proto::KeyValueRecord, proto::KeyValueRecord> kInsert{
+    {900, "insert", Access::kClient}, Routing::kLeader};
 // Returns the insertion number after a read barrier, or fails with kNotFound.
-inline constexpr Method<proto::KeyValueRecord, proto::KeyValueRecord> kLookUp{901, "look_up",
-                                                                              Access::kClient};
+inline constexpr GroupMethod<proto::KeyValueRecord, proto::KeyValueRecord> kLookUp{
+    {901, "look_up", Access::kClient}, Routing::kAnyReplica};
 // Runs on the leader, and returns its node id.
-inline constexpr Method<proto::KeyValueRecord, proto::KeyValueRecord> kGetLeader{902, "get_leader",
-                                                                                 Access::kClient};
+inline constexpr GroupMethod<proto::KeyValueRecord, proto::KeyValueRecord> kGetLeader{
+    {902, "get_leader", Access::kClient}, Routing::kForwardedToLeader};
 
 using Records = std::map<std::string, std::string>;
 

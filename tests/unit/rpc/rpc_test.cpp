@@ -19,6 +19,8 @@ using testing::HasSubstr;
 constexpr NodeId kServerId = 7;
 constexpr Method<proto::Extent, proto::Extent> kEcho{1, "echo", Access::kClient};
 constexpr Method<proto::Extent, proto::Extent> kEchoForNodes{2, "echo_for_nodes", Access::kNode};
+constexpr Method<proto::Extent, proto::Extent> kStore{3, "store", Access::kClient,
+                                                      Queueing::kBeforeReading};
 
 Task<Result<Envelope<proto::Extent>>> handle_echo(proto::Extent request, RequestContext context) {
   co_return Envelope<proto::Extent>{std::move(request), std::move(context.payload)};
@@ -88,71 +90,96 @@ TEST_P(SecureRpcTest, PayloadsOfAllSizesReturnUnchanged) {
   }
 }
 
-TEST(InputClassTest, ControlRequestsOvertakeABacklogOfDefaultRequests) {
-  constexpr Method<proto::Extent, proto::Extent> kStore{3, "store", Access::kClient,
-                                                        InputClass::kDefault};
-  constexpr int kClientCount = 200;
-  EventLoop loop(/*backlog_event_count=*/8);
-  const auto network =
-      create_secure_network(loop, loop.get_network(), generate_node_key(), /*encrypt=*/true);
-  RpcServer server(loop, *network, kServerId);
-  std::vector<uint16_t> handled_ids;
-  for (const auto& method : {kStore, kEcho}) {
-    server.register_handler(method, [&, id = method.id](auto request, RequestContext context) {
-      handled_ids.push_back(id);
-      return handle_echo(std::move(request), std::move(context));
-    });
-  }
-  const Peer peer{get_value(server.listen("127.0.0.1:0")), kServerId};
-  std::deque<RpcClient> clients;
-  for (int i = 0; i < kClientCount; ++i) clients.emplace_back(loop, *network);
-
-  // The first round opens the connections.
-  for (int round = 0; round < 2; ++round) {
-    handled_ids.clear();
-    std::vector<Task<Result<proto::Extent>>> calls;
-    calls.reserve(kClientCount);
-    for (int i = 0; i < kClientCount; ++i) {
-      calls.push_back(
-          clients[i].call(peer, i % 20 == 19 ? kEcho : kStore, {}, loop.get_time() + 30s));
+TEST_P(SecureRpcTest, ScheduledReadsReceiveLargeRequestsAndTheEndOfTheConnection) {
+  server.register_handler(kStore, handle_echo);
+  {
+    RpcClient client(loop, *server_network);
+    for (const size_t size : {1UL, kMaxPayloadBytes, 1UL}) {
+      const Buffer payload = make_random_payload(size);
+      const auto response = get_value(loop.run_task(
+          client.call_with_payload(peer, kStore, {}, payload, loop.get_time() + 30s)));
+      EXPECT_TRUE(response.payload.get_view() == payload.get_view()) << size;
     }
-    for (const auto& result : loop.run_task(run_all(std::move(calls)))) ASSERT_TRUE(is_ok(result));
+    // The last request and the end of the stream cause one event.
+    ASSERT_TRUE(client.send(peer, kStore, {}));
+    loop.run_task([]() -> Task<void> { co_return; }());
   }
-  EXPECT_EQ(std::ranges::count(std::span(handled_ids).first(kClientCount / 2), kEcho.id),
-            kClientCount / 20);
+  const auto is_connected = [&] { return loop.get_metrics().get_values()["rpc_connections"] > 0; };
+  for (int i = 0; i < 3000 && is_connected(); ++i)
+    loop.run_task(Event().wait(loop.get_time() + 10ms));
+  EXPECT_FALSE(is_connected());
 }
 
-TEST(InputClassTest, UrgentRequestsOvertakeDeferredOnesOnTheSameConnections) {
-  constexpr Method<proto::Extent, proto::Extent> kUpdate{
-      3, "update", Access::kClient, InputClass::kControl,
-      [](const proto::Extent& request) { return request.length() > 0; }};
-  constexpr int kClientCount = 300;
-  EventLoop loop(/*backlog_event_count=*/8);
-  RpcServer server(loop, loop.get_network(), kServerId);
-  std::vector<bool> urgency_flags;
-  server.register_handler(kUpdate, [&](proto::Extent request, RequestContext context) {
-    urgency_flags.push_back(kUpdate.is_urgent(request));
-    return handle_echo(std::move(request), std::move(context));
-  });
-  const Peer peer{get_value(server.listen("127.0.0.1:0")), kServerId};
-  std::deque<RpcClient> clients;
-  for (int i = 0; i < kClientCount; ++i) clients.emplace_back(loop, loop.get_network());
-
-  // The first round opens the connections.
-  for (int round = 0; round < 2; ++round) {
-    urgency_flags.clear();
-    std::vector<Task<Result<proto::Extent>>> calls;
-    for (RpcClient& client : clients) {
-      for (const int length : {0, 0, 0, 1}) {
-        proto::Extent request;
-        request.set_length(length);
-        calls.push_back(client.call(peer, kUpdate, request, loop.get_time() + 30s));
-      }
+// A server that needs 1 ms for each request, and 0.5 ms for each receive and send.
+class BusyServerTest : public testing::Test {
+ protected:
+  BusyServerTest() {
+    server_host.get_processor_costs().system_call = 500us;
+    for (const auto& method : {kEcho, kEchoForNodes, kStore}) {
+      server.register_handler(method, [this](proto::Extent request, RequestContext context) {
+        server_host.consume_processor_time(1ms);
+        ++handled_count;
+        return handle_echo(std::move(request), std::move(context));
+      });
     }
-    for (const auto& result : loop.run_task(run_all(std::move(calls)))) ASSERT_TRUE(is_ok(result));
   }
-  ASSERT_EQ(urgency_flags.size(), 4 * kClientCount);
-  EXPECT_EQ(std::count(urgency_flags.end() - kClientCount, urgency_flags.end(), true), 0);
+
+  RpcClient& add_client() { return clients.emplace_back(client_host, client_host.get_network()); }
+
+  Task<void> count_result(Task<Result<proto::Extent>> call) {
+    const Result<proto::Extent> result = co_await call;
+    ++result_counts[result ? "success" : get_error_name(result.error().code)];
+  }
+
+  void start_calls(RpcClient& client, Method<proto::Extent, proto::Extent> method, int call_count) {
+    for (int i = 0; i < call_count; ++i) {
+      calls.spawn(count_result(client.call(peer, method, {}, simulator.get_time() + 1s)));
+    }
+  }
+
+  Duration measure_call(RpcClient& client, Method<proto::Extent, proto::Extent> method) {
+    const TimePoint start_time = simulator.get_time();
+    EXPECT_TRUE(
+        is_ok(simulator.run_task(client_host, client.call(peer, method, {}, start_time + 1s))));
+    return simulator.get_time() - start_time;
+  }
+
+  Simulator simulator{1};
+  SimulatedHost& server_host = simulator.get_host("server");
+  SimulatedHost& client_host = simulator.get_host("client");
+  RpcServer server{server_host, server_host.get_network(), kServerId};
+  const Peer peer{get_value(server.listen("server:1")), kServerId};
+  std::deque<RpcClient> clients;
+  int handled_count = 0;
+  std::map<std::string_view, int> result_counts;
+  TaskScope calls{client_host};
+};
+
+TEST_F(BusyServerTest, BacklogDelaysOtherConnectionsAndMethodsByOneTurn) {
+  RpcClient& busy_client = add_client();
+  start_calls(busy_client, kEcho, 400);
+  simulator.run_for(10ms);
+  EXPECT_LT(measure_call(add_client(), kEcho), 30ms);
+  EXPECT_LT(measure_call(busy_client, kEchoForNodes), 30ms);
+  EXPECT_GT(measure_call(busy_client, kEcho), 300ms);
+}
+
+TEST_F(BusyServerTest, RequestOvertakesConnectionsThatWaitUnread) {
+  for (int i = 0; i < 200; ++i) start_calls(add_client(), kStore, 1);
+  simulator.run_for(1s);
+  for (RpcClient& client : clients) start_calls(client, kStore, 1);
+  simulator.run_for(10ms);
+  EXPECT_LT(measure_call(add_client(), kEcho), 30ms);
+  simulator.run_for(1s);
+  EXPECT_EQ(result_counts["success"], 400);
+}
+
+TEST_F(BusyServerTest, RequestsThatCannotStartInTimeAreRefusedWithoutRunning) {
+  start_calls(add_client(), kEcho, 3000);
+  simulator.run_for(5s);
+  EXPECT_NEAR(handled_count, 333, 5);
+  EXPECT_EQ(result_counts["success"], handled_count);
+  EXPECT_EQ(result_counts["overloaded"], 3000 - handled_count);
 }
 
 TEST_P(SecureRpcTest, OversizedRequestIsRefusedLocally) {
@@ -216,33 +243,6 @@ class SimulatedRpcTest : public testing::Test {
   RpcServer server{server_host, server_host.get_network(), kServerId};
   RpcClient client{client_host, client_host.get_network()};
 };
-
-TEST_F(SimulatedRpcTest, ResponsesReportSaturationForTheirLaneUntilItExpires) {
-  server.enable_saturation_reports();
-  const SaturationEstimate& saturation = client.get_saturation(Lane::kLatency);
-  for (const bool is_saturated : {false, true, false, true}) {
-    server_host.set_saturated(is_saturated);
-    for (int i = 0; i < 20; ++i) ASSERT_TRUE(is_ok(call_echo()));
-    EXPECT_EQ(saturation.is_saturated(), is_saturated);
-    EXPECT_FALSE(client.get_saturation(Lane::kSmallData).is_saturated());
-  }
-  simulator.run_for(6s);
-  EXPECT_FALSE(saturation.is_saturated());
-  for (const bool is_saturated : {false, true}) {
-    server_host.set_saturated(is_saturated);
-    ASSERT_TRUE(is_ok(call_echo()));
-    EXPECT_FALSE(saturation.is_saturated());
-  }
-}
-
-TEST_F(SimulatedRpcTest, TwoSaturatedRespondersInFourteenAreNoSaturation) {
-  server.enable_saturation_reports();
-  for (int i = 0; i < 140; ++i) {
-    server_host.set_saturated(i % 14 < 2);
-    ASSERT_TRUE(is_ok(call_echo()));
-    EXPECT_FALSE(client.get_saturation(Lane::kLatency).is_saturated());
-  }
-}
 
 TEST_F(SimulatedRpcTest, PausedServerGivesNoResponseAtDeadline) {
   server_host.set_paused(true);

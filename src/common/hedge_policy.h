@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/time.h"
+#include "common/token_bucket.h"
 
 namespace quorumfs {
 
@@ -17,18 +17,14 @@ class HedgePolicy {
   // `peer_latency` is what the same work takes on nodes that are not slow.
   Duration get_delay(Duration peer_latency) const { return 2 * peer_latency + margin_; }
 
-  bool try_acquire_token() {
-    if (tokens_ < 1) return false;
-    --tokens_;
-    return true;
-  }
+  bool try_acquire_token() { return tokens_.try_acquire_token(TimePoint()); }
 
   void record_unhedged_request() {
-    tokens_ = std::min(tokens_ + kTokensPerRequest, kMaxTokens);
+    tokens_.add_tokens(kTokensPerRequest);
     margin_ = std::max(margin_ - margin_ / 200, kMinMargin);
   }
 
-  void record_useless_hedge() {
+  void record_redundant_hedge() {
     margin_ = std::min(margin_ + margin_ * margin_growth_percent_ / 100, kMaxMargin);
   }
 
@@ -39,7 +35,7 @@ class HedgePolicy {
   static constexpr Duration kMaxMargin = 100ms;
 
   int margin_growth_percent_ = 25;
-  double tokens_ = kMaxTokens;
+  TokenBucket tokens_{/*tokens_per_second=*/0, kMaxTokens};
   Duration margin_ = 2ms;
 };
 

@@ -1,0 +1,110 @@
+#include "client/write_window.h"
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+// Small writes overtake the waiting ones while they hold less than this fraction of the limit.
+constexpr uint64_t kSmallShareDivisor = 4;
+
+}  // namespace
+
+WriteWindow::WriteWindow(Runtime& runtime, Duration target_latency, uint64_t max_bytes)
+    : runtime_(runtime),
+      target_latency_(target_latency),
+      max_bytes_(max_bytes),
+      wait_counter_(runtime.get_metrics().get_counter("client_congestion_waits_total",
+                                                      "Writes that waited for the write window")) {}
+
+// It falls while nothing is acknowledged.
+double WriteWindow::compute_bytes_per_second() const {
+  return static_cast<double>(sample_bytes_) /
+         to_seconds(runtime_.get_time() - sample_start_time_ + 1us);
+}
+
+uint64_t WriteWindow::compute_limit() const {
+  if (target_latency_ == 0s) return max_bytes_;
+  // Above the target latency the allowance falls, so that a queue grows only with the square root
+  // of the number of clients.
+  const double latency_ratio = to_seconds(sample_latency_) / to_seconds(target_latency_);
+  double limit = compute_bytes_per_second() * to_seconds(target_latency_) +
+                 kAllowanceBytes / std::max(latency_ratio, 1.0);
+  // Slow start.
+  if (latency_ratio < 1 && late_writes_.empty()) limit *= 2;
+  return std::min(static_cast<uint64_t>(limit), max_bytes_);
+}
+
+// A late write is sent only if the window would otherwise stay unused, and the newest goes first.
+// The time that the late writes no longer need becomes a margin for the others.
+void WriteWindow::admit_waiting_writes() {
+  if (waiting_writes_.empty() && late_writes_.empty()) return;
+  const Duration margin = from_seconds(static_cast<double>(late_bytes_) /
+                                       (compute_bytes_per_second() + kAllowanceBytes));
+  const TimePoint expected_end_time = runtime_.get_time() + sample_latency_ + margin;
+  for (const uint64_t limit = compute_limit(); in_flight_bytes_ <= limit;) {
+    if (waiting_writes_.empty()) {
+      if (late_writes_.empty()) return;
+      late_writes_.back().start_write();
+    } else if (Permit& write = waiting_writes_.front(); write.deadline_ < expected_end_time) {
+      write.state_ = Permit::State::kLate;
+      late_bytes_ += write.byte_count_;
+      late_writes_.splice(late_writes_.end(), waiting_writes_, waiting_writes_.begin());
+    } else {
+      write.start_write();
+    }
+  }
+}
+
+WriteWindow::Permit::~Permit() {
+  if (state_ == State::kLate) window_.late_bytes_ -= byte_count_;
+  if (state_ == State::kInFlight) end_write(/*has_succeeded=*/false);
+}
+
+Task<Result<void>> WriteWindow::Permit::wait_for_admission(Deadline deadline) {
+  const uint64_t limit = window_.compute_limit();
+  if (window_.in_flight_bytes_ <= limit ||
+      (is_small_ && window_.small_in_flight_bytes_ <= limit / kSmallShareDivisor)) {
+    start_write();
+  } else {
+    window_.wait_counter_.Increment();
+    deadline_ = deadline;
+    window_.waiting_writes_.push_back(*this);
+    co_await admitted_.wait(deadline);
+  }
+  if (state_ == State::kInFlight) co_return Result<void>{};
+  co_return make_error(ErrorCode::kOverloaded,
+                       "the write was not sent before its deadline, because the earlier writes of "
+                       "this client take {} ms",
+                       window_.sample_latency_ / 1ms);
+}
+
+void WriteWindow::Permit::record_success() { end_write(/*has_succeeded=*/true); }
+
+void WriteWindow::Permit::start_write() {
+  unlink();
+  if (state_ == State::kLate) window_.late_bytes_ -= byte_count_;
+  state_ = State::kInFlight;
+  start_time_ = window_.runtime_.get_time();
+  initial_acknowledged_bytes_ = window_.acknowledged_bytes_;
+  window_.in_flight_bytes_ += byte_count_;
+  if (is_small_) window_.small_in_flight_bytes_ += byte_count_;
+  admitted_.notify_one();
+}
+
+void WriteWindow::Permit::end_write(bool has_succeeded) {
+  state_ = State::kIdle;
+  window_.in_flight_bytes_ -= byte_count_;
+  if (is_small_) window_.small_in_flight_bytes_ -= byte_count_;
+  if (has_succeeded) window_.acknowledged_bytes_ += byte_count_;
+  // A failure shows only that the latency is at least this.
+  const Duration latency = window_.runtime_.get_time() - start_time_;
+  if (has_succeeded || latency > window_.sample_latency_) {
+    window_.sample_start_time_ = start_time_;
+    window_.sample_latency_ = latency;
+    window_.sample_bytes_ = window_.acknowledged_bytes_ - initial_acknowledged_bytes_;
+  }
+  window_.admit_waiting_writes();
+}
+
+}  // namespace quorumfs

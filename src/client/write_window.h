@@ -1,0 +1,75 @@
+#pragma once
+
+#include "common/result.h"
+#include "io/sync.h"
+
+namespace quorumfs {
+
+// Limits one client's writes in flight to one target, so that excess load waits in the client,
+// where a refusal is definite and costs the cluster nothing.
+//
+// The limit is what the target acknowledges in `target_latency` at its latest rate, plus an
+// allowance. The queue of any bottleneck therefore holds `target_latency` of work and one allowance
+// per client, and the clients that fill their windows converge to equal rates.
+class WriteWindow {
+ public:
+  // The share of one write. It must not outlive the window.
+  class Permit : public ListHook {
+   public:
+    // A small write does not wait behind large ones.
+    Permit(WriteWindow& window, uint64_t byte_count, bool is_small)
+        : window_(window), byte_count_(byte_count), is_small_(is_small) {}
+    Permit(const Permit&) = delete;
+    ~Permit();
+
+    // Waits until the write may be sent. It should end by `deadline`.
+    // Errors: kOverloaded, at `deadline`.
+    Task<Result<void>> wait_for_admission(Deadline deadline);
+    // Frees the share. A write that fails only destroys its permit.
+    void record_success();
+
+   private:
+    friend class WriteWindow;
+    enum class State { kIdle, kLate, kInFlight };
+
+    void start_write();
+    void end_write(bool has_succeeded);
+
+    WriteWindow& window_;
+    const uint64_t byte_count_;
+    const bool is_small_;
+    State state_ = State::kIdle;
+    Deadline deadline_;
+    TimePoint start_time_;
+    uint64_t initial_acknowledged_bytes_ = 0;
+    WaitQueue admitted_;
+  };
+
+  static constexpr uint64_t kAllowanceBytes = 128 << 10;
+
+  // With a `target_latency` of 0, only `max_bytes` applies.
+  WriteWindow(Runtime& runtime, Duration target_latency, uint64_t max_bytes);
+
+ private:
+  double compute_bytes_per_second() const;
+  uint64_t compute_limit() const;
+  void admit_waiting_writes();
+
+  Runtime& runtime_;
+  const Duration target_latency_;
+  const uint64_t max_bytes_;
+  uint64_t in_flight_bytes_ = 0;
+  uint64_t small_in_flight_bytes_ = 0;
+  uint64_t acknowledged_bytes_ = 0;
+  // Of the write that ended last: its start, its latency and the bytes acknowledged meanwhile.
+  TimePoint sample_start_time_;
+  Duration sample_latency_{0};
+  uint64_t sample_bytes_ = 0;
+  // Both are in arrival order. The late writes would probably miss their deadlines.
+  IntrusiveList<Permit> waiting_writes_;
+  IntrusiveList<Permit> late_writes_;
+  uint64_t late_bytes_ = 0;
+  prometheus::Counter& wait_counter_;
+};
+
+}  // namespace quorumfs

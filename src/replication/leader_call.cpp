@@ -1,0 +1,113 @@
+#include "replication/group_call.h"
+
+namespace quorumfs {
+namespace {
+
+// By default, no first attempt is sent in this last fraction of a call's timeout.
+constexpr int kSendMarginDivisor = 10;
+
+class LeaderCall {
+ public:
+  explicit LeaderCall(const GroupCall& call)
+      : call_(call),
+        runtime_(call.context.runtime),
+        send_deadline_(
+            std::min(call.options.send_deadline,
+                     call.deadline - (call.deadline - runtime_.get_time()) / kSendMarginDivisor)) {
+    call.locator.add_subscription(subscription_);
+  }
+
+  Task<Result<void>> run_attempts() {
+    std::optional<Error> last_error;
+    for (Duration retry_delay{0}; runtime_.get_time() < get_end_time();) {
+      leadership_ = call_.locator.get_leadership();
+      const bool had_possible_effect = may_have_effect_;
+      std::optional<Result<Buffer>> response = co_await run_attempt();
+      if (!response) continue;
+      if (*response) co_return Result<void>{};
+
+      last_error = std::move(response->error());
+      const AttemptOutcome outcome = classify_attempt_error(last_error->code);
+      if (outcome != AttemptOutcome::kUnknown) may_have_effect_ = had_possible_effect;
+      if (outcome == AttemptOutcome::kFinalForAttempt && may_have_effect_) break;
+      if (outcome == AttemptOutcome::kFinal || outcome == AttemptOutcome::kFinalForAttempt) {
+        co_return Failure(std::move(*last_error));
+      }
+      if (last_error->code == ErrorCode::kNotLeader) {
+        call_.locator.record_leadership_ended(leadership_);
+      }
+      retry_delay = call_.context.get_retry_delay(retry_delay);
+      const TimePoint now = runtime_.get_time();
+      co_await wait_for_successor(last_error->code == ErrorCode::kOverloaded ? kNoDeadline : now,
+                                  now + runtime_.add_jitter(retry_delay));
+    }
+    co_return make_group_call_error(call_, may_have_effect_, last_error);
+  }
+
+ private:
+  // A call ends early only with a definite error.
+  Deadline get_end_time() const { return may_have_effect_ ? call_.deadline : send_deadline_; }
+
+  // Returns nullopt if there is a later leader or the call ends before a response arrives.
+  Task<std::optional<Result<Buffer>>> run_attempt() {
+    TaskScope attempt(runtime_);
+    TimePoint search_time = runtime_.get_time();
+    if (std::optional<Peer> leader = call_.context.cluster_view.find_peer(leadership_.leader_id)) {
+      attempt.spawn(connect_and_send(std::move(*leader)));
+      search_time +=
+          std::min(call_.context.get_silence_timeout(call_.context.leader_latency, call_.options),
+                   call_.context.options.attempt_timeout);
+    }
+    co_await wait_for_successor(search_time, kNoDeadline);
+    co_return std::exchange(response_, std::nullopt);
+  }
+
+  // Until the connection is open, the attempt has no effect and can still be given up.
+  Task<void> connect_and_send(Peer leader) {
+    GroupCallContext& context = call_.context;
+    const Result<void> connected =
+        co_await context.rpc_client.wait_until_connected(leader, Lane::kLatency, get_end_time());
+    if (connected) {
+      if (std::exchange(has_sent_attempt_, true)) context.retry_counter.Increment();
+      may_have_effect_ = true;
+      const TimePoint start_time = runtime_.get_time();
+      response_ = co_await call_.send_attempt(leader, call_.locator.get_routing_header());
+      if (*response_ && !call_.options.is_long_running) {
+        context.leader_latency.record_sample(runtime_.get_time() - start_time);
+      }
+    } else {
+      response_ = Failure(connected.error());
+    }
+    subscription_.changed.notify_all();
+  }
+
+  // Also returns at `end_time`, and once there is a response. Searches from `search_time` on.
+  Task<void> wait_for_successor(TimePoint search_time, Deadline end_time) {
+    while (!response_ && !call_.locator.get_leadership().is_later_than(leadership_)) {
+      const TimePoint now = runtime_.get_time();
+      if (now >= std::min(end_time, get_end_time())) co_return;
+      if (now >= search_time) search_time = call_.locator.continue_search();
+      co_await subscription_.changed.wait(std::min({search_time, end_time, get_end_time()}));
+    }
+  }
+
+  const GroupCall& call_;
+  Runtime& runtime_;
+  const Deadline send_deadline_;
+  LeaderLocator::Subscription subscription_;
+  // Of the current attempt.
+  Leadership leadership_;
+  std::optional<Result<Buffer>> response_;
+  bool has_sent_attempt_ = false;
+  // True if an attempt was sent and has not been refused.
+  bool may_have_effect_ = false;
+};
+
+}  // namespace
+
+Task<Result<void>> run_leader_call(GroupCall call) {
+  LeaderCall leader_call(call);
+  co_return co_await leader_call.run_attempts();
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "io/task_scope.h"
+#include "replication/replica_selector.h"
+#include "replication/routing_header.h"
+
+namespace quorumfs {
+
+// Tracks the leader of one group for all calls of a client. It finds a successor with queries that
+// the other members answer once they know one, so its requests do not grow with the number of calls
+// and never add load to the leader.
+class LeaderLocator {
+ public:
+  // `changed` is notified whenever the leadership changes, until the subscription is destroyed.
+  struct Subscription : ListHook {
+    WaitQueue changed;
+  };
+
+  // A member that has failed silently delays the search by this long.
+  static constexpr Duration kQueryInterval = 100ms;
+
+  LeaderLocator(RpcClient& rpc_client, ReplicaSelector& selector, GroupId group_id);
+
+  GroupId get_group_id() const { return group_id_; }
+  // `leader_id` is 0 while no leader is known.
+  const Leadership& get_leadership() const { return leadership_; }
+  // Names the term of get_leadership().
+  const Buffer& get_routing_header() const { return routing_header_; }
+  void add_subscription(Subscription& subscription) { subscriptions_.push_back(subscription); }
+
+  // Ignores a leadership that is not later than the known one.
+  void record_leadership(const Leadership& leadership);
+  // For a node that no longer leads the term of `leadership`.
+  void record_leadership_ended(const Leadership& leadership);
+  // Asks one more member for a later leader, at most once per kQueryInterval. Returns the time from
+  // which it will ask the next.
+  TimePoint continue_search();
+
+ private:
+  void start_query(bool may_ask_suspected_member);
+  Task<void> run_query(Peer peer);
+
+  RpcClient& rpc_client_;
+  Runtime& runtime_;
+  ReplicaSelector& selector_;
+  const GroupId group_id_;
+  Leadership leadership_;
+  Buffer routing_header_;
+  IntrusiveList<Subscription> subscriptions_;
+  // The members with an outstanding query.
+  std::vector<NodeId> queried_ids_;
+  // The failed queries of each member since the last change of the leadership.
+  std::map<NodeId, int> failure_counts_;
+  TimePoint next_query_time_;
+  TaskScope queries_;
+};
+
+}  // namespace quorumfs
