@@ -28,3 +28,18 @@ Each of up to nine commits had its own 10 s, so a cluster that returned briefly 
 - **10 s from when a write was buffered.** Not built. It drops the writes of a stream on a slow link although nobody waits for them.
 - **Fail `fsync` at 12 s, and keep committing.** Not built. The error would no longer be definite.
 - **`fsync` and `close` give all writes that they wait for one deadline.** Chosen. Reads and `stat` set none, so that an observer cannot cause a loss.
+
+## Hard mounts
+
+One `EIO` ends a render job, but P2 asks for an answer, so waiting is an option. It removes the two deadlines above, and runs each request's handler in the same loop.
+
+An unknown outcome cannot be repeated: an append would apply twice, and a `mkdir` would meet its own directory.
+
+- **Read the file to find out.** Not built. Another client can have appended the same bytes, or truncated them.
+- **Wait for the abort.** Chosen. The session already aborts such a sequence in the background, and the abort returns the mutation's result if it has one.
+  After the session has expired it returns nothing, and the outcome stays unknown.
+
+A lock request does not wait for that result, because a grant from before the outage may have expired. It is idempotent, so it is sent again.
+
+The kernel sends no interrupt for an AIO request or for the `close` of an exiting process, so a hard mount polls each waiting caller once a second. A killed `close` gets its reply
+while its handler continues, so that the locks are still released after the buffered writes.

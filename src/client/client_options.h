@@ -44,6 +44,9 @@ struct ClientOptions {
   uint32_t witnessed_read_threshold = 32;
   // Lookups return a small file's extents, so that its data is fetched during the validation.
   bool use_extent_hints = true;
+  // A mutation whose outcome is unknown at its deadline waits, without a limit, until its partition
+  // reports whether it was applied. Set by the mount option `hard`; not a configuration key.
+  bool waits_for_settlement = false;
   DataPathOptions data_path;
   GroupClientOptions group_client;
 

@@ -10,14 +10,22 @@ constexpr Duration kAbortRetryDelay = 20ms;
 // An unanswered mutation is aborted this long before its deadline.
 constexpr Duration kAbortMargin = 300ms;
 
+// Returns whether the result of an abort is that of its mutation. kSessionExpired, for one, is not.
+bool is_outcome(const Result<proto::MutationResponse>& abort_result) {
+  return abort_result ||
+         classify_attempt_error(abort_result.error().code) == AttemptOutcome::kFinal;
+}
+
 }  // namespace
 
 MetadataSession::MetadataSession(Runtime& runtime, GroupClient& group_client,
-                                 WitnessedReader& witnessed_reader, ClusterView& cluster_view)
+                                 WitnessedReader& witnessed_reader, ClusterView& cluster_view,
+                                 bool waits_for_settlement)
     : runtime_(runtime),
       group_client_(group_client),
       witnessed_reader_(witnessed_reader),
       cluster_view_(cluster_view),
+      waits_for_settlement_(waits_for_settlement),
       client_id_(runtime.get_random() | 1),
       scope_(runtime) {}
 
@@ -81,9 +89,11 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
   partition.unresolved_sequences.insert(sequence);
   set_session_header(request, partition, sequence, epoch);
 
+  std::shared_ptr<Settlement> settlement;
   absl::Cleanup start_settlement = [&] {
+    settlement = std::make_shared<Settlement>();
     partition.unsettled_epochs.emplace(sequence, epoch);
-    scope_.spawn(settle_sequence(partition_id, sequence));
+    scope_.spawn(settle_sequence(partition_id, sequence, settlement));
   };
   // The abort can take any route to the leader, and gives a definite result in place of a lost one.
   std::optional<Result<proto::MutationResponse>> abort_result;
@@ -95,17 +105,21 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
   const TimePoint now = runtime_.get_time();
   runtime_.schedule_at(start_abort, deadline - std::min(kAbortMargin, (deadline - now) / 3));
 
+  // A lock that was granted long ago may have expired, so its caller requests it again instead.
+  const bool should_wait = waits_for_settlement_ && !request.has_set_file_lock();
   const auto& method = request.has_commit_write() ? kCommit : kMutate;
   Result<proto::MutationResponse> result =
       co_await group_client_.call(partition_id, method, std::move(request), deadline, options);
-  if (has_error(result, ErrorCode::kOutcomeUnknown) && abort_result &&
-      (*abort_result ||
-       classify_attempt_error(abort_result->error().code) == AttemptOutcome::kFinal)) {
+  if (has_error(result, ErrorCode::kOutcomeUnknown) && abort_result && is_outcome(*abort_result)) {
     result = std::move(*abort_result);
   }
   if (!has_error(result, ErrorCode::kOutcomeUnknown)) {
     std::move(start_settlement).Cancel();
     partition.unresolved_sequences.erase(sequence);
+  } else if (should_wait) {
+    std::move(start_settlement).Invoke();
+    co_await partition.became_settled.wait_until([&] { return settlement->has_value(); });
+    if (is_outcome(**settlement)) result = std::move(**settlement);
   }
   co_return result;
 }
@@ -136,17 +150,23 @@ Task<bool> MetadataSession::wait_for_epoch_after(Epoch epoch, Deadline deadline)
       [this, epoch] { return cluster_view_.get_map()->epoch() > epoch; }, deadline);
 }
 
-Task<void> MetadataSession::settle_sequence(PartitionId partition_id, uint64_t sequence) {
+Task<void> MetadataSession::settle_sequence(PartitionId partition_id, uint64_t sequence,
+                                            std::shared_ptr<Settlement> settlement) {
   PartitionState& partition = partitions_[partition_id];
   // The lowest sequence goes first, so that an outage does not turn every failed write into a
   // retry loop. Once the partition has answered, the remaining aborts are sent together.
   if (partition.unsettled_epochs.begin()->first != sequence) {
     co_await partition.became_settled.wait();
   }
-  // Any other result proves that the sequence can no longer be applied.
-  while (is_transient_failure(co_await send_abort(partition_id, sequence,
-                                                  partition.unsettled_epochs.at(sequence),
-                                                  runtime_.get_time() + kAbortTimeout))) {
+  while (true) {
+    Result<proto::MutationResponse> result =
+        co_await send_abort(partition_id, sequence, partition.unsettled_epochs.at(sequence),
+                            runtime_.get_time() + kAbortTimeout);
+    // Any other result proves that the sequence can no longer be applied.
+    if (!is_transient_failure(result)) {
+      *settlement = std::move(result);
+      break;
+    }
     co_await runtime_.sleep_for(runtime_.add_jitter(kAbortRetryDelay));
   }
   partition.unsettled_epochs.erase(sequence);

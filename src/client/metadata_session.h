@@ -23,8 +23,9 @@ bool is_transient_failure(const Result<T>& result) {
 // it, later requests to its partition wait. It must outlive its tasks.
 class MetadataSession {
  public:
+  // See ClientOptions::waits_for_settlement.
   MetadataSession(Runtime& runtime, GroupClient& group_client, WitnessedReader& witnessed_reader,
-                  ClusterView& cluster_view);
+                  ClusterView& cluster_view, bool waits_for_settlement);
 
   // Sets the session header of `request`.
   // Errors: the operation's; kUnavailable and kOverloaded (never applied); kOutcomeUnknown.
@@ -62,6 +63,9 @@ class MetadataSession {
   uint64_t get_client_id() const { return client_id_; }
 
  private:
+  // The result of the abort that settled a sequence.
+  using Settlement = std::optional<Result<proto::MutationResponse>>;
+
   struct PartitionState {
     // The sequences in progress and those in `unsettled_epochs`.
     absl::btree_set<uint64_t> unresolved_sequences;
@@ -79,12 +83,14 @@ class MetadataSession {
   Task<Result<proto::MutationResponse>> send_abort(PartitionId partition_id, uint64_t sequence,
                                                    Epoch epoch, Deadline deadline);
   Task<bool> wait_for_epoch_after(Epoch epoch, Deadline deadline);
-  Task<void> settle_sequence(PartitionId partition_id, uint64_t sequence);
+  Task<void> settle_sequence(PartitionId partition_id, uint64_t sequence,
+                             std::shared_ptr<Settlement> settlement);
 
   Runtime& runtime_;
   GroupClient& group_client_;
   WitnessedReader& witnessed_reader_;
   ClusterView& cluster_view_;
+  const bool waits_for_settlement_;
   const uint64_t client_id_;
   uint64_t next_sequence_ = 1;
   std::map<PartitionId, PartitionState> partitions_;
