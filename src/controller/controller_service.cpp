@@ -15,15 +15,17 @@ constexpr Duration kProposalTimeout = 2s;
 // Every version is sent to every process, so changes that arrive together share one.
 constexpr Duration kMinChangeInterval = 50ms;
 
-Task<Result<proto::ClusterMapUpdate>> handle_heartbeat(Replica& replica, Controller& controller,
-                                                       proto::HeartbeatRequest request,
-                                                       RequestContext context) {
+Task<Result<proto::ClusterMapUpdate>> handle_heartbeat(CloneDetector& clone_detector,
+                                                       Controller& controller,
+                                                       proto::HeartbeatRequest request) {
   if (controller.is_node_banned(request.node().node_id())) {
     co_return make_error(
         ErrorCode::kNotPermitted,
         "node_id={:016x} was removed; erase its directories to add it as a new node",
         request.node().node_id());
   }
+  QFS_CO_RETURN_IF_ERROR(co_await clone_detector.check_sender(
+      request, find_node_record(controller.get_map(), request.node().node_id())));
   const uint64_t known_version = request.known_map_version();
   QFS_CO_ASSIGN_OR_RETURN(const bool is_changed, controller.get_monitor().record_heartbeat(
                                                      controller.get_map(), std::move(request)));
@@ -176,8 +178,12 @@ std::unique_ptr<StateMachine> ControllerService::create_controller(Replica& repl
   return std::make_unique<Controller>(replica, view_, options_);
 }
 
-void ControllerService::register_with(GroupHost& group_host) {
-  group_host.register_handler<Controller>(kHeartbeat, &handle_heartbeat);
+void ControllerService::register_with(GroupHost& group_host, CloneDetector& clone_detector) {
+  group_host.register_handler<Controller>(
+      kHeartbeat,
+      [&clone_detector](Replica&, Controller& controller, auto request, RequestContext) {
+        return handle_heartbeat(clone_detector, controller, std::move(request));
+      });
   group_host.register_handler<Controller>(kRaiseEpoch, &handle_raise_epoch);
   group_host.register_handler<Controller>(kDrainNode, &handle_drain_node);
   group_host.register_handler<Controller>(

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "controller/clone_detector.h"
 #include "controller/controller.h"
 #include "replication/group_client.h"
 #include "replication/group_host.h"
@@ -18,7 +19,7 @@ class ControllerService {
   // For the GroupHost's factory.
   std::unique_ptr<StateMachine> create_controller(Replica& replica);
   // Call it before GroupHost::start().
-  void register_with(GroupHost& group_host);
+  void register_with(GroupHost& group_host, CloneDetector& clone_detector);
 
  private:
   Task<void> run_leader_tasks(Controller& controller);

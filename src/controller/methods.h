@@ -9,8 +9,8 @@ namespace quorumfs {
 // Methods of the group kControllerGroupId, called through GroupClient.
 
 // Registers the node or keeps it up.
-// Errors: kConflict (another cluster); kNotPermitted (the node was removed); kAlreadyExists (a
-// process at another address has the same id); kInvalidArgument.
+// Errors: kConflict (another cluster, or a clone); kNotPermitted (the node was removed);
+// kAlreadyExists (a process at another address has the same id); kInvalidArgument.
 inline constexpr GroupMethod<proto::HeartbeatRequest, proto::ClusterMapUpdate> kHeartbeat{
     {600, "heartbeat", Access::kNode}, Routing::kLeader};
 // Returns an epoch above every epoch that was announced before the call.

@@ -19,7 +19,7 @@ MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_ser
                          ? controller_service_.create_controller(replica)
                          : metadata_service_.create_partition(replica);
             }) {
-  controller_service_.register_with(host_);
+  controller_service_.register_with(host_, clone_detector_);
   metadata_service_.register_with(host_);
   maintenance_service_.register_with(host_);
 }
