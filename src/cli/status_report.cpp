@@ -43,6 +43,9 @@ Json describe_disks(const proto::NodeStatus& status) {
 Json describe_node(const proto::NodeRecord& node, const NodeObservation& observation) {
   const proto::NodeStatus& status =
       observation.status ? *observation.status : proto::NodeStatus::default_instance();
+  Json slow_causes = Json::array();
+  if (observation.is_network_slow) slow_causes.push_back("network");
+  if (observation.is_disk_slow) slow_causes.push_back("disk");
   Json roles = Json::array();
   if (node.has_storage_role()) roles.push_back("storage");
   if (node.has_metadata_role()) roles.push_back("metadata");
@@ -57,6 +60,7 @@ Json describe_node(const proto::NodeRecord& node, const NodeObservation& observa
           {"state", get_node_state_name(node.state())},
           {"is_responding", observation.status.has_value()},
           {"is_slow", observation.is_slow},
+          {"slow_causes", slow_causes},
           {"is_draining", node.is_draining()},
           {"is_full", node.is_full()},
           {"round_trip_ms", to_milliseconds(observation.round_trip)},
@@ -156,7 +160,10 @@ std::vector<std::string> list_problems(const Json& report) {
     } else if (!node["is_responding"]) {
       problems.push_back(name + " does not respond");
     }
-    if (node["is_slow"]) problems.push_back(name + " is slow");
+    for (const Json& cause : node["slow_causes"]) {
+      problems.push_back(fmt::format(
+          "{} of {} is slow", cause == "disk" ? "a disk" : "the network or processor", name));
+    }
     if (node["is_full"]) problems.push_back(name + " is full");
     for (const Json& disk : node["disks"]) {
       const std::string directory = disk["directory"];

@@ -105,11 +105,13 @@ def test_dashboard_shows_faults_latency_and_clients(start_cluster, tmp_path):
     cluster = start_cluster(mount_count=0)
     cluster.kill_nodes([4])
     cluster.run_command("fault", 9, "--network-delay-ms", 300)
+    cluster.run_command("fault", 11, "--disk-delay-ms", 1500)
 
     def find_complete_state():
         state = json.loads(fetch_text(url + "state.json"))
         is_complete = (state and state["activity"]["writes_per_second"] > 0
-                       and state["status"]["nodes"][9]["is_slow"])
+                       and state["status"]["nodes"][9]["slow_causes"] == ["network"]
+                       and state["status"]["nodes"][11]["slow_causes"] == ["disk"])
         return is_complete and state
 
     with (run_dashboard(cluster) as (url, _),
@@ -128,6 +130,9 @@ def test_dashboard_shows_faults_latency_and_clients(start_cluster, tmp_path):
     styles = list_node_styles(document)
     assert (len(styles), styles[4]) == (18, "down")
     assert "Degraded at" in document
+    assert state["status"]["nodes"][11]["round_trip_ms"] > 0
+    assert "a disk of node.11 is slow" in state["status"]["problems"]
+    assert re.search(r">~ node.11 \([a-z, ]*disk\)<", document)
     assert re.search(r'id="latency" class="figure">[0-9.,]+ ms<', document)
     assert "<td>&lt;img src=x" in document and "<img" not in document
 
@@ -141,7 +146,7 @@ def test_dashboard_shows_faults_latency_and_clients(start_cluster, tmp_path):
     with serve_directory(tmp_path) as large_url:
         large_document = render_page(large_url, tmp_path / "profile")
     assert list_node_styles(large_document) == ["up"] * 998 + ["slow", "dead"]
-    assert ">~ \u20260998\u2026<" in large_document
+    assert ">~ \u20260998\u2026 (network)<" in large_document
     assert read_figures(large_document)["repair"].endswith("3 GiB")
 
 

@@ -23,7 +23,8 @@ std::string format_bytes(const Json& value) {
 std::string format_node_state(const Json& node) {
   std::string state = node["state"];
   if (state == "up" && !node["is_responding"]) state += ",unresponsive";
-  for (const std::string flag : {"slow", "draining", "full"}) {
+  for (const Json& cause : node["slow_causes"]) state += ",slow-" + cause.get<std::string>();
+  for (const std::string flag : {"draining", "full"}) {
     if (node["is_" + flag]) state += "," + flag;
   }
   if (node["failed_disk_count"] != 0) state += ",disk-failed";
@@ -56,7 +57,7 @@ std::string format_redundancy(const Json& backfill) {
       "lowest {} of {} shards: {}", shard_count, kShardCount,
       shard_count < kDataShardCount
           ? "UNAVAILABLE"
-          : fmt::format("file data survives {} node losses", shard_count - kDataShardCount));
+          : fmt::format("checked data survives {} node losses", shard_count - kDataShardCount));
 }
 
 void print_summary(const Json& report) {

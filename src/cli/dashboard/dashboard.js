@@ -75,13 +75,14 @@ function renderNodes(nodes) {
   getElement('nodes').style.setProperty('--cell-width', areAllLabelled ? '96px' : '20px');
   getElement('nodes').replaceChildren(...nodes.map((node, index) => {
     const style = classifyNode(node);
+    const causes = style === 'slow' ? ` (${node.slow_causes.join(', ')})` : '';
     const title = [
-      `${node.name} (${node.address}): ${NODE_STYLES[style].label}`,
+      `${node.name} (${node.address}): ${NODE_STYLES[style].label}${causes}`,
       `round trip ${formatMilliseconds(node.round_trip_ms)}, disk ${formatMilliseconds(node.disk_latency_ms)}`,
       `${node.used_bytes === null ? 'unknown use' : formatBytes(node.used_bytes)} of ${formatBytes(node.capacity_bytes)}`,
     ].join('\n');
     return createElement('div', {class: `node ${style}`, title},
-        areAllLabelled || style !== 'up' ? `${NODE_STYLES[style].symbol} ${labels[index]}` : '');
+        areAllLabelled || style !== 'up' ? `${NODE_STYLES[style].symbol} ${labels[index]}${causes}` : '');
   }));
   getElement('legend').replaceChildren(...Object.entries(NODE_STYLES).map(([style, {symbol, label}]) => {
     const count = nodes.filter((node) => classifyNode(node) === style).length;
@@ -127,22 +128,22 @@ function renderClients(id, clients) {
 
 function renderActivity(activity) {
   renderFigure('writes', `${formatNumber(activity.writes_per_second)}/s`,
-      `${formatBytes(activity.written_bytes_per_second)}/s from ${activity.active_client_count} clients`);
+      `${formatBytes(activity.written_bytes_per_second)}/s\nfrom ${activity.active_client_count} clients`);
   renderFigure('latency', formatMilliseconds(activity.p99_ms),
-      `p50 ${formatMilliseconds(activity.p50_ms)}, p99.9 ${formatMilliseconds(activity.p999_ms)}`);
+      `p50 ${formatMilliseconds(activity.p50_ms)}\np99.9 ${formatMilliseconds(activity.p999_ms)}`);
 }
 
 function renderBackfill(backfill) {
   const prefix = backfill.is_redundancy_known && backfill.unchecked_segment_count === 0 ? '' : '\u2265 ';
   for (const id of ['debt', 'repair']) {
     renderFigure(id, prefix + formatBytes(backfill[`${id}_bytes`]),
-        `${formatNumber(backfill[`${id}_segment_count`])} segments, ` +
+        `${formatNumber(backfill[`${id}_segment_count`])} segments\n` +
         `oldest ${formatSeconds(backfill[`oldest_${id}_age_seconds`])}`);
   }
   if (!backfill.is_redundancy_known) return;
   const spareShardCount = backfill.lowest_shard_count - 10;
   renderFigure('redundancy', `${backfill.lowest_shard_count} of 14`,
-      spareShardCount < 0 ? 'some data is unavailable' : `file data survives ${spareShardCount} node losses`,
+      spareShardCount < 0 ? 'some data is unavailable' : `checked data survives\n${spareShardCount} node losses`,
       spareShardCount < 2);
 }
 
