@@ -8,6 +8,8 @@
 #include <tuple>
 #include <vector>
 
+#include "cluster/map_records.h"
+
 namespace quorumfs {
 namespace {
 
@@ -180,6 +182,27 @@ Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
     candidate.penalty = std::max(racks.get_count(*candidate.node), kPreferredRackLimit - 1);
   }
   return std::min_element(candidates.begin(), candidates.end())->node->node_id();
+}
+
+std::optional<NodeId> choose_rebalancing_target(const proto::ClusterMap& map,
+                                                std::span<const NodeId> member_nodes,
+                                                const NodeIdSet& excluded_nodes,
+                                                const proto::NodeRecord& source,
+                                                std::span<const proto::NodeRecord* const> targets) {
+  RackCounter racks;
+  for (const NodeId node_id : member_nodes) {
+    const proto::NodeRecord* node = find_node_record(map, node_id);
+    if (node != nullptr && node_id != source.node_id()) racks.add_node(*node);
+  }
+  const int max_other_count = std::max(racks.get_count(source), kPreferredRackLimit - 1);
+  for (const proto::NodeRecord* target : targets) {
+    if (std::ranges::count(member_nodes, target->node_id()) == 0 &&
+        !excluded_nodes.contains(target->node_id()) &&
+        racks.get_count(*target) <= max_other_count) {
+      return target->node_id();
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace quorumfs

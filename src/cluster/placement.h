@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
+#include <optional>
 #include <span>
 
 #include "common/ids.h"
@@ -58,5 +59,14 @@ Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
 Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
                                         std::span<const NodeId> member_nodes,
                                         const NodeIdSet& excluded_nodes, uint64_t seed);
+
+// Returns the first of `targets` that can replace `source`, which is one of a segment's
+// `member_nodes`: it is no member, is not in `excluded_nodes`, and its rack then holds at most two
+// members, or no more than the rack of `source` holds now.
+std::optional<NodeId> choose_rebalancing_target(const proto::ClusterMap& map,
+                                                std::span<const NodeId> member_nodes,
+                                                const NodeIdSet& excluded_nodes,
+                                                const proto::NodeRecord& source,
+                                                std::span<const proto::NodeRecord* const> targets);
 
 }  // namespace quorumfs

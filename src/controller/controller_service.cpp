@@ -1,5 +1,6 @@
 #include "controller/controller_service.h"
 
+#include "cluster/capacity.h"
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "controller/methods.h"
@@ -160,6 +161,11 @@ class MapGauges {
     }
     metrics_.get_gauge("controller_full_nodes", "Nodes that refuse writes for lack of space")
         .Set(std::ranges::count_if(map.nodes(), &proto::NodeRecord::is_full));
+    const ClusterSpace space = estimate_cluster_space(map);
+    metrics_.get_gauge("controller_capacity_bytes", "File data that fits into the empty cluster")
+        .Set(static_cast<double>(space.capacity_bytes));
+    metrics_.get_gauge("controller_writable_bytes", "File data that can still be written")
+        .Set(static_cast<double>(space.writable_bytes));
     metrics_.get_gauge("controller_partitions", "Metadata partitions").Set(map.partition_count());
     metrics_.get_gauge("controller_epoch", "The reclamation epoch").Set(map.epoch());
   }

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "cluster/capacity.h"
 #include "cluster/map_records.h"
+#include "common/stripe_geometry.h"
 #include "io/address.h"
 
 namespace quorumfs {
@@ -140,22 +142,20 @@ const NodeMonitor::Report* NodeMonitor::find_recent_report(NodeId node_id) const
 }
 
 proto::StorageUsage NodeMonitor::sum_usage(const proto::ClusterMap& map) const {
-  proto::StorageUsage sum;
+  std::vector<uint64_t> capacity_bytes;
+  std::vector<uint64_t> available_bytes;
   for (const proto::NodeRecord& node : map.nodes()) {
-    if (!node.has_storage_role() || node.state() == proto::NODE_STATE_DEAD) continue;
-    proto::StorageUsage usage;
-    if (const auto report = reports_.find(node.node_id()); report != reports_.end()) {
-      usage = report->second.heartbeat.usage();
-    } else {
-      usage.set_capacity_bytes(node.capacity_bytes());
-      usage.set_used_bytes(node.capacity_bytes() / 100 * std::min(node.used_percent(), 100U));
-      usage.set_available_bytes(node.is_full() ? 0 : node.capacity_bytes() - usage.used_bytes());
-    }
-    sum.set_capacity_bytes(sum.capacity_bytes() + usage.capacity_bytes());
-    sum.set_used_bytes(sum.used_bytes() + usage.used_bytes());
-    sum.set_available_bytes(sum.available_bytes() + usage.available_bytes());
-    sum.set_fragment_count(sum.fragment_count() + usage.fragment_count());
+    if (!is_capacity_counted(node)) continue;
+    const auto report = reports_.find(node.node_id());
+    const bool has_report = report != reports_.end();
+    capacity_bytes.push_back(has_report ? report->second.heartbeat.usage().capacity_bytes()
+                                        : node.capacity_bytes());
+    available_bytes.push_back(has_report ? report->second.heartbeat.usage().available_bytes()
+                                         : estimate_available_bytes(node));
   }
+  proto::StorageUsage sum;
+  sum.set_capacity_bytes(compute_shard_capacity(std::move(capacity_bytes)) * kShardCount);
+  sum.set_available_bytes(compute_shard_capacity(std::move(available_bytes)) * kShardCount);
   return sum;
 }
 

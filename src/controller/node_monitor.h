@@ -30,6 +30,7 @@ class NodeMonitor {
   Duration get_check_interval() const { return options_.heartbeat_interval / 4; }
   void forget_node(NodeId node_id) { reports_.erase(node_id); }
 
+  // Returns the raw capacity and available bytes that stripes can use. The other fields are 0.
   proto::StorageUsage sum_usage(const proto::ClusterMap& map) const;
 
  private:

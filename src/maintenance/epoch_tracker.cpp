@@ -14,8 +14,8 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kEpochRequestDelay = 5s;
 }  // namespace
 
-EpochTracker::EpochTracker(const LeaderContext& context)
-    : context_(context), tasks_(context.runtime) {
+EpochTracker::EpochTracker(const LeaderContext& context, SpaceMonitor& space)
+    : context_(context), space_(space), tasks_(context.runtime) {
   tasks_.spawn(raise_watermarks());
   tasks_.spawn(poll_watermarks());
   tasks_.spawn(request_epochs());
@@ -58,7 +58,7 @@ Task<void> EpochTracker::raise_watermarks() {
     co_await context_.view.get_change_queue().wait_until(
         [&] { return context_.view.get_map()->epoch() > epoch; });
     epoch = context_.view.get_map()->epoch();
-    co_await context_.runtime.sleep_for(context_.options.commit_grace_period);
+    co_await space_.sleep_for_scaled_delay(context_.options.commit_grace_period);
   }
 }
 
@@ -67,7 +67,7 @@ Task<void> EpochTracker::poll_watermarks() {
     if (closed_epoch_ < context_.partition.get_commit_watermark()) {
       (void)co_await refresh_closed_epoch();
     }
-    co_await context_.runtime.sleep_for(
+    co_await space_.sleep_for_scaled_delay(
         context_.runtime.add_jitter(context_.options.check_interval));
   }
 }
@@ -76,7 +76,7 @@ Task<void> EpochTracker::request_epochs() {
   const auto is_needed = [&] { return context_.view.get_map()->epoch() < requested_epoch_; };
   while (true) {
     co_await epoch_requested_.wait_until(is_needed);
-    co_await context_.runtime.sleep_for(context_.runtime.add_jitter(kEpochRequestDelay));
+    co_await space_.sleep_for_scaled_delay(context_.runtime.add_jitter(kEpochRequestDelay));
     if (!is_needed()) continue;
     (void)co_await call_partition(context_.group_client, kControllerGroupId, kRaiseEpoch);
     context_.view.request_refresh();

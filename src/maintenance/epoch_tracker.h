@@ -2,6 +2,7 @@
 
 #include "io/task_scope.h"
 #include "maintenance/leader_context.h"
+#include "maintenance/space_monitor.h"
 
 namespace quorumfs {
 
@@ -9,7 +10,7 @@ namespace quorumfs {
 // in all partitions.
 class EpochTracker {
  public:
-  explicit EpochTracker(const LeaderContext& context);
+  EpochTracker(const LeaderContext& context, SpaceMonitor& space);
 
   // Segments of lower epochs accept no commits in any partition. It only grows.
   Epoch get_closed_epoch() const { return closed_epoch_; }
@@ -30,6 +31,7 @@ class EpochTracker {
   Task<void> request_epochs();
 
   const LeaderContext& context_;
+  SpaceMonitor& space_;
   Epoch closed_epoch_ = 0;
   WaitQueue closed_epoch_raised_;
   Epoch requested_epoch_ = 0;

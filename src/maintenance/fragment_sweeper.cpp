@@ -1,6 +1,5 @@
 #include "maintenance/fragment_sweeper.h"
 
-#include "cluster/methods.h"
 #include "common/log.h"
 #include "io/concurrent_loop.h"
 #include "maintenance/fragment_prober.h"
@@ -13,7 +12,6 @@ namespace quorumfs {
 
 namespace {
 constexpr Duration kCallTimeout = 10s;
-constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kDeletionWaitTimeout = 1min;
 constexpr Duration kRetryDelay = 1s;
 // An unlink, and its discard, delay a disk's writes. A write quorum masks that on two nodes of a
@@ -59,7 +57,8 @@ Task<Result<void>> FragmentSweeper::wait_for_deletions_on_full_nodes() {
   Result<void> result;
   co_await run_concurrently(node_ids.size(), [&](size_t index) -> Task<void> {
     const NodeId node_id = node_ids[index];
-    if (!co_await is_node_full(node_id)) co_return;
+    const Result<proto::NodeStatus> status = co_await context_.fetch_node_status(node_id);
+    if (!status || !status->node().is_full()) co_return;
     deletion_limiter_.add_tokens(std::numeric_limits<double>::infinity());
     space_needed_.notify_all();
     const auto has_finished = [&] { return !deletion_queues_.contains(node_id); };
@@ -69,14 +68,6 @@ Task<Result<void>> FragmentSweeper::wait_for_deletions_on_full_nodes() {
                         node_id, kDeletionWaitTimeout / 1s);
   });
   co_return result;
-}
-
-Task<bool> FragmentSweeper::is_node_full(NodeId node_id) {
-  if (!context_.is_node_up(node_id)) co_return false;
-  const Result<proto::NodeStatus> status = co_await context_.rpc_client.call(
-      *context_.view.find_peer(node_id), kGetNodeStatus, proto::GetNodeStatusRequest(),
-      context_.runtime.get_time() + kStatusTimeout);
-  co_return status && status->node().is_full();
 }
 
 void FragmentSweeper::request_sweep(NodeId node_id) { requested_nodes_.insert(node_id); }

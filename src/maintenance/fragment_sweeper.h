@@ -37,8 +37,6 @@ class FragmentSweeper {
   // segment is adopted. Errors: those of collect_references().
   Task<Result<std::vector<proto::FragmentId>>> exclude_referenced_fragments(
       NodeId node_id, std::vector<proto::FragmentId> fragments);
-  // Asks the node, because the map may be older than the last writes. False if it does not answer.
-  Task<bool> is_node_full(NodeId node_id);
   Task<void> drain_queue(NodeId node_id);
   // Returns where the next page starts, or 0 after the last page.
   Task<Result<SegmentId>> sweep_page(NodeId node_id, SegmentId start_id);

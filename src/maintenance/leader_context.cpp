@@ -1,5 +1,6 @@
 #include "maintenance/leader_context.h"
 
+#include "cluster/methods.h"
 #include "cluster/placement.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/segment_service.h"
@@ -14,6 +15,16 @@ bool LeaderContext::is_node_up(NodeId node_id) const {
 bool LeaderContext::is_node_leaving(NodeId node_id) const {
   const proto::NodeRecord* node = view.find_node(node_id);
   return node == nullptr || node->state() == proto::NODE_STATE_DEAD || node->is_draining();
+}
+
+Task<Result<proto::NodeStatus>> LeaderContext::fetch_node_status(NodeId node_id) const {
+  constexpr Duration kStatusTimeout = 5s;
+  if (!is_node_up(node_id)) {
+    co_return make_error(ErrorCode::kNotSent, "node_id={:#x} is not up", node_id);
+  }
+  co_return co_await rpc_client.call(*view.find_peer(node_id), kGetNodeStatus,
+                                     proto::GetNodeStatusRequest(),
+                                     runtime.get_time() + kStatusTimeout);
 }
 
 CompactionPolicy LeaderContext::get_compaction_policy() const {

@@ -4,6 +4,7 @@
 #include "maintenance/compaction_policy.h"
 #include "metadata/partition.h"
 #include "metadata/segment_table.h"
+#include "proto/node.pb.h"
 #include "replication/group_client.h"
 #include "replication/replica.h"
 #include "rpc/rpc_client.h"
@@ -26,6 +27,8 @@ struct LeaderContext {
   bool is_node_up(NodeId node_id) const;
   // True if the node's fragments must be rebuilt elsewhere: it is dead, removed or draining.
   bool is_node_leaving(NodeId node_id) const;
+  // Asks the node, because the map may be older than the last writes. Errors: those of the call.
+  Task<Result<proto::NodeStatus>> fetch_node_status(NodeId node_id) const;
 
   CompactionPolicy get_compaction_policy() const;
 

@@ -19,14 +19,15 @@ struct PartitionMaintenance {
                        Registry& registry_to_join)
       : context(leader_context),
         registry(registry_to_join),
-        reclaimer(context, epochs, segments, sweeper, reporter, data_path) {
+        reclaimer(context, space, epochs, segments, sweeper, reporter, data_path) {
     registry[context.get_partition_id()] = this;
   }
   ~PartitionMaintenance() { registry.erase(context.get_partition_id()); }
 
   const LeaderContext context;
   Registry& registry;
-  EpochTracker epochs{context};
+  SpaceMonitor space{context.runtime, context.view};
+  EpochTracker epochs{context, space};
   FragmentSweeper sweeper{context};
   SegmentMonitor segments{context, epochs, sweeper};
   NodeFragmentMonitor nodes{context, segments, sweeper};

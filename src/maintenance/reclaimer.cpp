@@ -19,12 +19,16 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kPauseDebtAge = 45s;
 constexpr uint64_t kBackgroundBatchBytes = 256 << 10;
 constexpr uint64_t kUrgentBatchBytes = 1 << 20;
-constexpr uint32_t kLowSpaceUsedPercent = 85;
+// An epoch makes every client open new segments, which less than this share of the writable space
+// does not justify.
+constexpr uint64_t kMaterialOpenPercent = 1;
 }  // namespace
 
-Reclaimer::Reclaimer(const LeaderContext& context, EpochTracker& epochs, SegmentMonitor& monitor,
-                     FragmentSweeper& sweeper, const StatusReporter& reporter, DataPath& data_path)
+Reclaimer::Reclaimer(const LeaderContext& context, SpaceMonitor& space, EpochTracker& epochs,
+                     SegmentMonitor& monitor, FragmentSweeper& sweeper,
+                     const StatusReporter& reporter, DataPath& data_path)
     : context_(context),
+      space_(space),
       epochs_(epochs),
       monitor_(monitor),
       sweeper_(sweeper),
@@ -34,6 +38,7 @@ Reclaimer::Reclaimer(const LeaderContext& context, EpochTracker& epochs, Segment
       compactor_(context, epochs, monitor, marker_, sweeper),
       rewrite_tasks_(context.runtime),
       tasks_(context.runtime) {
+  tasks_.spawn(sweep_periodically());
   tasks_.spawn(mark_periodically());
   rewrite_tasks_.spawn(rewrite_periodically());
 }
@@ -56,22 +61,47 @@ Result<proto::RunReclamationResponse> Reclaimer::poll_step(const Request& reques
   return steps_[key].response;
 }
 
-Task<void> Reclaimer::mark_periodically() {
+Task<void> Reclaimer::sweep_periodically() {
   while (true) {
-    // Uniform over two intervals, so that even a short leadership gets a share of the passes.
-    co_await context_.runtime.sleep_for(Duration(
-        context_.runtime.get_random_below(2 * context_.options.reclamation_interval.count())));
+    co_await context_.runtime.sleep_for(draw_pass_delay());
     log_failure("the periodic sweep", co_await marker_.advance_sweep());
-    if (!context_.options.is_reclamation_enabled) continue;
+  }
+}
+
+Task<void> Reclaimer::mark_periodically() {
+  while (context_.options.is_reclamation_enabled) {
+    co_await space_.sleep_for_scaled_delay(draw_pass_delay());
+    if (space_.is_space_low()) close_open_segments();
     log_failure("forwarding hints", co_await marker_.forward_hints());
     log_failure("marking", co_await marker_.mark_segments());
+  }
+}
+
+Duration Reclaimer::draw_pass_delay() const {
+  return Duration(
+      context_.runtime.get_random_below(2 * context_.options.reclamation_interval.count()));
+}
+
+void Reclaimer::close_open_segments() {
+  // At most one epoch is being closed at a time.
+  if (epochs_.get_closed_epoch() < context_.view.get_map()->epoch()) return;
+  uint64_t open_bytes = 0;
+  SegmentId open_segment_id = 0;
+  for (const auto& [segment_id, segment] : monitor_.get_tracked_segments()) {
+    if (segment.health.is_sealed || epochs_.is_segment_closed(segment_id)) continue;
+    open_bytes += segment.health.recoverable_bytes * kDataShardCount;
+    open_segment_id = segment_id;
+  }
+  if (open_bytes * context_.view.get_map()->partition_count() >
+      space_.get_writable_bytes() / 100 * kMaterialOpenPercent) {
+    epochs_.request_closure(open_segment_id);
   }
 }
 
 Task<void> Reclaimer::rewrite_periodically() {
   using Scope = SegmentCompactor::Scope;
   while (true) {
-    co_await context_.runtime.sleep_for(
+    co_await space_.sleep_for_scaled_delay(
         context_.runtime.add_jitter(context_.options.reclamation_interval));
     if (!context_.options.is_reclamation_enabled || !has_enough_nodes(/*may_use_reserve=*/true))
       continue;
@@ -82,11 +112,11 @@ Task<void> Reclaimer::rewrite_periodically() {
       ExtentRewriter rewriter(context_, data_path_, kBackgroundBatchBytes, throttle);
       const auto result = co_await run_with_deadline(
           merge_fragmented_files(context_, rewriter, /*is_urgent=*/false),
-          context_.runtime.get_time() +
-              std::max<Duration>(3 * context_.options.reclamation_interval, 1min));
+          context_.runtime.get_time() + space_.scale_delay(std::max<Duration>(
+                                            3 * context_.options.reclamation_interval, 1min)));
       log_failure("merging", result.value_or(Result<void>()));
     }
-    Scope scope = is_space_low() ? Scope::kAllSegments : Scope::kIdleSegments;
+    Scope scope = space_.is_space_low() ? Scope::kAllSegments : Scope::kIdleSegments;
     if (!context_.options.is_compaction_enabled) scope = Scope::kRequiredOnly;
     ExtentRewriter rewriter(context_, data_path_, kBackgroundBatchBytes, throttle);
     log_failure("compaction",
@@ -115,15 +145,6 @@ bool Reclaimer::has_enough_nodes(bool may_use_reserve) const {
   return std::ranges::count_if(context_.view.get_map()->nodes(), [&](const auto& node) {
            return is_node_writable(node, may_use_reserve);
          }) >= kShardCount;
-}
-
-bool Reclaimer::is_space_low() const {
-  int64_t excess_percent = 0;
-  for (const proto::NodeRecord& node : context_.view.get_map()->nodes()) {
-    if (!is_node_writable(node, /*may_use_reserve=*/true)) continue;
-    excess_percent += int64_t{node.is_full() ? 100 : node.used_percent()} - kLowSpaceUsedPercent;
-  }
-  return excess_percent > 0;
 }
 
 Task<void> Reclaimer::run_step(Request request, proto::RunReclamationResponse& response) {

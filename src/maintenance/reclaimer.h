@@ -12,8 +12,9 @@ namespace quorumfs {
 // at full speed for `gc run`.
 class Reclaimer {
  public:
-  Reclaimer(const LeaderContext& context, EpochTracker& epochs, SegmentMonitor& monitor,
-            FragmentSweeper& sweeper, const StatusReporter& reporter, DataPath& data_path);
+  Reclaimer(const LeaderContext& context, SpaceMonitor& space, EpochTracker& epochs,
+            SegmentMonitor& monitor, FragmentSweeper& sweeper, const StatusReporter& reporter,
+            DataPath& data_path);
 
   // Starts a step of `gc run` or returns its progress. Errors: kBusy.
   Result<proto::RunReclamationResponse> poll_step(const proto::RunReclamationRequest& request);
@@ -24,14 +25,19 @@ class Reclaimer {
     TimePoint last_poll_time;
   };
 
+  Task<void> sweep_periodically();
   Task<void> mark_periodically();
+  // Uniform over two intervals, so that even a short leadership gets a share of the passes.
+  Duration draw_pass_delay() const;
+  // Requests an epoch if the open segments hold a material share of the remaining space. Only
+  // closed segments are reclaimed and rebalanced.
+  void close_open_segments();
   Task<void> rewrite_periodically();
   Task<void> throttle_rewrites(uint64_t cost_bytes);
   void log_failure(const char* activity, const Result<void>& result) const;
 
   // Merging frees nothing at once, so it must not use the reserve that compaction needs.
   bool has_enough_nodes(bool may_use_reserve) const;
-  bool is_space_low() const;
 
   Task<void> run_step(proto::RunReclamationRequest request,
                       proto::RunReclamationResponse& response);
@@ -39,6 +45,7 @@ class Reclaimer {
                                   ExtentRewriter& rewriter);
 
   const LeaderContext& context_;
+  SpaceMonitor& space_;
   EpochTracker& epochs_;
   SegmentMonitor& monitor_;
   FragmentSweeper& sweeper_;

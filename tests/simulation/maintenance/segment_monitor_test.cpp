@@ -18,7 +18,8 @@ class SegmentMonitorTest : public MaintenanceFixture {
 
   struct Monitor {
     const LeaderContext context;
-    EpochTracker epochs{context};
+    SpaceMonitor space{context.runtime, context.view};
+    EpochTracker epochs{context, space};
     FragmentSweeper sweeper{context};
     SegmentMonitor segments{context, epochs, sweeper};
   };
