@@ -46,7 +46,7 @@ double get_free_bytes(const proto::NodeRecord& node) {
 }
 
 // Scores the storage nodes by weighted rendezvous hashing: a node has the lowest score with a
-// probability proportional to its weight.
+// probability proportional to its weight. Nodes with a fourteenth of the total weight come first.
 std::vector<Candidate> score_storage_nodes(const proto::ClusterMap& map, uint64_t seed) {
   std::vector<Candidate> candidates;
   double total_free_bytes = 0;
@@ -62,8 +62,10 @@ std::vector<Candidate> score_storage_nodes(const proto::ClusterMap& map, uint64_
             : 1;
     const uint64_t hash = mix_bits(mix_bits(seed + 1) ^ mix_bits(candidate.node->node_id()));
     const double uniform = std::ldexp(static_cast<double>(hash >> 11) + 1, -53);
-    candidate.score = -std::log(uniform) /
-                      std::clamp(relative_free_space, kMinRelativeWeight, kMaxRelativeWeight);
+    const double weight = std::clamp(relative_free_space, kMinRelativeWeight, kMaxRelativeWeight);
+    // Some of this node's space becomes unusable with each stripe that omits it.
+    const bool is_required = weight * kShardCount >= static_cast<double>(candidates.size());
+    candidate.score = is_required ? -uniform : -std::log(uniform) / weight;
   }
   return candidates;
 }

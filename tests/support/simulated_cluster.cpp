@@ -61,6 +61,13 @@ Result<void> SimulatedCluster::start_node(int index) {
   return {};
 }
 
+int SimulatedCluster::add_node() {
+  const int index = get_node_count();
+  nodes_.emplace_back();
+  get_value(start_node(index));
+  return index;
+}
+
 void SimulatedCluster::crash_node(int index) {
   nodes_[index].reset();
   for (int i = 0; i < options_.disks_per_node; ++i) get_host(index).get_disk(i).lose_power();

@@ -35,6 +35,8 @@ class SimulatedCluster {
   Node* find_node(int index) { return nodes_[index].get(); }
   // Resumes the node's host, and starts the node unless it is running. Runs the simulation.
   Result<void> start_node(int index);
+  // Starts an empty node with the next index, and returns that index. Runs the simulation.
+  int add_node();
   // Kills the node and drops or tears its unsynced writes.
   void crash_node(int index);
   // Returns the nodes that believe that they lead a group.

@@ -90,6 +90,24 @@ TEST(PlacementTest, TooFewNodesOrTooLittleSpaceIsAnError) {
   EXPECT_TRUE(is_ok(choose_segment_nodes(map, {.full_nodes = {3}, .may_use_reserve = true})));
 }
 
+TEST(PlacementTest, OneWriterCanUseNearlyAllSpace) {
+  for (const int node_count : {18, 24}) {
+    for (uint64_t seed = 0; seed < 20; ++seed) {
+      proto::ClusterMap map = make_map(node_count);
+      int total_percent = 0;
+      while (const Result<SegmentNodes> nodes = choose_segment_nodes(map, {.seed = seed})) {
+        for (const NodeId node_id : *nodes) {
+          proto::NodeRecord& node = get_node(map, node_id);
+          node.set_used_percent(node.used_percent() + 1);
+          node.set_is_full(node.used_percent() >= 100);
+          ++total_percent;
+        }
+      }
+      EXPECT_GE(total_percent, 97 * node_count) << node_count << " nodes, seed " << seed;
+    }
+  }
+}
+
 TEST(PlacementTest, LoadFollowsFreeSpaceAndCopysetsAreLimited) {
   proto::ClusterMap map = make_map(200);
   for (NodeId node_id = 1; node_id <= 100; ++node_id) get_node(map, node_id).set_used_percent(50);
