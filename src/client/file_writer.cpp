@@ -1,6 +1,5 @@
 #include "client/file_writer.h"
 
-#include "client/data/data_path_context.h"
 #include "common/stripe_geometry.h"
 
 namespace quorumfs {
@@ -43,11 +42,9 @@ FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& dat
                std::bind_front(&FileWriter::probe_storage, this)) {}
 
 FileWriter::Target::Target(Runtime& runtime, const ClientOptions& options, std::string name,
-                           CircuitBreaker::Probe probe)
-    : breaker(runtime, std::move(name), std::move(probe)),
+                           ReachabilityMonitor::Probe probe)
+    : reachability(runtime, std::move(name), std::move(probe)),
       window(runtime, options.data_path.congestion_latency, options.data_path.write_buffer_bytes) {}
-
-bool FileWriter::Write::is_small() const { return data.size() < kLargeTransferBytes; }
 
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
                                                  SetIdBits set_id_bits) {
@@ -95,14 +92,14 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
     co_return WriteResult{.offset = write.offset == kAppendOffset ? 0 : write.offset};
   }
   Target& partition = get_partition(write.handle);
-  QFS_CO_RETURN_IF_ERROR(co_await partition.breaker.admit_write());
+  QFS_CO_RETURN_IF_ERROR(co_await partition.reachability.admit_write());
   GoneFileTable::UncheckedWrite unchecked_write{.handle = write.handle};
   gone_files_.add_write(unchecked_write);
 
   Result<WriteResult> result = co_await store_and_commit(write);
 
   // A refusal invites a retry, so kFileGone takes precedence whenever the partition answers.
-  if (is_refusal(result) && !partition.breaker.is_open()) {
+  if (is_refusal(result) && !partition.reachability.is_unreachable()) {
     const TimePoint start_time = runtime_.get_time();
     record_outcome(partition,
                    co_await gone_files_.query_generation(unchecked_write, write.commit_deadline),
@@ -119,29 +116,32 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
                          "max_pending_write_count={} writes are in progress",
                          options_.max_pending_write_count);
   }
-  // The partition admits the write first, so that no shards are stored for an excess commit.
-  WriteWindow::Permit permit(get_partition(write.handle).window, kCommitBytes, write.is_small());
-  QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
+  WriteWindow& window = get_partition(write.handle).window;
   while (true) {
+    WriteWindow::Permit permit(window, kCommitBytes);
+    // No shards are stored for a commit that the partition would refuse.
+    if (window.has_late_writes())
+      QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
     QFS_CO_ASSIGN_OR_RETURN(std::vector<proto::Extent> extents, co_await store_data(write));
+
+    QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
     const SegmentId oldest_segment_id = get_oldest_segment_id(extents);
     Result<WriteResult> result = co_await commit_extents(write, std::move(extents));
-    if (result) permit.record_success();
+    if (result) permit.record_result(result);
     if (!has_error(result, ErrorCode::kSegmentClosed)) co_return result;
     data_path_.abandon_segments(oldest_segment_id);
   }
 }
 
 Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& write) {
-  QFS_CO_RETURN_IF_ERROR(co_await storage_.breaker.admit_write());
-  WriteWindow::Permit permit(storage_.window,
-                             write.data.size() * kShardCount / kDataShardCount + kShardRequestBytes,
-                             write.is_small());
+  QFS_CO_RETURN_IF_ERROR(co_await storage_.reachability.admit_write());
+  WriteWindow::Permit permit(
+      storage_.window, write.data.size() * kShardCount / kDataShardCount + kShardRequestBytes);
   QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
   const TimePoint start_time = runtime_.get_time();
   auto extents = co_await data_path_.write_data(write.data, write.data_deadline);
   record_outcome(storage_, extents, start_time, write.data_deadline);
-  if (extents) permit.record_success();
+  permit.record_result(extents);
   co_return extents;
 }
 
@@ -179,10 +179,10 @@ template <typename T>
 void FileWriter::record_outcome(Target& target, const Result<T>& result, TimePoint start_time,
                                 Deadline deadline) {
   if (result) {
-    target.breaker.record_response();
+    target.reachability.record_response();
   } else if (options_.refuse_unreachable_targets && is_transient_failure(result) &&
              !has_error(result, ErrorCode::kOverloaded)) {
-    target.breaker.record_failure(result.error(), start_time, deadline);
+    target.reachability.record_failure(result.error(), start_time, deadline);
   }
 }
 

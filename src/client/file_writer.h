@@ -2,13 +2,13 @@
 
 #include <map>
 
-#include "client/circuit_breaker.h"
 #include "client/client_options.h"
 #include "client/data/data_path.h"
 #include "client/file_types.h"
 #include "client/gone_file_table.h"
 #include "client/lock_manager.h"
 #include "client/metadata_session.h"
+#include "client/reachability_monitor.h"
 #include "client/write_window.h"
 
 namespace quorumfs {
@@ -32,16 +32,14 @@ class FileWriter {
     // The last time at which the commit may be sent.
     Deadline data_deadline;
     Deadline commit_deadline;
-
-    bool is_small() const;
   };
 
   // The storage nodes, or one partition.
   struct Target {
     Target(Runtime& runtime, const ClientOptions& options, std::string name,
-           CircuitBreaker::Probe probe);
+           ReachabilityMonitor::Probe probe);
 
-    CircuitBreaker breaker;
+    ReachabilityMonitor reachability;
     WriteWindow window;
   };
 

@@ -25,13 +25,13 @@ double WriteWindow::compute_bytes_per_second() const {
 
 uint64_t WriteWindow::compute_limit() const {
   if (target_latency_ == 0s) return max_bytes_;
-  // Above the target latency the allowance falls, so that a queue grows only with the square root
-  // of the number of clients.
-  const double latency_ratio = to_seconds(sample_latency_) / to_seconds(target_latency_);
-  double limit = compute_bytes_per_second() * to_seconds(target_latency_) +
-                 kAllowanceBytes / std::max(latency_ratio, 1.0);
-  // Slow start.
-  if (latency_ratio < 1 && late_writes_.empty()) limit *= 2;
+  double limit = compute_bytes_per_second() * to_seconds(target_latency_) + kAllowanceBytes;
+  if (sample_latency_ > target_latency_) {
+    // A queue then grows only with the square root of the number of clients.
+    limit *= to_seconds(target_latency_) / to_seconds(sample_latency_);
+  } else if (late_writes_.empty()) {
+    limit *= 2;  // Slow start.
+  }
   return std::min(static_cast<uint64_t>(limit), max_bytes_);
 }
 
@@ -41,12 +41,15 @@ void WriteWindow::admit_waiting_writes() {
   if (waiting_writes_.empty() && late_writes_.empty()) return;
   const Duration margin = from_seconds(static_cast<double>(late_bytes_) /
                                        (compute_bytes_per_second() + kAllowanceBytes));
-  const TimePoint expected_end_time = runtime_.get_time() + sample_latency_ + margin;
+  const auto is_late = [&, now = runtime_.get_time()](const Permit& write) {
+    const Duration max_wait = write.deadline_ - write.start_time_ - sample_latency_;
+    return now - write.start_time_ > std::max(max_wait - margin, max_wait / 3);
+  };
   for (const uint64_t limit = compute_limit(); in_flight_bytes_ <= limit;) {
     if (waiting_writes_.empty()) {
       if (late_writes_.empty()) return;
       late_writes_.back().start_write();
-    } else if (Permit& write = waiting_writes_.front(); write.deadline_ < expected_end_time) {
+    } else if (Permit& write = waiting_writes_.front(); is_late(write)) {
       write.state_ = Permit::State::kLate;
       late_bytes_ += write.byte_count_;
       late_writes_.splice(late_writes_.end(), waiting_writes_, waiting_writes_.begin());
@@ -62,12 +65,15 @@ WriteWindow::Permit::~Permit() {
 }
 
 Task<Result<void>> WriteWindow::Permit::wait_for_admission(Deadline deadline) {
+  if (state_ == State::kInFlight) co_return Result<void>{};
   const uint64_t limit = window_.compute_limit();
-  if (window_.in_flight_bytes_ <= limit ||
-      (is_small_ && window_.small_in_flight_bytes_ <= limit / kSmallShareDivisor)) {
+  const bool has_room = window_.in_flight_bytes_ <= limit ||
+                        (is_small_ && window_.small_in_flight_bytes_ <= limit / kSmallShareDivisor);
+  if (has_room && window_.runtime_.get_time() >= window_.backoff_end_time_) {
     start_write();
   } else {
     window_.wait_counter_.Increment();
+    start_time_ = window_.runtime_.get_time();
     deadline_ = deadline;
     window_.waiting_writes_.push_back(*this);
     co_await admitted_.wait(deadline);
@@ -79,7 +85,15 @@ Task<Result<void>> WriteWindow::Permit::wait_for_admission(Deadline deadline) {
                        window_.sample_latency_ / 1ms);
 }
 
-void WriteWindow::Permit::record_success() { end_write(/*has_succeeded=*/true); }
+// If nothing was acknowledged during a whole write, even one write per client is too much. Some
+// clients must then stay out, or all writes would miss their deadlines.
+void WriteWindow::Permit::start_backoff_if_stalled() {
+  const TimePoint now = window_.runtime_.get_time();
+  if (window_.acknowledged_bytes_ > initial_acknowledged_bytes_ || window_.target_latency_ == 0s ||
+      now - start_time_ < window_.target_latency_)
+    return;
+  window_.backoff_end_time_ = now + window_.runtime_.add_jitter(2 * (now - start_time_));
+}
 
 void WriteWindow::Permit::start_write() {
   unlink();

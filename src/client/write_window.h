@@ -16,30 +16,35 @@ class WriteWindow {
   // The share of one write. It must not outlive the window.
   class Permit : public ListHook {
    public:
-    // A small write does not wait behind large ones.
-    Permit(WriteWindow& window, uint64_t byte_count, bool is_small)
-        : window_(window), byte_count_(byte_count), is_small_(is_small) {}
+    Permit(WriteWindow& window, uint64_t byte_count) : window_(window), byte_count_(byte_count) {}
     Permit(const Permit&) = delete;
     ~Permit();
 
-    // Waits until the write may be sent. It should end by `deadline`.
-    // Errors: kOverloaded, at `deadline`.
+    // Waits until the write may be sent, unless it is admitted already. It should end by
+    // `deadline`. Errors: kOverloaded, at `deadline`.
     Task<Result<void>> wait_for_admission(Deadline deadline);
-    // Frees the share. A write that fails only destroys its permit.
-    void record_success();
+    // Frees the share. Destroying the permit does so too.
+    template <typename T>
+    void record_result(const Result<T>& result) {
+      if (!result) start_backoff_if_stalled();
+      end_write(result.has_value());
+    }
 
    private:
     friend class WriteWindow;
     enum class State { kIdle, kLate, kInFlight };
 
     void start_write();
+    void start_backoff_if_stalled();
     void end_write(bool has_succeeded);
 
     WriteWindow& window_;
     const uint64_t byte_count_;
-    const bool is_small_;
+    // A small write does not wait behind large ones.
+    const bool is_small_ = byte_count_ <= kAllowanceBytes;
     State state_ = State::kIdle;
     Deadline deadline_;
+    // Of the wait, and then of the write.
     TimePoint start_time_;
     uint64_t initial_acknowledged_bytes_ = 0;
     WaitQueue admitted_;
@@ -49,6 +54,9 @@ class WriteWindow {
 
   // With a `target_latency` of 0, only `max_bytes` applies.
   WriteWindow(Runtime& runtime, Duration target_latency, uint64_t max_bytes);
+
+  // True while writes wait that will probably be refused.
+  bool has_late_writes() const { return !late_writes_.empty(); }
 
  private:
   double compute_bytes_per_second() const;
@@ -69,6 +77,8 @@ class WriteWindow {
   IntrusiveList<Permit> waiting_writes_;
   IntrusiveList<Permit> late_writes_;
   uint64_t late_bytes_ = 0;
+  // A write that arrives earlier is not admitted on arrival.
+  TimePoint backoff_end_time_;
   prometheus::Counter& wait_counter_;
 };
 

@@ -15,8 +15,6 @@ constexpr Duration kSignalPollInterval = 50ms;
 constexpr Duration kUninterruptedPollInterval = 1s;
 // A failure after this long is a timeout. Writes fail sooner, and have their own circuit breakers.
 constexpr Duration kMinTimeoutDuration = 3s;
-// The requests that were queued behind one that timed out arrive within this period.
-constexpr Duration kQueueDrainPeriod = 100ms;
 
 // Returns whether the kernel may hold an inode's lock during the request.
 bool may_hold_inode_lock(uint32_t opcode) {
@@ -124,15 +122,17 @@ bool KernelRequest::follows_timeout() const {
   const auto found = context_.recent_timeouts.find(node_id_);
   return found != context_.recent_timeouts.end() && may_hold_inode_lock(opcode_) &&
          found->second.thread_id != get_caller().pid &&
-         runtime_.get_time() - found->second.time < kQueueDrainPeriod;
+         found->second.breaker.is_open(runtime_.get_time());
 }
 
 void KernelRequest::record_timeout() {
   const TimePoint now = runtime_.get_time();
   if (now - start_time_ < kMinTimeoutDuration || !may_hold_inode_lock(opcode_)) return;
   absl::erase_if(context_.recent_timeouts,
-                 [now](const auto& entry) { return now - entry.second.time >= kQueueDrainPeriod; });
-  context_.recent_timeouts[node_id_] = {caller_.pid, now};
+                 [now](const auto& entry) { return !entry.second.breaker.is_open(now); });
+  MountContext::Timeout& timeout = context_.recent_timeouts[node_id_];
+  timeout.thread_id = caller_.pid;
+  timeout.breaker.record_failure(now);
 }
 
 Task<void> KernelRequest::run_handler(Handler handler) {

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/client.h"
+#include "common/circuit_breaker.h"
 #include "fuse/busy_poller.h"
 #include "fuse/caller_inspector.h"
 #include "fuse/kernel_request.h"
@@ -69,7 +70,7 @@ struct MountContext {
   // Per node, the latest request that timed out.
   struct Timeout {
     pid_t thread_id = 0;
-    TimePoint time;
+    CircuitBreaker breaker;
   };
   absl::flat_hash_map<fuse_ino_t, Timeout> recent_timeouts;
   FailureLog failed_write_log;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "common/latency_estimate.h"
 #include "io/sync.h"
 
 namespace quorumfs {
@@ -11,8 +12,8 @@ namespace quorumfs {
 //
 // Nothing waits while only a few requests are in flight. Otherwise new requests wait until they
 // are as many as those in flight, which both arrivals and completions bring about. A request stops
-// counting as in flight after `max_delay`, so a slow one delays others by at most that long.
-// See journal/mount-throughput.md.
+// counting as in flight after `max_delay` or half of the mean latency, whichever is longer. A slow
+// one delays others by at most that long, and batches grow with the queues of the nodes.
 class BatchScheduler {
  public:
   // A request, from before it is sent until its response. It must not outlive the scheduler.
@@ -29,6 +30,7 @@ class BatchScheduler {
     friend class BatchScheduler;
 
     BatchScheduler& scheduler_;
+    TimePoint start_time_;
     // kNoDeadline while the request waits.
     TimePoint expiry_time_ = kNoDeadline;
   };
@@ -44,6 +46,7 @@ class BatchScheduler {
   // Both are in order of arrival.
   IntrusiveList<Request> waiting_requests_;
   IntrusiveList<Request> in_flight_requests_;
+  LatencyEstimate latency_{0s};
   size_t waiting_count_ = 0;
   size_t in_flight_count_ = 0;
   WaitQueue batch_started_;

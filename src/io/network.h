@@ -54,7 +54,7 @@ class Stream {
     encoder(buffers);
     send(buffers);
   }
-  // From now on, input is read in the turns of Runtime::get_input_scheduler(). Requires
+  // From now on, input is read in the turns of Runtime::get_input_queue(). Requires
   // start_receiving().
   virtual void enable_scheduled_reads() {}
   virtual size_t get_queued_bytes() const = 0;

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "common/check.h"
-#include "io/fair_scheduler.h"
+#include "io/admission_queue.h"
 
 namespace quorumfs {
 namespace {
@@ -12,8 +12,8 @@ thread_local Runtime* current_runtime = nullptr;
 
 Runtime::Runtime(uint64_t seed)
     : random_engine_(seed),
-      request_scheduler_(std::make_unique<FairScheduler>(*this)),
-      input_scheduler_(std::make_unique<FairScheduler>(*this)) {}
+      request_queue_(std::make_unique<AdmissionQueue>(*this)),
+      input_queue_(std::make_unique<AdmissionQueue>(*this)) {}
 
 Runtime::~Runtime() = default;
 

@@ -51,7 +51,7 @@ class Callback final : public WorkItem {
   std::function<void()> function_;
 };
 
-class FairScheduler;
+class AdmissionQueue;
 
 // The clock, random numbers and scheduler of one single-threaded event loop, real or simulated.
 // Protocol code uses no other source of time, randomness or threads, and never iterates over a
@@ -80,8 +80,8 @@ class Runtime {
 
   // For requests and background work, and for streams whose input may wait unread. Under load, the
   // two get equal time.
-  FairScheduler& get_request_scheduler() { return *request_scheduler_; }
-  FairScheduler& get_input_scheduler() { return *input_scheduler_; }
+  AdmissionQueue& get_request_queue() { return *request_queue_; }
+  AdmissionQueue& get_input_queue() { return *input_queue_; }
 
   Metrics& get_metrics() { return metrics_; }
 
@@ -126,8 +126,8 @@ class Runtime {
   bool is_running_work_ = false;
   std::mt19937_64 random_engine_;
   Metrics metrics_;
-  std::unique_ptr<FairScheduler> request_scheduler_;
-  std::unique_ptr<FairScheduler> input_scheduler_;
+  std::unique_ptr<AdmissionQueue> request_queue_;
+  std::unique_ptr<AdmissionQueue> input_queue_;
 };
 
 class Runtime::SleepAwaiter final : public WorkItem {

@@ -10,8 +10,8 @@
 #include <system_error>
 
 #include "common/log.h"
+#include "io/admission_queue.h"
 #include "io/descriptor.h"
-#include "io/fair_scheduler.h"
 #include "io/host_resolver.h"
 #include "io/socket_address.h"
 
@@ -52,7 +52,7 @@ Descriptor create_socket(const SocketAddress& address) {
   return socket;
 }
 
-class TcpStream final : public Stream, private AdmissionQueue::Entry {
+class TcpStream final : public Stream, private WorkItem {
  public:
   TcpStream(EventLoop& loop, Descriptor socket, const SocketAddress& remote_address)
       : loop_(&loop), remote_address_(remote_address), socket_(std::move(socket)) {}
@@ -105,7 +105,7 @@ class TcpStream final : public Stream, private AdmissionQueue::Entry {
   }
 
   // The watch is edge-triggered, so a stream costs nothing while it waits for its turn.
-  void schedule_read() { loop_->get_input_scheduler().schedule_entry(/*flow_id=*/0, *this); }
+  void schedule_read() { loop_->get_input_queue().schedule_item(*this, /*flow_id=*/0); }
   void run() override { receive_bytes(); }
 
   // No read has to end in EAGAIN: a short one has emptied the socket.

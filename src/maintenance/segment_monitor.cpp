@@ -274,8 +274,8 @@ Task<void> SegmentMonitor::start_wait(uint64_t wait_id) {
 
 // Hundreds of checks start together and get their answers together. They share one flow, so they
 // delay a client's request by one turn.
-FairScheduler::TurnAwaiter SegmentMonitor::wait_for_turn() {
-  return context_.runtime.get_request_scheduler().wait_for_turn(/*flow_id=*/0, kNoDeadline);
+AdmissionQueue::TurnAwaiter SegmentMonitor::wait_for_turn() {
+  return context_.runtime.get_request_queue().wait_for_turn(/*flow_id=*/0, kNoDeadline);
 }
 
 Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {

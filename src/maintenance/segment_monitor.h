@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "io/fair_scheduler.h"
+#include "io/admission_queue.h"
 #include "maintenance/backfill_waits.h"
 #include "maintenance/rebuild_planner.h"
 
@@ -65,7 +65,7 @@ class SegmentMonitor {
   Task<void> check_closed_segments();
   Task<void> start_wait(uint64_t wait_id);
 
-  FairScheduler::TurnAwaiter wait_for_turn();
+  AdmissionQueue::TurnAwaiter wait_for_turn();
   Task<void> run_check(SegmentId segment_id, CheckQueue& queue);
   // Returns the delay until the next check, or nullopt if the segment needs none.
   Task<std::optional<Duration>> check_segment(SegmentId segment_id, SegmentHealth& health);

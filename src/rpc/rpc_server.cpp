@@ -5,7 +5,7 @@
 #include <map>
 
 #include "common/log.h"
-#include "io/fair_scheduler.h"
+#include "io/admission_queue.h"
 #include "io/task_scope.h"
 #include "rpc/frame_connection.h"
 
@@ -111,8 +111,8 @@ struct RpcServer::State {
     const Deadline start_deadline =
         header.timeout_ms == 0 ? kNoDeadline : runtime.get_time() + header.timeout_ms * 500us;
     if (registration.queueing != Queueing::kAfterReading ||
-        co_await runtime.get_request_scheduler().wait_for_turn(
-            connection_id << 16 | header.method_id, start_deadline)) {
+        co_await runtime.get_request_queue().wait_for_turn(connection_id << 16 | header.method_id,
+                                                           start_deadline)) {
       send_response(connection_id, header, co_await handler_task);
     } else {
       expired_request_counter.Increment();

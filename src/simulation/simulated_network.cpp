@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "io/fair_scheduler.h"
+#include "io/admission_queue.h"
 #include "simulation/simulator.h"
 
 namespace quorumfs {
@@ -30,7 +30,7 @@ void consume_transfer_time(SimulatedHost& host, size_t byte_count) {
   host.consume_processor_time(costs.system_call + costs.kibibyte * byte_count / 1024);
 }
 
-class SimulatedStream final : public Stream, private AdmissionQueue::Entry {
+class SimulatedStream final : public Stream, private WorkItem {
  public:
   SimulatedStream(SimulatedHost& host, SimulatedHost& remote_host)
       : host_(host), remote_host_(remote_host) {}
@@ -129,7 +129,7 @@ class SimulatedStream final : public Stream, private AdmissionQueue::Entry {
   size_t input_bytes_ = 0;
   bool has_scheduled_reads_ = false;
   Callback delivery_{[this] {
-    has_scheduled_reads_ ? host_.get_input_scheduler().schedule_entry(/*flow_id=*/0, *this)
+    has_scheduled_reads_ ? host_.get_input_queue().schedule_item(*this, /*flow_id=*/0)
                          : deliver_input();
   }};
 };

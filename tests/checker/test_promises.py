@@ -172,7 +172,7 @@ def test_acknowledgement_needs_12_running_nodes(stopped_count, expected_rules):
     assert get_violated_rules([create_write(1, 2, [1])], [outage]) == expected_rules
 
 
-OVERLOAD = Fault("overload", 0, 9)
+OVERLOAD = Fault("overload", 0, 4)
 
 
 @pytest.mark.parametrize("write, stalls, expected_rules", [
@@ -190,11 +190,11 @@ def test_overload_allows_only_prompt_refusals(write, stalls, expected_rules, fai
 
 
 @pytest.mark.parametrize("success_time, failed_nodes, expected_rules", [
-    (8, [], set()), (4, [], {"starvation"}), (11, [0, 1], {"starvation"}), (11, [0, 1, 2], set()),
+    (4, [], set()), (2, [], {"starvation"}), (5, [0, 1], {"starvation"}), (5, [0, 1, 2], set()),
 ])
 def test_overload_must_not_starve_a_client(success_time, failed_nodes, expected_rules):
     writes = [create_write(1, 2, [1], "refused"), create_write(success_time - 1, success_time, [2])]
-    faults = [Fault("overload", 0, 15), Fault("kill", 0, 15, failed_nodes)]
+    faults = [Fault("overload", 0, 7), Fault("kill", 0, 7, failed_nodes)]
     assert get_violated_rules(writes, faults) == expected_rules
 
 

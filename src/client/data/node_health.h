@@ -30,6 +30,7 @@ struct NodeHealth {
   uint64_t late_bytes = 0;
   // Per Lane.
   std::array<TimePoint, kLaneCount> last_response_times{};
+  Duration last_shard_latency{0};
   TimePoint last_use_time;
   bool is_being_probed = false;
 };

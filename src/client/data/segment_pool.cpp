@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kIdlePeriod = 1min;
 constexpr Duration kMaintenanceInterval = 1s;
-// Exceeds the queue of a saturated leader, which a repeated request would join at its end.
+// Exceeds the queue of an overloaded leader, which a repeated request would join at its end.
 constexpr Duration kOpenTimeout = 6s;
 // Segments whose members are merely slow are replaced at this mean interval, in bursts of at most
 // this many. In a saturated cluster every node is slow now and then, and new segments only add
@@ -38,6 +38,7 @@ SegmentPool::SegmentPool(DataPathContext& context, NodeHealthTable& health, Layo
       write_class_(write_class),
       placement_seed_(placement_seed),
       avoidance_limiter_(1 / to_seconds(kAvoidanceInterval), kAvoidanceBurstCount),
+      placement_breaker_(kRefusalDelayInterval),
       opened_counter_(context.runtime.get_metrics().get_counter("client_segments_opened_total",
                                                                 "Segments that clients opened")),
       tasks_(context.runtime) {}
@@ -82,15 +83,15 @@ Task<Result<std::shared_ptr<OpenSegment>>> SegmentPool::wait_for_segment(Deadlin
     const TimePoint now = runtime.get_time();
     Deadline wait_deadline = deadline;
     if (const Result<SegmentNodes> nodes = choose_nodes(kActiveSlot); !nodes) {
-      if (now >= refusal_time_ + kRefusalDelayInterval) {
-        refusal_time_ = now + kRefusalDelay;
+      if (!placement_breaker_.is_open(now)) {
+        placement_breaker_.record_failure(now);
         health_.expedite_probes();
         context_.cluster_view.request_refresh();
       }
-      wait_deadline = std::min(deadline, refusal_time_);
+      wait_deadline = std::min(deadline, placement_breaker_.get_failure_time() + kRefusalDelay);
       if (now >= wait_deadline) co_return Failure(nodes.error());
     } else if (now >= deadline) {
-      const bool is_overloaded = open_error_ && open_error_->code == ErrorCode::kOverloaded;
+      const bool is_overloaded = !open_error_ || open_error_->code == ErrorCode::kOverloaded;
       co_return make_error(is_overloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
                            "no segment could be opened before the deadline: {}",
                            open_error_ ? format_error(*open_error_) : "no response");

@@ -6,6 +6,7 @@
 
 #include "client/data/layout_cache.h"
 #include "client/data/open_segment.h"
+#include "common/circuit_breaker.h"
 #include "common/token_bucket.h"
 
 namespace quorumfs {
@@ -80,8 +81,7 @@ class SegmentPool {
   TimePoint standby_time_ = kNoDeadline;
   // Why the latest attempt to open the active segment failed, if it did.
   std::optional<Error> open_error_;
-  // A write that cannot be placed waits until this time for probes, and then fails.
-  TimePoint refusal_time_;
+  CircuitBreaker placement_breaker_;
   WaitQueue segments_changed_;
   prometheus::Counter& opened_counter_;
   TaskScope tasks_;

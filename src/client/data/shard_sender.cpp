@@ -192,6 +192,7 @@ Task<void> ShardSender::send_shard(StripeTransfer& transfer, int shard_index, Bu
     auto response = co_await context_.rpc_client.call_with_payload(
         node.peer, kWriteShard, request, shard, deadline, write_class.lane);
     if (response) {
+      node.last_shard_latency = context_.runtime.get_time() - transfer.start_time;
       health_.record_response(node, write_class.lane);
       break;
     }

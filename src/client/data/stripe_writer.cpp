@@ -20,7 +20,7 @@ constexpr double kSteadyHedgeCredit = 8;
 constexpr double kHedgeCreditStripeCount = 300;
 constexpr Duration kHedgeRecheckInterval = 5ms;
 // A deadline that passes sooner than this after a send says nothing about the nodes.
-constexpr Duration kMinUnreachableTimeout = 500ms;
+constexpr Duration kMinUnreachableTimeout = 900ms;
 
 proto::Extent make_extent(const StripeCopy& copy, uint32_t stripe_length) {
   proto::Extent extent;
@@ -31,19 +31,28 @@ proto::Extent make_extent(const StripeCopy& copy, uint32_t stripe_length) {
   return extent;
 }
 
-// True if enough nodes for a quorum have answered this or an earlier shard recently.
-bool is_quorum_responding(const StripeTransfer& transfer, TimePoint now) {
-  const ShardSet responding_members = transfer.segment->select_members([&](const NodeHealth& node) {
-    return node.last_response_times[static_cast<int>(transfer.write_class.lane)] >
-           std::min(transfer.start_time, now - kMinUnreachableTimeout);
-  });
-  return std::cmp_greater_equal((responding_members & ~transfer.failed_shards).count(),
-                                transfer.write_class.required_shard_count);
+}  // namespace
+
+// A node that still answers earlier shards, or is not much later than its peers or its own previous
+// shard, is only busy.
+ShardSet StripeWriter::find_silent_members(const StripeTransfer& transfer) const {
+  const Duration timeout = std::max(
+      kMinUnreachableTimeout, health_.get_slow_threshold(transfer.median_latency.value_or(0s)));
+  const auto is_silent = [&](const NodeHealth& node) {
+    const TimePoint last_response_time =
+        node.last_response_times[static_cast<int>(transfer.write_class.lane)];
+    return context_.runtime.get_time() - std::max(transfer.start_time, last_response_time) >=
+           std::max(timeout, 4 * node.last_shard_latency);
+  };
+  return transfer.get_pending_shards() & transfer.segment->select_members(is_silent);
 }
 
-Failure describe_failure(const StripeTransfer& transfer, TimePoint now) {
+Failure StripeWriter::describe_failure(const StripeTransfer& transfer) const {
+  const ShardSet lost_shards = transfer.failed_shards | find_silent_members(transfer);
   ErrorCode code =
-      is_quorum_responding(transfer, now) ? ErrorCode::kOverloaded : ErrorCode::kUnavailable;
+      std::cmp_greater(lost_shards.count(), transfer.write_class.get_tolerated_loss_count())
+          ? ErrorCode::kUnavailable
+          : ErrorCode::kOverloaded;
   if (transfer.has_failed() && (transfer.last_error->code == ErrorCode::kOverloaded ||
                                 transfer.last_error->code == ErrorCode::kNoSpace)) {
     code = transfer.last_error->code;
@@ -53,8 +62,6 @@ Failure describe_failure(const StripeTransfer& transfer, TimePoint now) {
                     transfer.write_class.required_shard_count, transfer.failed_shards.count(),
                     transfer.last_error ? " (" + format_error(*transfer.last_error) + ")" : "");
 }
-
-}  // namespace
 
 StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, LayoutCache& layouts,
                            ShardSender& sender, WriteClass write_class, uint64_t placement_seed)
@@ -93,7 +100,8 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
     const bool may_start_transfer = copies.size() < kMaxTransferCount;
     if (!copies.empty() && (now >= deadline || (!has_pending_transfer && !may_start_transfer))) {
       for (const StripeCopy& copy : copies) record_timeout(*copy.transfer);
-      co_return describe_failure(*copies.back().transfer, now);
+      const auto pending_copy = std::ranges::find_if_not(copies, &StripeCopy::has_failed);
+      co_return describe_failure(*(has_pending_transfer ? *pending_copy : copies.back()).transfer);
     }
 
     std::shared_ptr<OpenSegment> segment;
@@ -101,12 +109,12 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
     if (!has_pending_transfer) {
       if (!copies.empty() && copies.back().transfer->last_error->code == ErrorCode::kOverloaded) {
         // The shards were retried already; more copies would only add load.
-        co_return describe_failure(*copies.back().transfer, now);
+        co_return describe_failure(*copies.back().transfer);
       }
       if (!copies.empty() && write_class.may_use_reserve &&
           copies.back().transfer->last_error->code == ErrorCode::kNoSpace) {
         // More copies would only take the reserve of the other nodes.
-        co_return describe_failure(*copies.back().transfer, now);
+        co_return describe_failure(*copies.back().transfer);
       }
       segment = pool_.find_segment();
       if (segment == nullptr) {
@@ -180,19 +188,11 @@ std::shared_ptr<OpenSegment> StripeWriter::choose_hedge_segment(
 void StripeWriter::record_timeout(const StripeTransfer& transfer) {
   // If most nodes are late, other nodes are unlikely to be better. The circuit breaker covers that.
   if (!transfer.median_latency) return;
-  const Duration timeout =
-      std::max(kMinUnreachableTimeout, health_.get_slow_threshold(*transfer.median_latency));
-  if (context_.runtime.get_time() - transfer.start_time < timeout) return;
+  const ShardSet silent_members = find_silent_members(transfer);
   for (int i = 0; i < kShardCount; ++i) {
-    NodeHealth& node = *transfer.segment->members[i];
-    const TimePoint last_response_time =
-        node.last_response_times[static_cast<int>(transfer.write_class.lane)];
-    // A node that still answers earlier shards is overloaded, not unreachable.
-    if (transfer.get_pending_shards()[i] &&
-        context_.runtime.get_time() - last_response_time >= timeout) {
-      health_.record_failure(node,
-                             {ErrorCode::kNoResponse, "no response before a write's deadline"});
-    }
+    if (!silent_members[i]) continue;
+    health_.record_failure(*transfer.segment->members[i],
+                           {ErrorCode::kNoResponse, "no response before a write's deadline"});
   }
 }
 

@@ -24,6 +24,8 @@ class StripeWriter {
   TimePoint get_hedge_time(const StripeTransfer& transfer) const;
   // Returns the segment for a further copy, or null if none is better or affordable.
   std::shared_ptr<OpenSegment> choose_hedge_segment(std::span<const StripeCopy> copies);
+  ShardSet find_silent_members(const StripeTransfer& transfer) const;
+  Failure describe_failure(const StripeTransfer& transfer) const;
   // Makes later writes avoid the nodes that did not answer, or fail at once without them.
   void record_timeout(const StripeTransfer& transfer);
 

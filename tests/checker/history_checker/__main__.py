@@ -29,6 +29,10 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument("--libraries", dest="library_count", type=int, default=3)
     run.add_argument("--mounts", dest="mount_count", type=int, default=3)
     run.add_argument("--load", type=float, default=0, help="writes per second of `bench night`")
+    run.add_argument(
+        "--steal-percent", type=int, default=0, choices=range(91), metavar="PERCENT",
+        help="of the nodes' processor time during an overload; needs root",
+    )
     run.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE")
     run.add_argument(
         "--network-faults", dest="has_network_namespace", action="store_true",

@@ -29,11 +29,13 @@ _FaultScope = contextlib.AbstractContextManager[None]
 
 class FaultInjector:
     def __init__(
-        self, cluster: Cluster, network: Network | None, writer: HistoryWriter, seed: int
+        self, cluster: Cluster, network: Network | None, writer: HistoryWriter, seed: int,
+        steal_percent: int,
     ) -> None:
         self._cluster = cluster
         self._network = network
         self._writer = writer
+        self._steal_percent = steal_percent
         self._random = random.Random(seed)
         self._nodes = list(range(cluster.node_count))
         self._clients = list(range(len(cluster.interfaces)))
@@ -228,7 +230,10 @@ class FaultInjector:
     def _overload_nodes(self, fault: _FaultScope) -> None:
         """`fault` starts during the overload, and lasts until writes must succeed again."""
         overload = Overload(self._cluster, self._writer)
-        with contextlib.ExitStack() as stack, overload.confine_processes():
+        with (
+            contextlib.ExitStack() as stack, overload.confine_processes(),
+            overload.steal_processor_time(self._steal_percent),
+        ):
             with overload.offer_load():
                 self._hold_fault()
                 stack.enter_context(fault)

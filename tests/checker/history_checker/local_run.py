@@ -30,6 +30,7 @@ class RunOptions:
     library_count: int = 3
     mount_count: int = 3
     load: float = 0
+    steal_percent: int = 0
     settings: list[str] = field(default_factory=list)
     has_network_namespace: bool = False
 
@@ -53,7 +54,8 @@ def run_and_check(options: RunOptions) -> Report:
         writer = HistoryWriter(cluster.history_directory / "faults.jsonl")
         writer.write_record("cluster", storage_node_count=options.node_count)
         start_thread("stalls", lambda: _record_host_stalls(cluster.directory, writer, stop_event))
-        _run_scenarios(cluster, FaultInjector(cluster, network, writer, options.seed), options)
+        injector = FaultInjector(cluster, network, writer, options.seed, options.steal_percent)
+        _run_scenarios(cluster, injector, options)
         cluster.check_logs()
     except ClusterError as error:
         cluster_error = error

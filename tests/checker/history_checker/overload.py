@@ -5,13 +5,14 @@ Nodes, load generator and recorders get separate cores, so that only the nodes a
 
 import contextlib
 import json
+import multiprocessing
 import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from .cluster import Cluster
+from .cluster import Cluster, ClusterError
 from .history import HistoryWriter
 
 NODE_CORE_COUNT = 6
@@ -55,6 +56,24 @@ class Overload:
         self._cluster.set_affinity(client_roles, client_cores)
         yield
         self._cluster.set_affinity(("node", *client_roles), self._all_cores)
+
+    @contextlib.contextmanager
+    def steal_processor_time(self, percent: int) -> Iterator[None]:
+        """Takes `percent` of each millisecond on each of the nodes' cores, as a busy host does."""
+        processes = [
+            multiprocessing.Process(target=_occupy_core, args=(core, percent), daemon=True)
+            for core in self._node_cores if percent > 0
+        ]
+        for process in processes:
+            process.start()
+        try:
+            yield
+            if not all(process.is_alive() for process in processes):
+                raise ClusterError("--steal-percent needs permission for real-time scheduling")
+        finally:
+            for process in processes:
+                process.kill()
+                process.join()
 
     @contextlib.contextmanager
     def offer_load(self) -> Iterator[None]:
@@ -102,6 +121,17 @@ class Overload:
                 max_write_seconds=_get_max_seconds(calls),
                 stall_seconds=_get_max_seconds(delays) if delays else 0,
             )
+
+
+def _occupy_core(core: int, percent: int) -> None:
+    period_seconds, parent_pid = 0.001, os.getppid()
+    os.sched_setaffinity(0, {core})
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    while os.getppid() == parent_pid:
+        start = time.monotonic()
+        while time.monotonic() < start + period_seconds * percent / 100:
+            pass
+        time.sleep(max(0, start + period_seconds - time.monotonic()))
 
 
 def _get_max_seconds(statistics: dict[str, Any]) -> float:

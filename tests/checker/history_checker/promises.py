@@ -24,8 +24,7 @@ NODE_FAULT_KINDS = ("kill", "pause", "slow", "wipe", "rollback", "corrupt", "pow
 HARMLESS_FAULT_KINDS = ("clock_jump", "gc", "backup", "drain")
 # Faults that affect the writes of their clients only.
 CLIENT_FAULT_KINDS = ("client_pause", "client_kill", "client_partition")
-# `put` and `-o writeback` repeat a refused write for this long.
-MAX_STARVATION_SECONDS = 10
+MAX_STARVATION_SECONDS = 4
 # Both refusals are definite and have the same errno, so the recorders cannot tell them apart.
 _GENERATOR_RESULTS = {
     "ok": Result.OK, "file_gone": Result.GONE, "overloaded": Result.REFUSED,
@@ -238,7 +237,7 @@ def _check_starvation(overload: Fault, history: History, report: Report) -> None
                 times.append(write.end)
     for client, times in times_by_client.items():
         may_refuse = not _find_violated_rule(Result.REFUSED, client, other_faults)
-        if may_refuse or client in history.writeback_clients:
+        if may_refuse:
             continue
         gap_seconds = max(later - earlier for earlier, later in itertools.pairwise(sorted(times)))
         if gap_seconds > MAX_STARVATION_SECONDS:

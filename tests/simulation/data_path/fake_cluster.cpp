@@ -133,11 +133,11 @@ std::string FakeCluster::generate_data(size_t length) {
 
 Task<Result<void>> FakeCluster::write_through_window(WriteWindow& window, Buffer data) {
   const Deadline deadline = simulator.get_time() + kWriteTimeout;
-  WriteWindow::Permit permit(window, data.size() + (16 << 10), /*is_small=*/false);
+  WriteWindow::Permit permit(window, data.size() + (16 << 10));
   QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(deadline));
-  QFS_CO_RETURN_IF_ERROR(co_await data_path->write_data(data, deadline));
-  permit.record_success();
-  co_return Result<void>{};
+  const Result<Extents> extents = co_await data_path->write_data(data, deadline);
+  permit.record_result(extents);
+  co_return extents.map([](const Extents&) {});
 }
 
 Result<Extents> FakeCluster::write_data(std::string_view data, WriteMode mode) {

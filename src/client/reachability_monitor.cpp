@@ -1,4 +1,4 @@
-#include "client/circuit_breaker.h"
+#include "client/reachability_monitor.h"
 
 #include "common/log.h"
 
@@ -7,41 +7,40 @@ namespace {
 
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kProbeInterval = 50ms;
-// Writes that follow a refusal within this period may have been queued behind it.
-constexpr Duration kQuietPeriod = 100ms;
 constexpr Duration kProbeWaitTimeout = 150ms;
 constexpr Duration kMinSilence = 500ms;
 
 }  // namespace
 
-CircuitBreaker::CircuitBreaker(Runtime& runtime, std::string target_name, Probe probe)
+ReachabilityMonitor::ReachabilityMonitor(Runtime& runtime, std::string target_name, Probe probe)
     : runtime_(runtime),
       target_name_(std::move(target_name)),
       probe_(std::move(probe)),
       scope_(runtime) {}
 
-Task<Result<void>> CircuitBreaker::admit_write() {
-  if (cause_ && runtime_.get_time() - last_refusal_time_ > kQuietPeriod) {
-    co_await closed_.wait(runtime_.get_time() + kProbeWaitTimeout);
+Task<Result<void>> ReachabilityMonitor::admit_write() {
+  if (cause_ && !breaker_.is_open(runtime_.get_time())) {
+    co_await became_reachable_.wait(runtime_.get_time() + kProbeWaitTimeout);
   }
   if (!cause_) co_return Result<void>{};
-  last_refusal_time_ = runtime_.get_time();
+  breaker_.record_failure(runtime_.get_time());
   co_return make_error(ErrorCode::kUnavailable, "writes are refused until {} answers again: {}",
                        target_name_, cause_->message);
 }
 
-void CircuitBreaker::record_failure(const Error& error, TimePoint start_time, Deadline deadline) {
+void ReachabilityMonitor::record_failure(const Error& error, TimePoint start_time,
+                                         Deadline deadline) {
   const TimePoint now = runtime_.get_time();
   if (last_response_time_ > start_time + (now - start_time) / 2) return;
   if (now < start_time + kMinSilence || now > deadline + kMinSilence) return;
-  last_refusal_time_ = now;
+  breaker_.record_failure(now);
   if (cause_) return;
   cause_ = error;
   QFS_LOG_WARNING("refusing writes until {} answers again: {}", target_name_, format_error(error));
   scope_.spawn(run_probes());
 }
 
-Task<void> CircuitBreaker::run_probes() {
+Task<void> ReachabilityMonitor::run_probes() {
   while (true) {
     const Result<void> result = co_await probe_(runtime_.get_time() + kProbeTimeout);
     // A full cluster answers, and its writes must fail with kNoSpace.
@@ -51,7 +50,7 @@ Task<void> CircuitBreaker::run_probes() {
   QFS_LOG_INFO("{} answers again", target_name_);
   cause_.reset();
   record_response();
-  closed_.notify_all();
+  became_reachable_.notify_all();
 }
 
 }  // namespace quorumfs
