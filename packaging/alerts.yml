@@ -60,8 +60,8 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has found shards that disagree despite valid checksums'
       - alert: QuorumfsCapacityLow
-        expr: sum(quorumfs_storage_available_bytes) / sum(quorumfs_storage_capacity_bytes) < 0.15
+        expr: max(quorumfs_controller_writable_bytes) / max(quorumfs_controller_capacity_bytes) < 0.15
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: '{{ $value | humanizePercentage }} of the raw capacity is left for writes'
+          summary: '{{ $value | humanizePercentage }} of the capacity can still be written'

@@ -6,6 +6,7 @@
 
 #include "cli/identity_problems.h"
 #include "cli/node_survey.h"
+#include "cluster/capacity.h"
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
 #include "maintenance/operations/maintenance_summary.h"
@@ -121,12 +122,17 @@ Json describe_group(const proto::ClusterMap& map, const proto::GroupRecord& grou
 
 Json sum_capacity(const Json& nodes) {
   Json capacity = {{"capacity_bytes", 0U}, {"used_bytes", 0U}, {"available_bytes", 0U}};
+  std::vector<uint64_t> available_bytes;
   for (const Json& node : nodes) {
     if (!node["is_responding"]) continue;
+    if (node["capacity_bytes"] != 0 && !node["is_draining"]) {
+      available_bytes.push_back(node["available_bytes"]);
+    }
     for (const auto& item : capacity.items()) {
       item.value() = item.value().get<uint64_t>() + node[item.key()].get<uint64_t>();
     }
   }
+  capacity["writable_bytes"] = compute_shard_capacity(std::move(available_bytes)) * kDataShardCount;
   return capacity;
 }
 

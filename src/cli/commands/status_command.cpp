@@ -33,10 +33,9 @@ std::string format_node_state(const Json& node) {
 
 std::string format_capacity(const Json& capacity) {
   if (capacity["capacity_bytes"] == 0) return "unknown";
-  const uint64_t available_bytes = capacity["available_bytes"];
   return fmt::format("{} used of {} raw; room for {} of file data",
                      format_bytes(capacity["used_bytes"]), format_bytes(capacity["capacity_bytes"]),
-                     format_byte_count(available_bytes / kShardCount * kDataShardCount));
+                     format_bytes(capacity["writable_bytes"]));
 }
 
 // `kind` is "debt" or "repair".

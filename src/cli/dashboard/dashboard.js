@@ -166,7 +166,8 @@ function renderState({status, activity, history}) {
   if (backfill.unknown_partition_count < status.partitions.length) renderBackfill(backfill);
   if (capacity.capacity_bytes > 0) {
     renderFigure('capacity', `${formatNumber(100 * capacity.used_bytes / capacity.capacity_bytes)}% used`,
-        `${formatBytes(capacity.used_bytes)} of ${formatBytes(capacity.capacity_bytes)}`);
+        `${formatBytes(capacity.used_bytes)} of ${formatBytes(capacity.capacity_bytes)}; ` +
+        `room for ${formatBytes(capacity.writable_bytes)} of file data`);
   }
   renderNodes(status.nodes);
   renderChart('latency-chart', history,
