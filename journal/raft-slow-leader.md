@@ -37,3 +37,18 @@ election, and 5 s with 512 writers (p99 389 ms) caused one. No write failed. Wit
 With `bench night --rate 1000`, one run each, killing or pausing 2 nodes (leaders) and 4 voters of one partition
 (its leader included) failed no write. The slowest write took 255 and 96 ms after the kills, and 284 and 200 ms
 after the pauses.
+
+## A leader that accepts no connections
+
+With a firewall rule on a leader's listening port, its partition was still down after 30 s. Two nodes share the connection that the
+lower id opened, so a leader with a low id kept its quorum on its own connections while no client could reach it.
+
+| Option | Verdict |
+|---|---|
+| Followers answer on connections that they open | Doubles the packets, and misses a firewall that keeps established connections |
+| The node connects to itself | Misses a firewall outside the machine |
+| Followers probe their leader | Balancing would hand the leadership back after each demotion |
+| Each node asks three peers per second for a new connection | Chosen. The cost does not grow with the number of groups, and one faulty peer deposes nobody |
+
+Only the last was built. Detection takes the probe interval and a connection timeout of 1 s, so writes can fail during those first
+seconds. A port that is closed only to clients is not detected.

@@ -1,6 +1,7 @@
 #include "replication/group_host.h"
 
 #include "replication/hot_read_pacer.h"
+#include "replication/listener_probe.h"
 #include "replication/methods.h"
 #include "replication/read_scheduler.h"
 #include "replication/replica_set.h"
@@ -25,6 +26,7 @@ class GroupHost::State {
         environment{runtime, rpc_client, cluster_view, storage,
                     batcher, node_id,    options,      std::move(state_machine_factory)},
         replicas(environment),
+        listener_probe(rpc_client, rpc_server, cluster_view, node_id),
         snapshot_server(runtime, storage),
         read_scheduler(runtime, options.max_read_replies_per_iteration),
         hot_read_pacer(runtime, options.max_hot_reads_per_second,
@@ -41,6 +43,7 @@ class GroupHost::State {
   MessageBatcher batcher;
   ReplicaEnvironment environment;
   ReplicaSet replicas;
+  ListenerProbe listener_probe;
   SnapshotServer snapshot_server;
   ReadScheduler read_scheduler;
   HotReadPacer hot_read_pacer;
@@ -226,6 +229,11 @@ Task<Result<void>> GroupHost::start() {
   QFS_CO_RETURN_IF_ERROR(validate_replication_options(state_->environment.options));
   QFS_CO_RETURN_IF_ERROR(state_->replicas.open());
   state_->tasks.spawn(state_->run_housekeeping());
+  state_->tasks.spawn(state_->listener_probe.run([this] {
+    const ReplicaEnvironment& environment = state_->environment;
+    state_->replicas.avoid_leadership_until(environment.runtime.get_time() +
+                                            environment.options.demotion_period);
+  }));
   co_return Result<void>();
 }
 
@@ -237,7 +245,7 @@ Task<Result<void>> GroupHost::bootstrap_group(GroupId group_id, std::vector<Node
 
 Task<bool> GroupHost::hand_over_leaderships(Deadline deadline) {
   Runtime& runtime = state_->environment.runtime;
-  state_->replicas.avoid_leadership();
+  state_->replicas.avoid_leadership_until(kNoDeadline);
   const auto is_handing_over = [](const auto& item) {
     return !item.second->is_stopped() && !item.second->has_handed_over();
   };

@@ -102,10 +102,10 @@ Task<void> ReplicaSet::stop_conflicting_replica(std::shared_ptr<RaftReplica> rep
   if (co_await replica->write_descriptor()) std::ignore = co_await storage_.flush_store();
 }
 
-void ReplicaSet::avoid_leadership() {
-  avoids_leadership_ = true;
+void ReplicaSet::avoid_leadership_until(TimePoint end_time) {
+  demotion_end_time_ = std::max(demotion_end_time_, end_time);
   for (const auto& [group_id, replica] : replicas_) {
-    replica->update_consensus().demote_until(kNoDeadline);
+    replica->update_consensus().demote_until(end_time);
   }
 }
 
@@ -132,7 +132,7 @@ std::shared_ptr<RaftReplica> ReplicaSet::start_new_replica(StoredReplica stored,
   const auto old_replica = std::exchange(replicas_[replica->get_group_id()], replica);
   if (old_replica) old_replica->stop();
   replica->initialize(initial_command);
-  if (avoids_leadership_) replica->update_consensus().demote_until(kNoDeadline);
+  replica->update_consensus().demote_until(demotion_end_time_);
   if (old_replica &&
       old_replica->get_descriptor().data_id() != replica->get_descriptor().data_id()) {
     tasks_.spawn(erase_replaced_replica(old_replica, replica));

@@ -26,7 +26,7 @@ class ReplicaSet {
   // A message of a higher lineage replaces the replica with an empty one.
   void deliver_message(NodeId sender_id, const proto::RaftMessage& message);
   // Demotes all present and future replicas.
-  void avoid_leadership();
+  void avoid_leadership_until(TimePoint end_time);
 
   // See GroupHost::bootstrap_group(), kImportGroup and kRecoverGroup.
   Task<Result<void>> bootstrap_group(GroupId group_id, std::vector<NodeId> voter_ids,
@@ -56,7 +56,7 @@ class ReplicaSet {
   // The data id of each unfinished import, which is also its import id.
   std::map<GroupId, uint64_t> import_ids_;
   bool is_open_ = false;
-  bool avoids_leadership_ = false;
+  TimePoint demotion_end_time_;
   TaskScope tasks_;
 };
 

@@ -58,9 +58,10 @@ Task<Result<Record>> handle_look_up(Replica& replica, InsertionTable&, Record re
 
 }  // namespace
 
-ReplicatedCluster::Process::Process(SimulatedHost& host, NodeId node_id,
+ReplicatedCluster::Process::Process(SimulatedHost& host, const Firewall& firewall, NodeId node_id,
                                     const ReplicationOptions& options)
-    : rpc_client(host, host.get_network()),
+    : network(host, firewall),
+      rpc_client(host, network),
       rpc_server(host, host.get_network(), node_id),
       group_host(
           host, host.get_disk(), rpc_client, rpc_server, cluster_view, node_id, options,
@@ -119,7 +120,7 @@ SimulatedHost& ReplicatedCluster::get_host(NodeId node_id) {
 }
 
 Result<void> ReplicatedCluster::start_node(NodeId node_id) {
-  auto process = std::make_unique<Process>(get_host(node_id), node_id, options_);
+  auto process = std::make_unique<Process>(get_host(node_id), firewall, node_id, options_);
   process->cluster_view.update_map(cluster_map);
   QFS_RETURN_IF_ERROR(simulator.run_task(get_host(node_id), process->group_host.start()));
   QFS_RETURN_IF_ERROR(process->rpc_server.listen(get_peer(node_id).address));

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "firewalled_network.h"
 #include "replication/group_client.h"
 #include "replication/group_host.h"
 #include "replication/methods.h"
@@ -28,11 +29,13 @@ using Records = std::map<std::string, std::string>;
 class ReplicatedCluster {
  public:
   struct Process {
-    Process(SimulatedHost& host, NodeId node_id, const ReplicationOptions& options);
+    Process(SimulatedHost& host, const Firewall& firewall, NodeId node_id,
+            const ReplicationOptions& options);
     ~Process() { rpc_server.stop(); }
 
     int running_leader_task_count = 0;
     ClusterView cluster_view;
+    FirewalledNetwork network;
     RpcClient rpc_client;
     RpcServer rpc_server;
     GroupHost group_host;
@@ -91,7 +94,9 @@ class ReplicatedCluster {
   Simulator simulator;
   SimulatedHost& client_host = simulator.get_host("client");
   ClusterView client_view;
-  RpcClient rpc_client{client_host, client_host.get_network()};
+  Firewall firewall;
+  FirewalledNetwork client_network{client_host, firewall};
+  RpcClient rpc_client{client_host, client_network};
   GroupClient group_client{rpc_client, client_view};
   // What a node gets when it starts.
   proto::ClusterMap cluster_map;

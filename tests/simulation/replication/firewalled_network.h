@@ -1,0 +1,39 @@
+#pragma once
+
+#include <set>
+
+#include "simulation/simulator.h"
+
+namespace quorumfs {
+
+// Drops the packets that open a connection from or to the listed hosts.
+struct Firewall {
+  std::set<std::string> blocked_source_names;
+  std::set<std::string> blocked_addresses;
+};
+
+// The network of `host` behind `firewall`.
+class FirewalledNetwork final : public Network {
+ public:
+  FirewalledNetwork(SimulatedHost& host, const Firewall& firewall)
+      : host_(host), firewall_(firewall) {}
+
+  Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
+    while (firewall_.blocked_source_names.contains(host_.get_name()) ||
+           firewall_.blocked_addresses.contains(address)) {
+      co_await host_.sleep_for(1s);
+    }
+    co_return co_await host_.get_network().connect(std::move(address));
+  }
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address,
+                                           AcceptHandler handler) override {
+    return host_.get_network().listen(address, std::move(handler));
+  }
+
+ private:
+  SimulatedHost& host_;
+  const Firewall& firewall_;
+};
+
+}  // namespace quorumfs
