@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cli/group_diagnosis.h"
 #include "cli/identity_problems.h"
 #include "cli/node_survey.h"
 #include "cluster/capacity.h"
@@ -269,6 +270,11 @@ Task<Json> collect_status_report(ClusterConnection& cluster) {
                  {"partitions", partitions}};
   report["problems"] = list_problems(report);
   for (const std::string& problem : *identity_problems) report["problems"].push_back(problem);
+  for (const proto::GroupRecord& group : map->groups()) {
+    for (const std::string& fault : diagnose_group(cluster.view, group.group_id(), observations)) {
+      report["problems"].push_back(fault);
+    }
+  }
   report["is_healthy"] = report["problems"].empty();
   co_return report;
 }

@@ -1,0 +1,77 @@
+#include "cli/group_diagnosis.h"
+
+#include <fmt/ranges.h>
+
+#include "cli/output.h"
+#include "cli/recovery/group_replicas.h"
+#include "cluster/map_records.h"
+#include "raft/membership.h"
+
+namespace quorumfs {
+namespace {
+
+std::string get_node_name(const ClusterView& view, NodeId node_id) {
+  const proto::NodeRecord* node = view.find_node(node_id);
+  return node == nullptr ? format_id(node_id) : node->name();
+}
+
+std::optional<std::string> diagnose_missing_voters(const ClusterView& view, GroupId group_id,
+                                                   const std::vector<ReachableReplica>& replicas) {
+  const auto get_role = [](const ReachableReplica& replica) { return replica.status.role(); };
+  if (replicas.empty() || std::ranges::count(replicas, "leader", get_role) > 0) return std::nullopt;
+  const proto::ReplicaStatus& newest = replicas.front().status;
+  int running_count = 0;
+  int voting_count = 0;
+  std::vector<std::string> missing_names;
+  for (const NodeId node_id : newest.membership().voter_ids()) {
+    const auto replica = std::ranges::find(
+        replicas, node_id, [](const ReachableReplica& replica) { return replica.peer.node_id; });
+    if (replica == replicas.end()) {
+      missing_names.push_back(get_node_name(view, node_id));
+    } else if (replica->status.last_index() != 0) {
+      ++running_count;
+      voting_count += get_role(*replica) != "recovering";
+    }
+  }
+  const int quorum_size = raft::get_quorum_size(newest.membership());
+  if (missing_names.empty() || voting_count >= quorum_size ||
+      running_count >= static_cast<int>(newest.cold_start_voter_count())) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "{} cannot elect a leader: {} voters run, {} of them restarted, and a restarted voter votes "
+      "only once {} run, because its disk may be old. The safe remedy is `systemctl restart "
+      "quorumfs-node` on {}. If they are lost for good, run `quorumfs admin recover {} --yes`, "
+      "which {}",
+      get_group_name(group_id), running_count, running_count - voting_count,
+      newest.cold_start_voter_count(), fmt::join(missing_names, ", "),
+      group_id == kControllerGroupId ? "controller" : std::to_string(group_id),
+      running_count >= quorum_size ? "loses nothing unless a running voter has an old disk"
+                                   : "loses the changes that only they have");
+}
+
+}  // namespace
+
+std::vector<std::string> diagnose_group(const ClusterView& view, GroupId group_id,
+                                        const NodeObservations& observations) {
+  std::vector<std::string> faults;
+  if (std::optional<std::string> fault = diagnose_missing_voters(
+          view, group_id, list_reachable_replicas(view, group_id, observations))) {
+    faults.push_back(std::move(*fault));
+  }
+  for (const NodeId node_id : view.find_group(group_id)->member_ids()) {
+    const auto found = observations.find(node_id);
+    if (found == observations.end() || !found->second.status) continue;
+    for (const proto::ReplicaStatus& replica : found->second.status->replicas()) {
+      if (replica.group_id() != group_id || replica.conflict_index() == 0) continue;
+      faults.push_back(fmt::format(
+          "{} has lost committed changes: its replica on {} stopped, because the leader lacks the "
+          "entries {} to {}. See \"A group has lost committed changes\" in docs/operations.md",
+          get_group_name(group_id), get_node_name(view, node_id), replica.conflict_index(),
+          replica.commit_index()));
+    }
+  }
+  return faults;
+}
+
+}  // namespace quorumfs
