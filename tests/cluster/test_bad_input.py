@@ -12,6 +12,7 @@ import pytest
 from local_cluster import run_quorumfs
 
 FRAME_MAGIC = 0x31534651
+PROTOCOL_VERSION = 2
 HEADER_FORMAT = struct.Struct("<IBBHQQIIII")
 CLIENT_METHOD_IDS = {
     100, 101, 110, 111, 200, 201, 202, 300, 306, 307, 308, 400, 401, 402, 403, 404, 405, 406,
@@ -19,13 +20,15 @@ CLIENT_METHOD_IDS = {
 }
 
 
-def encode_header(magic=FRAME_MAGIC, version=2, kind=1, message_length=0, payload_length=0):
+def encode_header(magic=FRAME_MAGIC, version=PROTOCOL_VERSION, kind=1, message_length=0,
+                  payload_length=0):
     return HEADER_FORMAT.pack(magic, version, kind, 200, 1, 0, 0, message_length, payload_length, 0)
 
 
 def encode_empty_request(method_id):
     """The request id equals method_id."""
-    header = HEADER_FORMAT.pack(FRAME_MAGIC, 1, 1, method_id, method_id, 0, 0, 0, 0, 0)[:-4]
+    header = HEADER_FORMAT.pack(
+        FRAME_MAGIC, PROTOCOL_VERSION, 1, method_id, method_id, 0, 0, 0, 0, 0)[:-4]
     checksum = 0xFFFFFFFF
     for byte in header:
         checksum ^= byte
