@@ -20,6 +20,8 @@ class FragmentSweeper {
   // Deletes the fragment in the background if the table proves that it is an orphan. The call is
   // repeated while the node is up. Otherwise the node is swept when it returns.
   void delete_orphan(SegmentId segment_id, const proto::FragmentLocation& location);
+  // True while `node_id` has unconfirmed deletions of delete_orphan().
+  bool has_pending_deletions(NodeId node_id) const { return deletion_queues_.contains(node_id); }
   // Waits until no full node has unconfirmed deletions of delete_orphan().
   // Errors: kBusy if one still has them after a minute.
   Task<Result<void>> wait_for_deletions_on_full_nodes();

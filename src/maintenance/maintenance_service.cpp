@@ -2,6 +2,7 @@
 
 #include "client/data/remote_segment_directory.h"
 #include "maintenance/methods.h"
+#include "maintenance/rebalancer.h"
 #include "maintenance/reclaimer.h"
 #include "maintenance/segment_adoption.h"
 #include "metadata/segment_methods.h"
@@ -33,6 +34,7 @@ struct PartitionMaintenance {
   NodeFragmentMonitor nodes{context, segments, sweeper};
   StatusReporter reporter{context, epochs, segments, nodes};
   Reclaimer reclaimer;
+  Rebalancer rebalancer{context, segments, sweeper};
 };
 
 }  // namespace

@@ -29,12 +29,16 @@ std::vector<proto::SegmentUpdate> RebuildPlanner::plan_rebuilds(const proto::Seg
                                                                 bool is_awaited,
                                                                 SegmentHealth& health) {
   const SegmentId segment_id = record.layout().segment_id();
+  if (health.move_target && !can_continue_move(record, assessment, health)) {
+    health.move_target.reset();
+  }
   const Check check{record,
                     assessment,
                     segment_id,
                     is_awaited,
                     record.is_sealed() || epochs_.is_segment_closed(segment_id),
-                    health.lowest_shard_count};
+                    health.lowest_shard_count,
+                    health.move_target};
   for (uint32_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
     update_fragment(check, shard_index, health);
   }
@@ -58,6 +62,26 @@ std::vector<proto::SegmentUpdate> RebuildPlanner::plan_rebuilds(const proto::Seg
   return updates;
 }
 
+bool RebuildPlanner::Check::is_move_requested(uint32_t shard_index) const {
+  return move_target && move_target->shard_index() == shard_index &&
+         move_target->node_id() != get_primary_node(record.layout(), shard_index);
+}
+
+bool RebuildPlanner::can_continue_move(const proto::SegmentRecord& record,
+                                       const SegmentAssessment& assessment,
+                                       const SegmentHealth& health) const {
+  return health.lowest_shard_count == kShardCount && assessment.undecided_ranges.empty() &&
+         is_usable_target(health.move_target->node_id()) &&
+         std::ranges::none_of(record.layout().locations(), [&](const auto& location) {
+           return context_.is_node_leaving(location.node_id());
+         });
+}
+
+bool RebuildPlanner::is_usable_target(NodeId node_id) const {
+  return context_.is_node_up(node_id) && !context_.is_node_leaving(node_id) &&
+         !prober_.is_node_slow(node_id);
+}
+
 void RebuildPlanner::update_fragment(const Check& check, uint32_t shard_index,
                                      SegmentHealth& health) {
   const TimePoint now = context_.runtime.get_time();
@@ -67,7 +91,7 @@ void RebuildPlanner::update_fragment(const Check& check, uint32_t shard_index,
   if (is_leaving && !check.is_closed && context_.is_node_up(node_id)) {
     epochs_.request_closure(check.segment_id);
   }
-  const bool must_move = is_leaving && check.is_closed;
+  const bool must_move = (is_leaving && check.is_closed) || check.is_move_requested(shard_index);
   const RangeSet& missing_ranges = must_move ? check.assessment.recoverable_ranges
                                              : check.assessment.missing_ranges[shard_index];
   if (missing_ranges.empty() && !must_move) {
@@ -97,7 +121,8 @@ void RebuildPlanner::update_fragment(const Check& check, uint32_t shard_index,
 
 bool RebuildPlanner::plan_fragment(const Check& check, uint32_t shard_index,
                                    IncompleteFragment& fragment) {
-  const bool must_relocate = is_relocation_due(check, fragment);
+  const bool must_relocate =
+      check.is_move_requested(shard_index) || is_relocation_due(check, fragment);
   if (must_relocate) {
     if (const std::optional<NodeId> target = choose_target(check, shard_index)) {
       submit_job(check, make_location(shard_index, *target), check.assessment.recoverable_ranges,
@@ -145,10 +170,10 @@ bool RebuildPlanner::is_relocation_due(const Check& check,
 
 std::optional<NodeId> RebuildPlanner::choose_target(const Check& check,
                                                     uint32_t shard_index) const {
+  if (check.is_move_requested(shard_index)) return check.move_target->node_id();
   const NodeId primary_id = get_primary_node(check.record.layout(), shard_index);
   const auto is_usable = [&](NodeId node_id) {
-    return node_id != primary_id && context_.is_node_up(node_id) &&
-           !context_.is_node_leaving(node_id) && !prober_.is_node_slow(node_id);
+    return node_id != primary_id && is_usable_target(node_id);
   };
   std::vector<NodeId> member_nodes;
   for (uint32_t index = 0; index < kShardCount; ++index) {

@@ -30,8 +30,16 @@ class RebuildPlanner {
     bool is_awaited;
     bool is_closed;
     int lowest_shard_count;
+    const std::optional<proto::FragmentLocation>& move_target;
+
+    // True if `move_target` is for `shard_index`, and is not its newest location yet.
+    bool is_move_requested(uint32_t shard_index) const;
   };
 
+  // True if the segment needs nothing but the move to `health.move_target`, and that node works.
+  bool can_continue_move(const proto::SegmentRecord& record, const SegmentAssessment& assessment,
+                         const SegmentHealth& health) const;
+  bool is_usable_target(NodeId node_id) const;
   void update_fragment(const Check& check, uint32_t shard_index, SegmentHealth& health);
   // Returns false if the fragment must move and no node can take it.
   bool plan_fragment(const Check& check, uint32_t shard_index, IncompleteFragment& fragment);

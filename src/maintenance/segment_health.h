@@ -6,6 +6,7 @@
 #include "common/ids.h"
 #include "common/stripe_geometry.h"
 #include "maintenance/fragment_debt.h"
+#include "proto/common.pb.h"
 
 namespace quorumfs {
 
@@ -42,6 +43,8 @@ struct SegmentHealth {
   bool has_been_checked = false;
   // By shard index.
   std::map<uint32_t, IncompleteFragment> incomplete_fragments;
+  // Where rebalancing moves a fragment. Reset if that fails or the segment needs repair.
+  std::optional<proto::FragmentLocation> move_target;
   uint64_t recoverable_bytes = 0;
   uint64_t unavailable_bytes = 0;
   // Preliminary while a check runs. Reports use `redundancy`.

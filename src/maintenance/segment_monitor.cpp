@@ -109,6 +109,11 @@ Task<void> SegmentMonitor::request_checks(const std::vector<SegmentId>& segment_
   }
 }
 
+void SegmentMonitor::request_move(SegmentId segment_id, const proto::FragmentLocation& target) {
+  if (TrackedSegment* segment = track_segment(segment_id)) segment->health.move_target = target;
+  request_check(segment_id);
+}
+
 void SegmentMonitor::check_incomplete_segments(NodeId node_id) {
   for (auto& [segment_id, segment] : segments_) {
     if (segment.health.unavailable_bytes > 0) {
@@ -208,6 +213,7 @@ void SegmentMonitor::handle_job_completion(const RebuildJob& job, const Result<v
   const auto entry = segments_.find(job.segment_id);
   if (entry == segments_.end()) return;
   TrackedSegment& segment = entry->second;
+  if (!result) segment.health.move_target.reset();
   const auto fragment = segment.health.incomplete_fragments.find(job.target.shard_index());
   if (fragment != segment.health.incomplete_fragments.end() &&
       fragment->second.node_id == job.target.node_id()) {

@@ -30,6 +30,9 @@ class SegmentMonitor {
   void request_check(SegmentId segment_id);
   // Like request_check(), without blocking the event loop.
   Task<void> request_checks(const std::vector<SegmentId>& segment_ids);
+  // Like request_check(). If that check finds the sealed segment complete, the fragment with the
+  // shard index of `target` is relocated there.
+  void request_move(SegmentId segment_id, const proto::FragmentLocation& target);
   // Checks the segments whose last check had no answer from `node_id`, which is up again.
   void check_incomplete_segments(NodeId node_id);
   // True if the segment was checked after the last request, and any leader knows what it lacks.

@@ -50,6 +50,8 @@ constexpr GaugeDefinition kGauges[] = {
 };
 
 void add_segment(const SegmentHealth& health, TimePoint now, Status& status) {
+  // Rebalancing is no repair: the old location still holds everything.
+  if (health.move_target) return;
   uint64_t missing_bytes = 0;
   uint64_t age_ms = 0;
   for (const auto& [shard_index, fragment] : health.incomplete_fragments) {

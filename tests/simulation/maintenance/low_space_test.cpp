@@ -58,13 +58,48 @@ TEST_P(LowSpaceTest, DeleteOfHalfOfEverySegmentFreesSpaceWithinThirtySeconds) {
   EXPECT_TRUE(are_files_intact());
 }
 
-TEST_P(LowSpaceTest, IdleFullClusterStartsNoExtraEpoch) {
+TEST_P(LowSpaceTest, IdleFullClusterStartsNoExtraEpochAndMovesNothing) {
   start_cluster(14, /*separate_roles=*/false);
   fill_cluster({"file"});
   simulator_.run_for(1min);
   const Epoch epoch = get_view().get_map()->epoch();
   simulator_.run_for(2min);
   EXPECT_EQ(get_view().get_map()->epoch(), epoch);
+  EXPECT_EQ(get_metric("fragment_relocations_total"), 0);
+}
+
+TEST_P(LowSpaceTest, AddedNodesMakeAFullClusterWritable) {
+  start_cluster(18, /*separate_roles=*/false);
+  const uint64_t initial_bytes = fill_cluster({"old"});
+  for (int i = 0; i < 6; ++i) cluster_->add_node();
+  for (int i = 0; i < 300; ++i) {
+    simulator_.run_for(200ms);
+    const proto::MaintenanceStatus status = get_status();
+    ASSERT_TRUE(status.is_redundancy_known());
+    ASSERT_EQ(status.repair_segment_count(), 0);
+  }
+
+  // An even distribution has a quarter of the fragment bytes on the new nodes.
+  const double moved_bytes = get_metric("rebalanced_bytes_total");
+  EXPECT_LE(moved_bytes, 1.4 * static_cast<double>(initial_bytes) / 4);
+  simulator_.run_for(1min);
+  EXPECT_EQ(get_metric("rebalanced_bytes_total"), moved_bytes);
+
+  const uint64_t reported_bytes = get_writable_bytes();
+  EXPECT_GE(fill_cluster({"new"}), std::max(reported_bytes, initial_bytes / 3) * 9 / 10);
+  EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
+  crash_nodes({0, 1, 18, 19});
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_P(LowSpaceTest, SpaceOnTooFewNodesIsNotReportedAsWritable) {
+  options_.node.maintenance.is_relocation_enabled = false;
+  start_cluster(14, /*separate_roles=*/false);
+  fill_cluster({"old"});
+  for (int i = 0; i < 6; ++i) cluster_->add_node();
+  simulator_.run_for(30s);
+  EXPECT_EQ(get_writable_bytes(), 0);
+  EXPECT_EQ(fill_cluster({"new"}), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LowSpaceTest, testing::ValuesIn(get_test_seeds(2)));

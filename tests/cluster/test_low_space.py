@@ -1,0 +1,66 @@
+"""A full cluster with default delays recovers through new nodes or deletes."""
+
+import errno
+import itertools
+import os
+
+from local_cluster import run_quorumfs, wait_until
+
+MEBIBYTE = 1 << 20
+SETTINGS = {"storage.capacity_bytes": 16 * MEBIBYTE}
+
+
+def fill_directory(directory):
+    """Write files until ENOSPC, and return the contents of the complete ones by path."""
+    directory.mkdir()
+    contents = {}
+    for index in itertools.count():
+        path, data = directory / str(index), os.urandom(MEBIBYTE // 2)
+        try:
+            path.write_bytes(data)
+        except OSError as error:
+            assert error.errno == errno.ENOSPC
+            return contents
+        contents[path] = data
+
+
+def get_free_bytes(cluster):
+    usage = os.statvfs(cluster.mounts[0])
+    return usage.f_bavail * usage.f_frsize
+
+
+def test_added_nodes_make_a_full_cluster_writable(start_cluster):
+    cluster = start_cluster(node_count=14, settings=SETTINGS)
+    contents = fill_directory(cluster.mounts[0] / "old")
+    added_bytes = sum(map(len, contents.values())) * 4 / 14
+    run_quorumfs("cluster", "up", cluster.directory, "--nodes", 18)
+
+    wait_until(lambda: cluster.get_report("status")["capacity"]["writable_bytes"]
+               >= 0.85 * added_bytes)
+    wait_until(lambda: get_free_bytes(cluster) >= 0.85 * added_bytes)
+    new_contents = fill_directory(cluster.mounts[0] / "new")
+    assert sum(map(len, new_contents.values())) >= 0.7 * added_bytes
+    for path, data in (contents | new_contents).items():
+        assert path.read_bytes() == data
+    cluster.run_command("fsck")
+
+
+def test_space_on_too_few_nodes_is_not_reported_as_writable(start_cluster):
+    cluster = start_cluster(node_count=14, settings=SETTINGS | {"maintenance.relocation": False})
+    fill_directory(cluster.mounts[0] / "old")
+    run_quorumfs("cluster", "up", cluster.directory, "--nodes", 18)
+    capacity = cluster.get_report("status")["capacity"]
+    assert capacity["available_bytes"] > 50 * MEBIBYTE
+    assert capacity["writable_bytes"] == 0
+    assert "room for 0 B of file data" in cluster.run_command("status").stdout
+    wait_until(lambda: get_free_bytes(cluster) == 0)
+
+
+def test_deletes_on_a_full_cluster_free_space_within_thirty_seconds(start_cluster):
+    cluster = start_cluster(node_count=14, settings=SETTINGS)
+    contents = fill_directory(cluster.mounts[0] / "old")
+    wait_until(lambda: get_free_bytes(cluster) < MEBIBYTE)
+    for path in contents:
+        path.unlink()
+    wait_until(lambda: get_free_bytes(cluster) >= 0.9 * sum(map(len, contents.values())),
+               timeout=30)
