@@ -12,11 +12,6 @@ constexpr int kResponseMarginDivisor = 20;
 constexpr uint64_t kShardRequestBytes = WriteWindow::kAllowanceBytes / 8;
 constexpr uint64_t kCommitBytes = WriteWindow::kAllowanceBytes / 3;
 
-bool is_refusal(const Result<WriteResult>& result) {
-  return has_error(result, ErrorCode::kUnavailable) || has_error(result, ErrorCode::kOverloaded) ||
-         has_error(result, ErrorCode::kNoSpace);
-}
-
 SegmentId get_oldest_segment_id(const std::vector<proto::Extent>& extents) {
   return std::ranges::min_element(
              extents, {},
@@ -98,15 +93,24 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
 
   Result<WriteResult> result = co_await store_and_commit(write);
 
-  // A refusal invites a retry, so kFileGone takes precedence whenever the partition answers.
-  if (is_refusal(result) && !partition.reachability.is_unreachable()) {
+  if (!result && !partition.reachability.is_unreachable() &&
+      should_query_generation(result.error().code)) {
     const TimePoint start_time = runtime_.get_time();
     record_outcome(partition,
                    co_await gone_files_.query_generation(unchecked_write, write.commit_deadline),
                    start_time, write.commit_deadline);
-    QFS_CO_RETURN_IF_ERROR(gone_files_.check_not_gone(write.handle));
   }
+  if (!result && !has_error(result, ErrorCode::kOutcomeUnknown))
+    QFS_CO_RETURN_IF_ERROR(gone_files_.check_not_gone(write.handle));
   co_return result;
+}
+
+// A refusal invites a retry, so kFileGone takes precedence whenever the partition answers. The
+// queries have a limited rate only where they would add to an overload.
+bool FileWriter::should_query_generation(ErrorCode code) {
+  if (code == ErrorCode::kOverloaded)
+    return overload_query_tokens_.try_acquire_token(runtime_.get_time());
+  return code == ErrorCode::kUnavailable || code == ErrorCode::kNoSpace;
 }
 
 Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {

@@ -10,6 +10,7 @@
 #include "client/metadata_session.h"
 #include "client/reachability_monitor.h"
 #include "client/write_window.h"
+#include "common/token_bucket.h"
 
 namespace quorumfs {
 
@@ -45,6 +46,7 @@ class FileWriter {
 
   Result<void> validate_write(const Write& write) const;
   Task<Result<WriteResult>> execute_write(const Write& write);
+  bool should_query_generation(ErrorCode code);
   Task<Result<WriteResult>> store_and_commit(const Write& write);
   Task<Result<std::vector<proto::Extent>>> store_data(const Write& write);
   Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents);
@@ -63,6 +65,7 @@ class FileWriter {
   prometheus::Histogram& latency_histogram_;
   prometheus::Counter& written_bytes_counter_;
   Semaphore pending_write_slots_;
+  TokenBucket overload_query_tokens_{/*tokens_per_second=*/0.5, /*max_token_count=*/1};
   Target storage_;
   std::map<PartitionId, Target> partitions_;
 };

@@ -11,36 +11,46 @@ constexpr int kTurnLength = 8;
 
 }  // namespace
 
-void AdmissionQueue::schedule_item(WorkItem& item, uint64_t flow_id, Deadline deadline) {
-  if (item.is_scheduled()) return;
-  if (deadline != kNoDeadline) runtime_.schedule_at(item, deadline);
-  Flow& flow = flows_[flow_id];
-  flow.flow_id = flow_id;
-  flow.items.push_back(item);
-  if (!flow.is_linked()) turn_order_.push_back(flow);
-  if (!slice_callback_.is_scheduled()) runtime_.schedule(slice_callback_);
+WorkItem* AdmissionQueue::Flow::pop_item() {
+  if (items.empty()) return nullptr;
+  WorkItem& item = items.front();
+  item.cancel();
+  return &item;
 }
 
-AdmissionQueue::TurnAwaiter AdmissionQueue::wait_for_turn(uint64_t flow_id, Deadline deadline) {
-  return {*this, flow_id, deadline};
+template <typename Queue>
+Queue& AdmissionQueue::RoundRobin<Queue>::get_queue(uint64_t queue_id) {
+  Member& member = members_[queue_id];
+  member.queue_id = queue_id;
+  if (!member.is_linked()) turn_order_.push_back(member);
+  return member.queue;
 }
 
-WorkItem* AdmissionQueue::pop_item() {
+template <typename Queue>
+WorkItem* AdmissionQueue::RoundRobin<Queue>::pop_item() {
   WorkItem* item = nullptr;
   while (item == nullptr && !turn_order_.empty()) {
-    Flow& flow = turn_order_.front();
-    if (!flow.items.empty()) {
-      item = &flow.items.front();
-      item->cancel();
-    }
-    if (flow.items.empty()) {
-      flows_.erase(uint64_t{flow.flow_id});
-    } else if (++flow.served_count % kTurnLength == 0) {
-      flow.unlink();
-      turn_order_.push_back(flow);
+    Member& member = turn_order_.front();
+    item = member.queue.pop_item();
+    if (member.queue.is_empty()) {
+      members_.erase(uint64_t{member.queue_id});
+    } else if (++member.served_count % kTurnLength == 0) {
+      member.unlink();
+      turn_order_.push_back(member);
     }
   }
   return item;
+}
+
+void AdmissionQueue::schedule_item(WorkItem& item, FlowKey flow, Deadline deadline) {
+  if (item.is_scheduled()) return;
+  if (deadline != kNoDeadline) runtime_.schedule_at(item, deadline);
+  classes_.get_queue(flow.class_id).get_queue(flow.flow_id).items.push_back(item);
+  if (!slice_callback_.is_scheduled()) runtime_.schedule(slice_callback_);
+}
+
+AdmissionQueue::TurnAwaiter AdmissionQueue::wait_for_turn(FlowKey flow, Deadline deadline) {
+  return {*this, flow, deadline};
 }
 
 void AdmissionQueue::run_time_slice() {
@@ -49,7 +59,7 @@ void AdmissionQueue::run_time_slice() {
   // A timer runs in the next iteration at the earliest, after the loop has polled for input.
   runtime_.schedule_at(slice_callback_, now);
   for (; now < end_time; now = runtime_.get_time()) {
-    WorkItem* item = pop_item();
+    WorkItem* item = classes_.pop_item();
     if (item == nullptr) return slice_callback_.cancel();
     runtime_.run_work_item(*item);
   }

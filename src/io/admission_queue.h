@@ -7,35 +7,57 @@
 namespace quorumfs {
 
 // Admits work to an event loop, for one time slice in each iteration. However much waits, the
-// loop's other work is delayed by only that slice. Flows take turns, and each flow is in arrival
-// order, so a flow that asks for little waits for at most one turn of the others. It does no I/O.
+// loop's other work is delayed by only that slice. Classes of work take turns, and so do the flows
+// within each class. A flow is in arrival order. It does no I/O.
 class AdmissionQueue {
  public:
   class TurnAwaiter;
+  struct FlowKey {
+    uint64_t class_id = 0;
+    uint64_t flow_id = 0;
+  };
 
   explicit AdmissionQueue(Runtime& runtime) : runtime_(runtime) {}
 
-  // Runs `item` in a turn of `flow_id`, or at `deadline` if that is earlier. Does nothing if `item`
+  // Runs `item` in a turn of `flow`, or at `deadline` if that is earlier. Does nothing if `item`
   // is scheduled already.
-  void schedule_item(WorkItem& item, uint64_t flow_id, Deadline deadline = kNoDeadline);
-  // Resumes with true in a turn of `flow_id`, or with false at `deadline`.
-  TurnAwaiter wait_for_turn(uint64_t flow_id, Deadline deadline);
+  void schedule_item(WorkItem& item, FlowKey flow, Deadline deadline = kNoDeadline);
+  // Resumes with true in a turn of `flow`, or with false at `deadline`.
+  TurnAwaiter wait_for_turn(FlowKey flow, Deadline deadline);
 
  private:
-  struct Flow : ListHook {
-    uint64_t flow_id = 0;
+  struct Flow {
+    bool is_empty() const { return items.empty(); }
+    WorkItem* pop_item();
+
     IntrusiveList<WorkItem> items;
-    int served_count = 0;
   };
 
-  // Returns null if no item waits.
-  WorkItem* pop_item();
+  template <typename Queue>
+  class RoundRobin {
+   public:
+    // Adds the queue if it is absent.
+    Queue& get_queue(uint64_t queue_id);
+    bool is_empty() const { return turn_order_.empty(); }
+    // Returns null if no item waits.
+    WorkItem* pop_item();
+
+   private:
+    struct Member : ListHook {
+      uint64_t queue_id = 0;
+      uint64_t served_count = 0;
+      Queue queue;
+    };
+
+    absl::node_hash_map<uint64_t, Member> members_;
+    // The member at the front has the turn.
+    IntrusiveList<Member> turn_order_;
+  };
+
   void run_time_slice();
 
   Runtime& runtime_;
-  absl::node_hash_map<uint64_t, Flow> flows_;
-  // The flow at the front has the turn.
-  IntrusiveList<Flow> turn_order_;
+  RoundRobin<RoundRobin<Flow>> classes_;
   // The time by which earlier slices were exceeded. It shortens the following ones.
   Duration deficit_{0};
   Callback slice_callback_{[this] { run_time_slice(); }};
@@ -43,20 +65,20 @@ class AdmissionQueue {
 
 class AdmissionQueue::TurnAwaiter final : public WorkItem {
  public:
-  TurnAwaiter(AdmissionQueue& queue, uint64_t flow_id, Deadline deadline)
-      : queue_(queue), flow_id_(flow_id), deadline_(deadline) {}
+  TurnAwaiter(AdmissionQueue& queue, FlowKey flow, Deadline deadline)
+      : queue_(queue), flow_(flow), deadline_(deadline) {}
 
   bool await_ready() const { return false; }
   void await_suspend(std::coroutine_handle<> handle) {
     handle_ = handle;
-    queue_.schedule_item(*this, flow_id_, deadline_);
+    queue_.schedule_item(*this, flow_, deadline_);
   }
   bool await_resume() const { return queue_.runtime_.get_time() < deadline_; }
   void run() override { handle_.resume(); }
 
  private:
   AdmissionQueue& queue_;
-  const uint64_t flow_id_;
+  const FlowKey flow_;
   const Deadline deadline_;
   std::coroutine_handle<> handle_;
 };

@@ -105,7 +105,7 @@ class TcpStream final : public Stream, private WorkItem {
   }
 
   // The watch is edge-triggered, so a stream costs nothing while it waits for its turn.
-  void schedule_read() { loop_->get_input_queue().schedule_item(*this, /*flow_id=*/0); }
+  void schedule_read() { loop_->get_input_queue().schedule_item(*this, /*flow=*/{}); }
   void run() override { receive_bytes(); }
 
   // No read has to end in EAGAIN: a short one has emptied the socket.

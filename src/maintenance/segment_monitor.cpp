@@ -281,7 +281,7 @@ Task<void> SegmentMonitor::start_wait(uint64_t wait_id) {
 // Hundreds of checks start together and get their answers together. They share one flow, so they
 // delay a client's request by one turn.
 AdmissionQueue::TurnAwaiter SegmentMonitor::wait_for_turn() {
-  return context_.runtime.get_request_queue().wait_for_turn(/*flow_id=*/0, kNoDeadline);
+  return context_.runtime.get_request_queue().wait_for_turn(/*flow=*/{}, kNoDeadline);
 }
 
 Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {

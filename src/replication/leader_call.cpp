@@ -5,6 +5,9 @@ namespace {
 
 // By default, no first attempt is sent in this last fraction of a call's timeout.
 constexpr int kSendMarginDivisor = 10;
+// The search for a successor starts within this fraction of a long timeout, and then asks a member
+// in each such fraction of that delay. Slow calls therefore cause few queries.
+constexpr int kSearchTimeDivisor = 4;
 
 class LeaderCall {
  public:
@@ -48,15 +51,15 @@ class LeaderCall {
   // A call ends early only with a definite error.
   Deadline get_end_time() const { return may_have_effect_ ? call_.deadline : send_deadline_; }
 
+  bool is_leader_known() const { return call_.locator.get_leadership().leader_id != 0; }
+
   // Returns nullopt if there is a later leader or the call ends before a response arrives.
   Task<std::optional<Result<Buffer>>> run_attempt() {
     TaskScope attempt(runtime_);
     TimePoint search_time = runtime_.get_time();
     if (std::optional<Peer> leader = call_.context.cluster_view.find_peer(leadership_.leader_id)) {
       attempt.spawn(connect_and_send(std::move(*leader)));
-      search_time +=
-          std::min(call_.context.get_silence_timeout(call_.context.leader_latency, call_.options),
-                   call_.context.options.attempt_timeout);
+      search_time += silence_timeout_;
     }
     co_await wait_for_successor(search_time, kNoDeadline);
     co_return std::exchange(response_, std::nullopt);
@@ -86,7 +89,10 @@ class LeaderCall {
     while (!response_ && !call_.locator.get_leadership().is_later_than(leadership_)) {
       const TimePoint now = runtime_.get_time();
       if (now >= std::min(end_time, get_end_time())) co_return;
-      if (now >= search_time) search_time = call_.locator.continue_search();
+      if (now >= search_time)
+        search_time =
+            std::max(call_.locator.continue_search(),
+                     is_leader_known() ? now + silence_timeout_ / kSearchTimeDivisor : now);
       co_await subscription_.changed.wait(std::min({search_time, end_time, get_end_time()}));
     }
   }
@@ -94,6 +100,10 @@ class LeaderCall {
   const GroupCall& call_;
   Runtime& runtime_;
   const Deadline send_deadline_;
+  const Duration silence_timeout_ =
+      std::min(call_.context.get_silence_timeout(call_.context.leader_latency, call_.options),
+               std::max<Duration>(call_.context.options.attempt_timeout,
+                                  (call_.deadline - runtime_.get_time()) / kSearchTimeDivisor));
   LeaderLocator::Subscription subscription_;
   // Of the current attempt.
   Leadership leadership_;

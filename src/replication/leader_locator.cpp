@@ -6,8 +6,6 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kQueryTimeout = kLeaderWaitDuration + 1s;
-// With four failed voters, one of this many answers.
-constexpr size_t kMaxQueryCount = kVoterCount / 2 + 1;
 
 }  // namespace
 
@@ -35,7 +33,7 @@ void LeaderLocator::record_leadership_ended(const Leadership& leadership) {
 TimePoint LeaderLocator::continue_search() {
   if (const TimePoint now = runtime_.get_time(); now >= next_query_time_) {
     next_query_time_ = now + kQueryInterval;
-    if (queried_ids_.size() < kMaxQueryCount) start_query(/*may_ask_suspected_member=*/true);
+    start_query(/*may_ask_suspected_member=*/true);
   }
   return next_query_time_;
 }

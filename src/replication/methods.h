@@ -16,7 +16,7 @@ inline constexpr Method<proto::GetTermRequest, proto::ReplicaTerm> kGetTerm{306,
 // request's term, or empty if the replica has learnt of none within kLeaderWaitDuration.
 inline constexpr Method<proto::ReplicaTerm, proto::Empty> kWaitForLeader{308, "wait_for_leader",
                                                                          Access::kClient};
-inline constexpr Duration kLeaderWaitDuration = 2s;
+inline constexpr Duration kLeaderWaitDuration = 10s;
 
 // Addressed to a group through GroupClient. The added node must be in the group's
 // GroupRecord::member_ids before the first call, and the removed node must stay there until the

@@ -15,7 +15,8 @@ inline constexpr size_t kMaxPayloadBytes = 16 << 20;
 
 // Where the requests of a method wait while their server is busy.
 enum class Queueing {
-  // In Runtime::get_request_queue(), with one flow per connection and method. A request that
+  // In Runtime::get_request_queue(), with a class per method and a flow per connection. A request
+  // that
   // has waited for half of its timeout is refused with kOverloaded.
   kAfterReading,
   // In the socket, for methods whose main cost is their transfer. That applies to all further input

@@ -111,7 +111,7 @@ struct RpcServer::State {
     const Deadline start_deadline =
         header.timeout_ms == 0 ? kNoDeadline : runtime.get_time() + header.timeout_ms * 500us;
     if (registration.queueing != Queueing::kAfterReading ||
-        co_await runtime.get_request_queue().wait_for_turn(connection_id << 16 | header.method_id,
+        co_await runtime.get_request_queue().wait_for_turn({header.method_id, connection_id},
                                                            start_deadline)) {
       send_response(connection_id, header, co_await handler_task);
     } else {

@@ -129,7 +129,7 @@ class SimulatedStream final : public Stream, private WorkItem {
   size_t input_bytes_ = 0;
   bool has_scheduled_reads_ = false;
   Callback delivery_{[this] {
-    has_scheduled_reads_ ? host_.get_input_queue().schedule_item(*this, /*flow_id=*/0)
+    has_scheduled_reads_ ? host_.get_input_queue().schedule_item(*this, /*flow=*/{})
                          : deliver_input();
   }};
 };
