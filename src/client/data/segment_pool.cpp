@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/capacity.h"
+
 namespace quorumfs {
 namespace {
 
@@ -159,6 +161,16 @@ bool SegmentPool::is_rotation_due(Slot& slot) {
          segment.next_fragment_offset >= max_fragment_length_;
 }
 
+bool SegmentPool::has_nearly_full_member(const OpenSegment& segment) const {
+  constexpr uint64_t kMinRemainingFragmentCount = 50;
+  return std::ranges::any_of(segment.members, [&](const NodeHealth* node) {
+    const proto::NodeRecord* record = context_.cluster_view.find_node(node->peer.node_id);
+    return record != nullptr && record->capacity_bytes() > 0 &&
+           estimate_available_bytes(*record) <
+               kMinRemainingFragmentCount * segment.next_fragment_offset;
+  });
+}
+
 bool SegmentPool::needs_other_nodes(Slot& slot) {
   for (const NodeHealth* node : slot.segment->members) {
     const proto::NodeRecord* record = context_.cluster_view.find_node(node->peer.node_id);
@@ -275,6 +287,8 @@ Task<Result<bool>> SegmentPool::maintain_slot(size_t slot_index) {
   max_fragment_length_ =
       std::clamp<uint64_t>(segment_bytes / kDataShardCount, 1, kMaxFragmentLength / 2);
   layouts_.insert_layout(segment->segment_id, *nodes);
+  // The same 14 nodes could become full before the map shows it, and strand the others' space.
+  if (slot.segment != nullptr && has_nearly_full_member(*slot.segment)) ++placement_seed_;
   // Between a half of the maximum age and all of it, so that clients do not rotate together.
   slot = {.segment = std::move(segment),
           .rotation_time = runtime.get_time() + context_.options.segment_age / 4 +

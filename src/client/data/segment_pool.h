@@ -16,7 +16,7 @@ namespace quorumfs {
 // needed. After a minute without writes that task ends; the segments and their connections stay.
 class SegmentPool {
  public:
-  // Pools with equal `placement_seed` use the same nodes.
+  // Pools with equal `placement_seed` use the same nodes, until one of those is nearly full.
   SegmentPool(DataPathContext& context, NodeHealthTable& health, LayoutCache& layouts,
               WriteClass write_class, uint64_t placement_seed);
 
@@ -54,6 +54,8 @@ class SegmentPool {
   int count_impaired_members(const OpenSegment& segment) const;
   bool is_rotation_due(Slot& slot);
   // Returns true if the slot's members are bad enough to look for better ones.
+  // True if a member has room for only a few more segments of this size.
+  bool has_nearly_full_member(const OpenSegment& segment) const;
   bool needs_other_nodes(Slot& slot);
   Result<SegmentNodes> choose_nodes(size_t slot_index);
   // Lower is better.
@@ -68,7 +70,7 @@ class SegmentPool {
   NodeHealthTable& health_;
   LayoutCache& layouts_;
   const WriteClass write_class_;
-  const uint64_t placement_seed_;
+  uint64_t placement_seed_;
   uint64_t max_fragment_length_ = 0;
 
   std::array<Slot, 2> slots_;

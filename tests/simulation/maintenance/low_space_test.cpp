@@ -16,7 +16,8 @@ class LowSpaceTest : public MaintenanceFixture, public testing::WithParamInterfa
   }
 
   // Appends to the new files `names` in turn until kNoSpace. Returns the bytes written.
-  uint64_t fill_cluster(const std::vector<std::string>& names) {
+  uint64_t fill_cluster(const std::vector<std::string>& names,
+                        Duration write_interval = kWriteInterval) {
     for (const std::string& name : names) create_file(name);
     for (size_t block_count = 0;; ++block_count) {
       ExpectedFile& file = files_.at(names[block_count % names.size()]);
@@ -28,7 +29,7 @@ class LowSpaceTest : public MaintenanceFixture, public testing::WithParamInterfa
         return block_count * kBlockBytes;
       }
       file.contents += data;
-      simulator_.run_for(kWriteInterval);
+      simulator_.run_for(write_interval);
     }
   }
 
@@ -100,6 +101,19 @@ TEST_P(LowSpaceTest, SpaceOnTooFewNodesIsNotReportedAsWritable) {
   simulator_.run_for(30s);
   EXPECT_EQ(get_writable_bytes(), 0);
   EXPECT_EQ(fill_cluster({"new"}), 0);
+}
+
+TEST_P(LowSpaceTest, WriterThatIsFasterThanHeartbeatsCanUseTheReportedSpace) {
+  start_cluster(24, /*separate_roles=*/false);
+  for (uint64_t count = get_writable_bytes() * 7 / 10 / kBlockBytes; count > 0; --count) {
+    append_to_file("old", kBlockBytes);
+    simulator_.run_for(kWriteInterval);
+  }
+  // Seals the segments, so that they are rebalanced.
+  ASSERT_TRUE(is_ok(run_reclamation()));
+  simulator_.run_for(30s);
+  const uint64_t reported_bytes = get_writable_bytes();
+  EXPECT_GE(fill_cluster({"new"}, /*write_interval=*/0s), reported_bytes * 8 / 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LowSpaceTest, testing::ValuesIn(get_test_seeds(2)));
