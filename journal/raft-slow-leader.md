@@ -52,3 +52,7 @@ lower id opened, so a leader with a low id kept its quorum on its own connection
 
 Only the last was built. Detection takes the probe interval and a connection timeout of 1 s, so writes can fail during those first
 seconds. A port that is closed only to clients is not detected.
+
+The first version deposed a healthy leader in a simulation with 8 s of queued handshakes, because the probes waited in that queue.
+A node now ignores failed probes if it has accepted any connection meanwhile. With 72 simulated nodes and 256 groups, each node
+accepts 2.5 to 3.5 probes per second.

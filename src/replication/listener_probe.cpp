@@ -6,6 +6,7 @@
 #include "cluster/map_records.h"
 #include "common/log.h"
 #include "io/task_scope.h"
+#include "replication/methods.h"
 
 namespace quorumfs {
 namespace {
@@ -13,14 +14,12 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kConnectTimeout = 1s;
 // More than one, because a failure may be the peer's fault.
 constexpr int kPeerCount = 3;
-// Errors: kNotFound if the receiver's cluster map lacks the node.
-constexpr Method<proto::ProbeListenerRequest, proto::ProbeListenerResponse> kProbeListener{
-    312, "probe_listener", Access::kNode};
 }  // namespace
 
 ListenerProbe::ListenerProbe(RpcClient& rpc_client, RpcServer& rpc_server,
                              ClusterView& cluster_view, NodeId node_id)
     : rpc_client_(rpc_client),
+      rpc_server_(rpc_server),
       runtime_(rpc_client.get_runtime()),
       cluster_view_(cluster_view),
       node_id_(node_id) {
@@ -71,7 +70,10 @@ Task<bool> ListenerProbe::is_unreachable() {
   for (const Peer& peer : choose_peers()) {
     calls.push_back(rpc_client_.call(peer, kProbeListener, request, deadline));
   }
+  const uint64_t accepted_count = rpc_server_.get_accepted_connection_count();
   const auto responses = co_await run_all(std::move(calls));
+  // The probes may have waited behind other handshakes.
+  if (rpc_server_.get_accepted_connection_count() > accepted_count) co_return false;
   int failure_count = 0;
   for (const Result<proto::ProbeListenerResponse>& response : responses) {
     if (!response) continue;

@@ -17,7 +17,7 @@ class ListenerProbe {
                 NodeId node_id);
 
   // Asks a few random members of this node's groups to connect to it, about once per second. Calls
-  // `handle_failure` whenever most of them report that they cannot, and none that it can.
+  // `handle_failure` whenever most of them report that they cannot, and nobody has connected.
   Task<void> run(std::function<void()> handle_failure);
 
  private:
@@ -26,6 +26,7 @@ class ListenerProbe {
   Task<Result<proto::ProbeListenerResponse>> connect_to_node(NodeId node_id);
 
   RpcClient& rpc_client_;
+  const RpcServer& rpc_server_;
   Runtime& runtime_;
   ClusterView& cluster_view_;
   const NodeId node_id_;

@@ -12,8 +12,8 @@ inline constexpr Method<proto::GetReplicaStatusesRequest, proto::GetReplicaStatu
     kGetReplicaStatuses{300, "get_replica_statuses", Access::kClient};
 inline constexpr Method<proto::GetTermRequest, proto::ReplicaTerm> kGetTerm{306, "get_term",
                                                                             Access::kClient};
-// The request's payload is a RoutingHeader. The response's is a Leadership that is later than the
-// request's term, or empty if the replica has learnt of none within kLeaderWaitDuration.
+// The request's payload is a RoutingHeader. The response's is the replica's Leadership, once that
+// is later than the request's term or kLeaderWaitDuration has passed. It is empty without a leader.
 inline constexpr Method<proto::ReplicaTerm, proto::Empty> kWaitForLeader{308, "wait_for_leader",
                                                                          Access::kClient};
 inline constexpr Duration kLeaderWaitDuration = 10s;
@@ -44,5 +44,8 @@ inline constexpr Method<proto::RecoverGroupRequest, proto::Empty> kRecoverGroup{
 // Between replicas.
 inline constexpr Method<proto::RaftBatch, proto::Empty> kDeliverRaftBatch{
     310, "deliver_raft_batch", Access::kNode, Queueing::kNone};
+// Errors: kNotFound if the receiver's cluster map lacks the node.
+inline constexpr Method<proto::ProbeListenerRequest, proto::ProbeListenerResponse> kProbeListener{
+    312, "probe_listener", Access::kNode};
 
 }  // namespace quorumfs

@@ -175,6 +175,8 @@ void RpcServer::stop() {
   state_->connections.clear();
 }
 
+uint64_t RpcServer::get_accepted_connection_count() const { return state_->last_connection_id; }
+
 bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id,
                                       std::string_view message) {
   const auto found = state_->connections.find(connection_id);

@@ -35,6 +35,8 @@ class RpcServer {
   Result<std::string> listen(const std::string& address);
   // Closes all connections and cancels running handlers.
   void stop();
+  // Counts completed handshakes, including those of connections that have closed.
+  uint64_t get_accepted_connection_count() const;
 
   // `handler` is called as handler(Request, RequestContext) and returns Task<Result<Response>>
   // or Task<Result<Envelope<Response>>>. It lives as long as the server, so it may capture.

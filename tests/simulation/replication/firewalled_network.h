@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "simulation/simulator.h"
@@ -10,18 +11,27 @@ namespace quorumfs {
 struct Firewall {
   std::set<std::string> blocked_source_names;
   std::set<std::string> blocked_addresses;
+  // The connections to one address open in arrival order, and each takes this long.
+  Duration handshake_duration{0};
+  std::map<std::string, TimePoint> queue_end_times;
+  std::map<std::string, int> connection_counts;
 };
 
 // The network of `host` behind `firewall`.
 class FirewalledNetwork final : public Network {
  public:
-  FirewalledNetwork(SimulatedHost& host, const Firewall& firewall)
-      : host_(host), firewall_(firewall) {}
+  FirewalledNetwork(SimulatedHost& host, Firewall& firewall) : host_(host), firewall_(firewall) {}
 
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
     while (firewall_.blocked_source_names.contains(host_.get_name()) ||
            firewall_.blocked_addresses.contains(address)) {
       co_await host_.sleep_for(1s);
+    }
+    ++firewall_.connection_counts[address];
+    if (firewall_.handshake_duration > 0s) {
+      TimePoint& end_time = firewall_.queue_end_times[address];
+      end_time = std::max(end_time, host_.get_time()) + firewall_.handshake_duration;
+      co_await host_.sleep_until(end_time);
     }
     co_return co_await host_.get_network().connect(std::move(address));
   }
@@ -33,7 +43,7 @@ class FirewalledNetwork final : public Network {
 
  private:
   SimulatedHost& host_;
-  const Firewall& firewall_;
+  Firewall& firewall_;
 };
 
 }  // namespace quorumfs

@@ -1,4 +1,9 @@
 // A firewall drops new connections to a node. Established ones keep Raft running.
+#include "replication/listener_probe.h"
+
+#include <deque>
+
+#include "io/concurrent_loop.h"
 #include "replicated_cluster.h"
 
 namespace quorumfs {
@@ -36,6 +41,69 @@ TEST(ListenerProbeTest, TwoPeersThatCannotConnectDoNotDeposeLeader) {
   }
   cluster.simulator.run_for(1min);
   EXPECT_EQ(cluster.get_status(leader_id).term(), term);
+}
+
+TEST(ListenerProbeTest, QueuedHandshakesDoNotDeposeLeader) {
+  ReplicatedCluster cluster;
+  const NodeId leader_id = cluster.find_leader();
+  const uint64_t term = cluster.get_status(leader_id).term();
+  cluster.firewall.handshake_duration = 2ms;
+  cluster.run_on_client(run_concurrently(4000, [&](size_t) -> Task<void> {
+    EXPECT_TRUE(co_await cluster.client_network.connect(cluster.get_peer(leader_id).address));
+  }));
+  cluster.simulator.run_for(3s);
+  EXPECT_EQ(cluster.get_status(leader_id).term(), term);
+}
+
+struct ProbingNode {
+  ProbingNode(SimulatedHost& host, Firewall& firewall, const proto::ClusterMap& map, NodeId node_id)
+      : network(host, firewall),
+        rpc_client(host, network),
+        rpc_server(host, network, node_id),
+        probe(rpc_client, rpc_server, cluster_view, node_id),
+        tasks(host) {
+    cluster_view.update_map(map);
+    get_value(rpc_server.listen(cluster_view.find_peer(node_id)->address));
+    tasks.spawn(probe.run([] { ADD_FAILURE() << "the listener counts as unreachable"; }));
+  }
+  ~ProbingNode() { rpc_server.stop(); }
+
+  ClusterView cluster_view;
+  FirewalledNetwork network;
+  RpcClient rpc_client;
+  RpcServer rpc_server;
+  ListenerProbe probe;
+  TaskScope tasks;
+};
+
+TEST(ListenerProbeTest, EachOf72NodesAcceptsAboutThreeConnectionsPerSecond) {
+  constexpr int kNodeCount = 72;
+  proto::ClusterMap map;
+  map.set_version(1);
+  for (NodeId node_id = 1; node_id <= kNodeCount; ++node_id) {
+    proto::NodeRecord& node = *map.add_nodes();
+    node.set_node_id(node_id);
+    node.set_address(fmt::format("node{}:1", node_id));
+  }
+  for (GroupId group_id = 0; group_id < 256; ++group_id) {
+    proto::GroupRecord& group = *map.add_groups();
+    group.set_group_id(group_id);
+    for (int i = 0; i < kVoterCount; ++i) {
+      group.add_member_ids(1 + (group_id + i * (1 + group_id % 7)) % kNodeCount);
+    }
+  }
+  Simulator simulator(1);
+  Firewall firewall;
+  std::deque<ProbingNode> nodes;
+  for (NodeId node_id = 1; node_id <= kNodeCount; ++node_id) {
+    nodes.emplace_back(simulator.get_host(fmt::format("node{}", node_id)), firewall, map, node_id);
+  }
+  simulator.run_for(100s);
+  firewall.connection_counts.clear();
+  simulator.run_for(100s);
+  for (const proto::NodeRecord& node : map.nodes()) {
+    EXPECT_NEAR(firewall.connection_counts[node.address()], 300, 50);
+  }
 }
 
 }  // namespace

@@ -58,7 +58,7 @@ Task<Result<Record>> handle_look_up(Replica& replica, InsertionTable&, Record re
 
 }  // namespace
 
-ReplicatedCluster::Process::Process(SimulatedHost& host, const Firewall& firewall, NodeId node_id,
+ReplicatedCluster::Process::Process(SimulatedHost& host, Firewall& firewall, NodeId node_id,
                                     const ReplicationOptions& options)
     : network(host, firewall),
       rpc_client(host, network),

@@ -29,7 +29,7 @@ using Records = std::map<std::string, std::string>;
 class ReplicatedCluster {
  public:
   struct Process {
-    Process(SimulatedHost& host, const Firewall& firewall, NodeId node_id,
+    Process(SimulatedHost& host, Firewall& firewall, NodeId node_id,
             const ReplicationOptions& options);
     ~Process() { rpc_server.stop(); }
 
