@@ -67,6 +67,10 @@ class GroupHost {
               co_await handler(*route.replica, *machine, std::move(request), std::move(context));
           QFS_CO_ASSIGN_OR_RETURN(Buffer leader_hint,
                                   finish_request(*route.replica, route.client_term));
+          // kNotLeader makes the client wait for a later term, so only route_request() may send it.
+          if (has_error(response, ErrorCode::kNotLeader)) {
+            response.error().code = ErrorCode::kUnavailable;
+          }
           if (!response) co_return Failure(std::move(response.error()));
           co_return Envelope<Response>{std::move(*response), std::move(leader_hint)};
         });

@@ -52,14 +52,19 @@ void LeaderLocator::start_query(bool may_ask_suspected_member) {
 }
 
 Task<void> LeaderLocator::run_query(Peer peer) {
+  const Leadership known_leadership = leadership_;
   proto::ReplicaTerm known_term;
   known_term.set_lineage(leadership_.lineage);
   known_term.set_term(leadership_.term);
   const auto response = co_await rpc_client_.call_with_payload(
       peer, kWaitForLeader, known_term, routing_header_, runtime_.get_time() + kQueryTimeout);
   std::erase(queried_ids_, peer.node_id);
-  if (response && !response->payload.empty()) {
-    co_return record_leadership(decode_leadership(response->payload));
+  const Leadership reported = decode_leadership(response ? response->payload : Buffer());
+  if (reported.leader_id != 0 && reported != known_leadership) {
+    // An earlier term replaces the known one too, which a rollback of most voters may have lost.
+    // If the member only lags, the next call is refused and finds the later term again.
+    if (!leadership_.is_later_than(known_leadership)) leadership_ = {};
+    co_return record_leadership(reported);
   }
   ++failure_counts_[peer.node_id];
   if (response) co_return;

@@ -52,7 +52,7 @@ class RaftReplica final : public Replica {
 
   void handle_message(NodeId sender_id, const proto::RaftMessage& message);
   Leadership get_leadership() const { return {descriptor_.lineage(), get_term(), get_leader_id()}; }
-  // Returns nullopt if this replica knows no leader after `known_leadership` by `deadline`.
+  // At `deadline`, returns a leadership that is not later, or nullopt if no leader is known.
   Task<std::optional<Leadership>> wait_for_later_leader(Leadership known_leadership,
                                                         Deadline deadline);
   // Returns the leader's id, which is this node's only if is_leader() or the group is suspended.

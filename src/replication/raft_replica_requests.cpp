@@ -59,12 +59,13 @@ Task<Result<NodeId>> RaftReplica::wait_for_leader(Deadline deadline) {
 
 Task<std::optional<Leadership>> RaftReplica::wait_for_later_leader(Leadership known_leadership,
                                                                    Deadline deadline) {
-  while (!is_stopped()) {
-    if (get_leader_id() != 0 && get_leadership().is_later_than(known_leadership))
-      co_return get_leadership();
-    if (!co_await leader_changed_.wait(deadline)) break;
-  }
-  co_return std::nullopt;
+  const auto has_wait_ended = [&] {
+    return is_stopped() ||
+           (get_leader_id() != 0 && get_leadership().is_later_than(known_leadership));
+  };
+  co_await leader_changed_.wait_until(has_wait_ended, deadline);
+  if (is_stopped() || get_leader_id() == 0) co_return std::nullopt;
+  co_return get_leadership();
 }
 
 bool RaftReplica::is_overloaded() const {
