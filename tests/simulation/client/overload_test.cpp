@@ -68,6 +68,37 @@ TEST_F(PartitionOverloadTest, WritesToAnotherPartitionDoNotWait) {
 
 using ClientOverloadTest = ClientFixture;
 
+TEST_F(ClientOverloadTest, TwoSlowDisksDelayNoWrite) {
+  for (int i = 0; i < kStorageNodeCount; ++i) {
+    cluster.get_host(kMetadataNodeCount + i).get_disk().set_injected_delay(i < 2 ? 60ms : 5ms);
+  }
+  SimulatedHost& host = simulator.get_host("first");
+  OpenLoopLoad load(host, [&] { return write_record(*first, file); });
+  EXPECT_EQ(load.run_for(500, 3s).get_error_count(), 0);
+  EXPECT_EQ(host.get_metrics().get_values().at("client_congestion_waits_total"), 0);
+}
+
+TEST_F(ClientOverloadTest, SuddenDelayOfAllStorageNodesCausesNoRefusal) {
+  for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
+    cluster.get_host(i).set_network_delay(200ms);
+  }
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  OpenLoopLoad load(simulator.get_host("first"), [&] { return write_record(*first, file); });
+  EXPECT_EQ(load.run_for(200, 3s).get_error_count(), 0);
+}
+
+TEST_F(ClientOverloadTest, BurstOfAnIdleClientIsNotRefused) {
+  for (int i = 0; i < 6; ++i) ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  simulator.run_for(20s);
+  simulator.get_host("first").set_network_delay(50ms);
+  std::vector<Task<Result<void>>> writes;
+  std::ranges::generate_n(std::back_inserter(writes), 500,
+                          [&] { return write_record(*first, file); });
+  WriteCounts counts;
+  for (const auto& result : run(*first, run_all(std::move(writes)))) counts.add_result(result);
+  EXPECT_EQ(counts.get_error_count(), 0);
+}
+
 TEST_F(ClientOverloadTest, UniformlySlowStorageNodesCauseNoRefusal) {
   for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
     cluster.get_host(i).set_network_delay(300ms);

@@ -152,13 +152,22 @@ TEST_F(ClientWriteTest, ClientThatLosesOnlyTheLeadersGetsADefiniteResult) {
 TEST_F(ClientWriteTest, PausedVoterDoesNotDeliverTheMutationOfADeadClient) {
   for (int paused_index = 0; paused_index < kMetadataNodeCount; ++paused_index) {
     SimulatedHost& paused_host = cluster.get_host(paused_index);
-    std::unique_ptr<Client> client = cluster.connect_client("third");
+    const std::string client_name = fmt::format("dead.{}", paused_index);
+    std::unique_ptr<Client> client = cluster.connect_client(client_name);
     ASSERT_TRUE(is_ok(append_text(*client, "a")));
     paused_host.set_paused(true);
+    // The links stay blocked, so only the paused voter ever receives the removal.
     for (int index = 0; index < kMetadataNodeCount; ++index) {
-      if (index != paused_index) simulator.block_link("third", cluster.get_host(index).get_name());
+      if (index == paused_index) continue;
+      simulator.block_link(client_name, cluster.get_host(index).get_name());
     }
-    ASSERT_FALSE(run(*client, client->remove_file(kRootInodeId, "file")));
+    // The client dies before it sends an abort.
+    std::optional<Result<void>> result;
+    TaskScope scope(client->get_runtime());
+    scope.spawn(detail::store_result(client->remove_file(kRootInodeId, "file"), result));
+    simulator.run_for(1500ms);
+    ASSERT_FALSE(result.has_value());
+    scope.cancel_all();
     client.reset();
 
     simulator.run_for(10s);
@@ -166,13 +175,8 @@ TEST_F(ClientWriteTest, PausedVoterDoesNotDeliverTheMutationOfADeadClient) {
     ASSERT_TRUE(is_ok(append_text(*second, "kept")));
     paused_host.set_paused(false);
     simulator.run_for(5s);
+    ASSERT_TRUE(is_ok(run(*second, second->look_up_entry(kRootInodeId, "file"))));
     ASSERT_EQ(read_text(*second), "kept");
-    // The kernel of a dead client does not retransmit for this long.
-    for (const int index : cluster.get_leader_indexes()) cluster.crash_node(index);
-    simulator.unblock_all_links();
-    for (int index = 0; index < kMetadataNodeCount; ++index)
-      ASSERT_TRUE(is_ok(cluster.start_node(index)));
-    simulator.run_for(5s);
   }
 }
 

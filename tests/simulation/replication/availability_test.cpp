@@ -313,6 +313,28 @@ TEST(AvailabilityTest, ForegroundProposalOvertakesBackgroundAndQueuesAreBounded)
   for (const auto& result : results) EXPECT_TRUE(is_ok(result));
 }
 
+TEST(AvailabilityTest, ProposalsThatGetNoSlotInTimeAreRefusedAndNeverApplied) {
+  ReplicationOptions options = ReplicatedCluster::make_small_options();
+  options.max_pending_proposals = 2;
+  ReplicatedCluster cluster(/*seed=*/1, /*group_count=*/1, options);
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+    cluster.get_host(node_id).get_disk().set_injected_delay(20ms);
+  }
+  std::vector<Task<Result<std::string>>> calls;
+  std::ranges::generate_n(std::back_inserter(calls), 500,
+                          [&] { return cluster.insert_async(std::to_string(calls.size())); });
+  const auto results = cluster.run_on_client(run_all(std::move(calls)));
+  cluster.simulator.run_for(10s);
+  int refusal_count = 0;
+  for (size_t i = 0; i < results.size(); ++i) {
+    ASSERT_EQ(cluster.look_up(std::to_string(i)).has_value(), results[i].has_value());
+    if (results[i]) continue;
+    ASSERT_TRUE(is_error(results[i], ErrorCode::kOverloaded));
+    ++refusal_count;
+  }
+  EXPECT_GT(refusal_count, 250);
+}
+
 TEST(AvailabilityTest, PauseHoldsProposalsUntilItIsEndedOrExpires) {
   ReplicatedCluster cluster;
   const auto pause = [&](uint32_t duration_ms) {

@@ -118,6 +118,16 @@ TEST(GroupOverloadTest, PausedFollowerDelaysTheSearchForALeaderOnlyBriefly) {
   }
 }
 
+TEST(GroupOverloadTest, ForwardedCallSurvivesFourPausedVoters) {
+  for (int rotation = 0; rotation < kVoterCount - 1; ++rotation) {
+    ReplicatedCluster cluster;
+    cluster.insert_keys(30);
+    pause_leader_and_three_followers(cluster, rotation);
+    EXPECT_TRUE(is_ok(cluster.run_on_client(
+        cluster.group_client.call(0, kGetLeader, {}, cluster.get_deadline()))));
+  }
+}
+
 TEST(GroupOverloadTest, SlowAttemptIsNotRepeatedInItsTerm) {
   ReplicatedCluster cluster;
   cluster.insert_keys(30);
