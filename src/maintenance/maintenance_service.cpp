@@ -63,7 +63,6 @@ struct MaintenanceService::State {
                         RequestContext) -> Task<Result<Response>> {
           const auto entry = partitions.find(replica.get_group_id());
           if (entry == partitions.end()) {
-            // kNotLeader would make the caller wait for a later term.
             co_return make_error(ErrorCode::kUnavailable,
                                  "the maintenance of partition {} has not started",
                                  replica.get_group_id());
