@@ -131,7 +131,7 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
     QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
     const SegmentId oldest_segment_id = get_oldest_segment_id(extents);
     Result<WriteResult> result = co_await commit_extents(write, std::move(extents));
-    if (result) permit.record_result(result);
+    if (result) permit.record_success();
     if (!has_error(result, ErrorCode::kSegmentClosed)) co_return result;
     data_path_.abandon_segments(oldest_segment_id);
   }
@@ -145,7 +145,7 @@ Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& wri
   const TimePoint start_time = runtime_.get_time();
   auto extents = co_await data_path_.write_data(write.data, write.data_deadline);
   record_outcome(storage_, extents, start_time, write.data_deadline);
-  permit.record_result(extents);
+  if (extents) permit.record_success();
   co_return extents;
 }
 

@@ -43,8 +43,10 @@ void ReachabilityMonitor::record_failure(const Error& error, TimePoint start_tim
 Task<void> ReachabilityMonitor::run_probes() {
   while (true) {
     const Result<void> result = co_await probe_(runtime_.get_time() + kProbeTimeout);
-    // A full cluster answers, and its writes must fail with kNoSpace.
-    if (result || has_error(result, ErrorCode::kNoSpace)) break;
+    // A full or busy target answers, and its writes must get those errors.
+    if (result || has_error(result, ErrorCode::kNoSpace) ||
+        has_error(result, ErrorCode::kOverloaded))
+      break;
     co_await runtime_.sleep_for(runtime_.add_jitter(kProbeInterval));
   }
   QFS_LOG_INFO("{} answers again", target_name_);

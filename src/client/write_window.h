@@ -10,7 +10,8 @@ namespace quorumfs {
 //
 // The limit is what the target acknowledges in `target_latency` at its latest rate, plus an
 // allowance. The queue of any bottleneck therefore holds `target_latency` of work and one allowance
-// per client, and the clients that fill their windows converge to equal rates.
+// per client, and the clients that fill their windows converge to equal rates. The allowance
+// shrinks where so many clients share a bottleneck that it would make the queue too long.
 class WriteWindow {
  public:
   // The share of one write. It must not outlive the window.
@@ -23,19 +24,14 @@ class WriteWindow {
     // Waits until the write may be sent, unless it is admitted already. It should end by
     // `deadline`. Errors: kOverloaded, at `deadline`.
     Task<Result<void>> wait_for_admission(Deadline deadline);
-    // Frees the share. Destroying the permit does so too.
-    template <typename T>
-    void record_result(const Result<T>& result) {
-      if (!result) start_backoff_if_stalled();
-      end_write(result.has_value());
-    }
+    // Frees the share. A write that fails only destroys its permit.
+    void record_success() { end_write(/*has_succeeded=*/true); }
 
    private:
     friend class WriteWindow;
-    enum class State { kIdle, kLate, kInFlight };
+    enum class State { kIdle, kWaiting, kInFlight };
 
     void start_write();
-    void start_backoff_if_stalled();
     void end_write(bool has_succeeded);
 
     WriteWindow& window_;
@@ -44,7 +40,7 @@ class WriteWindow {
     const bool is_small_ = byte_count_ <= kAllowanceBytes;
     State state_ = State::kIdle;
     Deadline deadline_;
-    // Of the wait, and then of the write.
+    TimePoint arrival_time_;
     TimePoint start_time_;
     uint64_t initial_acknowledged_bytes_ = 0;
     WaitQueue admitted_;
@@ -62,6 +58,9 @@ class WriteWindow {
   double compute_bytes_per_second() const;
   uint64_t compute_limit() const;
   void admit_waiting_writes();
+  void record_sample(const Permit& write, Duration latency, bool has_succeeded);
+  void adjust_allowance(double weight);
+  void pace_next_write(uint64_t byte_count, Duration max_pause);
 
   Runtime& runtime_;
   const Duration target_latency_;
@@ -69,16 +68,24 @@ class WriteWindow {
   uint64_t in_flight_bytes_ = 0;
   uint64_t small_in_flight_bytes_ = 0;
   uint64_t acknowledged_bytes_ = 0;
-  // Of the write that ended last: its start, its latency and the bytes acknowledged meanwhile.
-  TimePoint sample_start_time_;
+  // Of the write that ended last: its end, its latency and the rate of acknowledgements meanwhile.
+  TimePoint sample_time_;
   Duration sample_latency_{0};
-  uint64_t sample_bytes_ = 0;
+  double sample_bytes_per_second_ = 0;
+  // The lower one of the last two latencies, because one slow write shows no queue.
+  Duration latency_{0};
+  // How often the allowance has been halved.
+  double backoff_exponent_ = 0;
+  // Slow start resumes then, after a latency above the target.
+  TimePoint slow_start_time_;
   // Both are in arrival order. The late writes would probably miss their deadlines.
   IntrusiveList<Permit> waiting_writes_;
   IntrusiveList<Permit> late_writes_;
-  uint64_t late_bytes_ = 0;
-  // A write that arrives earlier is not admitted on arrival.
-  TimePoint backoff_end_time_;
+  // Of both lists.
+  uint64_t waiting_bytes_ = 0;
+  // Scheduled during a pause. That after a large write does not apply to new small ones.
+  Callback pacing_timer_{[this] { admit_waiting_writes(); }};
+  bool is_pause_for_small_writes_ = false;
   prometheus::Counter& wait_counter_;
 };
 

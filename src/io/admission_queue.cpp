@@ -5,9 +5,9 @@ namespace {
 
 constexpr Duration kTimeSlice = 1ms;
 // A longer excess is probably time in which the process did not run.
-constexpr Duration kMaxDeficit = 16 * kTimeSlice;
+constexpr Duration kMaxDeficit = 8 * kTimeSlice;
 // The items of one turn tend to finish together, and their output then shares a system call.
-constexpr int kTurnLength = 8;
+constexpr uint64_t kTurnLength = 8;
 
 }  // namespace
 
@@ -19,9 +19,10 @@ WorkItem* AdmissionQueue::Flow::pop_item() {
 }
 
 template <typename Queue>
-Queue& AdmissionQueue::RoundRobin<Queue>::get_queue(uint64_t queue_id) {
+Queue& AdmissionQueue::RoundRobin<Queue>::get_queue(uint64_t queue_id, int weight) {
   Member& member = members_[queue_id];
   member.queue_id = queue_id;
+  member.turn_length = kTurnLength * weight;
   if (!member.is_linked()) turn_order_.push_back(member);
   return member.queue;
 }
@@ -34,7 +35,7 @@ WorkItem* AdmissionQueue::RoundRobin<Queue>::pop_item() {
     item = member.queue.pop_item();
     if (member.queue.is_empty()) {
       members_.erase(uint64_t{member.queue_id});
-    } else if (++member.served_count % kTurnLength == 0) {
+    } else if (++member.served_count % member.turn_length == 0) {
       member.unlink();
       turn_order_.push_back(member);
     }
@@ -45,8 +46,12 @@ WorkItem* AdmissionQueue::RoundRobin<Queue>::pop_item() {
 void AdmissionQueue::schedule_item(WorkItem& item, FlowKey flow, Deadline deadline) {
   if (item.is_scheduled()) return;
   if (deadline != kNoDeadline) runtime_.schedule_at(item, deadline);
-  classes_.get_queue(flow.class_id).get_queue(flow.flow_id).items.push_back(item);
-  if (!slice_callback_.is_scheduled()) runtime_.schedule(slice_callback_);
+  classes_.get_queue(flow.class_id, flow.class_weight)
+      .get_queue(flow.flow_id, 1)
+      .items.push_back(item);
+  if (slice_callback_.is_scheduled()) return;
+  backlog_start_time_ = runtime_.get_time();
+  runtime_.schedule(slice_callback_);
 }
 
 AdmissionQueue::TurnAwaiter AdmissionQueue::wait_for_turn(FlowKey flow, Deadline deadline) {
@@ -55,6 +60,7 @@ AdmissionQueue::TurnAwaiter AdmissionQueue::wait_for_turn(FlowKey flow, Deadline
 
 void AdmissionQueue::run_time_slice() {
   TimePoint now = runtime_.get_time();
+  if (now - backlog_start_time_ >= kLongBacklog) last_long_backlog_time_ = now;
   const TimePoint end_time = now + kTimeSlice - std::exchange(deficit_, 0s);
   // A timer runs in the next iteration at the earliest, after the loop has polled for input.
   runtime_.schedule_at(slice_callback_, now);

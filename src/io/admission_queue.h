@@ -15,6 +15,8 @@ class AdmissionQueue {
   struct FlowKey {
     uint64_t class_id = 0;
     uint64_t flow_id = 0;
+    // Multiplies the length of the class's turns.
+    int class_weight = 1;
   };
 
   explicit AdmissionQueue(Runtime& runtime) : runtime_(runtime) {}
@@ -24,6 +26,10 @@ class AdmissionQueue {
   void schedule_item(WorkItem& item, FlowKey flow, Deadline deadline = kNoDeadline);
   // Resumes with true in a turn of `flow`, or with false at `deadline`.
   TurnAwaiter wait_for_turn(FlowKey flow, Deadline deadline);
+  // Returns when work had last been waiting without a break for kLongBacklog.
+  TimePoint get_last_long_backlog_time() const { return last_long_backlog_time_; }
+
+  static constexpr Duration kLongBacklog = 50ms;
 
  private:
   struct Flow {
@@ -37,7 +43,7 @@ class AdmissionQueue {
   class RoundRobin {
    public:
     // Adds the queue if it is absent.
-    Queue& get_queue(uint64_t queue_id);
+    Queue& get_queue(uint64_t queue_id, int weight);
     bool is_empty() const { return turn_order_.empty(); }
     // Returns null if no item waits.
     WorkItem* pop_item();
@@ -45,6 +51,7 @@ class AdmissionQueue {
    private:
     struct Member : ListHook {
       uint64_t queue_id = 0;
+      uint64_t turn_length = 0;
       uint64_t served_count = 0;
       Queue queue;
     };
@@ -60,6 +67,8 @@ class AdmissionQueue {
   RoundRobin<RoundRobin<Flow>> classes_;
   // The time by which earlier slices were exceeded. It shortens the following ones.
   Duration deficit_{0};
+  TimePoint backlog_start_time_ = kNoDeadline;
+  TimePoint last_long_backlog_time_ = TimePoint::min();
   Callback slice_callback_{[this] { run_time_slice(); }};
 };
 

@@ -44,12 +44,15 @@ inline int get_page_length(uint32_t limit, uint32_t max_length) {
 // result of the sequence.
 inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kMutate{
     {400, "mutate", Access::kClient}, Routing::kLeader};
-// Like kMutate. As another method, a client's commits do not wait behind its other mutations.
+// A commit ends work that the cluster has accepted, and a late one has an unknown outcome.
+inline constexpr int kCommitWeight = 16;
+// Like kMutate, with its own share of a busy leader.
 inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kCommit{
-    {415, "commit", Access::kClient}, Routing::kLeader};
+    {415, "commit", Access::kClient, Queueing::kAfterReading, kCommitWeight}, Routing::kLeader};
 // Like kMutate, for an AbortMutation only. It also serves a client that cannot reach the leader.
 inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kAbort{
-    {416, "abort", Access::kClient}, Routing::kForwardedToLeader};
+    {416, "abort", Access::kClient, Queueing::kAfterReading, kCommitWeight},
+    Routing::kForwardedToLeader};
 
 // Reads go to the partition of the directory or inode that they name. Any replica serves them.
 inline constexpr GroupMethod<proto::LookupRequest, proto::LookupResponse> kLookup{

@@ -33,7 +33,9 @@ void LeaderLocator::record_leadership_ended(const Leadership& leadership) {
 TimePoint LeaderLocator::continue_search() {
   if (const TimePoint now = runtime_.get_time(); now >= next_query_time_) {
     next_query_time_ = now + kQueryInterval;
-    start_query(/*may_ask_suspected_member=*/true);
+    // With four failed voters, one of five answers.
+    if (leadership_.leader_id == 0 || queried_ids_.size() <= kVoterCount / 2)
+      start_query(/*may_ask_suspected_member=*/true);
   }
   return next_query_time_;
 }

@@ -2,6 +2,7 @@
 #include "replication/raft_replica.h"
 
 #include "common/log.h"
+#include "io/admission_queue.h"
 
 namespace quorumfs {
 namespace {
@@ -18,6 +19,8 @@ constexpr Duration kLazyApplyDelay = 20ms;
 constexpr uint64_t kWriteBufferLimitFactor = 16;
 // Multiplies retained_log_bytes while a follower is catching up, which may need a snapshot first.
 constexpr uint64_t kCatchUpRetentionFactor = 16;
+// Saturated voters keep their leader, because an election under load only adds to it.
+constexpr Duration kSaturationPeriod = 2s;
 
 raft::Options get_raft_options(const ReplicationOptions& options, GroupId group_id) {
   raft::Options result = options;
@@ -102,6 +105,9 @@ void RaftReplica::handle_message(NodeId sender_id, const proto::RaftMessage& mes
 void RaftReplica::advance() {
   if (is_stopped()) return;
   consensus_.set_time(runtime_.get_time());
+  const TimePoint backlog_time = std::max(runtime_.get_request_queue().get_last_long_backlog_time(),
+                                          runtime_.get_input_queue().get_last_long_backlog_time());
+  consensus_.set_saturated(runtime_.get_time() < backlog_time + kSaturationPeriod);
   consensus_.advance();
   write_journal();
   send_messages();

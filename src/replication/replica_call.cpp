@@ -110,7 +110,7 @@ class ReplicaCall {
       result_ = Failure(std::move(error));
       return;
     }
-    context_.selector.suspect_node(node_id);
+    if (error.code != ErrorCode::kOverloaded) context_.selector.suspect_node(node_id);
     last_error_ = std::move(error);
     retry_delay_ = context_.get_retry_delay(retry_delay_);
     next_attempt_time_ = runtime_.get_time() + runtime_.add_jitter(retry_delay_);

@@ -23,7 +23,10 @@ std::optional<Peer> ReplicaSelector::select_member(GroupId group_id, RankFunctio
     best_cost = cost;
   }
   // The members may have changed.
-  if (!best_peer || best_cost.first) cluster_view_.request_refresh();
+  if (group == nullptr ||
+      std::ranges::all_of(group->member_ids(),
+                          std::bind_front(&ReplicaSelector::is_suspected, this)))
+    cluster_view_.request_refresh();
   return best_peer;
 }
 

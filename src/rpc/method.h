@@ -37,6 +37,8 @@ struct Method {
   const char* name;
   Access required_access;
   Queueing queueing = Queueing::kAfterReading;
+  // The share of a busy server, relative to that of other methods.
+  int weight = 1;
 };
 
 // A Protocol Buffers message and raw bytes that travel beside it without being parsed.

@@ -26,6 +26,7 @@ struct RpcServer::State {
     const char* name;
     Access required_access;
     Queueing queueing;
+    int weight;
     RawHandler handler;
     size_t running_request_bytes = 0;
   };
@@ -111,8 +112,8 @@ struct RpcServer::State {
     const Deadline start_deadline =
         header.timeout_ms == 0 ? kNoDeadline : runtime.get_time() + header.timeout_ms * 500us;
     if (registration.queueing != Queueing::kAfterReading ||
-        co_await runtime.get_request_queue().wait_for_turn({header.method_id, connection_id},
-                                                           start_deadline)) {
+        co_await runtime.get_request_queue().wait_for_turn(
+            {header.method_id, connection_id, registration.weight}, start_deadline)) {
       send_response(connection_id, header, co_await handler_task);
     } else {
       expired_request_counter.Increment();
@@ -191,10 +192,10 @@ bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id
 }
 
 void RpcServer::register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                                     Queueing queueing, RawHandler handler) {
+                                     Queueing queueing, int weight, RawHandler handler) {
   const bool is_new = state_->registrations
                           .emplace(method_id, State::Registration{name, required_access, queueing,
-                                                                  std::move(handler)})
+                                                                  weight, std::move(handler)})
                           .second;
   QFS_CHECK(is_new);
 }

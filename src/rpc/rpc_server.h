@@ -43,7 +43,7 @@ class RpcServer {
   template <typename Request, typename Response, typename Handler>
   void register_handler(Method<Request, Response> method, Handler handler) {
     register_raw_handler(
-        method.id, method.name, method.required_access, method.queueing,
+        method.id, method.name, method.required_access, method.queueing, method.weight,
         [handler = std::move(handler)](Buffer message, RequestContext context) -> RawTask {
           Request request;
           if (!request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
@@ -74,7 +74,7 @@ class RpcServer {
   struct State;
 
   void register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                            Queueing queueing, RawHandler handler);
+                            Queueing queueing, int weight, RawHandler handler);
   bool send_raw_notification(uint64_t connection_id, uint16_t method_id, std::string_view message);
 
   std::unique_ptr<State> state_;

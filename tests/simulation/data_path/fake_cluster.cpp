@@ -136,7 +136,7 @@ Task<Result<void>> FakeCluster::write_through_window(WriteWindow& window, Buffer
   WriteWindow::Permit permit(window, data.size() + (16 << 10));
   QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(deadline));
   const Result<Extents> extents = co_await data_path->write_data(data, deadline);
-  permit.record_result(extents);
+  if (extents) permit.record_success();
   co_return extents.map([](const Extents&) {});
 }
 

@@ -58,7 +58,7 @@ class QueueModel {
     co_await host_.sleep_until(std::min(response_time, deadline));
     Result<void> result;
     if (response_time > deadline) result = make_error(ErrorCode::kUnavailable, "timeout");
-    permit.record_result(result);
+    if (result) permit.record_success();
     co_return result;
   }
 
