@@ -41,3 +41,13 @@ def test_only_a_long_interruption_loses_an_open_file(read_time, paused_client, e
     ]
     pause = Fault("client_pause", 0.6, read_time, clients=[paused_client])
     assert get_violated_rules(operations, [pause]) == expected
+
+
+@pytest.mark.parametrize("pause_end, expected", [(50, {"open_file_lost"}), (70, set())])
+def test_claimed_file_survives_a_pause_of_60_seconds(pause_end, expected):
+    operations = [
+        create_operation("open", 0, 0.5, client=1), create_operation("unlink", 1, 2),
+        create_read(pause_end, pause_end + 1, None, "gone"),
+    ]
+    pause = Fault("client_pause", 3, pause_end, clients=[1])
+    assert get_violated_rules(operations, [pause]) == expected

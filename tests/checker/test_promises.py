@@ -177,7 +177,7 @@ OVERLOAD = Fault("overload", 0, 4)
 
 @pytest.mark.parametrize("write, stalls, expected_rules", [
     (create_write(1, 2, [1], "refused"), [], set()),
-    (create_write(9.1, 9.2, [1], "refused"), [], {"availability"}),
+    (create_write(4.1, 4.2, [1], "refused"), [], {"availability"}),
     (create_write(1, 3.1, [1], "refused"), [], {"deadline"}),
     (create_write(1, 2, [1], "outcome_unknown"), [], {"definite_result"}),
     (create_write(1, 2, [1], "outcome_unknown"), [Stall(None, 1, 2, 1)], {"definite_result"}),
@@ -198,6 +198,12 @@ def test_overload_must_not_starve_a_client(success_time, failed_nodes, expected_
     assert get_violated_rules(writes, faults) == expected_rules
 
 
+def test_overload_must_not_starve_a_writeback_client():
+    operations = [create_operation("create", -2, -1), create_write(0, 5, [1])]
+    history = History(operations, [Fault("overload", 0, 7)], writeback_clients={0})
+    assert [violation.rule for violation in check_history(history).violations] == ["starvation"]
+
+
 @pytest.mark.parametrize("interval, expected_rules", [
     (LoadInterval(1, 2, {"ok": 1, "file_gone": 1, "unavailable": 1}, 1.9, 0), set()),
     (LoadInterval(1, 2, {"outcome_unknown": 1}, 1.9, 0.4), {"definite_result"}),
@@ -205,7 +211,7 @@ def test_overload_must_not_starve_a_client(success_time, failed_nodes, expected_
     (LoadInterval(1, 2, {"ok": 1}, 2.2, 0.1), {"deadline"}),
     (LoadInterval(1, 2, {"ok": 1}, 2.2, 0.3), set()),
     (LoadInterval(1, 2, {"no_response": 1}, 1, 0), {"unexpected"}),
-    (LoadInterval(10, 11, {"overloaded": 1}, 1, 0), {"availability"}),
+    (LoadInterval(5, 6, {"overloaded": 1}, 1, 0), {"availability"}),
 ])
 def test_rules_apply_to_the_generator(interval, expected_rules):
     intervals = [LoadInterval(0, 1, {"overloaded": 1}, 1, 0), interval]

@@ -6,6 +6,10 @@ from .history import Operation, Result
 
 # A deleted file waits this long for the first claim of a reader.
 UNCLAIMED_FILE_RETENTION_SECONDS = 5
+# A connected client has claimed a file this long after the open.
+FIRST_CLAIM_SECONDS = 2
+# A claim survives an outage of its client of this length.
+MAX_CLAIM_OUTAGE_SECONDS = 60
 
 
 def find_lost_open_files(
@@ -15,13 +19,17 @@ def find_lost_open_files(
 
     `may_delay_claim(client, start, end)` tells whether faults could cut `client` off in that time.
     """
-    open_times: dict[str, float] = {}
+    opens_by_thread: dict[str, Operation] = {}
     for operation in operations:
         if operation.action in ("create", "open", "get"):
-            open_times[operation.thread] = operation.start
+            opens_by_thread[operation.thread] = operation
         if operation.action not in ("read", "size", "get") or operation.result != Result.GONE:
             continue
-        open_time = open_times.get(operation.thread, operation.start)
-        is_retained = operation.end - open_time < UNCLAIMED_FILE_RETENTION_SECONDS
-        if is_retained or not may_delay_claim(operation.client, open_time, operation.end):
+        open_call = opens_by_thread.get(operation.thread, operation)
+        open_seconds = operation.end - open_call.start
+        fault_window_end = operation.end
+        if open_seconds <= MAX_CLAIM_OUTAGE_SECONDS:
+            fault_window_end = min(operation.end, open_call.end + FIRST_CLAIM_SECONDS)
+        is_retained = open_seconds < UNCLAIMED_FILE_RETENTION_SECONDS
+        if is_retained or not may_delay_claim(operation.client, open_call.start, fault_window_end):
             yield operation

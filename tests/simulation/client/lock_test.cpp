@@ -78,7 +78,7 @@ TEST_F(ClientLockTest, LockRequestThatSpansTheExpiryDoesNotHideIt) {
   scope.spawn(detail::store_result(
       first->get_lock_manager().set_lock(other_file.inode_id, {.type = LockType::kExclusive}),
       other_result));
-  simulator.run_for(5s);
+  simulator.run_for(6s);
   ASSERT_TRUE(is_ok(set_lock(*second, LockType::kExclusive)));
   ASSERT_TRUE(is_ok(append_text(*second, "second")));
 

@@ -1,6 +1,7 @@
 #include "client/lock_manager.h"
 #include "client/overload_retry.h"
 #include "client_fixture.h"
+#include "replication/methods.h"
 #include "support/open_loop_load.h"
 
 namespace quorumfs {
@@ -156,21 +157,15 @@ TEST_F(ClientOverloadTest, RetriedAppendsApplyOnce) {
   EXPECT_EQ(read_text(*second), "aaaaa");
 }
 
-// Keeps about 2 s of requests queued on each of the first `node_count` nodes.
+// Keeps about 5 s of requests, more than the timeout of a node's heartbeats, queued on each of the
+// first `node_count` nodes. Their other work is as slow as these requests.
 class RequestFlood {
  public:
   RequestFlood(Simulator& simulator, SimulatedCluster& cluster, int node_count)
       : host_(simulator.get_host("flood")) {
-    for (int i = 0; i < node_count; ++i) {
-      cluster.find_node(i)->get_rpc_server().register_handler(
-          kCompute,
-          [&host = cluster.get_host(i)](proto::Empty,
-                                        RequestContext) -> Task<Result<proto::Empty>> {
-            host.consume_processor_time(1ms);
-            co_return proto::Empty();
-          });
-    }
-    for (int request_index = 0; request_index < 2000; ++request_index) {
+    for (int i = 0; i < node_count; ++i)
+      cluster.get_host(i).get_processor_costs().work_item = 500us;
+    for (int request_index = 0; request_index < 2500; ++request_index) {
       for (int i = 0; i < node_count; ++i)
         tasks_.spawn(repeat_request({fmt::format("node.{}:7400", i)}));
       simulator.run_for(1ms);
@@ -178,10 +173,8 @@ class RequestFlood {
   }
 
  private:
-  static constexpr Method<proto::Empty, proto::Empty> kCompute{900, "compute", Access::kClient};
-
   Task<void> repeat_request(Peer node) {
-    while (true) std::ignore = co_await rpc_client_.call(node, kCompute, {}, kNoDeadline);
+    while (true) std::ignore = co_await rpc_client_.call(node, kGetTerm, {}, kNoDeadline);
   }
 
   SimulatedHost& host_;

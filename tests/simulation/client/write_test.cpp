@@ -184,10 +184,12 @@ TEST_F(ClientWriteTest, RecreateEndsOnlyTheOldGeneration) {
   ASSERT_TRUE(is_ok(append_text(*first, "old")));
   const FileHandle new_handle = create_file("file", CreateMode::kRecreate);
   EXPECT_TRUE(is_error(append_text(*first, "old"), ErrorCode::kFileGone));
-  simulator.run_for(kUnclaimedFileRetention + 2s);
-  EXPECT_TRUE(is_error(run(*first, first->get_attributes(file)), ErrorCode::kFileGone));
-  file = new_handle;
+  const FileHandle old_handle = std::exchange(file, new_handle);
   EXPECT_TRUE(is_ok(append_text(*first, "new")));
+  EXPECT_EQ(read_text(*second), "new");
+  EXPECT_EQ(get_value(run(*first, first->read_file(old_handle, 0, 100))).get_view(), "old");
+  simulator.run_for(kUnclaimedFileRetention + 2s);
+  EXPECT_TRUE(is_error(run(*first, first->get_attributes(old_handle)), ErrorCode::kFileGone));
   EXPECT_EQ(read_text(*second), "new");
 }
 

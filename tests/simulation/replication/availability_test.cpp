@@ -231,6 +231,23 @@ TEST(AvailabilityTest, ForwardedRequestEndsSoonAfterTheLeaderChanges) {
   }
 }
 
+TEST(RoutingTest, LeaderRefusesARequestForAnotherTerm) {
+  ReplicatedCluster cluster;
+  const NodeId leader_id = cluster.find_leader();
+  const uint64_t term = cluster.get_status(leader_id).term();
+  proto::KeyValueRecord record;
+  record.set_key("key");
+  const auto insert_in_term = [&](uint64_t request_term) {
+    return cluster.run_on_client(cluster.rpc_client.call_with_payload(
+        cluster.get_peer(leader_id), kInsert, record, encode_routing_header({0, request_term}),
+        cluster.get_deadline()));
+  };
+  EXPECT_TRUE(is_error(insert_in_term(term - 1), ErrorCode::kNotLeader));
+  EXPECT_TRUE(is_error(insert_in_term(term + 1), ErrorCode::kNotLeader));
+  EXPECT_TRUE(is_error(cluster.look_up("key"), ErrorCode::kNotFound));
+  EXPECT_TRUE(is_ok(insert_in_term(term)));
+}
+
 TEST(AvailabilityTest, ReadOnPausedFollowerIsHedgedEarly) {
   ReplicatedCluster cluster;
   proto::KeyValueRecord request;

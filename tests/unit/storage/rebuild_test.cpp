@@ -108,6 +108,17 @@ TEST_F(RebuildTest, PausedAndStoppedSourcesAreReplaced) {
   EXPECT_TRUE(is_ok(verify_target(0, ranges)));
 }
 
+TEST_F(RebuildTest, PausedAndEmptySourcesAreReplaced) {
+  const RangeSet ranges({0, 2'500'000});
+  write_to_sources(*ranges.begin());
+  get_host(1).set_paused(true);
+  get_value(run(get_client(3).delete_fragment({kSegmentId, 3})));
+  // Allows the hedge delay for the first piece only.
+  target.timeout = 490ms;
+  ASSERT_TRUE(is_ok(rebuild(make_request(0, ranges))));
+  EXPECT_TRUE(is_ok(verify_target(0, ranges)));
+}
+
 TEST_F(RebuildTest, PausedStoppedAndEmptySourcesLeaveAnUnverifiedRebuild) {
   const RangeSet ranges({0, 2'500'000});
   write_to_sources(*ranges.begin());
