@@ -5,7 +5,7 @@
 
 namespace quorumfs {
 
-inline constexpr Method<proto::WriteShardRequest, proto::Empty> kWriteShard{
+inline constexpr Method<proto::WriteShardRequest, proto::FenceToken> kWriteShard{
     200, "write_shard", Access::kClient, Queueing::kBeforeReading};
 inline constexpr Method<proto::ReadFragmentRequest, proto::Empty> kReadFragment{
     201, "read_fragment", Access::kClient, Queueing::kBeforeReading};
@@ -19,5 +19,7 @@ inline constexpr Method<proto::ListFragmentsRequest, proto::ListFragmentsRespons
     205, "list_fragments", Access::kNode};
 inline constexpr Method<proto::GetBlockDigestsRequest, proto::Empty> kGetBlockDigests{
     206, "get_block_digests", Access::kNode};
+inline constexpr Method<proto::FenceFragmentRequest, proto::FenceFragmentResponse> kFenceFragment{
+    210, "fence_fragment", Access::kNode};
 
 }  // namespace quorumfs

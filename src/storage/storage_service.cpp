@@ -8,6 +8,7 @@
 #include "storage/methods.h"
 #include "storage/rebuilder.h"
 #include "storage/scrubber.h"
+#include "storage/segment_fence.h"
 
 namespace quorumfs {
 namespace {
@@ -96,7 +97,8 @@ class DiskStorageService final : public StorageService {
   Result<void> open_disks(NodeId node_id, const std::vector<Disk*>& disks) {
     for (size_t i = 0; i < disks.size(); ++i) {
       const Result<void> result =
-          disks_.open_disk(*disks[i], i, node_id, options_, std::ref(damage_handler_));
+          disks_.open_disk(*disks[i], i, node_id, options_,
+                           std::bind_front(&DiskStorageService::handle_damage, this));
       if (result) continue;
       Error error{result.error().code,
                   fmt::format("storage disk {}: {}", i, result.error().message)};
@@ -119,6 +121,7 @@ class DiskStorageService final : public StorageService {
     register_method(server, kDeleteFragments, &DiskStorageService::handle_delete);
     register_method(server, kListFragments, &DiskStorageService::handle_list);
     register_method(server, kGetBlockDigests, &DiskStorageService::handle_get_block_digests);
+    register_method(server, kFenceFragment, &DiskStorageService::handle_fence);
     // An alert on the increase of a counter needs its initial zero.
     get_parity_mismatch_counter(runtime_.get_metrics());
     get_unverified_bytes_counter(runtime_.get_metrics());
@@ -165,8 +168,13 @@ class DiskStorageService final : public StorageService {
     server.register_handler(method, std::bind_front(handler, this));
   }
 
-  Task<Result<proto::Empty>> handle_write(proto::WriteShardRequest request,
-                                          RequestContext context) {
+  void handle_damage(SegmentId segment_id, bool needs_rewrite) {
+    fence_.record_damage();
+    damage_handler_(segment_id, needs_rewrite);
+  }
+
+  Task<Result<proto::FenceToken>> handle_write(proto::WriteShardRequest request,
+                                               RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
     const size_t length = context.payload.size();
     if (request.offset() > kMaxFragmentLength - length) {
@@ -180,7 +188,14 @@ class DiskStorageService final : public StorageService {
         length == 0 ? disks_.probe_write_path(space_class, context.deadline)
                     : disks_.write_bytes(key, std::move(piece), space_class, context.deadline));
     if (length > 0) (result ? write_counter_ : failed_write_counter_).Increment();
-    co_return result.map([] { return proto::Empty(); });
+    co_return result.map([&] { return fence_.get_token(key.segment_id); });
+  }
+
+  Task<Result<proto::FenceFragmentResponse>> handle_fence(proto::FenceFragmentRequest request,
+                                                          RequestContext context) {
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
+    co_return co_await fence_.fence_fragment(key, request.lease_id(), request.start_offset(),
+                                             context.deadline);
   }
 
   Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request,
@@ -321,6 +336,7 @@ class DiskStorageService final : public StorageService {
   DamageHandler damage_handler_ = [](SegmentId, bool) {};
   ParityChecker parity_checker_ = [](SegmentId, RateLimiter&) -> Task<void> { co_return; };
   DiskSet disks_;
+  SegmentFence fence_{disks_, view_, first_incarnation_};
   Rebuilder rebuilder_;
   prometheus::Counter& write_counter_;
   prometheus::Counter& failed_write_counter_;

@@ -187,7 +187,7 @@ Task<bool> NodeHealthTable::probe_node(NodeHealth& node, Lane lane) {
   Callback slowness_timer([&] { record_slowness(node); });
   runtime.schedule_at(slowness_timer, start_time + threshold);
   // A shard without bytes passes through the node's journal and stores nothing.
-  const Result<proto::Empty> result = co_await context_.rpc_client.call(
+  const Result<proto::FenceToken> result = co_await context_.rpc_client.call(
       node.peer, kWriteShard, proto::WriteShardRequest(), start_time + kProbeTimeout, lane);
   if (!result && !has_error(result, ErrorCode::kOverloaded)) {
     record_failure(node, result.error());

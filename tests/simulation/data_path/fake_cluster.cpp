@@ -22,8 +22,8 @@ void FakeStorageNode::start() {
   get_value(server_->listen(host.get_name() + ":1"));
 }
 
-Task<Result<proto::Empty>> FakeStorageNode::handle_write(proto::WriteShardRequest request,
-                                                         Buffer payload) {
+Task<Result<proto::FenceToken>> FakeStorageNode::handle_write(proto::WriteShardRequest request,
+                                                              Buffer payload) {
   ++(payload.empty() ? probe_count : write_request_count);
   if (write_error && !(write_error == ErrorCode::kNoSpace && request.may_use_reserve())) {
     co_return make_error(*write_error, "injected");
@@ -31,7 +31,7 @@ Task<Result<proto::Empty>> FakeStorageNode::handle_write(proto::WriteShardReques
   queue_end_time_ =
       std::max(queue_end_time_, host.get_time()) + payload.size() * write_time_per_byte;
   co_await host.sleep_until(queue_end_time_ + disk_delay);
-  if (payload.empty()) co_return proto::Empty();
+  if (payload.empty()) co_return proto::FenceToken();
   Fragment& fragment = fragments[{request.segment_id(), request.shard_index()}];
   const Range range{request.offset(), request.offset() + payload.size()};
   if (!fragment.durable_ranges.get_intersection(range).empty()) {
@@ -41,7 +41,7 @@ Task<Result<proto::Empty>> FakeStorageNode::handle_write(proto::WriteShardReques
   fragment.bytes.resize(std::max(fragment.bytes.size(), range.end));
   fragment.bytes.replace(range.begin, payload.size(), payload.get_view());
   fragment.durable_ranges.add(range);
-  co_return proto::Empty();
+  co_return proto::FenceToken();
 }
 
 Task<Result<Envelope<proto::Empty>>> FakeStorageNode::handle_read(

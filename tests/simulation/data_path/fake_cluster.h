@@ -42,7 +42,7 @@ class FakeStorageNode {
   uint64_t read_bytes = 0;
 
  private:
-  Task<Result<proto::Empty>> handle_write(proto::WriteShardRequest request, Buffer payload);
+  Task<Result<proto::FenceToken>> handle_write(proto::WriteShardRequest request, Buffer payload);
   Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request);
 
   TimePoint queue_end_time_;

@@ -1,0 +1,71 @@
+#include "storage/segment_fence.h"
+
+#include "erasure/lease_header.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr uint64_t kScanLength = 1 << 20;
+
+proto::Extent make_extent(const LeaseHeader& header) {
+  proto::Extent extent;
+  extent.set_file_offset(header.file_offset);
+  extent.set_length(header.stripe_length);
+  extent.set_stripe_length(header.stripe_length);
+  extent.set_segment_id(header.segment_id);
+  extent.set_fragment_offset(header.fragment_offset + kLeaseHeaderShardLength);
+  return extent;
+}
+
+}  // namespace
+
+uint64_t SegmentFence::get_incarnation() const {
+  uint64_t change_count = damage_count_;
+  for (const auto& disk : disks_.get_disks()) {
+    if (disk) change_count += disk->get_change_count();
+  }
+  return first_incarnation_ + 2 * change_count;
+}
+
+proto::FenceToken SegmentFence::get_token(SegmentId segment_id) const {
+  proto::FenceToken token;
+  token.set_incarnation(get_incarnation());
+  // A restore and `admin recover` discard leases, and start an epoch. That fences every segment.
+  token.set_fence_count(fence_counts_[segment_id % kCounterCount] + view_.get_map()->epoch());
+  return token;
+}
+
+Task<Result<proto::FenceFragmentResponse>> SegmentFence::fence_fragment(FragmentKey key,
+                                                                        uint64_t lease_id,
+                                                                        uint64_t start_offset,
+                                                                        Deadline deadline) {
+  ++fence_counts_[key.segment_id % kCounterCount];
+  const std::vector<FragmentKey> keys{key};
+  QFS_CO_ASSIGN_OR_RETURN(const auto answers,
+                          co_await disks_.get_durable_ranges(keys, SIZE_MAX, deadline));
+  if (!answers.front()) {
+    co_return make_error(ErrorCode::kDeadlineExceeded, "the disk of fragment {} has not answered",
+                         format_fragment_key(key));
+  }
+  const RangeSet ranges = answers.front()->get_intersection(Range{start_offset, UINT64_MAX});
+
+  proto::FenceFragmentResponse response;
+  for (const Range range : ranges) {
+    for (uint64_t begin = range.begin; begin < range.end; begin += kScanLength) {
+      const Range piece{begin, std::min(range.end, begin + kScanLength + kLeaseHeaderLength - 1)};
+      QFS_CO_ASSIGN_OR_RETURN(
+          const Buffer bytes,
+          co_await disks_.read_ranges(key, RangeSet(piece), CacheMode::kUsePageCache, deadline));
+      for (const LeaseHeader& header :
+           find_lease_headers(lease_id, key.segment_id, key.shard_index, begin, bytes.get_view())) {
+        *response.add_extents() = make_extent(header);
+      }
+    }
+  }
+  *response.mutable_durable_ranges() = ranges.to_proto();
+  // Last, because the calls above can find damage.
+  response.set_incarnation(get_incarnation());
+  co_return response;
+}
+
+}  // namespace quorumfs
