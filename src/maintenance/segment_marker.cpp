@@ -71,7 +71,7 @@ Task<Result<void>> SegmentMarker::mark_segments() {
   for (SegmentId start_id = 0;;) {
     auto requests = context_.table.list_mark_requests(start_id, kMarkBatchLength);
     std::erase_if(requests, [&](const auto& request) {
-      return !epochs_.is_segment_closed(request.segment_id);
+      return get_segment_epoch(request.segment_id) >= epochs_.get_closed_epoch();
     });
     if (requests.empty()) co_return Result<void>();
     start_id = requests.back().segment_id + 1;

@@ -53,7 +53,9 @@ Task<Result<std::vector<SegmentReferences>>> collect_references(
         SegmentReferences& total = references[index++];
         total.ranges.add(ranges);
         total.live_bytes += usage.live_bytes();
-        total.is_closed &= get_segment_epoch(usage.segment_id()) < page.commit_watermark();
+        total.is_closed &=
+            get_segment_epoch(usage.segment_id()) < page.commit_watermark() &&
+            !std::ranges::binary_search(page.pinned_segment_ids(), usage.segment_id());
       }
     }
     co_return Result<void>();

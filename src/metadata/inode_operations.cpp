@@ -50,10 +50,11 @@ Result<void> check_required_locks(PartitionTables& tables, const proto::Mutation
 }
 
 Result<proto::MutationResponse> commit_write(PartitionTables& tables,
-                                             const proto::CommitWrite& request, int64_t time_ns) {
+                                             const proto::CommitWrite& request, int64_t time_ns,
+                                             bool is_segment_leased) {
   QFS_ASSIGN_OR_RETURN(proto::InodeRecord* const inode,
                        find_writable_file(tables, request.inode_id(), request.generation()));
-  QFS_RETURN_IF_ERROR(check_segments_open(tables, request.extents()));
+  if (!is_segment_leased) QFS_RETURN_IF_ERROR(check_segments_open(tables, request.extents()));
   proto::InodeAttributes& attributes = *inode->mutable_attributes();
   const uint64_t offset = request.is_append() ? attributes.size() : request.offset();
   uint64_t length = 0;

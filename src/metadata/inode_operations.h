@@ -10,7 +10,8 @@ namespace quorumfs {
 Result<void> check_required_locks(PartitionTables& tables, const proto::MutationRequest& request);
 
 Result<proto::MutationResponse> commit_write(PartitionTables& tables,
-                                             const proto::CommitWrite& request, int64_t time_ns);
+                                             const proto::CommitWrite& request, int64_t time_ns,
+                                             bool is_segment_leased = false);
 Result<proto::MutationResponse> allocate_range(PartitionTables& tables,
                                                const proto::AllocateRange& request,
                                                int64_t time_ns);

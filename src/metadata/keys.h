@@ -30,6 +30,7 @@ inline constexpr char kSessionTag = 'S';
 inline constexpr char kRetainedFileTag = 'T';
 inline constexpr char kBranchWatermarkTag = 'W';
 inline constexpr char kExtendedAttributeTag = 'X';
+inline constexpr char kWriteLeaseTag = 'Y';
 
 // A tag and big-endian integers, like encode_key(), without a heap allocation.
 template <std::unsigned_integral... Integers>

@@ -7,6 +7,7 @@
 #include "metadata/read_handlers.h"
 #include "metadata/request_validation.h"
 #include "metadata/transaction_methods.h"
+#include "metadata/write_lease_service.h"
 
 namespace quorumfs {
 namespace {
@@ -125,10 +126,13 @@ void MetadataService::register_with(GroupHost& group_host) {
   group_host.add_leader_task(
       [&context](Replica& replica) { return lead_partition(context, replica); });
   register_read_handlers(group_host, context);
+  register_write_lease_service(group_host, context);
   for (const auto& method : {kMutate, kCommit, kAbort}) {
     group_host.register_handler<Partition>(
         method, [this](Replica& replica, Partition& partition, proto::MutationRequest request,
                        const RequestContext& request_context) {
+          filter_lease_request(state_->context, replica.get_group_id(), request,
+                               request_context.connection_id);
           return state_->mutation_handler.handle_mutation(replica, partition, std::move(request),
                                                           request_context.deadline);
         });

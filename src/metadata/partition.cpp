@@ -7,8 +7,10 @@
 
 #include "metadata/extended_attributes.h"
 #include "metadata/inode_operations.h"
+#include "metadata/methods.h"
 #include "metadata/reclamation_operations.h"
 #include "metadata/retention_operations.h"
+#include "metadata/write_lease_operations.h"
 
 namespace quorumfs {
 namespace {
@@ -53,7 +55,12 @@ std::string Partition::apply_command(std::string_view command, const ApplyContex
 
   has_unflushed_changes_ = true;
   tables.extents.set_log_index(context.log_index);
+  log_index_ = context.log_index;
+  const size_t contended_count = tables.write_leases.get_contended_inodes().size();
   std::string result = apply_partition_command(parsed);
+  if (tables.write_leases.get_contended_inodes().size() > contended_count) {
+    write_leases_changed_.notify_all();
+  }
   tables.trim_caches();
   if (tables.get_statistics().garbage_range_count() > 0) has_garbage_.notify_all();
   return result;
@@ -70,6 +77,7 @@ void Partition::handle_snapshot_installed() {
   segment_table_.handle_snapshot_installed();
   transaction_progressed_.notify_all();
   file_locks_changed_.notify_all();
+  write_leases_changed_.notify_all();
 }
 
 std::string Partition::apply_partition_command(const Command& command) {
@@ -77,7 +85,15 @@ std::string Partition::apply_partition_command(const Command& command) {
   switch (command.command_case()) {
     case Command::kMutation:
       return apply_mutation(command);
+    case Command::kCommitLeasedWrites:
+      if (command.commit_leased_writes().ends_lease()) write_leases_changed_.notify_all();
+      return encode_success(
+          commit_leased_writes(tables, command.commit_leased_writes(), command.time_ns()));
+    case Command::kRevokeWriteLease:
+      revoke_write_lease(tables, command.revoke_write_lease());
+      return encode_empty_success();
     case Command::kExpireSessions:
+      tables.write_leases.erase_final_sizes_below(command.expire_sessions().watermark());
       return encode_success(tables.sessions.expire_sessions(command.expire_sessions()));
     case Command::kDeleteRetainedBeforeNs:
       delete_files_retained_before(tables, command.delete_retained_before_ns());
@@ -101,12 +117,14 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kRaiseCommitWatermark:
       tables.get_statistics().set_commit_watermark(
           std::max(get_commit_watermark(), command.raise_commit_watermark()));
+      tables.write_leases.mark_leases_below(get_commit_watermark());
       return encode_success(tables.get_statistics());
     case Command::kFenceEpoch:
       fence_earlier_epochs(tables.header, command.fence_epoch());
       segment_table_.raise_epoch(command.fence_epoch());
       if (command.is_complete_fence()) {
         tables.file_locks.release_all_locks(tables.inodes);
+        tables.write_leases.erase_all_records();
         tables.header.set_generation_floor(uint64_t{command.fence_epoch()} << 24);
         segment_table_.invalidate_locations();
       }
@@ -150,6 +168,13 @@ std::string Partition::apply_mutation(const Command& command) {
   }
   if (!result.empty()) return result;
   if (needs_transaction(request)) return begin_transaction(command);
+  if (const std::optional<FileHandle> handle = find_mutated_handle(request)) {
+    if (const auto unleased = state_->tables.write_leases.check_not_leased(handle->inode_id);
+        !unleased) {
+      state_->tables.sessions.erase_result(request.session());
+      return encode_failure(unleased.error());
+    }
+  }
   return result = encode_result(apply_inode_mutation(request, command.time_ns()));
 }
 
@@ -181,9 +206,12 @@ Result<proto::MutationResponse> Partition::apply_inode_mutation(const Request& r
   PartitionTables& tables = state_->tables;
   QFS_RETURN_IF_ERROR(check_required_locks(tables, request));
   switch (request.operation_case()) {
-    case Request::kCommitWrite:
+    case Request::kCommitWrite: {
       ++applied_commit_count_;
-      return commit_write(tables, request.commit_write(), time_ns);
+      auto response = commit_write(tables, request.commit_write(), time_ns);
+      if (response) response->set_is_lease_granted(grant_write_lease(tables, request, log_index_));
+      return response;
+    }
     case Request::kSetAttributes:
       return set_attributes(tables, request.set_attributes(), time_ns);
     case Request::kAllocateRange:

@@ -41,6 +41,8 @@ class Partition final : public StateMachine {
   WaitQueue& get_file_lock_queue() { return file_locks_changed_; }
   // Notified while dead extents await removal.
   WaitQueue& get_garbage_queue() { return has_garbage_; }
+  // Notified when a write lease may have ended or become contended.
+  WaitQueue& get_write_lease_queue() { return write_leases_changed_; }
 
  private:
   struct State {
@@ -62,11 +64,14 @@ class Partition final : public StateMachine {
   std::unique_ptr<State> state_;
   SegmentTable segment_table_;
   bool has_unflushed_changes_ = false;
+  // Of the command that is being applied.
+  uint64_t log_index_ = 0;
   uint64_t applied_commit_count_ = 0;
   WaitQueue transaction_started_;
   WaitQueue transaction_progressed_;
   WaitQueue file_locks_changed_;
   WaitQueue has_garbage_;
+  WaitQueue write_leases_changed_;
 };
 
 }  // namespace quorumfs

@@ -6,6 +6,7 @@
 #include "metadata/inode_table.h"
 #include "metadata/key_lock_table.h"
 #include "metadata/session_table.h"
+#include "metadata/write_lease_table.h"
 
 namespace quorumfs {
 
@@ -32,6 +33,7 @@ struct PartitionTables {
   KeyLockTable key_locks;
   RetainedFileTable retained_files;
   ClaimTable claims;
+  WriteLeaseTable write_leases{store};
 };
 
 // A replica that cannot interpret its store or log would diverge, so the process must stop.

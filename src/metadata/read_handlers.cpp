@@ -9,6 +9,7 @@
 #include "metadata/partition_queries.h"
 #include "metadata/reclamation_operations.h"
 #include "metadata/request_validation.h"
+#include "metadata/settled_read.h"
 #include "metadata/transaction_steps.h"
 
 namespace quorumfs {
@@ -62,7 +63,8 @@ uint32_t try_grant_lease(ServiceContext& context, const PartitionTables& tables,
 }
 
 Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Partition& partition,
-                                                  proto::LookupRequest request, Deadline deadline) {
+                                                  const proto::LookupRequest& request,
+                                                  Deadline deadline) {
   const std::string key = keys::make_entry_key(request.directory_id(), request.name());
   if (partition.get_tables().key_locks.find_lock(key) != nullptr) {
     QFS_CO_RETURN_IF_ERROR(
@@ -79,7 +81,8 @@ Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Parti
 }
 
 Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
-    ServiceContext& context, Partition& partition, proto::GetAttributesRequest request, Deadline) {
+    ServiceContext& context, Partition& partition, const proto::GetAttributesRequest& request,
+    Deadline) {
   const PartitionTables& tables = partition.get_tables();
   QFS_CO_ASSIGN_OR_RETURN(proto::GetAttributesResponse response, get_attributes(tables, request));
   for (const proto::InodeAttributes& attributes : response.attributes()) {
@@ -91,15 +94,28 @@ Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
   co_return response;
 }
 
-Task<Result<proto::ReadDirectoryResponse>> handle_read_directory(
-    ServiceContext& context, Replica& replica, Partition& partition,
-    proto::ReadDirectoryRequest request, Deadline deadline) {
-  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+Task<Result<proto::ReadExtentsResponse>> handle_read_extents(
+    ServiceContext& context, Partition& partition, const proto::ReadExtentsRequest& request,
+    Deadline) {
+  co_return read_extents(partition.get_tables(), request, TimeSlice(context.runtime));
+}
+
+Task<Result<proto::ReadDirectoryResponse>> read_unlocked_entries(
+    ServiceContext& context, Partition& partition, const proto::ReadDirectoryRequest& request,
+    Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_keys(
       context.runtime, partition,
       keys::make_entry_key(request.directory_id(), request.start_after_name()),
       get_prefix_end(keys::make_entry_key(request.directory_id())), deadline));
   co_return co_await read_page(context.runtime, partition, request, &read_directory);
+}
+
+Task<Result<proto::ReadDirectoryResponse>> handle_read_directory(
+    ServiceContext& context, Replica& replica, Partition& partition,
+    proto::ReadDirectoryRequest request, Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  co_return co_await run_settled_read<proto::ReadDirectoryResponse>(
+      context, replica, partition, std::move(request), deadline, &read_unlocked_entries);
 }
 
 Task<Result<proto::ScanInodesResponse>> handle_scan_inodes(ServiceContext& context,
@@ -166,21 +182,25 @@ void register_handler(GroupHost& group_host, ServiceContext& context,
       });
 }
 
-// Registers handler(context, partition, request, deadline), which runs after a read barrier.
+// Registers handler(context, partition, request, deadline), which runs after a read barrier, as in
+// run_settled_read().
 template <typename Request, typename Response, typename Handler>
 void register_read_handler(GroupHost& group_host, ServiceContext& context,
-                           GroupMethod<Request, Response> method, Handler handler) {
+                           GroupMethod<Request, Response> method, Handler handler,
+                           uint64_t (*get_object_id)(const Request&) = nullptr) {
   group_host.register_read_handler<Partition>(
-      method, [&context, handler](Replica&, Partition& partition, Request request,
-                                  const RequestContext& request_context) {
-        return handler(context, partition, std::move(request), request_context.deadline);
-      });
+      method,
+      [&context, handler](Replica& replica, Partition& partition, Request request,
+                          const RequestContext& request_context) {
+        return run_settled_read<Response>(context, replica, partition, std::move(request),
+                                          request_context.deadline, handler);
+      },
+      get_object_id);
 }
 
 // Answers with query(tables, request[, time_slice]) after a read barrier, on any replica.
 template <typename Request, typename Response, typename Query>
-void register_query(GroupHost& group_host, GroupMethod<Request, Response> method, Query query,
-                    uint64_t (*get_object_id)(const Request&) = nullptr) {
+void register_query(GroupHost& group_host, GroupMethod<Request, Response> method, Query query) {
   group_host.register_read_handler<Partition>(
       method,
       [query](Replica& replica, Partition& partition, Request request,
@@ -190,8 +210,7 @@ void register_query(GroupHost& group_host, GroupMethod<Request, Response> method
         } else {
           co_return query(partition.get_tables(), request);
         }
-      },
-      get_object_id);
+      });
 }
 
 }  // namespace
@@ -203,7 +222,8 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
   register_handler(group_host, context, kScanInodes, &handle_scan_inodes);
   register_handler(group_host, context, kTestFileLock, &handle_test_file_lock);
   register_handler(group_host, context, kRenewLocks, &handle_renew_locks);
-  register_query(group_host, kReadExtents, &read_extents, &get_common_inode_id);
+  register_read_handler(group_host, context, kReadExtents, &handle_read_extents,
+                        &get_common_inode_id);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);
   register_query(group_host, kScanReferences, &scan_reverse_index);
@@ -212,6 +232,10 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
                  [&context](const PartitionTables& tables, const proto::Empty&) {
                    proto::PartitionStatistics statistics = tables.header.statistics();
                    statistics.set_unclaimed_file_count(tables.retained_files.get_unclaimed_count());
+                   const auto pinned_ids =
+                       tables.write_leases.list_pinned_segments(statistics.commit_watermark());
+                   statistics.mutable_pinned_segment_ids()->Add(pinned_ids.begin(),
+                                                                pinned_ids.end());
                    if (PartitionLeader* leader = context.find_leader(tables.partition_id)) {
                      statistics.set_commit_rate(leader->get_spill_policy().get_commit_rate());
                    }

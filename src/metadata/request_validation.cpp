@@ -5,6 +5,7 @@
 
 #include "common/stripe_geometry.h"
 #include "metadata/methods.h"
+#include "metadata/write_lease_methods.h"
 
 namespace quorumfs {
 namespace {
@@ -49,7 +50,21 @@ Result<void> validate_sorted_extents(std::string_view field_name, const ExtentLi
   return {};
 }
 
+Result<void> validate_lease(const proto::WriteLease& lease) {
+  QFS_RETURN_IF_ERROR(
+      validate_list_length("segments", lease.segments_size(), kMaxLeasedSegmentCount));
+  for (const proto::LeasedSegment& segment : lease.segments()) {
+    if (segment.node_ids_size() != kShardCount || segment.incarnations_size() != kShardCount) {
+      return make_argument_error(
+          "a leased segment has {} node_ids and {} incarnations, expected {}",
+          segment.node_ids_size(), segment.incarnations_size(), kShardCount);
+    }
+  }
+  return {};
+}
+
 Result<void> validate_commit(const proto::CommitWrite& request) {
+  QFS_RETURN_IF_ERROR(validate_lease(request.requested_lease()));
   QFS_RETURN_IF_ERROR(
       validate_list_length("extents", request.extents_size(), kMaxCommitExtentCount));
   uint64_t length = 0;
@@ -159,6 +174,12 @@ Result<void> validate_mutation(const proto::MutationRequest& request, PartitionI
                                get_mutation_partition(request), partition_id);
   }
   return {};
+}
+
+Result<void> validate_leased_writes(const proto::CommitLeasedWritesRequest& request,
+                                    PartitionId partition_id) {
+  QFS_RETURN_IF_ERROR(validate_partition(request.inode_id(), partition_id));
+  return validate_sorted_extents("extents", request.extents());
 }
 
 Result<void> validate_swap(const proto::SwapExtentsRequest& request, PartitionId partition_id) {

@@ -120,6 +120,8 @@ class GroupHost {
   std::vector<proto::ReplicaStatus> get_statuses() const;
   // After a disk error, every replica has stopped until the process restarts.
   const std::optional<Error>& get_disk_error() const;
+  RpcClient& get_rpc_client() { return rpc_client_; }
+  RpcServer& get_rpc_server() { return rpc_server_; }
 
  private:
   class State;

@@ -2,6 +2,7 @@
 #include "cli/recovery/backup_file.h"
 #include "cli/recovery/group_replicas.h"
 #include "controller/methods.h"
+#include "maintenance/operations/lease_settlement.h"
 #include "maintenance/partition_calls.h"
 #include "replication/methods.h"
 
@@ -21,6 +22,7 @@ class BackupCreation {
   Task<Result<void>> create_consistent_snapshots(uint64_t min_map_version) {
     for (int attempt = 1;; ++attempt) {
       Result<void> result = choose_sources(co_await survey_nodes(cluster_), min_map_version);
+      if (result) result = co_await settle_write_leases(cluster_.group_client, cluster_.view);
       if (result) result = co_await attempt_snapshots();
       if (result) co_return {};
       if (attempt == kMaxAttemptCount) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "maintenance/methods.h"
+#include "maintenance/operations/lease_settlement.h"
 #include "maintenance/operations/voter_wait.h"
 #include "maintenance/partition_calls.h"
 
@@ -31,6 +32,7 @@ class BackfillWait {
       : group_client_(group_client), view_(view), report_progress_(std::move(report_progress)) {}
 
   Task<bool> run() {
+    co_await wait_for_leased_writes();
     // A segment or group that was complete early in a long wait may have lost a node since.
     std::shared_ptr<const proto::ClusterMap> map;
     do {
@@ -48,6 +50,16 @@ class BackfillWait {
   const BackfillProgress& get_progress() const { return progress_; }
 
  private:
+  Task<void> wait_for_leased_writes() {
+    while (true) {
+      const Result<void> result = co_await settle_write_leases(group_client_, view_);
+      if (result) co_return;
+      progress_ = {0, result.error().message};
+      report_progress_(progress_);
+      co_await runtime_.sleep_for(kMaxPollInterval);
+    }
+  }
+
   Task<void> wait_for_all_partitions() {
     proto::WaitForBackfillRequest request;
     request.set_wait_id(runtime_.get_random());

@@ -1,0 +1,33 @@
+// The methods, limits and timing of write leases (docs/design/write-leases.md).
+#pragma once
+
+#include "common/time.h"
+#include "metadata/methods.h"
+#include "proto/write_lease.pb.h"
+#include "replication/group_method.h"
+
+namespace quorumfs {
+
+inline constexpr int kMaxLeasedSegmentCount = 4;
+// A leader recalls a lease that has not been renewed for this long, and its holder stops using it.
+inline constexpr Duration kWriteLeaseTimeout = 4s;
+// A file that turned out to be shared gets no lease for this long.
+inline constexpr Duration kWriteLeaseBackoff = 2s;
+
+inline constexpr GroupMethod<proto::CommitLeasedWritesRequest, proto::CommitLeasedWritesResponse>
+    kCommitLeasedWrites{
+        {430, "commit_leased_writes", Access::kClient, Queueing::kAfterReading, kCommitWeight},
+        Routing::kLeader};
+// Like kCommitLeasedWrites, with `ends_lease`. It also serves a holder that cannot reach the
+// leader.
+inline constexpr GroupMethod<proto::CommitLeasedWritesRequest, proto::CommitLeasedWritesResponse>
+    kReleaseWriteLease{
+        {433, "release_write_lease", Access::kClient, Queueing::kAfterReading, kCommitWeight},
+        Routing::kForwardedToLeader};
+inline constexpr GroupMethod<proto::SettleWriteLeasesRequest, proto::Empty> kSettleWriteLeases{
+    {431, "settle_write_leases", Access::kClient}, Routing::kLeader};
+// A notification from the leader to the holder.
+inline constexpr Method<proto::WriteLeaseId, proto::Empty> kRecallWriteLease{
+    432, "recall_write_lease", Access::kNode};
+
+}  // namespace quorumfs

@@ -1,0 +1,99 @@
+#include "metadata/write_lease_operations.h"
+
+#include "metadata/inode_operations.h"
+#include "metadata/transaction_steps.h"
+
+namespace quorumfs {
+namespace {
+
+// Part of the replicated logic.
+constexpr size_t kMaxLeaseCount = 65536;
+
+// Returns the new size of the file. Only the last extent of a release, which is unacknowledged, can
+// lie outside the lease's segments and so be refused.
+uint64_t append_extents(PartitionTables& tables, const proto::WriteLease& lease,
+                        const proto::CommitLeasedWritesRequest& request, int64_t time_ns) {
+  const proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
+  // The lease keeps the inode alive, so only a failed disk makes it absent.
+  if (inode == nullptr) return 0;
+  proto::CommitWrite commit;
+  commit.set_inode_id(request.inode_id());
+  commit.set_is_append(true);
+  proto::Extent& committed_extent = *commit.add_extents();
+  for (const proto::Extent& extent : request.extents()) {
+    if (extent.file_offset() != inode->attributes().size()) continue;
+    committed_extent = extent;
+    const bool is_segment_leased = std::ranges::count(lease.segments(), extent.segment_id(),
+                                                      &proto::LeasedSegment::segment_id) > 0;
+    if (!commit_write(tables, commit, time_ns, is_segment_leased)) break;
+  }
+  return inode->attributes().size();
+}
+
+}  // namespace
+
+bool grant_write_lease(PartitionTables& tables, const proto::MutationRequest& request,
+                       uint64_t log_index) {
+  const proto::CommitWrite& commit = request.commit_write();
+  if (!commit.has_requested_lease()) return false;
+  const proto::InodeRecord& inode = *tables.inodes.find_inode_for_update(commit.inode_id());
+  // A prepared transaction commits without another check.
+  const bool is_prepared =
+      tables.key_locks.find_lock(make_inode_lock_key(commit.inode_id())) != nullptr;
+  if (is_prepared || inode.has_file_locks() ||
+      (inode.attributes().mode() & (S_ISUID | S_ISGID)) != 0 ||
+      get_lowest_epoch(commit.requested_lease()) < tables.get_statistics().commit_watermark() ||
+      tables.write_leases.get_leases().size() >= kMaxLeaseCount) {
+    return false;
+  }
+  proto::WriteLeaseRecord record;
+  *record.mutable_lease() = commit.requested_lease();
+  record.set_inode_id(commit.inode_id());
+  record.set_grant_log_index(log_index);
+  record.set_session_epoch(request.session().epoch());
+  tables.write_leases.put_record(std::move(record));
+  return true;
+}
+
+proto::CommitLeasedWritesResponse commit_leased_writes(
+    PartitionTables& tables, const proto::CommitLeasedWritesRequest& request, int64_t time_ns) {
+  WriteLeaseTable& leases = tables.write_leases;
+  proto::CommitLeasedWritesResponse response;
+  const proto::WriteLeaseRecord* current =
+      leases.find_lease(request.inode_id(), request.lease_id());
+  if (current == nullptr) {
+    if (const auto final_size = leases.find_final_size(request.inode_id(), request.lease_id())) {
+      response.set_final_size(*final_size);
+    }
+    return response;
+  }
+  if (current->is_revoked() && !request.ends_lease()) return response;
+
+  proto::WriteLeaseRecord record = *current;
+  auto& segments = *record.mutable_lease()->mutable_segments();
+  const uint64_t size = append_extents(tables, record.lease(), request, time_ns);
+  if (request.ends_lease()) {
+    leases.erase_lease(request.inode_id());
+    response.set_final_size(size);
+    if (!request.keeps_final_size()) return response;
+    segments.Clear();
+    record.set_final_size(size);
+  } else {
+    response.set_is_renewed(true);
+    for (int i = 0; i < std::min(segments.size(), request.start_offsets_size()); ++i) {
+      segments[i].set_start_offset(request.start_offsets(i));
+    }
+  }
+  leases.put_record(std::move(record));
+  return response;
+}
+
+void revoke_write_lease(PartitionTables& tables, const proto::WriteLeaseId& id) {
+  if (const auto* current = tables.write_leases.find_lease(id.inode_id(), id.lease_id())) {
+    proto::WriteLeaseRecord record = *current;
+    record.set_is_revoked(true);
+    tables.write_leases.put_record(std::move(record));
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,136 @@
+#include "metadata/write_lease_recaller.h"
+
+#include "common/log.h"
+#include "metadata/proposal.h"
+#include "metadata/write_lease_methods.h"
+#include "metadata/write_lease_recovery.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kExpiryInterval = 1s;
+// With one attempt of recovery, a silent holder delays other clients by less than a second.
+constexpr Duration kRecallTimeout = 200ms;
+constexpr Duration kMinRecoveryTimeout = 250ms;
+constexpr Duration kMaxRecoveryTimeout = 4s;
+constexpr Duration kProposalTimeout = 5s;
+
+}  // namespace
+
+WriteLeaseRecaller::WriteLeaseRecaller(ServiceContext& context, GroupHost& group_host,
+                                       Replica& replica, Partition& partition)
+    : context_(context),
+      runtime_(context.runtime),
+      group_host_(group_host),
+      replica_(replica),
+      partition_(partition),
+      recall_counter_(runtime_.get_metrics().get_counter("metadata_write_lease_recalls_total",
+                                                         "Write leases that this node recalled")),
+      recovery_counter_(runtime_.get_metrics().get_counter(
+          "metadata_write_lease_recoveries_total", "Write leases that this node recovered")),
+      recovered_write_counter_(runtime_.get_metrics().get_counter(
+          "metadata_recovered_writes_total", "Uncommitted writes that those recoveries found")),
+      tasks_(runtime_) {}
+
+Task<void> WriteLeaseRecaller::watch_leases() {
+  tasks_.spawn(expire_leases());
+  while (true) {
+    for (const InodeId inode_id : get_table().get_contended_inodes()) {
+      start_recall(*get_table().find_lease(inode_id));
+    }
+    co_await partition_.get_write_lease_queue().wait();
+  }
+}
+
+Task<void> WriteLeaseRecaller::expire_leases() {
+  while (true) {
+    const TimePoint now = runtime_.get_time();
+    const auto has_expired = [&](const auto& entry) {
+      return now - entry.second.request_time > kWriteLeaseTimeout;
+    };
+    for (const auto& [inode_id, record] : get_table().get_leases()) {
+      const auto holder = holders_.try_emplace(record.lease().lease_id(), Holder{now}).first;
+      if (record.is_revoked() || has_expired(*holder)) start_recall(record);
+    }
+    std::erase_if(holders_, has_expired);
+    std::erase_if(backoff_end_times_, [&](const auto& entry) { return entry.second <= now; });
+    co_await runtime_.sleep_for(kExpiryInterval);
+  }
+}
+
+bool WriteLeaseRecaller::should_grant(InodeId inode_id) const {
+  const auto backoff = backoff_end_times_.find(inode_id);
+  return backoff == backoff_end_times_.end() || backoff->second <= runtime_.get_time();
+}
+
+void WriteLeaseRecaller::record_holder_request(uint64_t lease_id, uint64_t connection_id) {
+  holders_[lease_id] = {runtime_.get_time(), connection_id};
+}
+
+void WriteLeaseRecaller::start_recall(const proto::WriteLeaseRecord& record) {
+  if (!recalled_lease_ids_.insert(record.lease().lease_id()).second) return;
+  recall_counter_.Increment();
+  backoff_end_times_[record.inode_id()] = kNoDeadline;
+  proto::WriteLeaseId id;
+  id.set_inode_id(record.inode_id());
+  id.set_lease_id(record.lease().lease_id());
+  tasks_.spawn(end_lease(std::move(id)));
+}
+
+Task<void> WriteLeaseRecaller::end_lease(proto::WriteLeaseId id) {
+  const auto has_ended = [&] {
+    return get_table().find_lease(id.inode_id(), id.lease_id()) == nullptr;
+  };
+  WaitQueue& changes = partition_.get_write_lease_queue();
+  const auto holder = holders_.find(id.lease_id());
+  if (holder != holders_.end() && holder->second.connection_id &&
+      group_host_.get_rpc_server().send_notification(*holder->second.connection_id,
+                                                     kRecallWriteLease, id)) {
+    co_await changes.wait_until(has_ended, runtime_.get_time() + kRecallTimeout);
+  }
+  for (Duration timeout = kMinRecoveryTimeout; !has_ended();
+       timeout = std::min(2 * timeout, kMaxRecoveryTimeout)) {
+    const Result<void> result = co_await revoke_and_recover(id, timeout);
+    if (result) break;
+    QFS_LOG_WARNING("the write lease of inode_id={} is not recovered yet: {}", id.inode_id(),
+                    format_error(result.error()));
+    co_await changes.wait_until(has_ended, runtime_.get_time() + timeout / 4);
+  }
+  recalled_lease_ids_.erase(id.lease_id());
+  backoff_end_times_[id.inode_id()] = runtime_.get_time() + kWriteLeaseBackoff;
+}
+
+Task<Result<void>> WriteLeaseRecaller::revoke_and_recover(proto::WriteLeaseId id,
+                                                          Duration timeout) {
+  proto::PartitionCommand command;
+  *command.mutable_revoke_write_lease() = id;
+  QFS_CO_RETURN_IF_ERROR(
+      co_await propose_command(replica_, command, runtime_.get_time() + kProposalTimeout));
+  const proto::WriteLeaseRecord* record = get_table().find_lease(id.inode_id(), id.lease_id());
+  if (record == nullptr) co_return {};
+
+  proto::InodeRecord buffer;
+  const proto::InodeRecord* inode =
+      partition_.get_tables().inodes.find_inode(id.inode_id(), buffer);
+  QFS_CO_RETURN_IF_ERROR(check_readable(inode, id.inode_id(), 0));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::vector<proto::Extent> extents,
+      co_await recover_leased_writes(group_host_.get_rpc_client(), context_.group_client,
+                                     context_.cluster_view, record->lease(),
+                                     inode->attributes().size(), timeout));
+
+  command.set_time_ns(runtime_.get_wall_time_ns());
+  proto::CommitLeasedWritesRequest& commit = *command.mutable_commit_leased_writes();
+  commit.set_inode_id(id.inode_id());
+  commit.set_lease_id(id.lease_id());
+  commit.mutable_extents()->Add(extents.begin(), extents.end());
+  commit.set_ends_lease(true);
+  commit.set_keeps_final_size(true);
+  QFS_CO_RETURN_IF_ERROR(
+      co_await propose_command(replica_, command, runtime_.get_time() + kProposalTimeout));
+  recovery_counter_.Increment();
+  recovered_write_counter_.Increment(static_cast<double>(extents.size()));
+  co_return {};
+}
+
+}  // namespace quorumfs

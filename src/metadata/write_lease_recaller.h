@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "metadata/partition.h"
+#include "metadata/service_context.h"
+#include "replication/group_host.h"
+
+namespace quorumfs {
+
+// Ends the write leases of one partition: by a recall, or else by revocation and recovery. It
+// exists for one term of the partition's leader.
+class WriteLeaseRecaller {
+ public:
+  WriteLeaseRecaller(ServiceContext& context, GroupHost& group_host, Replica& replica,
+                     Partition& partition);
+
+  // Recalls the leases that are contended, revoked or not renewed, until it is cancelled.
+  Task<void> watch_leases();
+
+  // Returns false if a lease would probably be recalled at once.
+  bool should_grant(InodeId inode_id) const;
+  // Call it before proposing a grant or a renewal. A recall goes to `connection_id`.
+  void record_holder_request(uint64_t lease_id, uint64_t connection_id);
+  // Does nothing if the lease is being recalled already.
+  void start_recall(const proto::WriteLeaseRecord& record);
+
+ private:
+  struct Holder {
+    TimePoint request_time;
+    std::optional<uint64_t> connection_id;
+  };
+
+  const WriteLeaseTable& get_table() const { return partition_.get_tables().write_leases; }
+  Task<void> expire_leases();
+  Task<void> end_lease(proto::WriteLeaseId id);
+  Task<Result<void>> revoke_and_recover(proto::WriteLeaseId id, Duration timeout);
+
+  ServiceContext& context_;
+  Runtime& runtime_;
+  GroupHost& group_host_;
+  Replica& replica_;
+  Partition& partition_;
+  // By lease id.
+  std::map<uint64_t, Holder> holders_;
+  std::set<uint64_t> recalled_lease_ids_;
+  std::map<InodeId, TimePoint> backoff_end_times_;
+  prometheus::Counter& recall_counter_;
+  prometheus::Counter& recovery_counter_;
+  prometheus::Counter& recovered_write_counter_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,115 @@
+#include "metadata/write_lease_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "metadata/methods.h"
+#include "metadata/proposal.h"
+#include "metadata/request_validation.h"
+#include "metadata/write_lease_methods.h"
+#include "metadata/write_lease_recaller.h"
+
+namespace quorumfs {
+namespace {
+
+// The caller then repeats its request, possibly to another leader.
+constexpr Duration kMaxWaitTime = 2s;
+
+WriteLeaseRecaller* find_recaller(const ServiceContext& context, PartitionId partition_id) {
+  const auto found = context.lease_recallers.find(partition_id);
+  return found == context.lease_recallers.end() ? nullptr : found->second;
+}
+
+Task<void> run_recaller(ServiceContext& context, GroupHost& group_host, Replica& replica) {
+  auto* partition = dynamic_cast<Partition*>(&replica.get_state_machine());
+  if (partition == nullptr) co_return;
+  const PartitionId partition_id = replica.get_group_id();
+  WriteLeaseRecaller recaller(context, group_host, replica, *partition);
+  context.lease_recallers[partition_id] = &recaller;
+  const absl::Cleanup unregister = [&] { context.lease_recallers.erase(partition_id); };
+  co_await recaller.watch_leases();
+}
+
+// Ends the present leases of `inode_ids`.
+Task<Result<void>> settle_leases(ServiceContext& context, Partition& partition,
+                                 std::vector<InodeId> inode_ids, Deadline deadline) {
+  WriteLeaseRecaller* recaller = find_recaller(context, partition.get_tables().partition_id);
+  std::map<InodeId, uint64_t> lease_ids;
+  for (const InodeId inode_id : inode_ids) {
+    const auto* record = partition.get_tables().write_leases.find_lease(inode_id);
+    if (record == nullptr) continue;
+    if (recaller == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
+    recaller->start_recall(*record);
+    lease_ids[inode_id] = record->lease().lease_id();
+  }
+  deadline = std::min(deadline, context.runtime.get_time() + kMaxWaitTime);
+  for (const auto& [inode_id, lease_id] : lease_ids) {
+    while (partition.get_tables().write_leases.find_lease(inode_id, lease_id) != nullptr) {
+      if (!co_await partition.get_write_lease_queue().wait(deadline)) {
+        co_return make_error(ErrorCode::kUnavailable, "inode_id={} has an unsettled write lease",
+                             inode_id);
+      }
+    }
+  }
+  co_return {};
+}
+
+Task<Result<proto::Empty>> handle_settle(ServiceContext& context, Replica& replica,
+                                         Partition& partition,
+                                         proto::SettleWriteLeasesRequest request,
+                                         RequestContext request_context) {
+  const Deadline deadline = request_context.deadline;
+  QFS_CO_RETURN_IF_ERROR(
+      validate_list_length("inode_ids", request.inode_ids_size(), kMaxPageLength));
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  std::vector<InodeId> inode_ids(request.inode_ids().begin(), request.inode_ids().end());
+  if (inode_ids.empty()) {
+    for (const auto& [inode_id, record] : partition.get_tables().write_leases.get_leases()) {
+      inode_ids.push_back(inode_id);
+    }
+  }
+  QFS_CO_RETURN_IF_ERROR(
+      co_await settle_leases(context, partition, std::move(inode_ids), deadline));
+  co_return proto::Empty();
+}
+
+Task<Result<proto::CommitLeasedWritesResponse>> handle_commit(
+    ServiceContext& context, Replica& replica, Partition& partition,
+    proto::CommitLeasedWritesRequest request, RequestContext request_context) {
+  QFS_CO_RETURN_IF_ERROR(validate_leased_writes(request, replica.get_group_id()));
+  WriteLeaseRecaller* recaller = find_recaller(context, replica.get_group_id());
+  if (recaller != nullptr && !request.ends_lease()) {
+    recaller->record_holder_request(request.lease_id(), request_context.connection_id);
+  }
+  proto::PartitionCommand command;
+  command.set_time_ns(context.runtime.get_wall_time_ns());
+  *command.mutable_commit_leased_writes() = std::move(request);
+  co_return co_await propose_command<proto::CommitLeasedWritesResponse>(replica, std::move(command),
+                                                                        request_context.deadline);
+}
+
+}  // namespace
+
+void register_write_lease_service(GroupHost& group_host, ServiceContext& context) {
+  group_host.add_leader_task(
+      std::bind_front(&run_recaller, std::ref(context), std::ref(group_host)));
+  group_host.register_handler<Partition>(kSettleWriteLeases,
+                                         std::bind_front(&handle_settle, std::ref(context)));
+  for (const auto& method : {kCommitLeasedWrites, kReleaseWriteLease}) {
+    group_host.register_handler<Partition>(method,
+                                           std::bind_front(&handle_commit, std::ref(context)));
+  }
+}
+
+void filter_lease_request(ServiceContext& context, PartitionId partition_id,
+                          proto::MutationRequest& request, uint64_t connection_id) {
+  if (!request.commit_write().has_requested_lease()) return;
+  proto::CommitWrite& commit = *request.mutable_commit_write();
+  WriteLeaseRecaller* recaller = find_recaller(context, partition_id);
+  if (recaller != nullptr && recaller->should_grant(commit.inode_id())) {
+    recaller->record_holder_request(commit.requested_lease().lease_id(), connection_id);
+  } else {
+    commit.clear_requested_lease();
+  }
+}
+
+}  // namespace quorumfs

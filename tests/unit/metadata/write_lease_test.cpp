@@ -1,0 +1,155 @@
+#include "common/stripe_geometry.h"
+#include "metadata/reclamation_operations.h"
+#include "metadata/request_validation.h"
+#include "unit/metadata/test_partition.h"
+
+namespace quorumfs {
+namespace {
+
+// Every write has 10 bytes.
+class WriteLeaseTableTest : public PartitionTest {
+ protected:
+  static constexpr uint64_t kLeaseId = 99;
+
+  proto::MutationRequest make_lease_request() const {
+    proto::MutationRequest request = make_append(file, make_extent(10));
+    proto::WriteLease& lease = *request.mutable_commit_write()->mutable_requested_lease();
+    lease.set_lease_id(kLeaseId);
+    proto::LeasedSegment& segment = *lease.add_segments();
+    segment.set_segment_id(kTestSegmentId);
+    segment.mutable_node_ids()->Resize(kShardCount, 1);
+    segment.mutable_incarnations()->Resize(kShardCount, 1);
+    return request;
+  }
+
+  bool request_lease() { return get_value(mutate(make_lease_request())).is_lease_granted(); }
+
+  proto::CommitLeasedWritesResponse commit_writes(uint64_t write_count, bool ends_lease) {
+    proto::PartitionCommand command;
+    proto::CommitLeasedWritesRequest& request = *command.mutable_commit_leased_writes();
+    request.set_inode_id(file.inode_id());
+    request.set_lease_id(kLeaseId);
+    request.set_ends_lease(ends_lease);
+    request.set_keeps_final_size(true);
+    for (uint64_t i = 1; i <= write_count; ++i) {
+      *request.add_extents() = make_extent(10, 100 * i, kTestSegmentId, 10 * i);
+    }
+    return get_value(apply<proto::CommitLeasedWritesResponse>(command));
+  }
+
+  uint64_t get_size() const { return get_inode(file.inode_id()).size(); }
+};
+
+TEST_F(WriteLeaseTableTest, RepeatedBatchesApplyEachWriteOnce) {
+  ASSERT_TRUE(request_lease());
+  for (const uint64_t write_count : {2, 3, 2}) {
+    EXPECT_TRUE(commit_writes(write_count, /*ends_lease=*/false).is_renewed());
+    restart();
+  }
+  EXPECT_EQ(get_size(), 40);
+  EXPECT_EQ(get_inode(file.inode_id()).version(), file.version() + 4);
+}
+
+TEST_F(WriteLeaseTableTest, MutationsConflictWithoutAStoredResultUntilTheLeaseEnds) {
+  ASSERT_TRUE(request_lease());
+  restart();
+  const std::vector requests{
+      make_append(file, make_extent(10)),
+      make_truncate(file.inode_id(), 0),
+      make_chmod(file.inode_id(), 0600),
+      make_lock(file.inode_id(), proto::LOCK_TYPE_SHARED),
+      make_create(kRootInodeId, "file", S_IFREG, proto::EXISTING_FILE_RECREATE),
+      make_link(kRootInodeId, "link", file.inode_id()),
+      make_rename(kRootInodeId, "file", kRootInodeId, "link"),
+      make_remove(kRootInodeId, "file")};
+  for (size_t i = 0; i < requests.size(); ++i) {
+    EXPECT_TRUE(
+        is_error(apply_mutation(add_session(requests[i], 8, i + 1, 1)), ErrorCode::kConflict))
+        << i;
+  }
+  EXPECT_TRUE(get_tables().write_leases.get_contended_inodes().contains(file.inode_id()));
+  commit_writes(1, /*ends_lease=*/true);
+  for (size_t i = 0; i < requests.size(); ++i) {
+    EXPECT_TRUE(is_ok(apply_mutation(add_session(requests[i], 8, i + 1, 1)))) << i;
+  }
+}
+
+TEST_F(WriteLeaseTableTest, RevokedLeaseAcceptsOnlyItsFirstSettlement) {
+  ASSERT_TRUE(request_lease());
+  proto::PartitionCommand command;
+  command.mutable_revoke_write_lease()->set_inode_id(file.inode_id());
+  command.mutable_revoke_write_lease()->set_lease_id(kLeaseId);
+  get_value(apply(command));
+  restart();
+  EXPECT_FALSE(commit_writes(3, /*ends_lease=*/false).is_renewed());
+  EXPECT_EQ(commit_writes(1, /*ends_lease=*/true).final_size(), 20);
+  get_value(mutate(make_append(file, make_extent(10))));
+  restart();
+  EXPECT_EQ(commit_writes(3, /*ends_lease=*/true).final_size(), 20);
+  EXPECT_EQ(get_size(), 30);
+}
+
+TEST_F(WriteLeaseTableTest, FinalSizeExpiresWithSessions) {
+  ASSERT_TRUE(request_lease());
+  commit_writes(1, /*ends_lease=*/true);
+  proto::PartitionCommand command;
+  command.mutable_expire_sessions()->set_watermark(2);
+  get_value(apply(command));
+  EXPECT_FALSE(commit_writes(1, /*ends_lease=*/true).has_final_size());
+  EXPECT_EQ(store.count_keys(keys::kWriteLeaseTag), 0);
+}
+
+TEST_F(WriteLeaseTableTest, LeasePinsItsSegmentBelowTheCommitWatermark) {
+  ASSERT_TRUE(request_lease());
+  proto::PartitionCommand command;
+  command.set_raise_commit_watermark(5);
+  EXPECT_EQ(get_value(apply<proto::PartitionStatistics>(command)).commit_watermark(), 5);
+  EXPECT_EQ(get_live_ranges(get_tables(), {}).pinned_segment_ids_size(), 1);
+  EXPECT_EQ(commit_writes(1, /*ends_lease=*/true).final_size(), 20);
+  EXPECT_EQ(get_live_ranges(get_tables(), {}).pinned_segment_ids_size(), 0);
+
+  proto::MutationRequest request = make_lease_request();
+  request.mutable_commit_write()->mutable_extents(0)->set_segment_id(make_segment_id(0, 5, 1));
+  EXPECT_FALSE(get_value(mutate(request)).is_lease_granted());
+}
+
+TEST_F(WriteLeaseTableTest, RestoreDiscardsLeases) {
+  ASSERT_TRUE(request_lease());
+  proto::PartitionCommand command;
+  command.set_fence_epoch(5);
+  command.set_is_complete_fence(true);
+  get_value(apply(command));
+  EXPECT_FALSE(commit_writes(1, /*ends_lease=*/false).is_renewed());
+  EXPECT_EQ(store.count_keys(keys::kWriteLeaseTag), 0);
+}
+
+TEST_F(WriteLeaseTableTest, FileWithLockOrSetIdBitGetsNoLease) {
+  get_value(mutate(make_lock(file.inode_id(), proto::LOCK_TYPE_SHARED)));
+  EXPECT_FALSE(request_lease());
+  get_value(mutate(make_lock(file.inode_id(), proto::LOCK_TYPE_UNLOCKED)));
+  get_value(mutate(make_chmod(file.inode_id(), 04755)));
+  EXPECT_FALSE(request_lease());
+  get_value(mutate(make_chmod(file.inode_id(), 0755)));
+  EXPECT_TRUE(request_lease());
+}
+
+TEST_F(WriteLeaseTableTest, FileInAPreparedTransactionGetsNoLease) {
+  proto::PartitionCommand command;
+  proto::PrepareBranchRequest& request = *command.mutable_prepare_branch();
+  request.mutable_header()->set_coordinator_id(1);
+  request.mutable_header()->set_branch_id(1);
+  *request.mutable_transaction()->mutable_request() = make_remove(make_inode_id(1, 2), "link");
+  request.mutable_transaction()->add_steps()->mutable_old_entry()->set_inode_id(file.inode_id());
+  get_value(apply<proto::BranchResponse>(command));
+  EXPECT_FALSE(request_lease());
+}
+
+TEST_F(WriteLeaseTableTest, SegmentWithoutFourteenNodesIsInvalid) {
+  proto::MutationRequest request = add_session(make_lease_request(), kClientId, 1, 1);
+  EXPECT_TRUE(is_ok(validate_mutation(request, 0, 1)));
+  request.mutable_commit_write()->mutable_requested_lease()->mutable_segments(0)->add_node_ids(1);
+  EXPECT_TRUE(is_error(validate_mutation(request, 0, 1), ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace quorumfs
