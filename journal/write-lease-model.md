@@ -1,6 +1,6 @@
 # Model-checking write leases
 
-Leases are not built. The proposal's fence and its drop rules hold. Three of its rules have counterexamples, and four
+[What was built](write-leases.md) is a restriction of this proposal. The proposal's fence and its drop rules hold. Three of its rules have counterexamples, and four
 more cases lose a write unless the rules say more. With the corrections below, spin finds no violation.
 
 ## Problem and proposal

@@ -11,7 +11,7 @@ export test_program=${4:-build/release/test-programs/cluster_simulation_test}
 run_seed() {
   local output
   if ! output=$(QUORUMFS_FIRST_SEED=$1 QUORUMFS_SEED_COUNT=1 SPDLOG_LEVEL=off timeout 600 \
-      "$test_program" --gtest_brief=1 --gtest_filter='Seed/*' 2>&1); then
+      "$test_program" --gtest_brief=1 --gtest_filter='*Seed/*' 2>&1); then
     printf 'seed %s failed:\n%s\n' "$1" "$(grep -vE '^(Running main|\[====|\[  PASSED)' <<<"$output" | head -n 30)"
     return 1
   fi

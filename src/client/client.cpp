@@ -36,7 +36,10 @@ Client::Components::Components(Runtime& runtime, Network& network,
       lock_manager(runtime, session, options),
       claim_reporter(runtime, session),
       activity_reporter(rpc_client, cluster_view, session.get_client_id(), options.name),
-      writer(runtime, session, data_path, lock_manager, options),
+      write_leases(options.use_write_leases
+                       ? std::make_unique<WriteLeaseSet>(rpc_client, group_client, data_path)
+                       : nullptr),
+      writer(runtime, session, data_path, lock_manager, write_leases.get(), options),
       reader(runtime, session, data_path, options) {}
 
 Client::Client(Runtime& runtime, Network& network, std::vector<std::string> seed_addresses,
@@ -76,6 +79,7 @@ FileClaim Client::claim_file(FileHandle handle) {
 }
 
 Task<bool> Client::shut_down(Deadline deadline) {
+  if (components_->write_leases) co_await components_->write_leases->release_leases(deadline);
   const bool is_released = co_await components_->claim_reporter.release_claims(deadline);
   const bool is_delivered = co_await wait_for_late_shards(deadline);
   co_await components_->activity_reporter.flush_report();

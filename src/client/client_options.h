@@ -44,6 +44,11 @@ struct ClientOptions {
   uint32_t witnessed_read_threshold = 32;
   // Lookups return a small file's extents, so that its data is fetched during the validation.
   bool use_extent_hints = true;
+  // Acknowledges the appends of a file's only writer after one round instead of two, which about
+  // halves their latency. It is off because no independent check has covered it, and because it
+  // weakens availability (docs/design/write-leases.md#limits). Turn it on to evaluate it with
+  // programs that write files in small pieces. See journal/write-leases.md.
+  bool use_write_leases = false;
   // A mutation whose outcome is unknown at its deadline waits, without a limit, until its partition
   // reports whether it was applied. Set by the mount option `hard`; not a configuration key.
   bool waits_for_settlement = false;
@@ -66,6 +71,7 @@ struct ClientOptions {
     visit("validate_on_followers", validate_on_followers);
     visit("witnessed_read_threshold", witnessed_read_threshold);
     visit("use_extent_hints", use_extent_hints);
+    visit("use_write_leases", use_write_leases);
     data_path.visit_fields(visit);
     group_client.visit_fields(visit);
   }

@@ -22,16 +22,20 @@ SegmentId get_oldest_segment_id(const std::vector<proto::Extent>& extents) {
 }  // namespace
 
 FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-                       LockManager& lock_manager, const ClientOptions& options)
+                       LockManager& lock_manager, WriteLeaseSet* leases,
+                       const ClientOptions& options)
     : runtime_(runtime),
       session_(session),
       data_path_(data_path),
       lock_manager_(lock_manager),
+      leases_(leases),
       options_(options),
       latency_histogram_(runtime.get_metrics().get_latency_histogram(
           "client_write_seconds", "Duration of acknowledged writes")),
       written_bytes_counter_(runtime.get_metrics().get_counter("client_written_bytes_total",
                                                                "Bytes of acknowledged writes")),
+      leased_write_counter_(runtime.get_metrics().get_counter(
+          "client_leased_writes_total", "Writes that were acknowledged in one round")),
       pending_write_slots_(options.max_pending_write_count),
       storage_(runtime, options, "a quorum of storage nodes",
                std::bind_front(&FileWriter::probe_storage, this)) {}
@@ -61,6 +65,7 @@ Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t off
     co_return result;
   }
   if (result.error().code == ErrorCode::kFileGone) gone_files_.record_file_gone(handle);
+  if (leases_ != nullptr && is_transient_error(result.error())) leases_->suspend_leases();
   runtime_.get_metrics()
       .get_counter("client_write_errors_total", "Failed writes",
                    {{"error", std::string(get_error_name(result.error().code))}})
@@ -120,6 +125,11 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
                          "max_pending_write_count={} writes are in progress",
                          options_.max_pending_write_count);
   }
+  if (leases_ != nullptr) {
+    QFS_CO_ASSIGN_OR_RETURN(const std::optional<WriteResult> result,
+                            co_await append_under_lease(write));
+    if (result) co_return *result;
+  }
   WriteWindow& window = get_partition(write.handle).window;
   while (true) {
     WriteWindow::Permit permit(window, kCommitBytes);
@@ -137,13 +147,33 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
   }
 }
 
-Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& write) {
+Task<Result<std::optional<WriteResult>>> FileWriter::append_under_lease(const Write& write) {
+  const std::unique_ptr<WriteLease::Append> append =
+      co_await leases_->start_append(write.handle, write.offset, write.data.size());
+  if (append == nullptr) co_return std::nullopt;
+  const auto extents = co_await store_data(write, &append->get_stripe());
+  std::optional<WriteResult> result;
+  if (extents) result = append->try_acknowledge(extents->front());
+  if (result) {
+    leased_write_counter_.Increment();
+  } else if (append->get_stripe().was_sent) {
+    // Recovery could commit the stripe, so only the end of the lease decides the write.
+    const Deadline deadline = options_.waits_for_settlement ? kNoDeadline : write.commit_deadline;
+    QFS_CO_ASSIGN_OR_RETURN(result, co_await append->settle_write(deadline));
+  }
+  if (!result && !extents) co_return Failure(extents.error());
+  co_return result;
+}
+
+Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& write,
+                                                                LeasedStripe* leased) {
   QFS_CO_RETURN_IF_ERROR(co_await storage_.reachability.admit_write());
   WriteWindow::Permit permit(
       storage_.window, write.data.size() * kShardCount / kDataShardCount + kShardRequestBytes);
   QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
   const TimePoint start_time = runtime_.get_time();
-  auto extents = co_await data_path_.write_data(write.data, write.data_deadline);
+  auto extents =
+      co_await data_path_.write_data(write.data, write.data_deadline, WriteMode::kQuorum, leased);
   record_outcome(storage_, extents, start_time, write.data_deadline);
   if (extents) permit.record_success();
   co_return extents;
@@ -159,13 +189,18 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   if (!commit.is_append()) commit.set_offset(write.offset);
   commit.set_clears_set_id_bits(write.set_id_bits == SetIdBits::kClear);
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
+  const auto lease = leases_ != nullptr ? leases_->request_lease(commit) : nullptr;
 
   const TimePoint start_time = runtime_.get_time();
   Result<proto::MutationResponse> response = co_await lock_manager_.send_mutation(
       std::move(request), write.commit_deadline, {.send_deadline = write.data_deadline});
   record_outcome(get_partition(write.handle), response, start_time, write.commit_deadline);
   if (!response) co_return Failure(std::move(response.error()));
-  co_return WriteResult{response->offset(), response->size(), response->version()};
+  const WriteResult result{response->offset(), response->size(), response->version()};
+  if (leases_ != nullptr) {
+    leases_->record_commit(write.handle, result, response->is_lease_granted() ? lease : nullptr);
+  }
+  co_return result;
 }
 
 FileWriter::Target& FileWriter::get_partition(FileHandle handle) {

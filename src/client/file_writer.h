@@ -9,16 +9,19 @@
 #include "client/lock_manager.h"
 #include "client/metadata_session.h"
 #include "client/reachability_monitor.h"
+#include "client/write_lease_set.h"
 #include "client/write_window.h"
 #include "common/token_bucket.h"
 
 namespace quorumfs {
 
-// Implements Client::write_file(): stripes, then one commit, under one deadline.
+// Implements Client::write_file(): stripes, then one commit, under one deadline. An append under
+// a write lease needs only its stripe.
 class FileWriter {
  public:
+  // `leases` may be null.
   FileWriter(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-             LockManager& lock_manager, const ClientOptions& options);
+             LockManager& lock_manager, WriteLeaseSet* leases, const ClientOptions& options);
 
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
                                        SetIdBits set_id_bits);
@@ -48,7 +51,10 @@ class FileWriter {
   Task<Result<WriteResult>> execute_write(const Write& write);
   bool should_query_generation(ErrorCode code);
   Task<Result<WriteResult>> store_and_commit(const Write& write);
-  Task<Result<std::vector<proto::Extent>>> store_data(const Write& write);
+  // Returns nullopt if the write has not been applied, and needs two rounds.
+  Task<Result<std::optional<WriteResult>>> append_under_lease(const Write& write);
+  Task<Result<std::vector<proto::Extent>>> store_data(const Write& write,
+                                                      LeasedStripe* leased = nullptr);
   Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents);
   Target& get_partition(FileHandle handle);
   template <typename T>
@@ -60,10 +66,12 @@ class FileWriter {
   MetadataSession& session_;
   DataPath& data_path_;
   LockManager& lock_manager_;
+  WriteLeaseSet* const leases_;
   GoneFileTable gone_files_{session_};
   const ClientOptions& options_;
   prometheus::Histogram& latency_histogram_;
   prometheus::Counter& written_bytes_counter_;
+  prometheus::Counter& leased_write_counter_;
   Semaphore pending_write_slots_;
   TokenBucket overload_query_tokens_{/*tokens_per_second=*/0.5, /*max_token_count=*/1};
   Target storage_;

@@ -16,7 +16,8 @@ struct DataPath::Components {
     return {lane, context.options.use_write_quorum ? kWriteQuorum : kShardCount};
   }
 
-  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode);
+  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode,
+                                           LeasedStripe* leased);
 
   DataPathContext context;
   const uint64_t placement_seed = context.runtime.get_random();
@@ -40,7 +41,8 @@ struct DataPath::Components {
 };
 
 Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Deadline deadline,
-                                                               WriteMode mode) {
+                                                               WriteMode mode,
+                                                               LeasedStripe* leased) {
   const bool is_small = mode != WriteMode::kCompaction && data.size() < kLargeTransferBytes;
   BatchScheduler::Request request(small_stripe_scheduler);
   if (is_small) co_await request.wait_until_sendable();
@@ -51,7 +53,7 @@ Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Dead
   }
   StripeWriter& quorum_writer = is_small ? small_writer : large_writer;
   co_return co_await (mode == WriteMode::kCompaction ? compaction_writer : quorum_writer)
-      .write_stripe(data, deadline);
+      .write_stripe(data, deadline, leased);
 }
 
 DataPath::DataPath(Runtime& runtime, RpcClient& rpc_client, ClusterView& cluster_view,
@@ -64,7 +66,8 @@ DataPath::~DataPath() = default;
 void DataPath::prepare_for_writes() { components_->small_writer.get_pool().prepare_for_writes(); }
 
 Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadline deadline,
-                                                              WriteMode mode) {
+                                                              WriteMode mode,
+                                                              LeasedStripe* leased) {
   Runtime& runtime = components_->context.runtime;
   if (data.size() > kMaxWriteLength) {
     co_return make_error(ErrorCode::kTooLarge, "a write of {} bytes exceeds the limit of {}",
@@ -79,7 +82,8 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
   const size_t stripe_count = (data.size() + kMaxStripeLength - 1) / kMaxStripeLength;
   std::vector<proto::Extent> extents(stripe_count);
   if (stripe_count == 1) {
-    QFS_CO_ASSIGN_OR_RETURN(extents[0], co_await components_->write_stripe(data, deadline, mode));
+    QFS_CO_ASSIGN_OR_RETURN(extents[0],
+                            co_await components_->write_stripe(data, deadline, mode, leased));
     co_return extents;
   }
 
@@ -88,7 +92,7 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
     const size_t offset = index * kMaxStripeLength;
     const size_t length = std::min<size_t>(kMaxStripeLength, data.size() - offset);
     Result<proto::Extent> extent =
-        co_await components_->write_stripe(data.get_slice(offset, length), deadline, mode);
+        co_await components_->write_stripe(data.get_slice(offset, length), deadline, mode, nullptr);
     if (extent) {
       extents[index] = std::move(*extent);
       extents[index].set_file_offset(offset);
@@ -105,6 +109,13 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
   co_await stripes.join();
   QFS_CO_RETURN_IF_ERROR(std::move(outcome));
   co_return extents;
+}
+
+std::vector<std::shared_ptr<const OpenSegment>> DataPath::list_recent_segments() const {
+  std::vector segments{components_->small_writer.find_recent_segment(),
+                       components_->large_writer.find_recent_segment()};
+  std::erase(segments, nullptr);
+  return segments;
 }
 
 void DataPath::abandon_segments(SegmentId segment_id) {

@@ -11,6 +11,9 @@
 
 namespace quorumfs {
 
+struct LeasedStripe;
+struct OpenSegment;
+
 enum class WriteMode {
   // Succeeds at 12 durable shards; the others are delivered in the background.
   kQuorum,
@@ -35,10 +38,14 @@ class DataPath {
 
   // Makes `data` (at most kMaxWriteLength bytes) durable. Returns one
   // extent per stripe, in order, whose file_offset is its offset in `data`. Nothing refers to the
-  // bytes until the caller commits the extents, so every error is definite.
+  // bytes until the caller commits the extents, so every error is definite. The exception is
+  // `leased`, which requires that `data` fits one stripe.
   // Errors: kUnavailable, kOverloaded, kNoSpace, kTooLarge.
   Task<Result<std::vector<proto::Extent>>> write_data(Buffer data, Deadline deadline,
-                                                      WriteMode mode = WriteMode::kQuorum);
+                                                      WriteMode mode = WriteMode::kQuorum,
+                                                      LeasedStripe* leased = nullptr);
+  // Returns the segments that the latest small and large quorum writes went to.
+  std::vector<std::shared_ptr<const OpenSegment>> list_recent_segments() const;
 
   // Call after kSegmentClosed for a commit into `segment_id`. Later writes use only segments of
   // a higher epoch.

@@ -4,6 +4,7 @@
 #include <bitset>
 #include <memory>
 
+#include "client/data/leased_stripe.h"
 #include "client/data/node_health.h"
 
 namespace quorumfs {
@@ -40,6 +41,8 @@ struct OpenSegment {
   std::weak_ptr<StripeTransfer> last_transfer;
   // Set once nothing more may be appended.
   bool is_retired = false;
+  // From each member's latest response.
+  FenceTokens latest_tokens;
 
   template <typename Predicate>
   ShardSet select_members(Predicate predicate) const {

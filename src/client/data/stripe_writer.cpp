@@ -78,7 +78,8 @@ StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, La
           "client_hedged_write_wins_total", "Hedged stripes whose later copy was durable first")),
       pool_(context, health, layouts, write_class, placement_seed) {}
 
-Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline deadline) {
+Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline deadline,
+                                                       LeasedStripe* leased) {
   Runtime& runtime = context_.runtime;
   const WriteClass& write_class = pool_.get_write_class();
   WaitQueue progress;
@@ -92,6 +93,7 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
     const auto winner = std::ranges::find_if(copies, &StripeCopy::has_succeeded);
     if (winner != copies.end()) {
       record_success(copies, *winner, is_hedged);
+      if (leased != nullptr) leased->tokens = winner->transfer->tokens;
       co_return make_extent(*winner, data.size());
     }
 
@@ -128,7 +130,8 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
           std::min(deadline, now < hedge_time ? hedge_time : now + kHedgeRecheckInterval);
     }
     if (segment != nullptr) {
-      copies.push_back(sender_.send_stripe(std::move(segment), write_class, data, progress));
+      copies.push_back(
+          sender_.send_stripe(std::move(segment), write_class, data, leased, progress));
     } else {
       co_await progress.wait(wait_deadline);
     }
@@ -138,6 +141,7 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
 void StripeWriter::record_success(std::span<const StripeCopy> copies, const StripeCopy& winner,
                                   bool is_hedged) {
   stripe_counter_.Increment();
+  recent_segment_ = copies.front().transfer->segment;
   // The limit keeps one pause of this process from delaying later hedges.
   const Duration latency =
       std::min(*winner.transfer->median_latency, std::max(kMinLatencyLimit, 4 * mean_latency_));

@@ -15,9 +15,11 @@ class StripeWriter {
 
   // `data` holds 1 to kMaxStripeLength bytes. Returns an extent for all of it, at file_offset 0.
   // Errors: kUnavailable, kOverloaded, kNoSpace.
-  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline);
+  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, LeasedStripe* leased);
 
   SegmentPool& get_pool() { return pool_; }
+  // Returns the segment of the first copy of the latest durable stripe, or null.
+  std::shared_ptr<const OpenSegment> find_recent_segment() const { return recent_segment_.lock(); }
 
  private:
   void record_success(std::span<const StripeCopy> copies, const StripeCopy& winner, bool is_hedged);
@@ -38,6 +40,7 @@ class StripeWriter {
   double hedge_credit_;
   // A moving average of the stripes' median shard latencies. It is high when most nodes are slow.
   Duration mean_latency_{0};
+  std::weak_ptr<const OpenSegment> recent_segment_;
   prometheus::Counter& stripe_counter_;
   prometheus::Counter& hedge_counter_;
   prometheus::Counter& winning_hedge_counter_;

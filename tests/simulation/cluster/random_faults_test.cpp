@@ -9,7 +9,14 @@
 namespace quorumfs {
 namespace {
 
-class ClusterSimulationTest : public testing::TestWithParam<uint64_t> {
+// The seed, and whether the clients use write leases.
+using Parameters = std::tuple<uint64_t, bool>;
+
+std::string format_seed(const testing::TestParamInfo<Parameters>& info) {
+  return std::to_string(std::get<uint64_t>(info.param));
+}
+
+class ClusterSimulationTest : public testing::TestWithParam<Parameters> {
  protected:
   // Returns the write errors of three rounds in which `count` nodes are crashed or paused.
   std::map<std::string, uint64_t> run_with_stopped_nodes(int count) {
@@ -24,11 +31,19 @@ class ClusterSimulationTest : public testing::TestWithParam<uint64_t> {
     return scenario.workload.get_statistics().write_error_counts;
   }
 
-  Scenario scenario{GetParam()};
+  const uint64_t seed = std::get<uint64_t>(GetParam());
+  const bool use_write_leases = std::get<bool>(GetParam());
+  Scenario scenario{seed, Scenario::get_cluster_options(seed), use_write_leases};
 };
 
-INSTANTIATE_TEST_SUITE_P(Seed, ClusterSimulationTest, testing::ValuesIn(get_test_seeds(6)),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seed, ClusterSimulationTest,
+                         testing::Combine(testing::ValuesIn(get_test_seeds(6)),
+                                          testing::Values(false)),
+                         format_seed);
+INSTANTIATE_TEST_SUITE_P(LeaseSeed, ClusterSimulationTest,
+                         testing::Combine(testing::ValuesIn(get_test_seeds(2)),
+                                          testing::Values(true)),
+                         format_seed);
 
 TEST_P(ClusterSimulationTest, TransientFaultsBreakNoPromise) {
   scenario.simulator.run_for(1s);
@@ -47,6 +62,36 @@ TEST_P(ClusterSimulationTest, TwoDamagedDisksLoseNoAcknowledgedWrite) {
   // A wiped node's replicas are replaced, and scrub finds the flipped bits.
   scenario.simulator.run_for(30s);
   scenario.verify_final_state();
+}
+
+TEST_P(ClusterSimulationTest, FailedClientsAndTwoDamagedDisksLoseNoAcknowledgedWrite) {
+  scenario.faults.stop_nodes(2);
+  scenario.simulator.run_for(2s);
+  scenario.faults.damage_disks(2);
+  scenario.workload.restart_client(0);
+  scenario.workload.restart_client(1);
+  scenario.workload.set_client_paused(2, true);
+  scenario.simulator.isolate_host(scenario.workload.get_client_host(3).get_name());
+  scenario.faults.run_for_random_time(6s);
+  scenario.faults.heal_cluster();
+  scenario.faults.run_for_random_time(6s);
+  scenario.workload.set_client_paused(2, false);
+  scenario.simulator.run_for(30s);
+  scenario.verify_final_state();
+  EXPECT_EQ(scenario.cluster.sum_metric("metadata_write_lease_recalls_total") > 0,
+            use_write_leases);
+}
+
+TEST_P(ClusterSimulationTest, PowerLossOfNodesAndClientsLosesNoAcknowledgedWrite) {
+  for (int round = 0; round < 4; ++round) {
+    scenario.simulator.run_for(2s);
+    scenario.faults.run_for_random_time(4s);
+    for (int i = 0; i < scenario.cluster.get_node_count(); ++i) scenario.cluster.crash_node(i);
+    for (int i = 0; i < Workload::kClientCount; ++i) scenario.workload.restart_client(i);
+    scenario.faults.heal_cluster();
+  }
+  scenario.verify_final_state();
+  EXPECT_EQ(scenario.cluster.sum_metric("metadata_recovered_writes_total") > 0, use_write_leases);
 }
 
 TEST_P(ClusterSimulationTest, TwoRolledBackVotersLoseNoCommitDuringNetworkPartition) {

@@ -11,7 +11,7 @@ struct Scenario {
   static SimulatedCluster::Options get_cluster_options(uint64_t seed);
 
   explicit Scenario(uint64_t seed) : Scenario(seed, get_cluster_options(seed)) {}
-  Scenario(uint64_t seed, SimulatedCluster::Options options);
+  Scenario(uint64_t seed, SimulatedCluster::Options options, bool use_write_leases = false);
 
   void run_transient_faults(int round_count);
   void wait_until_backfilled();
@@ -20,8 +20,7 @@ struct Scenario {
 
   Simulator simulator;
   SimulatedCluster cluster;
-  // Serial reads use witnesses at once, and the first of each burst a read barrier.
-  Workload workload{simulator, cluster, {.witnessed_read_threshold = 1}};
+  Workload workload;
   FaultInjector faults{simulator, cluster, workload};
 
  private:

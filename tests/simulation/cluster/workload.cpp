@@ -101,7 +101,7 @@ Task<void> Workload::create_files(Client& client) {
   while (files_.size() < kActiveFileCount) get_value(co_await add_file(client));
 }
 
-Task<Result<void>> Workload::add_file(Client& client) {
+Task<Result<void>> Workload::add_file(Client& client, bool is_private) {
   Runtime& runtime = client.get_runtime();
   const InodeId directory_id = directory_ids_[runtime.get_random_below(kDirectoryCount)];
   const std::string name = fmt::format("file-{}", ++last_id_);
@@ -109,6 +109,10 @@ Task<Result<void>> Workload::add_file(Client& client) {
       co_await client.create_file(directory_id, name, CreateMode::kExclusive);
   EXPECT_FALSE(has_error(created, ErrorCode::kAlreadyExists)) << "a retried create applied twice";
   QFS_CO_RETURN_IF_ERROR(created);
+  if (is_private) {
+    files_.push_front({{name, FileModel::Kind::kLog}, directory_id, created->handle});
+    co_return Result<void>();
+  }
   const auto kind =
       runtime.get_random_below(2) == 0 ? FileModel::Kind::kLog : FileModel::Kind::kRegister;
   files_.push_back({{name, kind}, directory_id, created->handle, draw_record_length(runtime)});
@@ -121,6 +125,7 @@ Task<void> Workload::run_client(int index) {
   while (!is_stopping_ && !co_await process.client->connect(runtime.get_time() + 1s)) {
   }
   for (int i = 0; i < kTasksPerClient; ++i) process.tasks->spawn(run_operations(index));
+  if (client_options_.use_write_leases) process.tasks->spawn(run_private_appends(index));
   while (!is_stopping_) {
     co_await move_token(*process.client, index);
     co_await runtime.sleep_for(runtime.add_jitter(4 * kMeanOperationInterval));
@@ -147,6 +152,32 @@ Task<void> Workload::run_operations(int index) {
     if (runtime.get_random_below(3) == 0) {
       const Duration period = 3 * kMeanOperationInterval;
       co_await runtime.sleep_for(period - runtime.get_time().time_since_epoch() % period);
+    }
+  }
+}
+
+Task<void> Workload::run_private_appends(int index) {
+  ClientProcess& process = processes_[index];
+  Client& client = *process.client;
+  Runtime& runtime = client.get_runtime();
+  File* own_file = nullptr;
+  while (!is_stopping_) {
+    File& any_file = files_[runtime.get_random_below(kActiveFileCount)];
+    const uint64_t choice = runtime.get_random_below(200);
+    if (own_file == nullptr || choice < 3) {
+      if (co_await add_file(client, /*is_private=*/true)) own_file = &files_.front();
+    } else if (choice < 9) {
+      std::ignore = co_await read_file(client, any_file);
+    } else if (choice < 11) {
+      co_await write_file(process, any_file);
+    } else if (choice < 12 && !any_file.model.may_be_deleted()) {
+      co_await delete_file(client, any_file);
+    } else {
+      co_await write_file(process, *own_file);
+    }
+    if (runtime.get_random_below(8) == 0) {
+      co_await runtime.sleep_for(kMeanOperationInterval -
+                                 runtime.get_time().time_since_epoch() % kMeanOperationInterval);
     }
   }
 }

@@ -67,9 +67,11 @@ class Workload {
   };
 
   Task<void> create_files(Client& client);
-  Task<Result<void>> add_file(Client& client);
+  Task<Result<void>> add_file(Client& client, bool is_private = false);
   Task<void> run_client(int index);
   Task<void> run_operations(int index);
+  // Appends to logs that other clients use rarely, so that they get write leases.
+  Task<void> run_private_appends(int index);
   Task<void> write_file(ClientProcess& process, File& file);
   Task<Result<void>> read_file(Client& client, File& file);
   Task<void> delete_file(Client& client, File& file);
@@ -80,6 +82,7 @@ class Workload {
   SimulatedCluster& cluster_;
   ClientOptions client_options_;
   std::vector<InodeId> directory_ids_;
+  // The newest private log is first, and the newest shared file last.
   std::deque<File> files_;
   std::vector<Token> tokens_;
   uint64_t last_id_ = 0;

@@ -1,0 +1,427 @@
+// One holder of a write lease and one other client, on production nodes, under chosen faults.
+#include <gtest/gtest.h>
+
+#include "client/transient_error.h"
+#include "common/stripe_geometry.h"
+#include "controller/methods.h"
+#include "maintenance/operations/backfill_wait.h"
+#include "maintenance/operations/reclamation_run.h"
+#include "maintenance/partition_calls.h"
+#include "support/result_assertions.h"
+#include "support/seeds.h"
+#include "support/simulated_cluster.h"
+
+namespace quorumfs {
+namespace {
+
+SimulatedCluster::Options make_cluster_options() {
+  SimulatedCluster::Options options{.node_count = kVoterCount + kShardCount,
+                                    .metadata_node_count = kVoterCount};
+  // Merging reads files, which recalls their leases.
+  options.node.maintenance.is_compaction_enabled = false;
+  return options;
+}
+
+class WriteLeaseTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  WriteLeaseTest() {
+    simulator.run_for(3s);
+    handle = get_value(run_other(other->create_file(kRootInodeId, "file", CreateMode::kExclusive)))
+                 .handle;
+  }
+
+  template <typename T>
+  T run_other(Task<T> task) {
+    return simulator.run_task(other_host, std::move(task));
+  }
+
+  std::string make_record(size_t length = 1000) {
+    std::string record(length, '\0');
+    std::ranges::generate(record, std::ref(simulator.get_random_engine()));
+    return record;
+  }
+
+  Task<Result<WriteResult>> append_record(Client& client, std::string record) {
+    auto result = co_await client.write_file(handle, kAppendOffset, Buffer::copy_from(record));
+    if (result) {
+      EXPECT_EQ(result->offset, expected_contents.size());
+      expected_contents += record;
+    }
+    co_return result;
+  }
+
+  Result<WriteResult> append_as_holder(size_t length = 1000) {
+    return simulator.run_task(holder_host, append_record(*holder, make_record(length)));
+  }
+
+  double count_leased_writes() {
+    return holder_host.get_metrics().get_counter("client_leased_writes_total", "").Value();
+  }
+  double count_recalls() { return cluster.sum_metric("metadata_write_lease_recalls_total"); }
+  double count_recoveries() { return cluster.sum_metric("metadata_write_lease_recoveries_total"); }
+
+  // Ends with three acknowledged writes that are not committed.
+  void write_under_lease() {
+    const double expected_count = count_leased_writes() + 3;
+    for (int i = 0; i < 8 && count_leased_writes() < expected_count; ++i) {
+      get_value(append_as_holder());
+      simulator.run_for(10ms);
+    }
+    ASSERT_EQ(count_leased_writes(), expected_count);
+  }
+
+  void verify_contents() {
+    const Buffer contents = get_value(run_other(other->read_file(handle, 0, kMaxWriteLength)));
+    EXPECT_EQ(contents.size(), expected_contents.size());
+    EXPECT_TRUE(contents.get_view() == expected_contents);
+  }
+
+  // The metadata nodes come first.
+  void disconnect_holder(int first_index, int node_count) {
+    for (int i = first_index; i < first_index + node_count; ++i) {
+      simulator.block_both_directions("holder", cluster.get_host(i).get_name());
+    }
+  }
+
+  void restart_nodes(int first_index, int node_count) {
+    for (int i = 0; i < node_count; ++i) cluster.crash_node(first_index + i);
+    for (int i = 0; i < node_count; ++i) get_value(cluster.start_node(first_index + i));
+  }
+
+  Simulator simulator{GetParam()};
+  SimulatedCluster cluster{simulator, make_cluster_options()};
+  SimulatedHost& holder_host = simulator.get_host("holder");
+  SimulatedHost& other_host = simulator.get_host("other");
+  std::unique_ptr<Client> holder = cluster.connect_client("holder", {.use_write_leases = true});
+  std::unique_ptr<Client> other = cluster.connect_client("other");
+  GroupClient group_client{other->get_rpc_client(), other->get_cluster_view()};
+  FileHandle handle;
+  std::string expected_contents;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seed, WriteLeaseTest, testing::ValuesIn(get_test_seeds(2)),
+                         testing::PrintToStringParamName());
+
+TEST_P(WriteLeaseTest, DefaultClientGetsNoLease) {
+  holder = cluster.connect_client("holder");
+  for (int i = 0; i < 10; ++i) get_value(append_as_holder());
+  verify_contents();
+  EXPECT_EQ(count_leased_writes(), 0);
+  EXPECT_EQ(count_recalls(), 0);
+}
+
+TEST_P(WriteLeaseTest, SmallAndLargeAppendsOfSeveralBatchesSurviveTheirHolder) {
+  for (int i = 0; i < 700; ++i) get_value(append_as_holder(i % 100 == 90 ? 700'000 : 100));
+  EXPECT_GT(count_leased_writes(), 690);
+  holder.reset();
+  verify_contents();
+  EXPECT_LT(cluster.sum_metric("metadata_recovered_writes_total"), 300);
+}
+
+TEST_P(WriteLeaseTest, EachUseOfTheFileRecallsTheLease) {
+  const InodeId directory_id =
+      get_value(run_other(other->create_directory(kRootInodeId, "other"))).handle.inode_id;
+  const std::vector<std::function<uint64_t()>> size_queries{
+      [&] { return get_value(run_other(other->read_file(handle, 0, 1 << 20))).size(); },
+      [&] { return get_value(run_other(other->get_attributes(handle))).size; },
+      [&] {
+        return get_value(simulator.run_task(holder_host, holder->get_attributes(handle))).size;
+      },
+      [&] { return get_value(run_other(other->look_up_entry(kRootInodeId, "file"))).size; },
+      [&] {
+        const auto page = get_value(run_other(other->read_directory(kRootInodeId, "", true)));
+        return page.entries.front().attributes.value_or(FileAttributes()).size;
+      },
+      [&] { return get_value(run_other(append_record(*other, make_record()))).file_size; },
+      [&] { return get_value(run_other(other->set_attributes(handle, {.mode = 0600}))).size; },
+      [&] {
+        return get_value(run_other(other->create_hard_link(handle.inode_id, directory_id, "link")))
+            .size;
+      }};
+  for (const auto& query_size : size_queries) {
+    write_under_lease();
+    const double recall_count = count_recalls();
+    const uint64_t size = query_size();
+    EXPECT_EQ(count_recalls(), recall_count + 1);
+    EXPECT_EQ(size, expected_contents.size());
+    simulator.run_for(3s);
+    get_value(append_as_holder());
+    simulator.run_for(4s);
+  }
+  EXPECT_EQ(count_recalls(), size_queries.size());
+  EXPECT_EQ(count_recoveries(), 0);
+}
+
+TEST_P(WriteLeaseTest, ReadBelowTheCommittedSizeRecallsNothing) {
+  write_under_lease();
+  EXPECT_EQ(get_value(run_other(other->read_file(handle, 0, 2000))).get_view(),
+            expected_contents.substr(0, 2000));
+  EXPECT_EQ(count_recalls(), 0);
+}
+
+TEST_P(WriteLeaseTest, OverwriteByTheHolderFollowsItsAppends) {
+  write_under_lease();
+  const uint64_t offset = expected_contents.size() - 2;
+  get_value(simulator.run_task(holder_host,
+                               holder->write_file(handle, offset, Buffer::copy_from("abcd"))));
+  expected_contents.replace(offset, 2, "abcd");
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, RecallsDuringWritesAndGrantsLoseNothing) {
+  bool is_stopping = false;
+  const auto append_records = [&]() -> Task<void> {
+    while (!is_stopping) EXPECT_TRUE(is_ok(co_await append_record(*holder, make_record(20))));
+  };
+  TaskScope scope(holder_host);
+  for (int round = 0; round < 20; ++round) {
+    is_stopping = false;
+    scope.spawn(append_records());
+    simulator.run_for(round * 300us);
+    const uint64_t acknowledged_size = expected_contents.size();
+    EXPECT_GE(get_value(run_other(other->get_attributes(handle))).size, acknowledged_size);
+    simulator.run_for(10ms);
+    is_stopping = true;
+    simulator.run_for(4s);
+  }
+  verify_contents();
+  EXPECT_GT(count_recalls(), 5);
+  EXPECT_EQ(count_recoveries(), 0);
+}
+
+TEST_P(WriteLeaseTest, ShutdownReleasesAndExpiryRecovers) {
+  write_under_lease();
+  simulator.run_task(holder_host, holder->shut_down(simulator.get_time() + 1s));
+  holder = cluster.connect_client("holder", {.use_write_leases = true});
+  write_under_lease();
+  EXPECT_EQ(count_recalls(), 0);
+  holder.reset();
+  simulator.run_for(6s);
+  EXPECT_EQ(count_recoveries(), 1);
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, PausedHolderAndTwoPausedNodesDelayOthersByLessThanOneSecond) {
+  write_under_lease();
+  holder_host.set_paused(true);
+  for (int i = 0; i < 2; ++i) cluster.get_host(kVoterCount + i).set_paused(true);
+  const TimePoint start_time = simulator.get_time();
+  get_value(run_other(other->remove_file(kRootInodeId, "file")));
+  EXPECT_LT(simulator.get_time() - start_time, 1s);
+  verify_contents();
+  holder_host.set_paused(false);
+  EXPECT_TRUE(is_error(append_as_holder(), ErrorCode::kFileGone));
+}
+
+TEST_P(WriteLeaseTest, HolderThatMissesTheRecallIsFenced) {
+  write_under_lease();
+  disconnect_holder(0, kVoterCount);
+  get_value(run_other(other->remove_file(kRootInodeId, "file")));
+  if (GetParam() % 2 == 0) restart_nodes(kVoterCount, kShardCount);
+  EXPECT_FALSE(append_as_holder());
+  simulator.unblock_all_links();
+  simulator.run_for(1s);
+  EXPECT_TRUE(is_error(append_as_holder(), ErrorCode::kFileGone));
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, NewEpochFencesEveryLease) {
+  write_under_lease();
+  disconnect_holder(0, kVoterCount);
+  get_value(run_other(call_partition(group_client, kControllerGroupId, kRaiseEpoch)));
+  simulator.run_for(2s);
+  EXPECT_FALSE(append_as_holder());
+}
+
+TEST_P(WriteLeaseTest, WritesOnTwelveNodesSurviveTheirHolderAndTwoRollbacks) {
+  std::map<int, SimulatedDisk::Contents> old_contents;
+  for (const int index : {kVoterCount + 2, kVoterCount + 3}) {
+    old_contents[index] = cluster.get_host(index).get_disk().copy_durable_contents();
+  }
+  write_under_lease();
+  disconnect_holder(kVoterCount, 2);
+  write_under_lease();
+  holder.reset();
+  for (auto& [index, contents] : old_contents) {
+    cluster.crash_node(index);
+    cluster.get_host(index).get_disk().restore_contents(std::move(contents));
+    get_value(cluster.start_node(index));
+  }
+  EXPECT_EQ(get_value(run_other(other->get_attributes(handle))).size, expected_contents.size());
+  EXPECT_EQ(count_recoveries(), 1);
+  // Only the shards that recovery has rebuilt keep the writes readable now.
+  for (const int index : {kVoterCount + 4, kVoterCount + 5}) cluster.crash_node(index);
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, WritesSurviveAPowerLossOfEverything) {
+  write_under_lease();
+  holder.reset();
+  restart_nodes(0, cluster.get_node_count());
+  verify_contents();
+  EXPECT_EQ(count_recoveries(), 1);
+}
+
+TEST_P(WriteLeaseTest, RecoveryWaitsForTwelveShardsAcrossLeaderChanges) {
+  write_under_lease();
+  holder.reset();
+  for (int i = 0; i < 4; ++i) cluster.crash_node(kVoterCount + i);
+  EXPECT_TRUE(is_error(run_other(other->get_attributes(handle)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(
+      is_error(run_other(other->remove_file(kRootInodeId, "file")), ErrorCode::kUnavailable));
+  for (const int index : cluster.get_leader_indexes()) restart_nodes(index, 1);
+  for (int i = 0; i < 2; ++i) get_value(cluster.start_node(kVoterCount + i));
+  verify_contents();
+  EXPECT_TRUE(is_ok(run_other(other->look_up_entry(kRootInodeId, "file"))));
+}
+
+TEST_P(WriteLeaseTest, RefusedWriteWithElevenShardsNeverAppears) {
+  write_under_lease();
+  for (int i = 0; i < 3; ++i) cluster.crash_node(kVoterCount + i);
+  const Result<WriteResult> result = append_as_holder();
+  ASSERT_FALSE(result);
+  EXPECT_TRUE(is_definite_refusal(result.error()));
+  holder.reset();
+  for (int i = 0; i < 3; ++i) get_value(cluster.start_node(kVoterCount + i));
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, RefusalSuspendsLeases) {
+  write_under_lease();
+  disconnect_holder(kVoterCount, 3);
+  EXPECT_FALSE(append_as_holder());
+  simulator.unblock_all_links();
+  simulator.run_for(5s);
+  for (int i = 0; i < 8; ++i) get_value(append_as_holder());
+  EXPECT_EQ(count_leased_writes(), 3);
+  simulator.run_for(5s);
+  write_under_lease();
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, WriteThatRecoveryCanCommitIsNotRefused) {
+  write_under_lease();
+  disconnect_holder(0, kVoterCount);
+  for (int i = 0; i < 3; ++i) cluster.crash_node(kVoterCount + i);
+  const std::string record = make_record();
+  EXPECT_TRUE(is_error(simulator.run_task(holder_host, append_record(*holder, record)),
+                       ErrorCode::kOutcomeUnknown));
+  for (int i = 0; i < 3; ++i) get_value(cluster.start_node(kVoterCount + i));
+  expected_contents += record;
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, RefusalIsDefiniteWhileOnlyFollowersAreReachable) {
+  write_under_lease();
+  for (int i = 0; i < kVoterCount; ++i) {
+    const auto replica =
+        cluster.find_node(i)->find_group_host()->find_replica(get_inode_partition(handle.inode_id));
+    if (replica->is_leader()) disconnect_holder(i, 1);
+  }
+  for (int i = 0; i < 3; ++i) cluster.crash_node(kVoterCount + i);
+  EXPECT_TRUE(is_error(append_as_holder(), ErrorCode::kUnavailable));
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, CancelledWriteDoesNotShareItsOffsetWithTheNextOne) {
+  write_under_lease();
+  const std::string record = make_record();
+  ASSERT_FALSE(simulator.run_task(
+      holder_host, run_with_deadline(append_record(*holder, record), simulator.get_time() + 50us)));
+  get_value(append_as_holder());
+  EXPECT_EQ(count_leased_writes(), 3);
+  holder.reset();
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, ConcurrentAppendsOfTheHolderGetDistinctOffsets) {
+  write_under_lease();
+  for (const int write_count : {2, 5}) {
+    std::vector<std::string> records;
+    std::vector<Task<Result<WriteResult>>> writes;
+    for (int i = 0; i < write_count; ++i) {
+      records.push_back(make_record());
+      writes.push_back(
+          holder->write_file(handle, kAppendOffset, Buffer::copy_from(records.back())));
+      expected_contents += std::string(records.back().size(), '\0');
+    }
+    const auto results = simulator.run_task(holder_host, run_all(std::move(writes)));
+    for (int i = 0; i < write_count; ++i) {
+      expected_contents.replace(get_value(results[i]).offset, records[i].size(), records[i]);
+    }
+  }
+  EXPECT_EQ(count_leased_writes(), 3 + 2);
+  holder.reset();
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, WriteInFlightDuringRecoveryAppliesOnce) {
+  write_under_lease();
+  // Recovery finds the stripe with one seed, and precedes it with the next.
+  if (GetParam() % 2 == 0) disconnect_holder(kVoterCount, kShardCount);
+  std::optional<Result<WriteResult>> result;
+  TaskScope scope(holder_host);
+  scope.spawn(detail::store_result(append_record(*holder, make_record()), result));
+  simulator.run_for(50us);
+  holder_host.set_paused(true);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(get_value(run_other(other->get_attributes(handle))).size,
+            expected_contents.size() + (GetParam() % 2 == 0 ? 0 : 1000));
+  simulator.unblock_all_links();
+  holder_host.set_paused(false);
+  simulator.run_for(2s);
+  EXPECT_TRUE(result && *result);
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, ReclamationRunKeepsUncommittedWrites) {
+  write_under_lease();
+  holder.reset();
+  get_value(run_other(run_reclamation(group_client, other->get_cluster_view())));
+  EXPECT_EQ(count_recoveries(), 1);
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, UnsettledLeaseKeepsOnlyItsOwnSegmentsFromReclamation) {
+  // Each client's segment for large stripes then has no committed data.
+  const FileHandle scratch_handle =
+      get_value(run_other(other->create_file(kRootInodeId, "scratch", CreateMode::kExclusive)))
+          .handle;
+  const Buffer data = Buffer::copy_from(make_record(500'000));
+  get_value(run_other(other->write_file(scratch_handle, 0, data)));
+  get_value(simulator.run_task(holder_host, holder->write_file(scratch_handle, 0, data)));
+  get_value(run_other(other->remove_file(kRootInodeId, "scratch")));
+  write_under_lease();
+  get_value(append_as_holder(data.size()));
+  ASSERT_EQ(count_leased_writes(), 4);
+
+  holder.reset();
+  for (int i = 0; i < 3; ++i) cluster.crash_node(kVoterCount + i);
+  simulator.run_for(10s);
+  std::ignore = run_other(run_reclamation(group_client, other->get_cluster_view()));
+  EXPECT_EQ(count_recoveries(), 0);
+  EXPECT_GT(cluster.sum_metric("reclaimed_segments_total"), 0);
+  simulator.run_for(10s);
+  for (int i = 0; i < 3; ++i) get_value(cluster.start_node(kVoterCount + i));
+  verify_contents();
+
+  get_value(run_other(other->remove_file(kRootInodeId, "file")));
+  get_value(run_other(run_reclamation(group_client, other->get_cluster_view())));
+  simulator.run_for(30s);
+  EXPECT_EQ(cluster.sum_metric("storage_fragments"), 0);
+}
+
+TEST_P(WriteLeaseTest, BackfillWaitCoversUncommittedWrites) {
+  write_under_lease();
+  disconnect_holder(kVoterCount, 2);
+  write_under_lease();
+  holder.reset();
+  get_value(run_other(
+      wait_for_backfill(group_client, other->get_cluster_view(), simulator.get_time() + 1min)));
+  EXPECT_EQ(count_recoveries(), 1);
+  for (int i = 2; i < 6; ++i) cluster.crash_node(kVoterCount + i);
+  verify_contents();
+}
+
+}  // namespace
+}  // namespace quorumfs
