@@ -65,7 +65,7 @@ Tests are in `tests/simulation/cluster/write_lease_test.cpp`, `tests/unit/metada
 | | Implemented | Tested |
 |---|---|---|
 | L1, no acknowledgement after a recall or revocation | Yes | Paused and cut-off holders, also after all nodes restart |
-| L2, durability | Yes, but `admin recover` discards uncommitted writes | Holder and 2 rollbacks at exactly 12 shards; a simulated power loss |
+| L2, durability | Yes | Holder and 2 rollbacks at exactly 12 shards; a simulated power loss |
 | L3, a refused write never appears | Yes | Yes |
 | L3, `outcome_unknown` only without a majority | **No**: also when an overloaded partition answers a release too late | With only followers reachable. The checker shows the miss |
 | L4, a delay below 1 s | Yes. A read below the committed size still waits if it shares a request with one beyond | A paused holder with 2 paused storage nodes. Not with a failed leader or a long scan |
@@ -75,17 +75,17 @@ Tests are in `tests/simulation/cluster/write_lease_test.cpp`, `tests/unit/metada
 | A renewal stores a rolled-back node's token | Cannot occur | |
 | A sync ends after the fence | Yes | Yes; also a new leader during recovery |
 | A hidden boundary | Cannot occur | All 14 shard indexes, and rebuilds |
-| A hedge wins in another segment | It falls back | Only where the random faults cause one |
+| A hedge wins in another segment | It falls back | Yes |
 | The fallback races with recovery | Yes | Yes |
 | A delete before the fence | The delete conflicts until the lease has ended | Yes |
 | Followers, witnesses, listings, transactions | Yes | Yes; witnesses only in the random simulation |
 | `gc run` closes the segment | Yes | Yes |
 | A commit waits for a revocation | It is refused definitely. Each attempt costs a log entry, at most one per 64 ms | For a delete |
-| Restore and `admin recover` | Yes | The discarding and the epoch's fence, separately |
+| Restore and `admin recover` | A restore discards leases. `admin recover` keeps them: at first it discarded them too, and lost acknowledged writes | Each, and the epoch's fence separately |
 | Old replicas | The protocol version of this release | Not for leases |
 | Over 1% of writes fall back | **No**: there is no grant at create, and the standby's tokens are unknown | |
 
-Not tested: recovery from relocated fragments or with removed nodes, a `hard` mount, and `put` with more than one write.
+`put` has the option too, but gains nothing: its writes of 4 MiB are concurrent, and above the limit of 1 MiB.
 
 ## Fault tests
 

@@ -19,10 +19,11 @@ std::string encode_segment_command(std::string_view command) {
   return std::string(1, kSegmentCommandFormat).append(command);
 }
 
-std::string encode_fence_command(Epoch epoch) {
+std::string encode_fence_command(Epoch epoch, bool discards_write_leases) {
   proto::PartitionCommand command;
   command.set_fence_epoch(epoch);
   command.set_is_complete_fence(true);
+  command.set_discards_write_leases(discards_write_leases);
   return encode_partition_command(command);
 }
 

@@ -122,9 +122,10 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kFenceEpoch:
       fence_earlier_epochs(tables.header, command.fence_epoch());
       segment_table_.raise_epoch(command.fence_epoch());
+      if (command.discards_write_leases()) tables.write_leases.erase_all_records();
+      tables.write_leases.mark_leases_below(command.fence_epoch());
       if (command.is_complete_fence()) {
         tables.file_locks.release_all_locks(tables.inodes);
-        tables.write_leases.erase_all_records();
         tables.header.set_generation_floor(uint64_t{command.fence_epoch()} << 24);
         segment_table_.invalidate_locations();
       }

@@ -147,7 +147,8 @@ class BackupRestoration {
     proto::ImportGroupRequest request;
     request.set_is_last(true);
     request.set_last_index(imports_[id].last_index);
-    request.set_first_command(encode_fence_command(suspension_.epoch()));
+    request.set_first_command(
+        encode_fence_command(suspension_.epoch(), /*discards_write_leases=*/true));
     return send_import_request(id, std::move(request));
   }
 

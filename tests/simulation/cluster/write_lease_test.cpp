@@ -14,8 +14,8 @@
 namespace quorumfs {
 namespace {
 
-SimulatedCluster::Options make_cluster_options() {
-  SimulatedCluster::Options options{.node_count = kVoterCount + kShardCount,
+SimulatedCluster::Options make_cluster_options(int storage_node_count) {
+  SimulatedCluster::Options options{.node_count = kVoterCount + storage_node_count,
                                     .metadata_node_count = kVoterCount};
   // Merging reads files, which recalls their leases.
   options.node.maintenance.is_compaction_enabled = false;
@@ -24,7 +24,8 @@ SimulatedCluster::Options make_cluster_options() {
 
 class WriteLeaseTest : public testing::TestWithParam<uint64_t> {
  protected:
-  WriteLeaseTest() {
+  explicit WriteLeaseTest(int storage_node_count = kShardCount)
+      : cluster(simulator, make_cluster_options(storage_node_count)) {
     simulator.run_for(3s);
     handle = get_value(run_other(other->create_file(kRootInodeId, "file", CreateMode::kExclusive)))
                  .handle;
@@ -89,7 +90,7 @@ class WriteLeaseTest : public testing::TestWithParam<uint64_t> {
   }
 
   Simulator simulator{GetParam()};
-  SimulatedCluster cluster{simulator, make_cluster_options()};
+  SimulatedCluster cluster;
   SimulatedHost& holder_host = simulator.get_host("holder");
   SimulatedHost& other_host = simulator.get_host("other");
   std::unique_ptr<Client> holder = cluster.connect_client("holder", {.use_write_leases = true});
@@ -421,6 +422,75 @@ TEST_P(WriteLeaseTest, BackfillWaitCoversUncommittedWrites) {
   EXPECT_EQ(count_recoveries(), 1);
   for (int i = 2; i < 6; ++i) cluster.crash_node(kVoterCount + i);
   verify_contents();
+}
+
+TEST_P(WriteLeaseTest, HardMountWaitsForTheEndOfTheLease) {
+  holder =
+      cluster.connect_client("holder", {.use_write_leases = true, .waits_for_settlement = true});
+  write_under_lease();
+  disconnect_holder(0, kVoterCount);
+  verify_contents();
+  simulator.schedule_event(simulator.get_time() + 10s, [&] { simulator.unblock_all_links(); });
+  const Result<WriteResult> result = append_as_holder();
+  EXPECT_TRUE(result || is_definite_refusal(result.error()));
+  verify_contents();
+}
+
+class WriteLeaseWithSpareNodesTest : public WriteLeaseTest {
+ protected:
+  WriteLeaseWithSpareNodesTest() : WriteLeaseTest(2 * kShardCount) {
+    write_under_lease();
+    for (int i = kVoterCount; i < cluster.get_node_count(); ++i) {
+      if (cluster.get_host(i).get_metrics().get_counter("storage_shard_writes_total", "").Value() >
+          0) {
+        member_indexes.push_back(i);
+      }
+    }
+  }
+
+  // The nodes of the leased segment.
+  std::vector<int> member_indexes;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seed, WriteLeaseWithSpareNodesTest, testing::ValuesIn(get_test_seeds(1)),
+                         testing::PrintToStringParamName());
+
+TEST_P(WriteLeaseWithSpareNodesTest, HedgeThatWinsOutsideTheLeaseIsCommittedBeforeItsResult) {
+  // The standby segment opens meanwhile.
+  simulator.run_for(500ms);
+  for (int i = 0; i < 3; ++i) disconnect_holder(member_indexes[i], 1);
+  get_value(append_as_holder());
+  EXPECT_EQ(holder_host.get_metrics().get_counter("client_hedged_write_wins_total", "").Value(), 1);
+  holder.reset();
+  verify_contents();
+}
+
+TEST_P(WriteLeaseWithSpareNodesTest, RelocatedFragmentsEndTheWaitForFourNodes) {
+  holder.reset();
+  for (int i = 0; i < 4; ++i) cluster.crash_node(member_indexes[i]);
+  simulator.run_for(30s);
+  EXPECT_EQ(count_recoveries(), 0);
+  simulator.run_for(2min);
+  verify_contents();
+}
+
+TEST_P(WriteLeaseWithSpareNodesTest,
+       WritesWithNineShardsAreDroppedOnlyOnceTheOtherNodesAreRemoved) {
+  holder.reset();
+  std::vector<proto::RemoveNodeRequest> removals(5);
+  for (size_t i = 0; i < removals.size(); ++i) {
+    removals[i].set_node_id(cluster.find_node(member_indexes[i])->get_node_id());
+    cluster.crash_node(member_indexes[i]);
+  }
+  simulator.run_for(30s);
+  EXPECT_EQ(count_recoveries(), 0);
+  for (const proto::RemoveNodeRequest& removal : removals) {
+    get_value(run_other(call_partition(group_client, kControllerGroupId, kRemoveNode, removal)));
+  }
+  get_value(run_other(call_partition(group_client, kControllerGroupId, kRaiseEpoch)));
+  simulator.run_for(15s);
+  expected_contents.resize(expected_contents.size() - 3000);
+  EXPECT_EQ(get_value(run_other(other->get_attributes(handle))).size, expected_contents.size());
 }
 
 }  // namespace

@@ -118,6 +118,7 @@ TEST_F(WriteLeaseTableTest, RestoreDiscardsLeases) {
   proto::PartitionCommand command;
   command.set_fence_epoch(5);
   command.set_is_complete_fence(true);
+  command.set_discards_write_leases(true);
   get_value(apply(command));
   EXPECT_FALSE(commit_writes(1, /*ends_lease=*/false).is_renewed());
   EXPECT_EQ(store.count_keys(keys::kWriteLeaseTag), 0);
