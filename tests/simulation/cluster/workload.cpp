@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/stripe_geometry.h"
+#include "metadata/claim_timing.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -217,12 +218,17 @@ Task<Result<void>> Workload::read_file(Client& client, File& file) {
   const Result<Buffer> contents = co_await client.read_file(file.handle, 0, kMaxWriteLength);
   file.model.check_read(
       start, contents.map([](const Buffer& buffer) { return std::string(buffer.get_view()); }));
+  if (has_error(contents, ErrorCode::kFileGone)) {
+    EXPECT_TRUE(simulator_.get_time() >= file.min_retention_end_time)
+        << file.model.get_name() << ": a read got file_gone within kUnclaimedFileRetention";
+  }
   statistics_.successful_read_count += contents.has_value();
   co_return contents.map([](const Buffer&) {});
 }
 
 Task<void> Workload::delete_file(Client& client, File& file) {
   file.model.begin_delete();
+  file.min_retention_end_time = simulator_.get_time() + kUnclaimedFileRetention;
   const std::string& name = file.model.get_name();
   // A recreation keeps the inode, so only the generation number fences the old handle.
   file.is_recreated = client.get_runtime().get_random_below(2) == 0;

@@ -53,6 +53,8 @@ class Workload {
     FileHandle handle;
     size_t register_length = 0;
     bool is_recreated = false;
+    // A deleted file stays readable until this time even without a claim.
+    TimePoint min_retention_end_time = kNoDeadline;
   };
   // A file that one client moves between directories.
   struct Token {
