@@ -7,10 +7,17 @@ namespace {
 
 // One in this many parts of the write timeout is left for returning the result to the caller.
 constexpr int kResponseMarginDivisor = 20;
-// What a write counts for in the windows: in that of the storage nodes, its requests beyond the
-// bytes of its shards, and in that of its partition, its commit.
+// What a write's requests count for in the storage window, beyond the bytes of its shards.
 constexpr uint64_t kShardRequestBytes = WriteWindow::kAllowanceBytes / 8;
-constexpr uint64_t kCommitBytes = WriteWindow::kAllowanceBytes / 3;
+// A leader's queue is shorter than a storage node's, because after an election the next leader must
+// execute it again before the same deadlines.
+constexpr int kCommitLatencyDivisor = 3;
+
+// Returns what a commit counts for in its partition's window. The storage window suffices to limit
+// those of large writes, whose latency is mostly the wait behind shards on the client's link.
+uint64_t get_commit_bytes(size_t write_length) {
+  return write_length <= WriteWindow::kAllowanceBytes ? WriteWindow::kAllowanceBytes / 3 : 1;
+}
 
 SegmentId get_oldest_segment_id(const std::vector<proto::Extent>& extents) {
   return std::ranges::min_element(
@@ -37,13 +44,13 @@ FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& dat
       leased_write_counter_(runtime.get_metrics().get_counter(
           "client_leased_writes_total", "Writes that were acknowledged in one round")),
       pending_write_slots_(options.max_pending_write_count),
-      storage_(runtime, options, "a quorum of storage nodes",
+      storage_(runtime, options, options.data_path.congestion_latency, "a quorum of storage nodes",
                std::bind_front(&FileWriter::probe_storage, this)) {}
 
-FileWriter::Target::Target(Runtime& runtime, const ClientOptions& options, std::string name,
-                           ReachabilityMonitor::Probe probe)
+FileWriter::Target::Target(Runtime& runtime, const ClientOptions& options, Duration target_latency,
+                           std::string name, ReachabilityMonitor::Probe probe)
     : reachability(runtime, std::move(name), std::move(probe)),
-      window(runtime, options.data_path.congestion_latency, options.data_path.write_buffer_bytes) {}
+      window(runtime, target_latency, options.data_path.write_buffer_bytes) {}
 
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
                                                  SetIdBits set_id_bits) {
@@ -132,7 +139,7 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
   }
   WriteWindow& window = get_partition(write.handle).window;
   while (true) {
-    WriteWindow::Permit permit(window, kCommitBytes);
+    WriteWindow::Permit permit(window, get_commit_bytes(write.data.size()));
     // No shards are stored for a commit that the partition would refuse.
     if (window.has_late_writes())
       QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
@@ -209,6 +216,7 @@ FileWriter::Target& FileWriter::get_partition(FileHandle handle) {
   if (found != partitions_.end()) return found->second;
   return partitions_
       .try_emplace(partition_id, runtime_, options_,
+                   options_.data_path.congestion_latency / kCommitLatencyDivisor,
                    fmt::format("metadata partition {}", partition_id),
                    std::bind_front(&MetadataSession::probe_partition, &session_, partition_id))
       .first->second;

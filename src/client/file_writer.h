@@ -40,8 +40,8 @@ class FileWriter {
 
   // The storage nodes, or one partition.
   struct Target {
-    Target(Runtime& runtime, const ClientOptions& options, std::string name,
-           ReachabilityMonitor::Probe probe);
+    Target(Runtime& runtime, const ClientOptions& options, Duration target_latency,
+           std::string name, ReachabilityMonitor::Probe probe);
 
     ReachabilityMonitor reachability;
     WriteWindow window;

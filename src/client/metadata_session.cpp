@@ -98,7 +98,9 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
   // The abort can take any route to the leader, and gives a definite result in place of a lost one.
   std::optional<Result<proto::MutationResponse>> abort_result;
   TaskScope abort_scope(runtime_);
-  Callback start_abort([&] {
+  Callback start_abort([&, leader_id = group_client_.get_presumed_leader(partition_id)] {
+    // A new leader has received the mutation again, and an abort would only lengthen its queue.
+    if (leader_id != 0 && group_client_.get_presumed_leader(partition_id) != leader_id) return;
     abort_scope.spawn(
         detail::store_result(send_abort(partition_id, sequence, epoch, deadline), abort_result));
   });
@@ -140,8 +142,7 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_abort(PartitionId pa
   proto::MutationRequest request;
   request.mutable_abort_mutation();
   set_session_header(request, partitions_[partition_id], sequence, epoch);
-  return group_client_.call(partition_id, kAbort, std::move(request), deadline,
-                            {.prefers_any_replica = true});
+  return group_client_.call(partition_id, kAbort, std::move(request), deadline);
 }
 
 Task<bool> MetadataSession::wait_for_epoch_after(Epoch epoch, Deadline deadline) {

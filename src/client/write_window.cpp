@@ -8,6 +8,9 @@ namespace {
 
 // Small writes overtake the waiting ones while they hold less than this fraction of the limit.
 constexpr uint64_t kSmallShareDivisor = 4;
+// Applies below the target latency. After a step of the load, the queue exceeds the target by as
+// much.
+constexpr double kSlowStartGain = 1.7;
 // The allowance starts to shrink at this multiple of the target latency, and settles at half its
 // size for each further step. Clients that share a queue therefore get equal allowances.
 constexpr double kBackoffLatencyRatio = 1.1;
@@ -38,7 +41,7 @@ uint64_t WriteWindow::compute_limit() const {
   const double allowance = kAllowanceBytes * std::exp2(-backoff_exponent_);
   // The last term makes large windows converge as quickly as small ones.
   double limit = target_bytes + allowance + std::sqrt(allowance * target_bytes);
-  if (runtime_.get_time() >= slow_start_time_) limit *= 2;
+  if (runtime_.get_time() >= slow_start_time_) limit *= kSlowStartGain;
   return std::min(static_cast<uint64_t>(limit), max_bytes_);
 }
 
@@ -50,7 +53,7 @@ void WriteWindow::admit_waiting_writes() {
   const Duration drain_time = from_seconds(static_cast<double>(waiting_bytes_ + in_flight_bytes_) /
                                            (compute_bytes_per_second() + kAllowanceBytes));
   const auto is_late = [&](const Permit& write) {
-    const Duration timeout = write.deadline_ - write.arrival_time_;
+    const Duration timeout = write.get_timeout();
     const Duration max_wait =
         drain_time <= timeout ? timeout - latency_ / 2 : (timeout - latency_) / 3;
     return now - write.arrival_time_ > max_wait;
@@ -60,7 +63,7 @@ void WriteWindow::admit_waiting_writes() {
       if (late_writes_.empty()) return;
       Permit& write = late_writes_.back();
       if (write.deadline_ - now <
-          std::min(latency_, write.deadline_ - write.arrival_time_) / (write.is_small_ ? 2 : 1))
+          std::min(latency_, write.get_timeout()) / (write.is_small_ ? 2 : 1))
         return;
       write.start_write();
     } else if (Permit& write = waiting_writes_.front(); is_late(write)) {
@@ -81,16 +84,8 @@ void WriteWindow::record_sample(const Permit& write, Duration latency, bool has_
                    static_cast<double>(std::max(write.byte_count_, round_trip_bytes)));
   if (latency_ <= target_latency_) return;
 
-  const Duration timeout = write.deadline_ - write.arrival_time_;
-  slow_start_time_ = sample_time_ + timeout;
-  // After a success, the next write can wait out the pause and still finish.
-  const Duration max_pause =
-      has_succeeded ? (timeout - latency) / 2
-      : write.is_small_
-          ? from_seconds(to_seconds(timeout) * (backoff_exponent_ - kMaxBackoffIncrement) / 3)
-          : timeout * 2;
-  is_pause_for_small_writes_ = write.is_small_;
-  pace_next_write(write.byte_count_, max_pause);
+  slow_start_time_ = sample_time_ + write.get_timeout();
+  pace_next_write(write, has_succeeded);
 }
 
 // `weight` is the sample's fraction of one round trip.
@@ -104,11 +99,18 @@ void WriteWindow::adjust_allowance(double weight) {
 
 // Where even one write per client is too much, all would miss their deadlines. A limit below one
 // write therefore becomes a pause.
-void WriteWindow::pace_next_write(uint64_t byte_count, Duration max_pause) {
+void WriteWindow::pace_next_write(const Permit& write, bool has_succeeded) {
+  // After a success, the next write can wait out the pause and still finish. One timeout of a small
+  // write can be a failover, so only repeated ones cause a pause.
+  const double timeout = to_seconds(write.get_timeout());
+  const double failure_pause =
+      timeout * (backoff_exponent_ - (write.is_small_ ? kMaxBackoffIncrement : 0)) / 3;
+  const double max_pause =
+      has_succeeded ? (timeout - to_seconds(sample_latency_)) / 2 : failure_pause;
+  is_pause_for_small_writes_ = write.is_small_;
   const double excess =
-      static_cast<double>(byte_count) / static_cast<double>(compute_limit() + 1) - 1;
-  const Duration pause =
-      from_seconds(std::min(to_seconds(latency_) * excess, to_seconds(max_pause)));
+      static_cast<double>(write.byte_count_) / static_cast<double>(compute_limit() + 1) - 1;
+  const Duration pause = from_seconds(std::min(to_seconds(latency_) * excess, max_pause));
   if (pause > 0s)
     runtime_.schedule_at(pacing_timer_, runtime_.get_time() + runtime_.add_jitter(pause));
 }

@@ -31,6 +31,7 @@ class WriteWindow {
     friend class WriteWindow;
     enum class State { kIdle, kWaiting, kInFlight };
 
+    Duration get_timeout() const { return deadline_ - arrival_time_; }
     void start_write();
     void end_write(bool has_succeeded);
 
@@ -60,7 +61,7 @@ class WriteWindow {
   void admit_waiting_writes();
   void record_sample(const Permit& write, Duration latency, bool has_succeeded);
   void adjust_allowance(double weight);
-  void pace_next_write(uint64_t byte_count, Duration max_pause);
+  void pace_next_write(const Permit& write, bool has_succeeded);
 
   Runtime& runtime_;
   const Duration target_latency_;

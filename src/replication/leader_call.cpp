@@ -68,6 +68,7 @@ class LeaderCall {
   // Until the connection is open, the attempt has no effect and can still be given up.
   Task<void> connect_and_send(Peer leader) {
     GroupCallContext& context = call_.context;
+    call_.locator.hold_connection(leader);
     const Result<void> connected =
         co_await context.rpc_client.wait_until_connected(leader, Lane::kLatency, get_end_time());
     if (connected) {

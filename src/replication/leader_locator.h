@@ -30,6 +30,11 @@ class LeaderLocator {
   const Buffer& get_routing_header() const { return routing_header_; }
   void add_subscription(Subscription& subscription) { subscriptions_.push_back(subscription); }
 
+  // Keeps the connection to the leader open while the client is idle.
+  void hold_connection(const Peer& leader) {
+    leader_connection_ = rpc_client_.hold_connection(leader, Lane::kLatency);
+  }
+
   // Ignores a leadership that is not later than the known one.
   void record_leadership(const Leadership& leadership);
   // For a node that no longer leads the term of `leadership`.
@@ -48,6 +53,7 @@ class LeaderLocator {
   const GroupId group_id_;
   Leadership leadership_;
   Buffer routing_header_;
+  std::shared_ptr<void> leader_connection_;
   IntrusiveList<Subscription> subscriptions_;
   // The members with an outstanding query.
   std::vector<NodeId> queried_ids_;

@@ -1,0 +1,53 @@
+# Replacing the overload heuristics
+
+## Cause
+
+The simulator had no cost for processor time, links or disk queues, and the poller that ranked connections did not run in it. With those
+costs, 0.3.0 failed there as it did on machines: refusals after 0.15 to 0.25 s, 258 to 1,162 unknown outcomes per run, and 538 writes/s on disks
+that sustain 1,900.
+
+Most of the excess load was the clients' own. A slow commit was hedged on followers, which forwarded it to the same slow leader.
+
+## What replaced what
+
+| Removed | Replacement |
+|---|---|
+| Input classes, deferred requests, shares per iteration | `AdmissionQueue` |
+| Saturation marks in responses, three congestion windows, the peak latency | `WriteWindow` |
+| Hedged commits, forwarded proposals, the retry budget | `LeaderCall` and `LeaderLocator` |
+| A standby segment at the first write; segments dropped when idle | A lazy standby; held segments and connections |
+
+The chunk writer's own control, the read scheduler, the pacing of hot reads, the throttle of removals and backfill's write admission remain.
+
+## Tried and dropped
+
+| Variant | Result |
+|---|---|
+| One window for the whole write | Shards were stored for commits that were then late |
+| A rate with exponential decay | Acknowledgements arrive in batches, which inflated it |
+| Round robin over connections, without methods | 1,136 unknown outcomes: commits waited behind creations |
+| Commits that bypass the queue | 1,893 unknown outcomes |
+| A slow-node threshold of at most 400 ms | Segments were replaced constantly; 793 unknown outcomes |
+| No saturation rule in Raft | Elections under load |
+| A generation query after every refusal | The queries became the load |
+| A target latency of 350 ms for commits | 4,576 unknown outcomes on 30 machines when a leader was paused |
+
+## Against 0.3.0 on 30 storage machines
+
+One run each, with all clients starting at once. The two versions ran on different sets of machines. Cells are acknowledged writes/s.
+
+| Clients | Offered | 0.3.0 | `efe7bb0` |
+|---|---|---|---|
+| 160 | 7,500 | 7,338, 539 refused | 7,296, none refused |
+| 160 | 22,000 | 19,437, 10,237 refused | 21,222, 25 refused |
+| 480 | 7,500 | 6,754, 4,038 refused | 7,218, none refused |
+| 480 | 15,000 | 10,928 | 13,554 |
+| 480 | 30,000 | 13,761 | 23,719 |
+| 480 | 60,000 | 14,852 | 29,585 |
+
+## Open
+
+- The history checker's `overload` scenario with 20% of the processor time stolen failed every run: 14,500 to 24,000 acknowledged writes
+  (0.3.0: 1,800 to 7,000), 0 to 829 unknown outcomes, and starvation of 4 to 9 s. The machine had other load. The starved clients have
+  segments with three or more leaders, whose queues hold the late shards of everyone else.
+- In the queueing model with 3,000 clients, the old windows kept over 98% of the capacity, and the new one keeps 45 to 69%.
