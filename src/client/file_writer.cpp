@@ -108,9 +108,11 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   if (!result && !partition.reachability.is_unreachable() &&
       should_query_generation(result.error().code)) {
     const TimePoint start_time = runtime_.get_time();
-    record_outcome(partition,
-                   co_await gone_files_.query_generation(unchecked_write, write.commit_deadline),
-                   start_time, write.commit_deadline);
+    const Result<void> query_result =
+        co_await gone_files_.query_generation(unchecked_write, write.commit_deadline);
+    // An overload delays the query too, which does not make the partition unreachable.
+    if (!has_error(result, ErrorCode::kOverloaded))
+      record_outcome(partition, query_result, start_time, write.commit_deadline);
   }
   if (!result && !has_error(result, ErrorCode::kOutcomeUnknown))
     QFS_CO_RETURN_IF_ERROR(gone_files_.check_not_gone(write.handle));

@@ -17,9 +17,11 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kMoveTimeout = 1min;
 }  // namespace
 
-Rebalancer::Rebalancer(const LeaderContext& context, SegmentMonitor& monitor, const FragmentSweeper& sweeper)
+Rebalancer::Rebalancer(const LeaderContext& context, SegmentMonitor& monitor,
+                       const FragmentSweeper& sweeper)
     : context_(context),
-      monitor_(monitor), sweeper_(sweeper),
+      monitor_(monitor),
+      sweeper_(sweeper),
       moved_bytes_(context.runtime.get_metrics().get_counter(
           "rebalanced_bytes_total", "Fragment bytes that were moved to emptier nodes")),
       tasks_(context.runtime) {
@@ -141,7 +143,8 @@ Task<bool> Rebalancer::run_move(const Move& move) {
   monitor_.request_move(move.segment_id, move.target);
   const Deadline deadline = context_.runtime.get_time() + kMoveTimeout;
   // Until the source has deleted the fragment, its usage would justify too many further moves.
-  while ((monitor_.get_tracked_segments().contains(move.segment_id) || sweeper_.has_pending_deletions(move.source_id)) &&
+  while ((monitor_.get_tracked_segments().contains(move.segment_id) ||
+          sweeper_.has_pending_deletions(move.source_id)) &&
          context_.runtime.get_time() < deadline) {
     co_await context_.runtime.sleep_for(kPollInterval);
   }

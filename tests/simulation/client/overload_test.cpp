@@ -145,6 +145,27 @@ TEST_F(ClientOverloadTest, SaturatedStorageNodesGiveOverloadedAndLeaveTheCircuit
   EXPECT_EQ(early_error_count, 0);
 }
 
+TEST_F(ClientOverloadTest, LateQueryOfAnOverloadedWriteLeavesTheCircuitBreakerClosed) {
+  const auto client = cluster.connect_client("third", {.max_pending_write_count = 1});
+  ASSERT_TRUE(is_ok(append_text(*client, "a")));
+  simulator.get_host("third").set_network_delay(200ms);
+  block_responses_from_metadata("third");
+  std::optional<Result<void>> cancelled_result;
+  std::optional<Result<void>> result;
+  TaskScope cancelled_scope(client->get_runtime());
+  TaskScope scope(client->get_runtime());
+  // The first write only occupies the pending slot, and ends before its commit.
+  cancelled_scope.spawn(detail::store_result(write_record(*client, file), cancelled_result));
+  scope.spawn(detail::store_result(write_record(*client, file), result));
+  simulator.run_for(1ms);
+  cancelled_scope.cancel_all();
+  ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 2s));
+  ASSERT_TRUE(is_error(*result, ErrorCode::kOverloaded));
+
+  simulator.unblock_all_links();
+  EXPECT_TRUE(is_ok(append_text(*client, "b")));
+}
+
 TEST_F(ClientOverloadTest, RetriedAppendsApplyOnce) {
   const auto client = cluster.connect_client("third", {.max_pending_write_count = 1});
   const auto append = [&] {

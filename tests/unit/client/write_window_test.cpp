@@ -76,6 +76,32 @@ TEST(WriteWindowTest, WithoutItGoodputCollapses) {
   EXPECT_EQ(model.offer_load(4000, 5s).success_count, 0);
 }
 
+// Thousands of clients keep less of it; see the limits in docs/design/overload.md.
+TEST(WriteWindowTest, GoodputStaysAtTheCapacityAndRefusalsEndWithTheOverload) {
+  for (const auto [client_count, capacity] : {std::pair{1, 2000}, {8, 2000}, {100, 5000}}) {
+    SCOPED_TRACE(fmt::format("client_count={} capacity={}", client_count, capacity));
+    QueueModel model(client_count, capacity);
+    model.offer_load(2 * capacity, 15s);
+    const WriteCounts counts = model.offer_load(2 * capacity, 10s);
+    EXPECT_GT(counts.success_count, 0.98 * capacity * 10);
+    EXPECT_LT(counts.other_error_count, 0.01 * capacity * 10);
+
+    model.offer_load(0.5 * capacity, 5s);
+    EXPECT_EQ(model.offer_load(0.5 * capacity, 5s).get_error_count(), 0);
+  }
+}
+
+TEST(WriteWindowTest, LoadBelowTheCapacityIsNotRefused) {
+  for (const int client_count : {1, 40, 3000}) {
+    QueueModel model(client_count, 2000);
+    EXPECT_EQ(model.offer_load(1900, 10s).get_error_count(), 0);
+    model.network_delay = 300ms;
+    const WriteCounts counts = model.offer_load(1900, 10s);
+    EXPECT_EQ(counts.get_error_count(), 0);
+    EXPECT_GT(counts.success_count, 1800 * 10);
+  }
+}
+
 TEST(WriteWindowTest, LateResponsesToSomeWritesCauseNoRefusal) {
   for (const int client_count : {1, 40, 3000}) {
     QueueModel model(client_count, 4000);
@@ -96,6 +122,11 @@ TEST(WriteWindowTest, SmallWindowFromAnEarlierOverloadRefusesNoBurst) {
   model.network_delay = 100ms;
   model.run_writers(1, 1);
   EXPECT_EQ(model.run_writers(500, 1).get_error_count(), 0);
+}
+
+TEST(WriteWindowTest, WritersThatWaitForEachWriteAreNotRefused) {
+  QueueModel model(4, 2000);
+  EXPECT_EQ(model.run_writers(1200, 20).get_error_count(), 0);
 }
 
 TEST(WriteWindowTest, OneStallDelaysNoLaterWrite) {

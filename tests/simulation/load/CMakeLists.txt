@@ -1,0 +1,1 @@
+add_quorumfs_test(load_simulation quorumfs_test_support)
