@@ -10,7 +10,7 @@ A throwaway build of `4eb2914` acknowledged every write at 12 shards, and commit
 header, fence or recall. Going on required a gain of a quarter.
 
 `bench night` with 160 clients on 30 storage machines of 1 core and 9 metadata machines of 2, 8 s after a warm-up of 5 s, alternating.
-Each value is one run. The third pair at 7,500 writes/s was not run.
+Each value is one run. The third pair at 7,500 writes/s had not finished when the machines were released.
 
 | | Two rounds | Ceiling | Minimal program, two rounds; one |
 |---|---|---|---|
@@ -90,6 +90,7 @@ Tests are in `tests/simulation/cluster/write_lease_test.cpp`, `tests/unit/metada
 ## Fault tests
 
 The random whole-cluster scenarios also run with leases (`LeaseSeed/*`), with private logs that other clients read, extend and delete.
+Their 9 scenarios passed with seeds 1 to 24 before pinning, 25 to 36 after it, and 1 to 8 on the final code. The planted bugs ran only against the directed tests.
 
 | Planted bug | Caught by |
 |---|---|
