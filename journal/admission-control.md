@@ -45,8 +45,18 @@ One run each, with all clients starting at once. The two versions ran on differe
 | 480 | 30,000 | 13,761 | 23,719 |
 | 480 | 60,000 | 14,852 | 29,585 |
 
+A third of the target for commits (`a9744dd`) ended the simulator's unknown outcomes at a failover, and reduced those on machines to between 7 and
+1,066. It costs goodput in a deep overload: 25,355 instead of 29,585 writes/s in the last row. Commits of large writes had to be exempt, because on a
+slow client link they wait behind the shards, and the window then took that for the leader's queue.
+
+0.3.0 had one run with a slow node on these machines: p99 rose from 66 to 84 ms at 7,500 writes/s.
+
 ## Open
 
+- A failover under overload takes 0.42 to 0.47 s on machines: the 300 ms timeout of saturated voters, and 80 to 140 ms for the first commit. One
+  needed three terms. A commit that was sent late then has about 0.4 s, in which the new leader accepts 480 connections and executes the queue.
+- With links as the bottleneck, a step to four times the load fails one write of the light client. That case is not in the test suite, nor is the
+  goodput of 3,000 clients below, which 0.3.0's suite had.
 - The history checker's `overload` scenario with 20% of the processor time stolen failed every run: 14,500 to 24,000 acknowledged writes
   (0.3.0: 1,800 to 7,000), 0 to 829 unknown outcomes, and starvation of 4 to 9 s. The machine had other load. The starved clients have
   segments with three or more leaders, whose queues hold the late shards of everyone else.
