@@ -29,6 +29,7 @@ The chunk writer's own control, the read scheduler, the pacing of hot reads, the
 | Commits that bypass the queue | 1,893 unknown outcomes |
 | A slow-node threshold of at most 400 ms | Segments were replaced constantly; 793 unknown outcomes |
 | No saturation rule in Raft | Elections under load |
+| Nodes count as slow when a write times out on them | No less starvation in one run of the checker |
 | A generation query after every refusal | The queries became the load |
 | A target latency of 350 ms for commits | 4,576 unknown outcomes on 30 machines when a leader was paused |
 
