@@ -131,7 +131,9 @@ void SimulatedDisk::lose_power() {
 
 void SimulatedDisk::fail_store_reads(const std::string& path,
                                      std::function<bool(std::string_view key)> predicate) {
-  contents_.stores.at(path)->is_key_unreadable = std::move(predicate);
+  // A wiped disk has no store.
+  if (const auto store = contents_.stores.find(path); store != contents_.stores.end())
+    store->second->is_key_unreadable = std::move(predicate);
 }
 
 void SimulatedDisk::fail_file_reads(const std::string& path, uint64_t begin, uint64_t end) {

@@ -83,7 +83,11 @@ TEST_P(ClusterSimulationTest, FailedClientsAndTwoDamagedDisksLoseNoAcknowledgedW
 }
 
 TEST_P(ClusterSimulationTest, PowerLossOfNodesAndClientsLosesNoAcknowledgedWrite) {
-  for (int round = 0; round < 4; ++round) {
+  const auto has_recovered_writes = [&] {
+    return scenario.cluster.sum_metric("metadata_recovered_writes_total") > 0;
+  };
+  // A power loss may find no uncommitted leased write.
+  for (int round = 0; round < (use_write_leases && !has_recovered_writes() ? 8 : 4); ++round) {
     scenario.simulator.run_for(2s);
     scenario.faults.run_for_random_time(4s);
     for (int i = 0; i < scenario.cluster.get_node_count(); ++i) scenario.cluster.crash_node(i);
@@ -91,7 +95,7 @@ TEST_P(ClusterSimulationTest, PowerLossOfNodesAndClientsLosesNoAcknowledgedWrite
     scenario.faults.heal_cluster();
   }
   scenario.verify_final_state();
-  EXPECT_EQ(scenario.cluster.sum_metric("metadata_recovered_writes_total") > 0, use_write_leases);
+  EXPECT_EQ(has_recovered_writes(), use_write_leases);
 }
 
 TEST_P(ClusterSimulationTest, TwoRolledBackVotersLoseNoCommitDuringNetworkPartition) {
