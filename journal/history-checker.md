@@ -321,7 +321,7 @@ So the machine was slower, and **the definite answers cost two thirds of the ack
 
 ## After deferred requests
 
-A model that had not written the code checked `8a566b9` on one machine, and reran nothing. `docs/testing.md` has the 27 runs: seeds 730419, 84101 to 84109,
+A model that had not written the code checked `8a566b9` on one machine, and reran nothing. [The tables below](#histories-of-030) have the 27 runs: seeds 730419, 84101 to 84109,
 84201 to 84209, 85101 to 85104 and 85201 to 85204. The full run's 13 unknown outcomes were in `kill_all`, `pause_half` and `one_way_partition`, which allow them.
 The longest gap between a client's acknowledged writes was 8.8 s, against the limit of 10.
 
@@ -342,3 +342,106 @@ It has no evidence for power loss, several machines, or refusals later than 6 s 
 The simulation passed 300 seeds from 43000. ThreadSanitizer reported nothing in 756 tests, which ran beside that simulation. One of them failed:
 `ScanOverDeletedKeysDoesNotWaitForAStalledWrite` needs two scans to end within a stall of a few seconds on the real clock, and the stall ended first.
 Its code has not changed. Nodes and clients of `41cc477` and `8a566b9` ran a verified load together in both combinations.
+
+## Histories of 0.3.0
+
+| Commit | Machines | Faults | Calls | Acknowledged writes | Longest write | Violations | Excused |
+|---|---|---|---|---|---|---|---|
+| `8a566b9` | 1 | All 29 scenarios with `--load 500 --seed 730419` | 662,270 | 232,801 | 1.901 s | 0 | 0 |
+| `29c1fb2` | 48 | Power loss on 2 storage nodes, on 4 leaders, and 3 times on all nodes; 2, 3 and 4 leaders paused; a partition; 2 capped disks; 2 overloads | 508,423 | 201,092 | 1.904 s | 15 `availability` | 0 |
+
+The 48 virtual machines were 9 metadata nodes with 2 cores, 30 storage nodes with 1, 8 client machines with 3, and the clock.
+The clients ran 4 mounts, 4 libraries, 2 serial readers and `bench night` at 3,000 writes/s. Two audits read every file of the
+history: with 2 storage nodes still off after the last power loss, and with 4 off after `backfill wait`. With those 4 off,
+`bench verify` found no failure in the generators' files, and `fsck` afterwards found no problem.
+
+In each overload there, 1,520 new clients offered 40,000 writes/s for 15 s, with the metadata nodes confined to one core.
+
+| Overload | Acknowledged writes/s | `overloaded` | `unavailable` | `outcome_unknown` | Longest call |
+|---|---|---|---|---|---|
+| Alone | 3,697 | 271,464 | 117,260 | 0 | 1.254 s |
+| Power loss on a leader and a follower | 2,701 | 282,073 | 122,567 | 0 | 1.473 s |
+
+The 15 violations are 261 `overloaded` results of the background load, 9 to 15 s after the second overload's generators had
+exited. No node had failed, the metadata nodes were still confined, and leaders were changing.
+
+On one machine, with 32 virtual cores on a shared host, `8a566b9` ran the overload scenarios two at a time on 16 cores each. The generator attempts
+about 90,000 writes per run. No run had a violation or an `outcome_unknown`.
+
+| Scenario | Runs | Generator: acknowledged | Longest write |
+|---|---|---|---|
+| `overload` | 6 | 14,667 to 20,946 | 1.165 s |
+| `overload_kill_2` | 6 | 11,298 to 17,756 | 1.231 s |
+| `overload_pause_2` | 6 | 11,004 to 18,527 | 1.298 s |
+| Variants that kill or pause two partition leaders | 8 | 12,690 to 19,619 | 1.350 s |
+
+- `starvation` then allowed 10 s, and exempted `-o writeback`. In 3 of these 26 runs, a writeback mount gave up with `EIO` after its 10 s of retries.
+  In the variants, 6 of 48 additional writers of one file each were refused for 10.6 to 11.5 s.
+- **Slower nodes still failed.** With a real-time process taking 20% of each of the nodes' cores, goodput is that of a busy shared host, and 3 of 12 runs failed:
+  two with one refusal outside the overload, and one with `starvation` of up to 14.2 s. With 30%, 3 of 6 runs had 1 to 8 such refusals.
+  With 33%, a build shortly before `8a566b9` had 3 unknown outcomes in one of 12 runs.
+
+## The check of 0.4.0
+
+This check is model-labelled, by a model that wrote none of the changes. No history had lost or wrong data.
+
+### Histories
+
+Each run had the 26 scenarios without overload, `--network-faults` and `--load 300`. Other work shared its 16 cores, at load
+averages of 80 to 220. Seed 700002 ran on tmpfs. A late write is excused if its client was paused or stalled.
+
+| Commit | Seed | Calls | Acknowledged writes | Longest write | Violations | Excused: failed, late |
+|---|---|---|---|---|---|---|
+| `efe7bb0` | 700001 | 241,860 | 71,695 | 1.902 s | 103 `availability` | 348, 5 |
+| `efe7bb0` | 700002 | 213,278 | 66,281 | 1.902 s | 18 `availability` | 49, 5 |
+| `80de238` | 700003 | 342,442 | 109,114 | 1.907 s | 0 | 1, 4 |
+| `1cfe1b0` with the fix below | 700001 | 360,073 | 111,787 | 1.915 s | 0 | 1, 4 |
+| The same, with write leases | 700005 | 343,991 | 113,115 | 1.902 s | 0 | 2, 3 |
+| `4d86b8f` | 700006 | 471,528 | 150,071 | 1.907 s | 2 `availability` | 1, 1 |
+
+**The 121 violations of `efe7bb0` were two bursts of immediate refusals, by one client each.** The machine was saturated, and a write failed with
+`overloaded`. Its query for a deleted file then timed out, which the client took for an unreachable partition. It refused all writes
+to that partition until a probe succeeded, which took 5.1 s in the first burst. Since `8d019f6`, the query of an overloaded write
+does not count. `LateQueryOfAnOverloadedWriteLeavesTheCircuitBreakerClosed` failed first, with the histories' error. The later runs
+do not show the fix's effect: their machine was less busy, and `80de238` passed without it.
+
+**The 2 violations of `4d86b8f` are open.** Each was an append to a deleted file on a mount, which got `EIO` after 1 ms instead of `ESTALE`,
+against P3. Nothing was written, and the thread's next append got `ESTALE`. Both directly followed that thread's `sendfile`, `splice` or
+`copy_file_range` from the file. The mounts logged only `file_gone`, and the history does not name the system call.
+77,700 appends to deleted files through `write`, `RWF_APPEND`, AIO and io_uring did not reproduce it.
+
+`gc run` took 126 s in the first run, while leaders changed 27 times. Its cause was not isolated.
+
+| Promise | Evidence in each history | Not covered |
+|---|---|---|
+| P1: 12 shards before the acknowledgement | None of at least 964 writes without a quorum succeeded | Power loss |
+| P1: any 2 losses, and any 4 after backfill | The audits of `wipe_2`, `wipe_4`, `rollback` and `corrupt`, and the final one with `fsck` | The 10 minutes without `backfill wait` |
+| Reported health | None; two reproduction scripts cover `status` | The dashboard and metrics |
+| P2: a definite answer in 2 s | No `deadline`, `definite_result`, `refused_visible` or `hung` | Overload, `no_space`, `-o hard`, writeback's 12 s |
+| P2: success with 12 nodes | The violations above | |
+| P3: fencing, and open files | None of at least 3,748 writes after a delete succeeded. No `resurrection` or `open_file_lost` | Files that stay open for long |
+| P4: one order, and directory changes | At least 63,755 reads were linearizable and byte-exact | Mappings |
+| Locks | No `mutual_exclusion` in at least 1,983 changes under a lock | Restores |
+| Clocks | `clock_jump` | Suspension |
+
+### Simulation and reproduction scripts
+
+`efe7bb0` passed 51 simulation seeds between 700000 and 700054, and `80de238` with the stricter model passed 6 from 700100. None failed.
+A seed takes over 25 s of processor time, so this check did not run the intended 2,000.
+
+The eight scripts that reproduced faults of 0.3.0 exit 0 on `efe7bb0`, and on `1cfe1b0` with the fix: two rollbacks, false redundancy,
+undetected fragment loss, a restore after a drain, asynchronous I/O, a deleted file's errno, a full disk and a leader's blocked port.
+
+### Replaced tests
+
+| Test | Verdict |
+|---|---|
+| Reads after a delete, in the simulation | Weaker: it accepted `file_gone` at any time. It now requires the retention of 5 s, and fails with a shorter one |
+| The same in the checker | Weaker: any interruption excused the loss of a file that was open for 5 s. Now only one in the first 2 s does, unless the file was open for over 60 s |
+| Tests that wait for deferred deletion | As strict, except `RecreateEndsOnlyTheOldGeneration`, which wrote the new generation only after the old one was gone. It now reads both while they coexist |
+| The lock request that spans the expiry | Cuts the network for 13 s again. It passes with the request 6, 7, 8 or 9 s into the cut |
+| The split of `PausedStoppedAndEmptySourcesAreReplaced` | The wait for an eleventh source is needed, but an empty source had lost its limit of 490 ms. A third test restores it |
+| `BytesAreNotReportedOrAcknowledgedBeforeTheirSync` | As strict: the delay ends only after the assertions about unsynced bytes |
+| `PausedVoterDoesNotDeliverTheMutationOfADeadClient` | As strict: it fails with forwarding. But no client or replication simulation failed without the leader's check of the term. `LeaderRefusesARequestForAnotherTerm` now does |
+| `RequestFloodTest` | Weaker: other work had become free, and a queue of 2 s was below the 4 s after which a node is down. Every work item costs 500 us again, and the queue is 5 s. All five tests pass, and fail with a single queue |
+| The overload intervals of `test_promises.py` | The rule is stricter. Two cases just after the overload had not moved with its end, and now have. A new case covers a starved writeback client |
