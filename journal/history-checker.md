@@ -405,10 +405,12 @@ to that partition until a probe succeeded, which took 5.1 s in the first burst. 
 does not count. `LateQueryOfAnOverloadedWriteLeavesTheCircuitBreakerClosed` failed first, with the histories' error. The later runs
 do not show the fix's effect: their machine was less busy, and `80de238` passed without it.
 
-**The 2 violations of `4d86b8f` are open.** Each was an append to a deleted file on a mount, which got `EIO` after 1 ms instead of `ESTALE`,
-against P3. Nothing was written, and the thread's next append got `ESTALE`. Both directly followed that thread's `sendfile`, `splice` or
-`copy_file_range` from the file. The mounts logged only `file_gone`, and the history does not name the system call.
-77,700 appends to deleted files through `write`, `RWF_APPEND`, AIO and io_uring did not reproduce it.
+**The 2 violations of `4d86b8f` were appends to a deleted file that got `EIO` instead of `ESTALE`,** against P3. Nothing was written.
+Both followed a transfer from the file, so the first guess was the page cache, but about 100,000 appends to deleted files, with and
+without transfers, did not reproduce it. What mattered was the transfer's `fstat`. An append of 2 cells had failed at the kernel's size of
+131 cells, `fstat` raised that size to 133, and the mount took the next asynchronous append for a further part of the failed call.
+A failed synchronous call now has no further parts. `test_aio_append_is_no_part_of_an_earlier_failed_write` failed first. No history was
+recorded after this fix.
 
 `gc run` took 126 s in the first run, while leaders changed 27 times. Its cause was not isolated.
 

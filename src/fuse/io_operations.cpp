@@ -82,7 +82,7 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
   }
 
   const bool follows_failed_part =
-      follows_append && !last_append->has_succeeded && !call.is_synchronous_write();
+      follows_append && !last_append->allows_next_part && !call.is_synchronous_write();
   last_append = {.thread_id = thread_id, .end_offset = write.offset + write.data.size()};
   if (follows_failed_part) {
     co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
@@ -91,7 +91,8 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
   write.offset = kAppendOffset;
   // The ticket is held across the attempts.
   Result<void> result = co_await request.run_attempts<write_and_reply>(std::move(write));
-  if (last_append) last_append->has_succeeded = result.has_value();
+  // A failed synchronous call has no further parts, so a write at its end offset is a new call.
+  if (last_append) last_append->allows_next_part = result || call.is_synchronous_write();
   co_return result;
 }
 

@@ -27,7 +27,7 @@ struct MountNode {
   struct LastAppend {
     pid_t thread_id = 0;
     uint64_t end_offset = 0;
-    bool has_succeeded = false;
+    bool allows_next_part = false;
   };
 
   fuse_ino_t node_id = 0;

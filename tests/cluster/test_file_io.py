@@ -11,6 +11,7 @@ import subprocess
 import pytest
 
 from history_checker.system_calls import has_kernel_version
+from history_checker import system_calls
 from mount_support import expect_errno, join_processes, open_descriptor, start_process
 
 # The largest buffer that the kernel passes as one request, whatever its alignment.
@@ -136,6 +137,18 @@ def test_fallocate_extends_and_punches_holes(paths):
         with expect_errno(errno.EOPNOTSUPP):
             allocate_range(descriptor, FALLOC_FL_COLLAPSE_RANGE, 0, 4096)
     assert paths[1].read_bytes() == b"01" + bytes(3) + b"56789" + bytes(2)
+
+
+def test_aio_append_is_no_part_of_an_earlier_failed_write(paths):
+    with open_descriptor(paths[0], os.O_RDWR | os.O_APPEND) as descriptor:
+        paths[1].write_bytes(b"other")
+        paths[1].unlink()
+        with expect_errno(errno.ESTALE):
+            os.write(descriptor, b"first")
+        # The next append then starts at the end offset of the failed one.
+        assert os.fstat(descriptor).st_size == 5
+        with expect_errno(errno.ESTALE):
+            system_calls.write_with_aio(descriptor, b"second", 0)
 
 
 def test_only_writes_fail_after_unlink(paths):
