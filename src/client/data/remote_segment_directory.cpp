@@ -37,12 +37,7 @@ Task<Result<SegmentId>> RemoteSegmentDirectory::open_segment(SegmentNodes nodes,
     attempt_finished.notify_all();
   };
   TaskScope attempts(runtime_);
-  uint64_t first_partition = runtime_.get_random_below(partition_count);
-  // A known leader saves a query and probably a connection.
-  for (uint32_t i = 0;
-       i < partition_count && group_client_.get_presumed_leader(first_partition) == 0; ++i) {
-    first_partition = (first_partition + 1) % partition_count;
-  }
+  const uint64_t first_partition = runtime_.get_random_below(partition_count);
   for (uint32_t i = 0; i < std::min(partition_count, kMaxOpenAttemptCount) && !result; ++i) {
     attempts.spawn(call_partition((first_partition + i) % partition_count));
     co_await attempt_finished.wait(
