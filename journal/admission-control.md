@@ -28,6 +28,7 @@ The chunk writer's own control, the read scheduler, the pacing of hot reads, the
 | Round robin over connections, without methods | 1,136 unknown outcomes: commits waited behind creations |
 | Commits that bypass the queue | 1,893 unknown outcomes |
 | A slow-node threshold of at most 400 ms | Segments were replaced constantly; 793 unknown outcomes |
+| Opening a segment at a leader that the client knows | Short-lived clients used little but partition 0 and that of their file |
 | No saturation rule in Raft | Elections under load |
 | Nodes count as slow when a write times out on them | No less starvation in one run of the checker |
 | A generation query after every refusal | The queries became the load |
@@ -61,4 +62,6 @@ slow client link they wait behind the shards, and the window then took that for 
 - The history checker's `overload` scenario with 20% of the processor time stolen failed every run: 14,500 to 24,000 acknowledged writes
   (0.3.0: 1,800 to 7,000), 0 to 829 unknown outcomes, and starvation of 4 to 9 s. The machine had other load. The starved clients have
   segments with three or more leaders, whose queues hold the late shards of everyone else.
+  With the shorter commit queue, all three scenarios still fail, with 14 to 457 unknown outcomes.
+- 250 jobs that start at once had no error in three runs alone. Beside an overloaded cluster on the same disk, 12 and 0 jobs had one.
 - In the queueing model with 3,000 clients, the old windows kept over 98% of the capacity, and the new one keeps 45 to 69%.
