@@ -51,7 +51,7 @@ A third of the target for commits (`a9744dd`) ended the simulator's unknown outc
 1,066. It costs goodput in a deep overload: 25,355 instead of 29,585 writes/s in the last row. Commits of large writes had to be exempt, because on a
 slow client link they wait behind the shards, and the window then took that for the leader's queue.
 
-0.3.0 had one run with a slow node on these machines: p99 rose from 66 to 84 ms at 7,500 writes/s.
+The table in `docs/fleet.md` is of `a9744dd`. 0.3.0 had one run with a slow node on these machines: p99 rose from 66 to 84 ms at 7,500 writes/s.
 
 ## Open
 
@@ -65,3 +65,7 @@ slow client link they wait behind the shards, and the window then took that for 
   With the shorter commit queue, all three scenarios still fail, with 14 to 457 unknown outcomes.
 - 250 jobs that start at once had no error in three runs alone. Beside an overloaded cluster on the same disk, 12 and 0 jobs had one.
 - In the queueing model with 3,000 clients, the old windows kept over 98% of the capacity, and the new one keeps 45 to 69%.
+- Special cases that replace no mechanism: `kCommitLatencyDivisor` and the exemption of large writes in `get_commit_bytes`, both because a window
+  cannot tell the leader's queue from the client's link; and the rate limit of generation queries. A leader that reported its queueing time could replace the exemption.
+- Of 2,016 simulation seeds, 800135 and 800141 failed in the fault injector, which expected a store on a wiped disk, and 801992 because no power loss
+  met an uncommitted leased write. Both were errors of the tests.

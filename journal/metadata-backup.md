@@ -84,6 +84,13 @@ The other state that changes after a backup:
 The first tests drained 15 nodes in turn and sometimes hung, on 0.3.0 too. A shard never returns to a retired location,
 and a retained segment cannot be rewritten, so with one spare node a fragment can have no target. That limit remains.
 
+## Open: a restore just after a drain can fail
+
+`test_restore_keeps_the_present_fragment_locations` failed in 2 of 12 concurrent runs of `f41e037`. The first `admin restore` exited with
+`partition 1: node_id=... runs no replica of group_id=1`. The probable cause, from the source alone: `choose_targets` picks one member of each partition
+once, and the controller then removes that replica because its node is draining. If that happens at the switch, the partitions stay suspended.
+Whether a repeated restore then succeeds was not tested.
+
 ## Found on the way
 
 The first backups of an idle cluster failed in all 8 attempts. The read barrier of a follower was
