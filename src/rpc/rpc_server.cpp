@@ -28,6 +28,7 @@ struct RpcServer::State {
     Queueing queueing;
     int weight;
     RawHandler handler;
+    prometheus::Counter& request_counter;
     size_t running_request_bytes = 0;
   };
 
@@ -96,6 +97,7 @@ struct RpcServer::State {
     if (frame.header.timeout_ms != 0) {
       context.deadline = runtime.get_time() + frame.header.timeout_ms * 1ms;
     }
+    (*registration)->request_counter.Increment();
     (*registration)->running_request_bytes += get_request_cost(frame.header);
     scope.spawn(
         run_handler(connection_id, frame.header, **registration,
@@ -193,10 +195,13 @@ bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id
 
 void RpcServer::register_raw_handler(uint16_t method_id, const char* name, Access required_access,
                                      Queueing queueing, int weight, RawHandler handler) {
-  const bool is_new = state_->registrations
-                          .emplace(method_id, State::Registration{name, required_access, queueing,
-                                                                  weight, std::move(handler)})
-                          .second;
+  prometheus::Counter& request_counter = state_->runtime.get_metrics().get_counter(
+      "rpc_requests_total", "Requests that were accepted", {{"method", name}});
+  const bool is_new =
+      state_->registrations
+          .emplace(method_id, State::Registration{name, required_access, queueing, weight,
+                                                  std::move(handler), request_counter})
+          .second;
   QFS_CHECK(is_new);
 }
 
