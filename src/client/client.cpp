@@ -54,12 +54,12 @@ Task<Result<void>> Client::connect(Deadline deadline) {
 }
 
 Task<Result<WriteResult>> Client::write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                             SetIdBits set_id_bits) {
+                                             SetIdBits set_id_bits, Event* commit_gate) {
   Components& client = *components_;
   const TimePoint start_time = client.runtime.get_time();
   const size_t byte_count = data.size();
   Result<WriteResult> result =
-      co_await client.writer.write_file(handle, offset, std::move(data), set_id_bits);
+      co_await client.writer.write_file(handle, offset, std::move(data), set_id_bits, commit_gate);
   if (result) {
     client.activity_reporter.record_write(byte_count, client.runtime.get_time() - start_time);
   } else {

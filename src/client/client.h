@@ -11,6 +11,7 @@
 #include "common/result.h"
 #include "io/network.h"
 #include "io/runtime.h"
+#include "io/sync.h"
 #include "io/task.h"
 #include "rpc/rpc_client.h"
 
@@ -38,9 +39,12 @@ class Client {
 
   // Stores `data` (at most kMaxWriteLength bytes) at `offset`, which may be kAppendOffset, as one
   // atomic write. Returns within ClientOptions::write_timeout. `data` must not change afterwards.
+  // With `commit_gate`, the data is stored at once, but committed only after that event is set.
+  // Until then a cancellation applies nothing. If it is set too late, the error is kOverloaded.
   // Errors: kFileGone (final), kNoSpace, kFileTooLarge.
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                       SetIdBits set_id_bits = SetIdBits::kKeep);
+                                       SetIdBits set_id_bits = SetIdBits::kKeep,
+                                       Event* commit_gate = nullptr);
   // Returns up to `length` (at most kMaxWriteLength) bytes of one version of the file that includes
   // every write acknowledged before the call. Short only at the end of the file.
   // Errors: kFileGone, kUnavailable.

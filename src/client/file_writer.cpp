@@ -53,7 +53,7 @@ FileWriter::Target::Target(Runtime& runtime, const ClientOptions& options, Durat
       window(runtime, target_latency, options.data_path.write_buffer_bytes) {}
 
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                                 SetIdBits set_id_bits) {
+                                                 SetIdBits set_id_bits, Event* commit_gate) {
   const TimePoint start_time = runtime_.get_time();
   const Deadline deadline =
       start_time + options_.write_timeout - options_.write_timeout / kResponseMarginDivisor;
@@ -61,6 +61,7 @@ Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t off
                     .offset = offset,
                     .data = std::move(data),
                     .set_id_bits = set_id_bits,
+                    .commit_gate = commit_gate,
                     .data_deadline = deadline - std::min(options_.commit_reserve,
                                                          (deadline - start_time) * 3 / 4),
                     .commit_deadline = deadline};
@@ -134,7 +135,7 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
                          "max_pending_write_count={} writes are in progress",
                          options_.max_pending_write_count);
   }
-  if (leases_ != nullptr) {
+  if (leases_ != nullptr && write.commit_gate == nullptr) {
     QFS_CO_ASSIGN_OR_RETURN(const std::optional<WriteResult> result,
                             co_await append_under_lease(write));
     if (result) co_return *result;
@@ -146,6 +147,9 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
     if (window.has_late_writes())
       QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
     QFS_CO_ASSIGN_OR_RETURN(std::vector<proto::Extent> extents, co_await store_data(write));
+    if (write.commit_gate != nullptr && !co_await write.commit_gate->wait(write.data_deadline)) {
+      co_return make_error(ErrorCode::kOverloaded, "the preceding write has not finished");
+    }
 
     QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
     const SegmentId oldest_segment_id = get_oldest_segment_id(extents);

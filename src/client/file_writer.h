@@ -24,7 +24,7 @@ class FileWriter {
              LockManager& lock_manager, WriteLeaseSet* leases, const ClientOptions& options);
 
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                       SetIdBits set_id_bits);
+                                       SetIdBits set_id_bits, Event* commit_gate);
   GoneFileTable& get_gone_files() { return gone_files_; }
 
  private:
@@ -33,6 +33,7 @@ class FileWriter {
     uint64_t offset = 0;
     Buffer data;
     SetIdBits set_id_bits = SetIdBits::kKeep;
+    Event* commit_gate = nullptr;
     // The last time at which the commit may be sent.
     Deadline data_deadline;
     Deadline commit_deadline;

@@ -1,5 +1,7 @@
 #include "fuse/write_buffer.h"
 
+#include <bit>
+
 #include "client/overload_retry.h"
 #include "client/transient_error.h"
 #include "common/stripe_geometry.h"
@@ -7,9 +9,12 @@
 namespace quorumfs {
 namespace {
 
-constexpr size_t kMaxRunBytes = 2 * kMaxStripeLength;
+constexpr size_t kMaxRunBytes = kMaxStripeLength;
 // Bounds the time that fsync and close wait, and one file's share of the memory.
-constexpr size_t kMaxQueuedRunCount = 8;
+constexpr size_t kMaxRunCount = 9;
+constexpr size_t kMaxConcurrentRunCount = 4;
+// After slower commits, a stripe that is stored ahead could reach its deadline before its turn.
+constexpr Duration kMaxPipelinedCommitDuration = 100ms;
 // Memory is reserved in steps of at least this, so that tiny writes need few permits.
 constexpr uint64_t kMinReservationBytes = 16 << 10;
 
@@ -24,34 +29,51 @@ WriteBuffer::WriteBuffer(Client& client, const MountOptions& options, Semaphore&
       failure_handler_(std::move(failure_handler)),
       scope_(client.get_runtime()) {}
 
+void WriteBuffer::Run::append_data(Buffer data) {
+  const size_t old_length = std::exchange(length, length + data.size());
+  if (old_length == 0) {
+    storage = std::move(data);
+    return;
+  }
+  if (length > storage.size()) {
+    const Buffer old_storage =
+        std::exchange(storage, Buffer::allocate(std::min(std::bit_ceil(2 * length), kMaxRunBytes)));
+    std::copy_n(old_storage.data(), old_length, storage.get_mutable_data());
+  }
+  std::ranges::copy(data.get_view(), storage.get_mutable_data() + old_length);
+}
+
 Task<Result<void>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits) {
   Run* run = find_extensible_run(offset, data.size(), set_id_bits);
-  if (run == nullptr || run->data.size() + data.size() > run->reserved_bytes) {
-    co_await progressed_.wait_until([this] { return queued_runs_.size() < kMaxQueuedRunCount; });
+  if (run == nullptr || run->length + data.size() > run->reserved_bytes) {
+    co_await progressed_.wait_until([&] {
+      return runs_.size() < kMaxRunCount ||
+             find_extensible_run(offset, data.size(), set_id_bits) != nullptr;
+    });
     const uint64_t reserved_bytes = std::max(data.size(), kMinReservationBytes);
     std::optional<Semaphore::Permit> permit = co_await memory_.acquire(reserved_bytes);
     if (error_) co_return Failure(*error_);
     run = find_extensible_run(offset, data.size(), set_id_bits);
     if (run == nullptr) {
-      run = &queued_runs_.emplace_back(Run{.offset = offset, .set_id_bits = set_id_bits});
-      if (added_run_count_++ == committed_run_count_) scope_.spawn(commit_runs());
+      if (runs_.empty()) scope_.spawn(commit_runs());
+      run = &runs_.emplace_back(client_.get_runtime(), offset, set_id_bits);
     }
     run->permits.push_back(std::move(*permit));
     run->reserved_bytes += reserved_bytes;
   }
-  run->data += data.get_view();
+  run->append_data(std::move(data));
+  start_pipelined_attempts();
   co_return Result<void>{};
 }
 
 Task<void> WriteBuffer::wait_for_writes() {
-  const uint64_t run_count = added_run_count_;
+  const uint64_t run_count = committed_run_count_ + runs_.size();
   co_await progressed_.wait_until([&] { return error_ || committed_run_count_ >= run_count; });
 }
 
 Task<Result<void>> WriteBuffer::flush_writes() {
   const Deadline deadline = options_.get_retry_deadline(client_.get_runtime().get_time());
-  retry_deadline_ = std::min(retry_deadline_, deadline);
-  for (Run& run : queued_runs_) run.flush_deadline = std::min(run.flush_deadline, deadline);
+  for (Run& run : runs_) run.flush_deadline = std::min(run.flush_deadline, deadline);
   co_await wait_for_writes();
   if (error_) co_return Failure(*error_);
   co_return Result<void>{};
@@ -59,39 +81,64 @@ Task<Result<void>> WriteBuffer::flush_writes() {
 
 WriteBuffer::Run* WriteBuffer::find_extensible_run(uint64_t offset, size_t size,
                                                    SetIdBits set_id_bits) {
-  if (queued_runs_.empty()) return nullptr;
-  Run& run = queued_runs_.back();
-  const uint64_t next_offset =
-      run.offset == kAppendOffset ? run.offset : run.offset + run.data.size();
-  const bool is_extensible = offset == next_offset && set_id_bits == run.set_id_bits &&
-                             run.data.size() + size <= kMaxRunBytes;
+  if (runs_.empty()) return nullptr;
+  Run& run = runs_.back();
+  const uint64_t next_offset = run.offset == kAppendOffset ? run.offset : run.offset + run.length;
+  const bool is_extensible = !run.is_sealed && offset == next_offset &&
+                             set_id_bits == run.set_id_bits && run.length + size <= kMaxRunBytes;
   return is_extensible ? &run : nullptr;
 }
 
-Task<Result<WriteResult>> WriteBuffer::commit_run(Run run) {
+void WriteBuffer::start_pipelined_attempts() {
+  if (last_commit_duration_ > kMaxPipelinedCommitDuration) return;
+  size_t index = 0;
+  for (Run& run : runs_) {
+    if (index == kMaxConcurrentRunCount) return;
+    const bool may_grow = &run == &runs_.back() && run.length < kMaxRunBytes;
+    if (index++ == 0 || run.is_sealed || may_grow) continue;
+    run.pipelined_attempt.spawn(
+        detail::store_result(write_run(run, &run.predecessor_committed), run.pipelined_result));
+  }
+}
+
+Task<Result<WriteResult>> WriteBuffer::write_run(Run& run, Event* commit_gate) {
+  run.is_sealed = true;
+  return client_.write_file(handle_, run.offset, run.storage.get_slice(0, run.length),
+                            run.set_id_bits, commit_gate);
+}
+
+Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {
   Runtime& runtime = client_.get_runtime();
-  retry_deadline_ = std::min(run.flush_deadline, options_.get_retry_deadline(runtime.get_time()));
-  if (runtime.get_time() >= retry_deadline_) {
+  if (runtime.get_time() >= run.flush_deadline) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the buffered writes were not committed within {} s of fsync or close",
                          kWriteRetryTimeout / 1s);
   }
-  const Buffer data = Buffer::copy_from(std::exchange(run.data, {}));
+  const Deadline retry_deadline = options_.get_retry_deadline(runtime.get_time());
+  const auto should_retry = [&](const Error& error) {
+    return is_definite_refusal(error) &&
+           runtime.get_time() < std::min(retry_deadline, run.flush_deadline);
+  };
+  if (run.is_sealed) {
+    run.predecessor_committed.set();
+    co_await run.pipelined_attempt.join();
+    const Result<WriteResult>& result = *run.pipelined_result;
+    if (result || !should_retry(result.error())) co_return result;
+  }
   co_return co_await retry_operation(
-      runtime, [&] { return client_.write_file(handle_, run.offset, data, run.set_id_bits); },
-      [&](const Error& error) {
-        return is_definite_refusal(error) && runtime.get_time() < retry_deadline_;
-      });
+      runtime, [&] { return write_run(run, nullptr); }, should_retry);
 }
 
 Task<void> WriteBuffer::commit_runs() {
-  while (!queued_runs_.empty()) {
-    Run run = std::move(queued_runs_.front());
-    queued_runs_.pop_front();
-    const Result<WriteResult> result = co_await commit_run(std::move(run));
+  while (!runs_.empty()) {
+    start_pipelined_attempts();
+    const TimePoint start_time = client_.get_runtime().get_time();
+    const Result<WriteResult> result = co_await commit_run(runs_.front());
+    last_commit_duration_ = client_.get_runtime().get_time() - start_time;
+    runs_.pop_front();
     if (!result) {
       error_ = result.error();
-      queued_runs_.clear();
+      runs_.clear();
       failure_handler_(*error_);
     }
     ++committed_run_count_;

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <list>
 #include <optional>
-#include <string>
 
 #include "client/client.h"
 #include "fuse/mount_options.h"
@@ -12,9 +11,9 @@
 namespace quorumfs {
 
 // The unacknowledged writes of one file under -o writeback. They are committed in order, one
-// commit at a time; adjacent writes that arrive meanwhile share the next. A commit that was not
-// applied is repeated until MountOptions::get_retry_deadline(). After that, the first failure drops
-// the rest and is final.
+// commit at a time; adjacent writes that arrive meanwhile share the next, and the stripes of later
+// commits are stored ahead. A commit that was not applied is repeated until
+// MountOptions::get_retry_deadline(). After that, the first failure drops the rest and is final.
 class WriteBuffer {
  public:
   // `memory` has one unit per byte that the mount's buffers may hold.
@@ -33,16 +32,30 @@ class WriteBuffer {
  private:
   // Adjacent writes, or successive appends.
   struct Run {
-    uint64_t offset = 0;
-    std::string data;
-    SetIdBits set_id_bits = SetIdBits::kKeep;
+    Run(Runtime& runtime, uint64_t first_offset, SetIdBits bits)
+        : offset(first_offset), set_id_bits(bits), pipelined_attempt(runtime) {}
+
+    void append_data(Buffer data);
+
+    const uint64_t offset;
+    const SetIdBits set_id_bits;
+    // The data is its first `length` bytes.
+    Buffer storage;
+    size_t length = 0;
     std::vector<Semaphore::Permit> permits;
     uint64_t reserved_bytes = 0;
     Deadline flush_deadline = kNoDeadline;
+    // The data is final, because an attempt has started.
+    bool is_sealed = false;
+    Event predecessor_committed;
+    std::optional<Result<WriteResult>> pipelined_result;
+    TaskScope pipelined_attempt;
   };
 
   Run* find_extensible_run(uint64_t offset, size_t size, SetIdBits set_id_bits);
-  Task<Result<WriteResult>> commit_run(Run run);
+  void start_pipelined_attempts();
+  Task<Result<WriteResult>> write_run(Run& run, Event* commit_gate);
+  Task<Result<WriteResult>> commit_run(Run& run);
   Task<void> commit_runs();
 
   Client& client_;
@@ -50,11 +63,10 @@ class WriteBuffer {
   Semaphore& memory_;
   const FileHandle handle_;
   const std::function<void(const Error&)> failure_handler_;
-  // Excludes the run that is being committed.
-  std::deque<Run> queued_runs_;
-  // No attempt of the run that is being committed starts from then on.
-  Deadline retry_deadline_;
-  uint64_t added_run_count_ = 0;
+  // The first is being committed.
+  std::list<Run> runs_;
+  // From the end of the preceding commit.
+  Duration last_commit_duration_ = Duration::max();
   uint64_t committed_run_count_ = 0;
   std::optional<Error> error_;
   WaitQueue progressed_;

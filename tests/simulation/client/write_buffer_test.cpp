@@ -16,7 +16,7 @@ class WriteBufferTest : public ClientFixture {
 
   Result<void> flush_writes() { return run(*first, buffer.flush_writes()); }
 
-  Semaphore memory{1 << 20};
+  Semaphore memory{64 << 20};
   MountOptions options;
   WriteBuffer buffer{*first, options, memory, file, [](const Error&) {}};
 };
@@ -66,6 +66,34 @@ TEST_F(WriteBufferTest, FlushReturnsWithin12SecondsAlthoughEachCommitSucceedsBef
   simulator.run_for(deadline - simulator.get_time());
   ASSERT_TRUE(result);
   EXPECT_TRUE(is_error(*result, ErrorCode::kUnavailable));
+}
+
+TEST_F(WriteBufferTest, SmallRunThatIsStoredFirstIsCommittedAfterItsLargePredecessors) {
+  add_append("a");
+  ASSERT_TRUE(is_ok(flush_writes()));
+  std::string expected = "a";
+  for (const char byte : {'b', 'c', 'd'}) {
+    for (const std::string& text : {std::string(kMaxStripeLength, byte), std::string("-")}) {
+      add_append(text);
+      expected += text;
+    }
+  }
+  ASSERT_TRUE(is_ok(flush_writes()));
+  EXPECT_TRUE(get_value(run(*second, second->read_file(file, 0, kMaxWriteLength))).get_view() ==
+              expected);
+}
+
+TEST_F(WriteBufferTest, RunsThatWereStoredAheadAreDroppedAfterAFailure) {
+  add_append("a");
+  ASSERT_TRUE(is_ok(flush_writes()));
+  block_responses_from_metadata("first");
+  for (const uint64_t offset : {1, 3, 5, 7}) {
+    get_value(run(*first, buffer.add_write(offset, Buffer::copy_from("b"), SetIdBits::kKeep)));
+  }
+  EXPECT_TRUE(is_error(flush_writes(), ErrorCode::kOutcomeUnknown));
+  EXPECT_EQ(first->get_runtime().get_metrics().get_counter("client_stripes_total", "").Value(), 4);
+  simulator.run_for(15s);
+  EXPECT_EQ(read_text(*second), "ab");
 }
 
 TEST_F(WriteBufferTest, AppendWithAnUnknownOutcomeIsNotRepeated) {
