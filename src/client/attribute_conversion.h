@@ -18,7 +18,8 @@ inline FileAttributes to_file_attributes(const proto::InodeAttributes& attribute
           .atime_ns = attributes.atime_ns(),
           .mtime_ns = attributes.mtime_ns(),
           .ctime_ns = attributes.ctime_ns(),
-          .symlink_target = attributes.symlink_target()};
+          .symlink_target = attributes.symlink_target(),
+          .is_buffered = attributes.is_buffered()};
 }
 
 }  // namespace quorumfs

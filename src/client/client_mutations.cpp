@@ -222,6 +222,7 @@ Task<Result<FileAttributes>> Client::set_attributes(FileHandle handle, Attribute
   if (changes.uid) change.set_uid(*changes.uid);
   if (changes.gid) change.set_gid(*changes.gid);
   if (changes.size) change.set_size(*changes.size);
+  if (changes.is_buffered) change.set_is_buffered(*changes.is_buffered);
   change.set_sets_atime_to_now(changes.atime_ns == kCurrentTime);
   change.set_sets_mtime_to_now(changes.mtime_ns == kCurrentTime);
   if (changes.atime_ns && !change.sets_atime_to_now()) change.set_atime_ns(*changes.atime_ns);

@@ -31,6 +31,8 @@ struct FileAttributes {
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;
   std::string symlink_target;
+  // Mounts may buffer appends. New regular files and directories inherit it from their directory.
+  bool is_buffered = false;
   // Until then a directory's entry, mode and owner cannot change. In the past for other types.
   TimePoint lease_expiry;
 
@@ -75,6 +77,7 @@ struct AttributeChanges {
   std::optional<uint64_t> size;
   std::optional<int64_t> atime_ns;
   std::optional<int64_t> mtime_ns;
+  std::optional<bool> is_buffered;
 };
 
 // As the offset of a write, selects the end of the file at the time of the commit.

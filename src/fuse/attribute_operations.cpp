@@ -9,6 +9,8 @@ namespace quorumfs {
 namespace {
 
 constexpr uint64_t kUsageBlockBytes = 4096;
+// FileAttributes::is_buffered. It is not listed, so that `cp -a` and `rsync -X` do not copy it.
+constexpr std::string_view kBufferedAttributeName = "quorumfs.buffered";
 
 KernelRequest::Handler handle_getattr(KernelRequest& request, fuse_ino_t node_id, fuse_file_info) {
   MountContext& context = request.get_context();
@@ -108,6 +110,11 @@ KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_i
   if (name == "security.capability" && node->open_count > 0) {
     node->truncation_filter.record_privilege_check(request.get_caller().pid);
   }
+  if (name == kBufferedAttributeName) {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            co_await context.client.get_attributes(node->handle));
+    co_return reply_with_value(request, attributes.is_buffered ? "1" : "0", buffer_size);
+  }
   QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   QFS_CO_ASSIGN_OR_RETURN(const std::string value, co_await context.client.get_extended_attribute(
                                                        node->handle.inode_id, std::move(name)));
@@ -128,9 +135,33 @@ KernelRequest::Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_
   co_return reply_with_value(request, list, buffer_size);
 }
 
+KernelRequest::Handler change_buffering(KernelRequest& request, fuse_ino_t node_id,
+                                        std::string value) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  if ((value != "0" && value != "1") || !(S_ISREG(node->mode) || S_ISDIR(node->mode))) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "{} must be 0 or 1, on a regular file or a directory",
+                         kBufferedAttributeName);
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await context.client.get_attributes(node->handle));
+  // The kernel requires only write permission.
+  if (const uid_t uid = request.get_caller().uid; uid != 0 && uid != attributes.uid) {
+    co_return make_error(ErrorCode::kNotPermitted, "only the owner may change {}",
+                         kBufferedAttributeName);
+  }
+  const AttributeChanges changes{.is_buffered = value == "1"};
+  QFS_CO_RETURN_IF_ERROR(co_await context.client.set_attributes(node->handle, changes));
+  co_return request.reply_success();
+}
+
 KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_ino_t node_id,
                                                  std::string name, std::optional<std::string> value,
                                                  int flags) {
+  if (name == kBufferedAttributeName) {
+    co_return co_await change_buffering(request, node_id, value.value_or("0"));
+  }
   QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace;
   if (flags & XATTR_CREATE) mode = ExtendedAttributeMode::kCreate;

@@ -125,6 +125,7 @@ Result<proto::MutationResponse> set_attributes(PartitionTables& tables,
   }
   if (request.has_uid()) attributes.set_uid(request.uid());
   if (request.has_gid()) attributes.set_gid(request.gid());
+  if (request.has_is_buffered()) attributes.set_is_buffered(request.is_buffered());
   if (request.has_atime_ns()) attributes.set_atime_ns(request.atime_ns());
   if (request.has_mtime_ns()) attributes.set_mtime_ns(request.mtime_ns());
   if (request.sets_atime_to_now()) attributes.set_atime_ns(time_ns);

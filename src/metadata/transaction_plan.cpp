@@ -50,6 +50,7 @@ Step make_new_inode_step(const proto::Transaction& transaction, const Step& entr
   attributes.set_device(request.device());
   attributes.set_symlink_target(request.symlink_target());
   attributes.set_size(request.symlink_target().size());
+  attributes.set_is_buffered(parent.is_buffered() && (is_directory || S_ISREG(request.mode())));
   if (is_directory) attributes.set_parent_id(request.directory_id());
   return step;
 }

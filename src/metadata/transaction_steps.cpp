@@ -33,6 +33,7 @@ Result<void> prepare_entry(const PartitionTables& tables, const proto::InodeReco
   if (lock != nullptr && lock->is_removal) return make_conflict_error(step);
   step.mutable_attributes()->set_mode(directory->attributes().mode());
   step.mutable_attributes()->set_gid(directory->attributes().gid());
+  step.mutable_attributes()->set_is_buffered(directory->attributes().is_buffered());
   if (!tables.store.get_record(get_step_key(step), *step.mutable_old_entry())) {
     step.clear_old_entry();
   }

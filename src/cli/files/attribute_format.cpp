@@ -47,6 +47,7 @@ Json describe_attributes(const FileAttributes& attributes) {
           {"link_count", attributes.link_count},
           {"inode", attributes.handle.inode_id},
           {"generation", attributes.handle.generation},
+          {"is_buffered", attributes.is_buffered},
           {"mtime", format_timestamp(attributes.mtime_ns)},
           {"mtime_ns", attributes.mtime_ns},
           {"ctime_ns", attributes.ctime_ns}};

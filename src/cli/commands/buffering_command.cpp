@@ -1,0 +1,64 @@
+#include "cli/files/file_command.h"
+#include "cli/files/tree_operation.h"
+#include "client/path_resolution.h"
+
+namespace quorumfs {
+namespace {
+
+class BufferingCommand final : public FileCommand {
+  void add_command_options(CLI::App& app) override {
+    app.add_option("STATE", state_, "With on, fsync and close acknowledge the appends on mounts")
+        ->required()
+        ->check(CLI::IsMember({"on", "off"}));
+    app.add_option("PATH", paths_, "Files or directories; new entries inherit a directory's state")
+        ->required();
+    options_.add_options(app);
+  }
+
+  Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
+    TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
+    for (const std::string& path : paths_) {
+      const Result<void> result = co_await change_path(client, operation, path);
+      if (!result) co_return operation.finish(result);
+    }
+    co_return operation.finish({});
+  }
+
+  Task<Result<void>> change_path(Client& client, TreeOperation& operation, std::string path) {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            co_await resolve_path(client, path, FinalSymlink::kFollow));
+    if (!attributes.is_directory() && !attributes.is_regular_file()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file or a directory",
+                           path);
+    }
+    co_return co_await change_inode(client, operation, attributes.handle.inode_id, attributes.mode,
+                                    path);
+  }
+
+  // A directory changes before it is listed, so that no concurrently created entry is missed.
+  Task<Result<void>> change_inode(Client& client, TreeOperation& operation, InodeId inode_id,
+                                  uint32_t mode, std::string path) {
+    if (!S_ISDIR(mode) && !S_ISREG(mode)) co_return Result<void>{};
+    const AttributeChanges changes{.is_buffered = state_ == "on"};
+    const Result<FileAttributes> result = co_await client.set_attributes({inode_id, 0}, changes);
+    if (has_error(result, ErrorCode::kFileGone)) co_return Result<void>{};
+    QFS_CO_RETURN_IF_ERROR(add_path_to_error(path, result));
+    if (!S_ISDIR(mode) || !options_.is_recursive) co_return Result<void>{};
+    co_return co_await operation.visit_entries(
+        make_page_reader(client, path, DirectoryReader(inode_id)),
+        [&](const DirectoryEntry& child) {
+          return change_inode(client, operation, child.inode_id, child.file_type,
+                              join_path(path, child.name));
+        });
+  }
+
+  std::string state_;
+  std::vector<std::string> paths_;
+  TreeOptions options_;
+};
+
+const CommandRegistration<BufferingCommand> kRegistration{
+    "buffering", "Let mounts buffer the appends to files, or stop that"};
+
+}  // namespace
+}  // namespace quorumfs
