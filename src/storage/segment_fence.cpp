@@ -19,8 +19,8 @@ proto::Extent make_extent(const LeaseHeader& header) {
 
 }  // namespace
 
-uint64_t SegmentFence::get_incarnation() const {
-  uint64_t change_count = damage_count_;
+uint64_t SegmentFence::get_incarnation(SegmentId segment_id) const {
+  uint64_t change_count = damage_count_ + deletion_counts_[segment_id % kCounterCount];
   for (const auto& disk : disks_.get_disks()) {
     if (disk) change_count += disk->get_change_count();
   }
@@ -29,7 +29,7 @@ uint64_t SegmentFence::get_incarnation() const {
 
 proto::FenceToken SegmentFence::get_token(SegmentId segment_id) const {
   proto::FenceToken token;
-  token.set_incarnation(get_incarnation());
+  token.set_incarnation(get_incarnation(segment_id));
   // A restore and `admin recover` discard leases, and start an epoch. That fences every segment.
   token.set_fence_count(fence_counts_[segment_id % kCounterCount] + view_.get_map()->epoch());
   return token;
@@ -64,7 +64,7 @@ Task<Result<proto::FenceFragmentResponse>> SegmentFence::fence_fragment(Fragment
   }
   *response.mutable_durable_ranges() = ranges.to_proto();
   // Last, because the calls above can find damage.
-  response.set_incarnation(get_incarnation());
+  response.set_incarnation(get_incarnation(key.segment_id));
   co_return response;
 }
 

@@ -1,5 +1,7 @@
 #include "storage/storage_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <map>
 
 #include "common/log.h"
@@ -280,7 +282,12 @@ class DiskStorageService final : public StorageService {
   Task<Result<proto::Empty>> handle_delete(proto::DeleteFragmentsRequest request,
                                            RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(std::vector<FragmentKey> keys, parse_keys(request.fragments()));
-    QFS_CO_RETURN_IF_ERROR(co_await disks_.delete_fragments(std::move(keys), context.deadline));
+    const auto record_deletions = [&] {
+      for (const FragmentKey& key : keys) fence_.record_deletion(key.segment_id);
+    };
+    record_deletions();
+    const absl::Cleanup record_end = record_deletions;
+    QFS_CO_RETURN_IF_ERROR(co_await disks_.delete_fragments(keys, context.deadline));
     co_return proto::Empty();
   }
 

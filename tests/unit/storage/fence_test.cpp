@@ -73,6 +73,21 @@ TEST_F(FenceTest, DroppedBlockChangesIncarnation) {
   EXPECT_NE(fence_fragment().incarnation(), incarnation);
 }
 
+TEST_F(FenceTest, DeletedFragmentChangesIncarnation) {
+  run(write_shard(0));
+  const uint64_t incarnation = fence_fragment().incarnation();
+  proto::DeleteFragmentsRequest request;
+  proto::FragmentId& fragment = *request.add_fragments();
+  fragment.set_segment_id(kKey.segment_id);
+  fragment.set_shard_index(kKey.shard_index);
+  const auto send_request = [&]() -> Task<Result<proto::Empty>> {
+    co_return co_await rpc_client.call(get_client().peer, kDeleteFragments, request,
+                                       get_client().get_deadline());
+  };
+  get_value(run(send_request()));
+  EXPECT_NE(fence_fragment().incarnation(), incarnation);
+}
+
 TEST_F(FenceTest, HeaderIsFoundOnceWhereverTheScanIsDivided) {
   const LeaseHeader header{kLeaseId, 500, 100, kKey.segment_id, (1 << 20) + 1};
   std::string bytes(header.fragment_offset, 'x');
