@@ -43,6 +43,7 @@ struct OpenSegment {
   bool is_retired = false;
   // From each member's latest response.
   FenceTokens latest_tokens;
+  bool has_requested_tokens = false;
 
   template <typename Predicate>
   ShardSet select_members(Predicate predicate) const {

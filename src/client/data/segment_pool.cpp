@@ -117,6 +117,19 @@ std::shared_ptr<OpenSegment> SegmentPool::find_alternative(
   return nullptr;
 }
 
+std::vector<std::shared_ptr<OpenSegment>> SegmentPool::list_segments() const {
+  // As in record_use().
+  const Epoch min_epoch =
+      tasks_.get_task_count() > 0 ? 0 : context_.cluster_view.get_map()->epoch();
+  std::vector<std::shared_ptr<OpenSegment>> segments;
+  for (const Slot& slot : slots_) {
+    if (can_append(slot) && get_segment_epoch(slot.segment->segment_id) >= min_epoch) {
+      segments.push_back(slot.segment);
+    }
+  }
+  return segments;
+}
+
 void SegmentPool::abandon_epoch(Epoch epoch) {
   min_epoch_ = std::max(min_epoch_, epoch + 1);
   health_.get_change_queue().notify_all();

@@ -34,6 +34,9 @@ class SegmentPool {
   // count, or null.
   std::shared_ptr<OpenSegment> find_alternative(std::span<const NodeHealth* const> late_nodes);
 
+  // Returns the segments that a write could use now. It does not count as a use of the pool.
+  std::vector<std::shared_ptr<OpenSegment>> list_segments() const;
+
   // Retires all segments of `epoch` and earlier.
   void abandon_epoch(Epoch epoch);
 
