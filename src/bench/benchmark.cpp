@@ -39,13 +39,13 @@ Benchmark::Benchmark(EventLoop& loop, BenchmarkOptions options, TargetFactoryCre
 
 Task<Result<Report>> Benchmark::run_scenario(Scenario scenario) {
   QFS_CO_RETURN_IF_ERROR(co_await add_workers(options_.client_count));
-  QFS_CO_RETURN_IF_ERROR(co_await create_directories());
+  if (!options_.skip_directory_creation) QFS_CO_RETURN_IF_ERROR(co_await create_directories());
   const Result<void> result = co_await scenario(*this);
   co_await stop_load();
   if (timeline_) co_await timeline_->finish();
   co_await collect_files();
   co_await count_client_events();
-  if (result && !options_.skip_verification) co_await verify_files();
+  if (result && !options_.skip_verification) co_await verify_files(/*is_interruptible=*/false);
   co_await collect_measurements();
   if (!options_.keep_files && report_.verification.failure_count == 0) co_await remove_files();
   QFS_CO_RETURN_IF_ERROR(result);
@@ -56,7 +56,7 @@ Task<Result<Report>> Benchmark::run_verification(std::vector<ExpectedFile> files
   QFS_CO_RETURN_IF_ERROR(co_await add_workers(options_.client_count));
   report_.start_time = static_cast<double>(loop_.get_wall_time_ns()) / 1e9;
   files_ = std::move(files);
-  co_await verify_files();
+  co_await verify_files(/*is_interruptible=*/true);
   co_await collect_measurements();
   co_return report_;
 }
@@ -74,13 +74,17 @@ Task<Result<WorkerGroup*>> Benchmark::add_workers(size_t client_count) {
 Task<Result<void>> Benchmark::start_timeline() {
   const Duration warmup = from_seconds(options_.warmup_seconds);
   if (warmup > Duration(0)) co_await open_connections();
+  double unix_start_time = options_.start_time;
+  if (options_.wait_for_start_time) {
+    QFS_CO_ASSIGN_OR_RETURN(unix_start_time, co_await options_.wait_for_start_time(loop_));
+  }
   Duration delay = warmup;
-  if (options_.start_time > 0) {
-    delay = from_seconds(options_.start_time) - Duration(loop_.get_wall_time_ns());
+  if (unix_start_time > 0) {
+    delay = from_seconds(unix_start_time) - Duration(loop_.get_wall_time_ns());
     if (delay < Duration(0)) {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "the start time {:.0f} passed {:.1f} s before the setup ended",
-                           options_.start_time, -to_seconds(delay));
+                           unix_start_time, -to_seconds(delay));
     }
   }
   const TimePoint start_time = loop_.get_time() + delay;
@@ -213,11 +217,15 @@ Task<void> Benchmark::collect_files() {
   });
 }
 
-Task<void> Benchmark::verify_files() {
+Task<void> Benchmark::verify_files(bool is_interruptible) {
   print_step(fmt::format("Verifying {} files", files_.size()));
   co_await get_workers().process_items(
       files_.size(), kConcurrencyPerThread * get_workers().get_thread_count(),
-      [this](Worker& worker, Target&, size_t index) -> Task<void> {
+      [&](Worker& worker, Target&, size_t index) -> Task<void> {
+        if (is_interruptible && is_interrupted_) {
+          worker.recorder.add_to_counter("unverified_files");
+          co_return;
+        }
         const Verification verification = co_await verify_file(*worker.auditor, files_[index]);
         worker.recorder.get_verification().merge(verification);
       });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <optional>
@@ -22,10 +23,14 @@ struct BenchmarkOptions {
   std::string root_directory;
   size_t directory_count = 32;
   double zipf_exponent = 1;
+  // An earlier run has created the directories.
+  bool skip_directory_creation = false;
   // Load before second 0, which is not measured.
   double warmup_seconds = 2;
   // Unix time of second 0. 0 starts at once.
   double start_time = 0;
+  // If set, it is called at the end of the setup, and its result replaces `start_time`.
+  std::function<Task<Result<double>>(EventLoop&)> wait_for_start_time;
   // Leaves the files in place. Otherwise they are removed if verification succeeds.
   bool keep_files = false;
   bool skip_verification = false;
@@ -56,8 +61,12 @@ class Benchmark {
   Task<Result<Report>> run_scenario(Scenario scenario);
   // Verifies the files of an earlier run, and changes nothing.
   Task<Result<Report>> run_verification(std::vector<ExpectedFile> files);
-  // Ends the scenario early. Its files are still verified.
-  void interrupt() { interrupted_.set(); }
+  // Ends the scenario early. Its files are still verified. run_verification() skips the remaining
+  // files, and counts them as "unverified_files".
+  void interrupt() {
+    is_interrupted_ = true;
+    interrupted_.set();
+  }
 
   // The rest is for scenarios.
   EventLoop& get_loop() { return loop_; }
@@ -94,7 +103,7 @@ class Benchmark {
   Task<void> open_connections();
   Task<void> collect_measurements();
   Task<void> count_client_events();
-  Task<void> verify_files();
+  Task<void> verify_files(bool is_interruptible);
   Task<void> remove_files();
   void print_step(std::string_view step) const;
 
@@ -109,6 +118,8 @@ class Benchmark {
   Report report_;
   std::vector<ExpectedFile> files_;
   Event interrupted_;
+  // The same state, for the workers' threads.
+  std::atomic<bool> is_interrupted_ = false;
   std::list<WorkerGroup> worker_groups_;
   std::optional<Timeline> timeline_;
   TaskScope load_scope_;

@@ -1,5 +1,6 @@
 #include "bench/night_workload.h"
 
+#include "bench/file_tail.h"
 #include "bench/night_mix.h"
 #include "bench/tracked_file.h"
 #include "bench/verifier.h"
@@ -57,6 +58,10 @@ class NightWorkload {
     return std::bernoulli_distribution(probability)(loop_.get_random_engine());
   }
 
+  bool draw_reader(double probability) {
+    return draw_event(probability) && auditor_scope_.get_task_count() < kMaxTasksPerClient;
+  }
+
   Duration draw_interval(double rate) {
     return from_seconds(std::exponential_distribution<double>(rate)(loop_.get_random_engine()));
   }
@@ -85,8 +90,9 @@ class NightWorkload {
   // Returns the writes per second of the whole process.
   double get_write_rate(TimePoint time) const {
     const double seconds = std::max(0.0, to_seconds(time - worker_.start_time));
-    return seconds < options_.step_second ? options_.rate + options_.ramp * seconds
-                                          : options_.rate_after_step;
+    const auto next_step = options_.rate_steps.upper_bound(static_cast<uint64_t>(seconds));
+    return next_step == options_.rate_steps.begin() ? options_.rate + options_.ramp * seconds
+                                                    : std::prev(next_step)->second;
   }
 
   Task<void> generate_arrivals() {
@@ -124,6 +130,7 @@ class NightWorkload {
     if (!permit) co_return make_error(ErrorCode::kUnavailable, "the log is not created yet");
     std::shared_ptr<TrackedFile> log = make_file(kLog);
     QFS_CO_RETURN_IF_ERROR(co_await log->create(machine.client, loop_.get_time()));
+    if (draw_reader(options_.tail_fraction)) auditor_scope_.spawn(tail_file(worker_, log));
     slot.file = std::move(log);
     co_return Result<void>{};
   }
@@ -150,12 +157,12 @@ class NightWorkload {
       co_await write_scratch_file(machine, *file, write_count);
       co_return;
     }
+    if (result && draw_reader(options_.tail_fraction)) {
+      auditor_scope_.spawn(tail_file(worker_, file));
+    }
     if (result) result = co_await write_records(machine, *file, write_count);
     worker_.recorder.record_result("whole_file", arrival_time, result, file->get_size());
-    if (result && draw_event(options_.read_fraction) &&
-        auditor_scope_.get_task_count() < kMaxTasksPerClient) {
-      auditor_scope_.spawn(read_back_file(file));
-    }
+    if (result && draw_reader(options_.read_fraction)) auditor_scope_.spawn(read_back_file(file));
   }
 
   Task<Result<void>> write_records(Machine& machine, TrackedFile& file, uint32_t write_count) {
@@ -179,14 +186,7 @@ class NightWorkload {
   // Reads from the last record to the first, so that read-ahead hides no latency.
   Task<void> read_back_file(std::shared_ptr<TrackedFile> tracked_file) {
     const ExpectedFile& expected = tracked_file->get_expected();
-    const TimePoint start_time = loop_.get_time();
-    const Target::OpenResult file =
-        co_await worker_.auditor->open_file(expected.path, WriteAccess::kNone);
-    worker_.recorder.record_result("open", start_time, file);
-    if (has_error(file, ErrorCode::kNotFound)) {
-      worker_.recorder.get_verification().add_failure(
-          fmt::format("{}: not found after its create was acknowledged", expected.path));
-    }
+    const Target::OpenResult file = co_await open_created_file(worker_, expected.path);
     if (!file) co_return;
     uint64_t offset = tracked_file->get_size();
     for (uint32_t sequence = expected.write_count; sequence-- > 0;) {

@@ -3,7 +3,7 @@
 // writes of one cache file or frame follow each other, as a render job's do.
 #pragma once
 
-#include <cmath>
+#include <map>
 
 #include "bench/directory_set.h"
 #include "bench/worker.h"
@@ -14,14 +14,15 @@ struct NightOptions {
   // Writes per second of this process at second 0, and their increase per second.
   double rate = 200;
   double ramp = 0;
-  // From `step_second` on, `rate_after_step` replaces that rate.
-  double step_second = INFINITY;
-  double rate_after_step = 100;
+  // Rates that replace that one, by the second from which each applies.
+  std::map<uint64_t, double> rate_steps;
   uint32_t logs_per_client = 4;
   // The share of cache files that another client deletes while they are written.
   double scratch_fraction = 0.1;
   // The share of finished cache files and frames that another client reads at once, write by write.
   double read_fraction = 0;
+  // The share of files, except scratch files, that another client follows while they are written.
+  double tail_fraction = 0;
   // If positive, finished files are verified and deleted at this age, during the run.
   double retention_seconds = 0;
   // If positive, the mean time between crashes of a client, which a new one replaces.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "common/log.h"
+
 namespace quorumfs::bench {
 
 void Recorder::record_success(std::string_view operation, TimePoint intended_start,
@@ -23,6 +25,12 @@ void Recorder::record_error(std::string_view operation, TimePoint intended_start
 Recorder::Increment Recorder::take_increment() {
   return {std::exchange(intervals_, {}), std::exchange(counters_, {}),
           std::exchange(verification_, {})};
+}
+
+void Recorder::log_error(std::string_view operation, const Error& error) {
+  if (error.code == ErrorCode::kFileGone || runtime_.get_time() < next_log_time_) return;
+  next_log_time_ = runtime_.get_time() + 1s;
+  QFS_LOG_WARNING("{} failed: {}", operation, format_error(error));
 }
 
 OperationStatistics& Recorder::get_statistics(std::string_view operation,

@@ -28,6 +28,7 @@ class Recorder {
       record_success(operation, intended_start, bytes);
     } else {
       record_error(operation, intended_start, get_error_name(result.error().code));
+      log_error(operation, result.error());
     }
   }
 
@@ -45,10 +46,13 @@ class Recorder {
   Increment take_increment();
 
  private:
+  // The report has only the names of errors. Logs at most one message per second.
+  void log_error(std::string_view operation, const Error& error);
   OperationStatistics& get_statistics(std::string_view operation, TimePoint intended_start);
 
   Runtime& runtime_;
   TimePoint start_time_ = TimePoint::max();
+  TimePoint next_log_time_;
   std::map<uint64_t, Interval> intervals_;
   std::map<std::string, uint64_t> counters_;
   Verification verification_;

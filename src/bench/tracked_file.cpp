@@ -82,6 +82,17 @@ Task<Result<void>> remove_expected_file(Worker& worker, Target& client, Expected
   co_return result;
 }
 
+Task<Target::OpenResult> open_created_file(Worker& worker, std::string path) {
+  const TimePoint start_time = worker.loop.get_time();
+  Target::OpenResult file = co_await worker.auditor->open_file(path, WriteAccess::kNone);
+  worker.recorder.record_result("open", start_time, file);
+  if (has_error(file, ErrorCode::kNotFound)) {
+    worker.recorder.get_verification().add_failure(
+        fmt::format("{}: not found after its create was acknowledged", path));
+  }
+  co_return file;
+}
+
 Task<bool> read_record(Worker& worker, TargetFile& file, const ExpectedFile& expected,
                        uint32_t sequence, uint64_t offset) {
   const uint32_t length = expected.content.get_record_length(sequence);

@@ -42,6 +42,10 @@ class TrackedFile {
 // Removes the file, records the latency as "delete" and updates `expected.existence`.
 Task<Result<void>> remove_expected_file(Worker& worker, Target& client, ExpectedFile& expected);
 
+// Opens a file whose create was acknowledged through Worker::auditor, and records the latency as
+// "open". Its absence is a verification failure.
+Task<Target::OpenResult> open_created_file(Worker& worker, std::string path);
+
 // Reads record `sequence` at `offset`, records the latency as "read" and checks the bytes.
 // Returns false if the read failed.
 Task<bool> read_record(Worker& worker, TargetFile& file, const ExpectedFile& expected,

@@ -145,10 +145,14 @@ def test_interrupted_run_still_verifies_and_reports(tmp_path):
 
 @pytest.mark.parametrize("arguments, expected_text", [
     (["--rate", 0], "--rate"),
+    (["--rate-step", -1, 5], "--rate-step"),
+    (["--rate-step", 1, 5, "--rate-step", 2, 0], "--rate-step"),
+    (["--wait-for-start"], "Unix time"),
     (["--set", "client.no_such_key=1"], "no_such_key"),
     (["--start-at", 1000], "start time"),
     (["--manifest", "/nonexistent/manifest"], "/nonexistent/manifest"),
 ])
 def test_bad_option_is_named(shared_cluster, arguments, expected_text):
-    result = shared_cluster.run_command("bench", "night", *arguments, *SHORT_RUN, check=False)
+    result = shared_cluster.run_command(
+        "bench", "night", *arguments, *SHORT_RUN, check=False, input="")
     assert result.returncode != 0 and expected_text in result.stderr

@@ -19,7 +19,7 @@ Task<Result<void>> run_night(Benchmark& benchmark, NightScenarioOptions options)
 
 Task<Result<void>> run_overload(Benchmark& benchmark, NightScenarioOptions options) {
   QFS_CO_RETURN_IF_ERROR(co_await benchmark.check_slow_nodes(options.slow_nodes));
-  options.load.step_second = static_cast<double>(options.duration_seconds);
+  options.load.rate_steps[options.duration_seconds] = options.recovery_rate;
   QFS_CO_RETURN_IF_ERROR(co_await start_night_load(benchmark, options.load));
   co_await benchmark.run_slow_phase("overload", options.duration_seconds, options.slow_nodes);
   co_await benchmark.run_slow_phase("recovery", options.duration_seconds, options.slow_nodes);

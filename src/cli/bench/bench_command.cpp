@@ -1,8 +1,10 @@
 #include "cli/bench/bench_command.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <fstream>
+#include <iostream>
 #include <sstream>
 
 #include "bench/client_target.h"
@@ -10,12 +12,31 @@
 #include "cli/cluster_command.h"
 #include "config/client_overrides.h"
 #include "config/text_file.h"
+#include "io/blocking_pool.h"
 
 namespace quorumfs::bench {
 namespace {
 
 // Shared by the clients of the process, so that hundreds of them fit in memory.
 constexpr uint64_t kTotalReadCacheBytes = uint64_t{1} << 30;
+constexpr double kMaxStartTime = 9e9;
+
+Task<Result<double>> read_start_time(EventLoop& loop) {
+  std::cout << "ready\n" << std::flush;
+  BlockingPool pool(loop, 1);
+  const std::string line = co_await pool.run_call([] {
+    std::string text;
+    std::getline(std::cin, text);
+    return text;
+  });
+  double start_time = 0;
+  if (absl::SimpleAtod(line, &start_time) && start_time > 0 && start_time <= kMaxStartTime) {
+    co_return start_time;
+  }
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "--wait-for-start: expected a Unix time on standard input, actual \"{}\"",
+                       line);
+}
 
 std::map<std::string, std::string> get_option_values(const CLI::App& app) {
   std::map<std::string, std::string> values;
@@ -159,7 +180,14 @@ void ScenarioCommand::add_scenario_options(CLI::App& app) {
       ->check(CLI::Range(0.0, 3600.0));
   app.add_option("--start-at", options_.start_time,
                  "Unix time at which the measurement starts, for runs on several machines")
-      ->check(CLI::Range(0.0, 9e9));
+      ->check(CLI::Range(0.0, kMaxStartTime));
+  app.add_flag_callback(
+         "--wait-for-start", [this] { options_.wait_for_start_time = read_start_time; },
+         "After the setup, print 'ready' and read that time from standard input")
+      ->excludes("--start-at");
+  app.add_flag("--no-mkdir", options_.skip_directory_creation,
+               "Use the directories that an earlier run created")
+      ->needs("--root");
   app.add_flag("--keep", options_.keep_files, "Do not remove the files");
   CLI::Option* manifest = app.add_option("--manifest", manifest_path_,
                                          "Keep the files, and list them here for 'bench verify'");

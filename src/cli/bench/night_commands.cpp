@@ -24,6 +24,10 @@ class NightCommand : public ScenarioCommand {
         ->check(kDurationRange);
     app.add_option("--ramp", load.ramp, "Increase of the rate per second")
         ->check(CLI::Range(0.0, 1e6));
+    app.add_option("--rate-step", load.rate_steps, "Change the rate at a second; repeatable")
+        ->type_name("SECOND RATE")
+        ->check(kDurationRange.application_index(0).description(""))
+        ->check(kRateRange.application_index(1).description(""));
     app.add_option("--logs-per-client", load.logs_per_client, "Logs that each client has open")
         ->check(CLI::Range(1, 1000));
     app.add_option("--scratch-fraction", load.scratch_fraction,
@@ -31,6 +35,9 @@ class NightCommand : public ScenarioCommand {
         ->check(kFractionRange);
     app.add_option("--read-fraction", load.read_fraction,
                    "Share of the finished files that another client reads at once")
+        ->check(kFractionRange);
+    app.add_option("--tail-fraction", load.tail_fraction,
+                   "Share of the files that another client follows while they are written")
         ->check(kFractionRange);
     app.add_option("--retention", load.retention_seconds,
                    "Verify and delete finished files at this age in seconds; 0 keeps them")
@@ -64,7 +71,7 @@ class NightCommand : public ScenarioCommand {
 class OverloadCommand final : public NightCommand {
   void add_load_options(CLI::App& app) override {
     NightCommand::add_load_options(app);
-    app.add_option("--recovery-rate", night_.load.rate_after_step,
+    app.add_option("--recovery-rate", night_.recovery_rate,
                    "Writes per second of this process in the second phase")
         ->check(kRateRange);
   }

@@ -28,7 +28,8 @@ class MemoryFile final : public TargetFile {
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override {
     co_await Runtime::get_current().yield();
     const std::lock_guard lock(file_system_.mutex);
-    const std::string_view bytes = inode_->bytes;
+    std::string_view bytes = inode_->bytes;
+    if (file_system_.reads_end_at_initial_size) bytes = bytes.substr(0, initial_size_);
     co_return Buffer::copy_from(bytes.substr(std::min(offset, bytes.size()), length));
   }
 

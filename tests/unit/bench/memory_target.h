@@ -30,6 +30,7 @@ struct MemoryFileSystem {
   WriteFault write_fault = WriteFault::kNone;
   bool accepts_writes_after_delete = false;
   bool keeps_deleted_files = false;
+  bool reads_end_at_initial_size = false;
   // No write ends until this long after the start of the first one.
   Duration stall_duration{0};
   Duration creation_delay{0};

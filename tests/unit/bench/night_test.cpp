@@ -50,12 +50,14 @@ class NightTest : public testing::Test {
 
 TEST_F(NightTest, CorrectTargetPassesAndItsFilesAreRemoved) {
   night_.load.read_fraction = 0.5;
+  night_.load.tail_fraction = 0.5;
   night_.load.retention_seconds = 0.3;
   night_.load.client_crash_interval_seconds = 0.03;
   const Report report = run_short_night();
   EXPECT_THAT(report.verification.failures, testing::IsEmpty());
   EXPECT_GT(report.verification.bytes, 0);
   EXPECT_GT(report.verification.absent_file_count, 0);
+  EXPECT_GT(get_total(report).operations.at("tail").bytes, 0);
   EXPECT_GT(report.counters.at("crashed_clients"), 0);
   EXPECT_GT(get_writes(report).errors.at("file_gone"), 0);
   EXPECT_TRUE(file_system_.files.empty());
@@ -142,13 +144,50 @@ TEST_F(NightTest, WriteGapThatBeginsInTheWarmupCountsFromSecondZero) {
 }
 
 TEST_F(NightTest, OverloadLowersTheArrivalRateInItsSecondPhase) {
-  night_.load.rate_after_step = night_.load.rate / 4;
+  night_.recovery_rate = night_.load.rate / 4;
   const std::vector<PhaseSummary> phases = summarize_phases(run_short_night(run_overload));
   const auto count_arrivals = [&](size_t phase_index) {
     return static_cast<double>(
         phases.at(phase_index).total.operations.at("start_delay").latency.get_count());
   };
   EXPECT_NEAR(count_arrivals(1) / count_arrivals(0), 0.25, 0.1);
+}
+
+TEST_F(NightTest, EachRateStepAppliesUntilTheNext) {
+  night_.duration_seconds = 3;
+  night_.load.rate_steps = {{1, night_.load.rate / 4}, {2, night_.load.rate / 2}};
+  const Report report = run_short_night();
+  const auto count_arrivals = [&](size_t second) {
+    return static_cast<double>(
+        report.intervals.at(second).operations.at("start_delay").latency.get_count());
+  };
+  EXPECT_NEAR(count_arrivals(1) / count_arrivals(0), 0.25, 0.1);
+  EXPECT_NEAR(count_arrivals(2) / count_arrivals(0), 0.5, 0.1);
+}
+
+TEST_F(NightTest, TailDetectsAReaderThatMissesAcknowledgedWrites) {
+  file_system_.reads_end_at_initial_size = true;
+  EXPECT_THAT(run_short_night().verification.failures, testing::IsEmpty());
+  night_.load.tail_fraction = 1;
+  EXPECT_THAT(run_short_night().verification.failures,
+              Contains(testing::ContainsRegex("tail: .* is missing")));
+}
+
+TEST_F(NightTest, TailDetectsAPartialWrite) {
+  file_system_.write_fault = WriteFault::kTearUnknownWrite;
+  night_.load.tail_fraction = 1;
+  options_.skip_verification = true;
+  EXPECT_THAT(run_short_night().verification.failures,
+              Contains(testing::ContainsRegex("tail: .* a partial write")));
+}
+
+TEST_F(NightTest, InterruptedVerificationCountsTheSkippedFiles) {
+  EventLoop loop;
+  Benchmark benchmark(loop, options_, get_memory_factory_creator(file_system_), std::nullopt);
+  benchmark.interrupt();
+  const Report report = get_value(loop.run_task(benchmark.run_verification({{"/a"}, {"/b"}})));
+  EXPECT_EQ(report.counters.at("unverified_files"), 2);
+  EXPECT_EQ(report.verification.absent_file_count, 0);
 }
 
 TEST_F(NightTest, ManifestVerifiesInALaterRunUntilAFileIsLost) {
