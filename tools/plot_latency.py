@@ -5,6 +5,7 @@ import argparse
 import json
 import math
 from pathlib import Path
+from typing import Any
 
 from svg_drawing import COLORS, LEFT, RIGHT, draw_grid_line, draw_line, draw_text, format_document
 
@@ -18,15 +19,12 @@ def get_latency_y(milliseconds: float) -> float:
     return LATENCY_BOTTOM - (LATENCY_BOTTOM - LATENCY_TOP) * min(fraction, 1)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("report", type=Path, help="from bench --report or bench merge --json")
-    report = json.loads(parser.parse_args().report.read_text())
+def format_plot(report: dict[str, Any]) -> str:
     latencies = {second: interval["operations"]["write"]["latency"]
                  for second, interval in enumerate(report["intervals"])
                  if "write" in interval["operations"]}
-    last_second = max(latencies)
-    max_rate = max(latency["count"] for latency in latencies.values())
+    last_second = max([1, *latencies])
+    max_rate = max([1, *(latency["count"] for latency in latencies.values())])
 
     def get_x(second: float) -> float:
         return LEFT + (RIGHT - LEFT) * second / last_second
@@ -48,7 +46,13 @@ def main() -> None:
         shapes.append(draw_text(LEFT + 50 * index, 14, label, "start", color))
     shapes.append(draw_line([(get_x(second), get_rate_y(latency["count"]))
                              for second, latency in latencies.items()], "#333"))
-    print(format_document(shapes, HEIGHT))
+    return format_document(shapes, HEIGHT)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("report", type=Path, help="from bench --report or bench merge --json")
+    print(format_plot(json.loads(parser.parse_args().report.read_text())))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,1 @@
+"""The fleet procedure of docs/fleet-procedure.md."""

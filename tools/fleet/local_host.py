@@ -1,0 +1,142 @@
+"""The files and quorumfs processes of this host."""
+
+import os
+import select
+import shutil
+import signal
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from fleet.plan import NODE_ROLES, FleetError, Host, Plan
+
+# The time that a bench process gets to write its report after SIGTERM.
+TERMINATION_TIMEOUT_SECONDS = 25
+
+
+def get_last_line(text: str) -> str:
+    return text.strip().rpartition("\n")[2]
+
+
+@dataclass(frozen=True)
+class LocalHost:
+    plan: Plan
+    host: Host
+    binary: Path
+    key_path: Path
+    # Belongs to the procedure alone: a setup deletes it.
+    directory: Path
+    thread_count: int
+    # Seconds for all hosts to start a step.
+    arrival_timeout: int
+    # Seconds for the backfill, and for the read-back.
+    timeout: int
+
+    def get_config_arguments(self) -> list[object]:
+        paths = {"coordinator": "admin.toml", "generator": "client/client.toml"}
+        path = paths.get(self.host.role, f"nodes/{self.host.name}/node.toml")
+        return ["--config", self.directory / "site" / path]
+
+    def get_log_path(self) -> Path:
+        return self.directory / "log"
+
+    def run_quorumfs(self, *arguments: object, timeout: float = 120, check: bool = True) -> str:
+        try:
+            process = subprocess.run([str(self.binary), *map(str, arguments)], timeout=timeout,
+                                     capture_output=True, text=True, errors="replace")
+        except subprocess.TimeoutExpired:
+            raise FleetError(f"quorumfs {arguments[0]} did not exit within {timeout} s") from None
+        if process.returncode and (check or not process.stdout):
+            raise FleetError(f"quorumfs {arguments[0]} {arguments[1]} exited with status "
+                             f"{process.returncode}: {get_last_line(process.stderr)}")
+        return process.stdout
+
+    def reset_directory(self) -> None:
+        """Stop the node, delete all data and write the configuration."""
+        key = self.key_path.read_bytes()
+        self.stop_node()
+        if self.directory.exists():
+            shutil.rmtree(self.directory)
+        (self.directory / "site").mkdir(parents=True)
+        (self.directory / "site/node.key").touch(0o600)
+        (self.directory / "site/node.key").write_bytes(key)
+        self.write_configuration()
+
+    def write_configuration(self) -> None:
+        hosts_path = self.directory / "nodes.txt"
+        hosts_path.write_text("".join(
+            f"{host.address}:{host.port} name={host.name} roles={host.role}\n"
+            for host in self.plan.get_hosts(*NODE_ROLES)))
+        settings = ("allow_fault_injection=true", *self.plan.settings)
+        self.run_quorumfs("cluster", "init", hosts_path, self.directory / "site", "--metrics",
+                          "--directory", self.directory / "node",
+                          *(f"--set={setting}" for setting in settings))
+
+    def start_node(self) -> None:
+        """Start a node that outlives this process."""
+        with self.get_log_path().open("a") as log:
+            process = subprocess.Popen(
+                [str(self.binary), "node", *map(str, self.get_config_arguments())],
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+        (self.directory / "node.pid").write_text(str(process.pid))
+
+    def find_node_pid(self) -> int | None:
+        try:
+            pid = int((self.directory / "node.pid").read_text())
+            arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        except (OSError, ValueError):
+            return None
+        return pid if str(self.get_config_arguments()[1]) in arguments else None
+
+    def stop_node(self) -> None:
+        if pid := self.find_node_pid():
+            descriptor = os.pidfd_open(pid)
+            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+            select.select([descriptor], [], [])
+            os.close(descriptor)
+
+
+class BenchProcess:
+    """One `quorumfs bench` process. close() kills it."""
+
+    def __init__(self, local_host: LocalHost, name: str, *arguments: object) -> None:
+        self._name = name
+        self._log_path = local_host.get_log_path()
+        self._report_path = local_host.directory / f"{name}.json"
+        self._report_path.unlink(missing_ok=True)
+        command = [local_host.binary, "bench", *arguments, *local_host.get_config_arguments(),
+                   "--no-metrics", "--quiet", "--report", self._report_path]
+        with self._log_path.open("a") as log:
+            self._process = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE,
+                                             stdout=subprocess.PIPE, stderr=log, bufsize=0)
+
+    def wait_until_ready(self, timeout: float) -> None:
+        assert self._process.stdout
+        if not select.select([self._process.stdout], [], [], timeout)[0]:
+            raise self._make_error(f"was not ready after {timeout} s")
+        if self._process.stdout.readline() != b"ready\n":
+            raise self._make_error("exited during its setup")
+
+    def set_start_time(self, start_time: float) -> None:
+        assert self._process.stdin
+        self._process.stdin.write(f"{start_time}\n".encode())
+
+    def wait_for_report(self, timeout: float) -> str:
+        """Return the JSON report. After `timeout` the process is terminated, and it is partial."""
+        for wait_seconds in (timeout, TERMINATION_TIMEOUT_SECONDS):
+            try:
+                self._process.communicate(timeout=wait_seconds)
+                break
+            except subprocess.TimeoutExpired:
+                self._process.terminate()
+        if not self._report_path.exists():
+            raise self._make_error(f"wrote no report; its status is {self._process.returncode}")
+        return self._report_path.read_text()
+
+    def close(self) -> None:
+        self._process.kill()
+        self._process.wait()
+
+    def _make_error(self, description: str) -> FleetError:
+        last_line = get_last_line(self._log_path.read_text(errors="replace"))
+        return FleetError(f"bench {self._name} {description}: {last_line}")
