@@ -1,1 +1,1 @@
-add_quorumfs_module(io quorumfs_common Boost::headers ${rocksdb_library})
+add_quorumfs_module(io quorumfs_common Boost::headers Boost::context ${rocksdb_library})

@@ -80,6 +80,7 @@ class AdmissionQueue::TurnAwaiter final : public WorkItem {
   bool await_ready() const { return false; }
   void await_suspend(std::coroutine_handle<> handle) {
     handle_ = handle;
+    Runtime::get_current().bind_work_item(*this);
     queue_.schedule_item(*this, flow_, deadline_);
   }
   bool await_resume() const { return queue_.runtime_.get_time() < deadline_; }

@@ -7,6 +7,11 @@ std::string get_parent_path(const std::string& path) {
   return separator == std::string::npos ? "" : path.substr(0, separator);
 }
 
+Task<void> Disk::run_urgent_read(std::function<void()> function) {
+  Operation operation(*this);
+  co_await run_on_urgent_worker(std::move(function));
+}
+
 Result<std::string> Disk::read_whole_file(const std::string& path) {
   QFS_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_file(path, {}));
   QFS_ASSIGN_OR_RETURN(const uint64_t file_size, file->get_size());

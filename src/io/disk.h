@@ -74,6 +74,9 @@ class Disk {
     co_return std::move(*result);
   }
 
+  // Like run(), for a short read that must not queue behind other work.
+  Task<void> run_urgent_read(std::function<void()> function);
+
   // Errors: kNotFound if the file is absent and `options.create` is false.
   virtual Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) = 0;
   // Succeeds if the file is absent.
@@ -105,6 +108,9 @@ class Disk {
 
  protected:
   virtual Task<void> run_on_worker(std::function<void()> function) = 0;
+  virtual Task<void> run_on_urgent_worker(std::function<void()> function) {
+    return run_on_worker(std::move(function));
+  }
 
  private:
   Duration injected_delay_{0};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -44,10 +46,16 @@ struct KeyValueUpdate {
 
 // An ordered store without a write-ahead log: callers keep their own journal. After a crash it
 // holds a prefix of the batches that were written, which includes all before the last flush().
-// Thread-safe. Reads normally work in memory and may run on the event loop. write() blocks while
-// flushes or compactions lag; call it inside Disk::run().
+// Thread-safe. Reads block on a cache miss, and write() while flushes or compactions lag; call them
+// inside Disk::run().
 class KeyValueStore : public KeyValueReader {
  public:
+  // Calls its argument once, on any thread, and then returns.
+  using DiskReadRunner = std::function<void(absl::FunctionRef<void()>)>;
+
+  // Returns a view of the current contents that passes each step that waits for the disk to
+  // `runner`. Visitors run outside those steps. It must not outlive the store.
+  virtual std::unique_ptr<KeyValueReader> create_reader(DiskReadRunner runner) = 0;
   // Applies `updates` in order, atomically.
   virtual Result<void> write(std::span<const KeyValueUpdate> updates) = 0;
   // Returns a view that later writes do not change. It must not outlive the store.

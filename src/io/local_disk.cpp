@@ -10,6 +10,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <filesystem>
 
+#include "io/blocking_pool.h"
 #include "io/cancellable_job.h"
 #include "io/descriptor.h"
 #include "io/rocksdb_store.h"
@@ -23,6 +24,8 @@ namespace fs = std::filesystem;
 constexpr int kWorkerThreadCount = 4;
 // Journal writes have their own threads, so that they never queue behind reads or checkpoints.
 constexpr int kJournalThreadCount = 2;
+// Started on demand.
+constexpr int kMaxUrgentThreadCount = 16;
 
 Result<void> check_system_call(ssize_t return_value, std::string_view operation,
                                const std::string& path) {
@@ -105,11 +108,19 @@ class LocalDisk final : public Disk {
     return run_on_pool(worker_threads_, std::move(function));
   }
 
+  Task<void> run_on_urgent_worker(std::function<void()> function) override {
+    return run_job([this](auto job) { urgent_threads_.submit(std::move(job)); },
+                   std::move(function));
+  }
+
   Task<void> run_on_pool(asio::thread_pool& pool, std::function<void()> function) {
+    return run_job([&pool](auto job) { asio::post(pool, std::move(job)); }, std::move(function));
+  }
+
+  template <typename Submit>
+  Task<void> run_job(Submit submit, std::function<void()> function) {
     if (get_injected_delay() > 0ns) co_await loop_.sleep_for(get_injected_delay());
-    co_await run_cancellable_job(
-        loop_, [&pool](auto job) { asio::post(pool, std::move(job)); }, std::move(function),
-        JobThread::kLoopThreadIfIdle);
+    co_await run_cancellable_job(loop_, submit, std::move(function), JobThread::kLoopThreadIfIdle);
   }
 
   EventLoop& loop_;
@@ -117,6 +128,7 @@ class LocalDisk final : public Disk {
   Descriptor lock_;
   asio::thread_pool worker_threads_{kWorkerThreadCount};
   asio::thread_pool journal_threads_{kJournalThreadCount};
+  BlockingPool urgent_threads_{loop_, kMaxUrgentThreadCount};
 };
 
 class LocalFile final : public File {

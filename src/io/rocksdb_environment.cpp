@@ -14,6 +14,7 @@
 
 #include "common/log.h"
 #include "common/time.h"
+#include "io/rocksdb_cached_reads.h"
 
 namespace quorumfs {
 namespace {
@@ -67,8 +68,10 @@ class RetryingFileSystem final : public rocksdb::FileSystemWrapper {
                                         const rocksdb::FileOptions& options,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                         rocksdb::IODebugContext* context) override {
-    return open_with_retries(
+    rocksdb::IOStatus status = open_with_retries(
         [&] { return target()->NewRandomAccessFile(path, options, file, context); });
+    if (status.ok()) *file = add_page_cache_check(std::move(*file), path);
+    return status;
   }
 };
 
@@ -115,7 +118,7 @@ void add_background_threads(rocksdb::Options& options) {
   options.listeners.push_back(std::make_shared<BackgroundThreadReservation>(*options.env));
 }
 
-void enable_waiting_for_descriptors(rocksdb::Options& options) {
+void install_file_system(rocksdb::Options& options) {
   // Never destroyed, because background threads may outlive static objects.
   static rocksdb::Env* const environment =
       rocksdb::NewCompositeEnv(std::make_shared<RetryingFileSystem>()).release();

@@ -8,10 +8,10 @@ struct Options;
 
 namespace quorumfs {
 
-// RocksDB refuses all writes after one failed flush or compaction. This changes `options` so that
-// those wait for up to a minute if the process has no free descriptor. Reads still fail at once,
-// because they may run on the event loop, which has to close the other descriptors.
-void enable_waiting_for_descriptors(rocksdb::Options& options);
+// Sets a file system that supports try_without_disk_reads(). It also makes flushes and compactions
+// wait for up to a minute if the process has no free descriptor, because RocksDB refuses all writes
+// after one of them has failed.
+void install_file_system(rocksdb::Options& options);
 
 // Sends RocksDB's warnings and errors about the store in `directory` to the process's log. Its own
 // log file would abort the process after a failed write, in builds with assertions such as

@@ -15,15 +15,14 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "io/rocksdb_cached_reads.h"
 #include "io/rocksdb_environment.h"
 
 namespace quorumfs {
 namespace {
 
-// Shared by all stores of the process. It also holds their indexes and filters, so that memory
-// does not grow with the stored data.
-constexpr uint64_t kMaxBlockCacheBytes = 256 << 20;
-constexpr uint64_t kMinBlockCacheBytes = 4 << 20;
+// Until set_max_block_cache_bytes().
+constexpr uint64_t kInitialBlockCacheBytes = 256 << 20;
 // The cache holds blocks uncompressed.
 constexpr uint64_t kCacheBytesPerTableByte = 8;
 constexpr uint64_t kMaxSkippedKeyCount = 1024;
@@ -47,12 +46,21 @@ Result<void> convert_status(const rocksdb::Status& status, const std::string& di
 }
 
 struct SharedMemory {
-  std::shared_ptr<rocksdb::Cache> block_cache = rocksdb::NewLRUCache(kMaxBlockCacheBytes);
+  // Requires `mutex`.
+  void update_cache_capacity() {
+    block_cache->SetCapacity(
+        std::clamp(kCacheBytesPerTableByte * table_bytes, kMinBlockCacheBytes, max_cache_bytes));
+  }
+
+  // It also holds indexes and filters, so that memory does not grow with the stored data.
+  std::shared_ptr<rocksdb::Cache> block_cache = rocksdb::NewLRUCache(kInitialBlockCacheBytes);
   std::shared_ptr<rocksdb::WriteBufferManager> write_buffer_manager =
       std::make_shared<rocksdb::WriteBufferManager>(kTotalMemtableBytes);
   std::mutex mutex;
   // The size of the live table files of all stores. Guarded by `mutex`.
   uint64_t table_bytes = 0;
+  // Guarded by `mutex`.
+  uint64_t max_cache_bytes = kInitialBlockCacheBytes;
 };
 
 SharedMemory& get_shared_memory() {
@@ -87,71 +95,40 @@ class BlockCacheSizer final : public rocksdb::EventListener {
     const std::lock_guard lock(memory.mutex);
     memory.table_bytes = memory.table_bytes - table_bytes_ + table_bytes;
     table_bytes_ = table_bytes;
-    memory.block_cache->SetCapacity(std::clamp(kCacheBytesPerTableByte * memory.table_bytes,
-                                               kMinBlockCacheBytes, kMaxBlockCacheBytes));
+    memory.update_cache_capacity();
   }
 
   // Guarded by SharedMemory::mutex.
   uint64_t table_bytes_ = 0;
 };
 
-Result<std::optional<std::string>> get_value(rocksdb::DB& database,
-                                             const rocksdb::Snapshot* snapshot,
-                                             std::string_view key) {
-  rocksdb::ReadOptions options;
-  options.snapshot = snapshot;
-  std::string value;
-  const rocksdb::Status status = database.Get(options, key, &value);
-  if (status.IsNotFound()) return std::nullopt;
-  QFS_RETURN_IF_ERROR(convert_status(status, database.GetName()));
-  return value;
-}
-
-Result<void> scan_range(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
-                        std::string_view begin, std::string_view end,
-                        const KeyValueReader::Visitor& visitor) {
-  const rocksdb::Slice upper_bound(end);
-  rocksdb::ReadOptions options;
-  options.snapshot = snapshot;
-  options.iterate_upper_bound = &upper_bound;
-  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
-  for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
-    if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
-  }
-  return convert_status(iterator->status(), database.GetName());
-}
-
-class RocksDbSnapshot final : public KeyValueReader {
+// Reads `snapshot`, or the current contents if it is null.
+class RocksDbReader final : public KeyValueReader {
  public:
-  explicit RocksDbSnapshot(rocksdb::DB& database)
-      : database_(database), snapshot_(database.GetSnapshot()) {}
-  ~RocksDbSnapshot() override { database_.ReleaseSnapshot(snapshot_); }
+  // Both functions may be null. `skip_observer` is called after kMaxSkippedKeyCount deleted keys.
+  RocksDbReader(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
+                KeyValueStore::DiskReadRunner runner, std::function<void()> skip_observer)
+      : database_(database),
+        snapshot_(snapshot),
+        runner_(std::move(runner)),
+        skip_observer_(std::move(skip_observer)) {}
+  ~RocksDbReader() override { database_.ReleaseSnapshot(snapshot_); }
 
   Result<std::optional<std::string>> get(std::string_view key) const override {
-    return get_value(database_, snapshot_, key);
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot_;
+    std::string value;
+    rocksdb::Status status;
+    const auto read_value = [&] { status = database_.Get(options, key, &value); };
+    run_step(read_value, read_value);
+    if (status.IsNotFound()) return std::nullopt;
+    QFS_RETURN_IF_ERROR(convert_status(status, database_.GetName()));
+    return value;
   }
 
   Result<void> scan(std::string_view begin, std::string_view end,
                     const Visitor& visitor) const override {
-    return scan_range(database_, snapshot_, begin, end, visitor);
-  }
-
- private:
-  rocksdb::DB& database_;
-  const rocksdb::Snapshot* snapshot_;
-};
-
-class RocksDbStore final : public KeyValueStore {
- public:
-  explicit RocksDbStore(rocksdb::DB* database) : database_(database) {}
-
-  Result<std::optional<std::string>> get(std::string_view key) const override {
-    return get_value(*database_, nullptr, key);
-  }
-
-  Result<void> scan(std::string_view begin, std::string_view end,
-                    const Visitor& visitor) const override {
-    return scan_range(*database_, nullptr, begin, end, visitor);
+    return scan_interruptibly(begin, end, visitor, nullptr);
   }
 
   Result<void> scan_interruptibly(std::string_view begin, std::string_view end,
@@ -159,26 +136,71 @@ class RocksDbStore final : public KeyValueStore {
                                   const GapHandler& gap_handler) const override {
     const rocksdb::Slice upper_bound(end);
     rocksdb::ReadOptions options;
+    options.snapshot = snapshot_;
     options.iterate_upper_bound = &upper_bound;
-    options.max_skippable_internal_keys = kMaxSkippedKeyCount;
-    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    if (gap_handler) options.max_skippable_internal_keys = kMaxSkippedKeyCount;
+    std::unique_ptr<rocksdb::Iterator> iterator;
     std::string resume_key(begin);
+    const auto seek_iterator = [&] {
+      iterator.reset(database_.NewIterator(options));
+      iterator->Seek(resume_key);
+    };
     while (true) {
       const std::string seek_key = resume_key;
-      for (iterator->Seek(seek_key); iterator->Valid(); iterator->Next()) {
+      run_step(seek_iterator, seek_iterator);
+      while (iterator->Valid()) {
         if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) return {};
         resume_key.assign(iterator->key().ToStringView()).push_back('\0');
+        run_step([&] { iterator->Next(); }, seek_iterator);
       }
       std::string skipped_key;
       if (!iterator->status().IsIncomplete() ||
           !iterator->GetProperty("rocksdb.iterator.internal-key", &skipped_key).ok()) {
-        return convert_status(iterator->status(), database_->GetName());
+        return convert_status(iterator->status(), database_.GetName());
       }
-      record_skipped_keys(kMaxSkippedKeyCount);
+      if (skip_observer_) skip_observer_();
       resume_key = std::max(resume_key, skipped_key);
       if (resume_key == seek_key) return scan(resume_key, end, visitor);
       if (!gap_handler(resume_key)) return {};
     }
+  }
+
+ private:
+  // Runs `step`. If that needs the disk, the runner runs `replacement` instead.
+  void run_step(absl::FunctionRef<void()> step, absl::FunctionRef<void()> replacement) const {
+    if (!runner_) return step();
+    if (!try_without_disk_reads(step)) runner_(replacement);
+  }
+
+  rocksdb::DB& database_;
+  const rocksdb::Snapshot* snapshot_;
+  KeyValueStore::DiskReadRunner runner_;
+  std::function<void()> skip_observer_;
+};
+
+class RocksDbStore final : public KeyValueStore {
+ public:
+  explicit RocksDbStore(rocksdb::DB* database)
+      : database_(database), reader_(create_reader(nullptr)) {}
+
+  Result<std::optional<std::string>> get(std::string_view key) const override {
+    return reader_->get(key);
+  }
+
+  Result<void> scan(std::string_view begin, std::string_view end,
+                    const Visitor& visitor) const override {
+    return reader_->scan(begin, end, visitor);
+  }
+
+  Result<void> scan_interruptibly(std::string_view begin, std::string_view end,
+                                  const Visitor& visitor,
+                                  const GapHandler& gap_handler) const override {
+    return reader_->scan_interruptibly(begin, end, visitor, gap_handler);
+  }
+
+  std::unique_ptr<KeyValueReader> create_reader(DiskReadRunner runner) override {
+    return std::make_unique<RocksDbReader>(*database_, nullptr, std::move(runner),
+                                           [this] { record_skipped_keys(kMaxSkippedKeyCount); });
   }
 
   Result<void> write(std::span<const KeyValueUpdate> updates) override {
@@ -194,7 +216,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::unique_ptr<KeyValueReader> create_snapshot() override {
-    return std::make_unique<RocksDbSnapshot>(*database_);
+    return std::make_unique<RocksDbReader>(*database_, database_->GetSnapshot(), nullptr, nullptr);
   }
 
   Result<void> flush() override {
@@ -202,7 +224,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
  private:
-  void record_skipped_keys(uint64_t count) const {
+  void record_skipped_keys(uint64_t count) {
     skipped_key_count_ += count;
     if (skipped_key_count_ < kMinSkippedKeysPerFlush) return;
     // Even without `wait`, Flush() queues behind a write, which RocksDB may delay for seconds.
@@ -229,9 +251,10 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::unique_ptr<rocksdb::DB> database_;
+  std::unique_ptr<KeyValueReader> reader_;
   // Shared by the writes in progress.
-  mutable std::shared_mutex write_mutex_;
-  mutable std::atomic<uint64_t> skipped_key_count_ = 0;
+  std::shared_mutex write_mutex_;
+  std::atomic<uint64_t> skipped_key_count_ = 0;
 };
 
 }  // namespace
@@ -241,8 +264,8 @@ rocksdb::Options create_rocksdb_options() {
   table.block_cache = get_shared_memory().block_cache;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
-  // A cache shard holds 4 MiB. The whole filter of a file with small keys is larger, so that every
-  // get would read it from the file again.
+  // The whole filter of a file with small keys can exceed a shard of the cache, so that every get
+  // would read it from the file again.
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.pin_l0_filter_and_index_blocks_in_cache = true;
@@ -259,7 +282,9 @@ rocksdb::Options create_rocksdb_options() {
   options.level_compaction_dynamic_level_bytes = true;
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(kDeletionWindowLength, kDeletionTriggerCount));
-  options.max_open_files = 2000;
+  // With these two, no read opens or deletes a file.
+  options.max_open_files = -1;
+  options.avoid_unnecessary_blocking_io = true;
   options.max_file_opening_threads = 1;
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
@@ -273,13 +298,20 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   rocksdb::Options options = create_rocksdb_options();
   const auto cache_sizer = std::make_shared<BlockCacheSizer>();
   options.listeners.push_back(cache_sizer);
-  enable_waiting_for_descriptors(options);
+  install_file_system(options);
   redirect_info_log(options, directory);
   add_background_threads(options);
   rocksdb::DB* database = nullptr;
   QFS_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database), directory));
   cache_sizer->update_capacity(*database);
   return std::make_unique<RocksDbStore>(database);
+}
+
+void set_max_block_cache_bytes(uint64_t byte_count) {
+  SharedMemory& memory = get_shared_memory();
+  const std::lock_guard lock(memory.mutex);
+  memory.max_cache_bytes = byte_count;
+  memory.update_cache_capacity();
 }
 
 RocksDbMemoryUsage get_rocksdb_memory_usage() {

@@ -16,6 +16,11 @@ rocksdb::Options create_rocksdb_options();
 
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory);
 
+inline constexpr uint64_t kMinBlockCacheBytes = 4 << 20;
+
+// Limits the cache that all stores of the process share. Requires at least kMinBlockCacheBytes.
+void set_max_block_cache_bytes(uint64_t byte_count);
+
 struct RocksDbMemoryUsage {
   size_t memtable_bytes = 0;
   size_t block_cache_bytes = 0;

@@ -10,10 +10,15 @@ namespace {
 thread_local Runtime* current_runtime = nullptr;
 }
 
-Runtime::Runtime(uint64_t seed)
-    : random_engine_(seed),
-      request_queue_(std::make_unique<AdmissionQueue>(*this)),
-      input_queue_(std::make_unique<AdmissionQueue>(*this)) {}
+Runtime::SharedState::SharedState(Runtime& root_runtime, uint64_t seed)
+    : root(root_runtime),
+      random_engine(seed),
+      request_queue(std::make_unique<AdmissionQueue>(root)),
+      input_queue(std::make_unique<AdmissionQueue>(root)) {}
+
+Runtime::Runtime(uint64_t seed) : shared_(std::make_shared<SharedState>(*this, seed)) {}
+
+Runtime::Runtime(Runtime* parent) : shared_(parent->shared_) {}
 
 Runtime::~Runtime() = default;
 
@@ -22,9 +27,21 @@ Runtime::CurrentGuard::CurrentGuard(Runtime& runtime)
 
 Runtime::CurrentGuard::~CurrentGuard() { current_runtime = previous_; }
 
-Runtime& Runtime::get_current() {
+// These two are not inlined, because a caller on a Fiber may change its thread between two calls.
+[[gnu::noinline]] Runtime& Runtime::get_current() {
   QFS_CHECK(current_runtime != nullptr);
   return *current_runtime;
+}
+
+[[gnu::noinline]] bool Runtime::is_current() const { return current_runtime == this; }
+
+void Runtime::bind_work_item(WorkItem& item) {
+  if (this != &shared_->root) item.strand_ = this;
+}
+
+void Runtime::run_work_item(WorkItem& item) {
+  if (item.strand_ == nullptr) return item.run();
+  item.strand_->run_work_item(item);
 }
 
 Duration Runtime::add_jitter(Duration duration) {
@@ -33,20 +50,23 @@ Duration Runtime::add_jitter(Duration duration) {
 
 void Runtime::schedule(WorkItem& item) {
   item.cancel();
-  ready_items_.push_back(item);
+  bind_work_item(item);
+  shared_->ready_items.push_back(item);
   notify_work_added(TimePoint::min());
 }
 
 void Runtime::schedule_at(WorkItem& item, TimePoint due_time) {
   item.cancel();
   item.due_time_ = due_time;
-  timers_.insert(item);
+  bind_work_item(item);
+  shared_->timers.insert(item);
   notify_work_added(due_time);
 }
 
 void Runtime::schedule_when_idle(WorkItem& item) {
   if (item.is_scheduled()) return;
-  idle_items_.push_back(item);
+  bind_work_item(item);
+  shared_->idle_items.push_back(item);
   notify_work_added(TimePoint::min());
 }
 
@@ -59,21 +79,23 @@ Runtime::SleepAwaiter Runtime::sleep_for(Duration duration) {
 Runtime::SleepAwaiter Runtime::yield() { return {*this, get_time()}; }
 
 void Runtime::notify_work_added(TimePoint due_time) {
-  if (!is_running_work_ && due_time != kNoDeadline) request_wakeup(due_time);
+  if (!shared_->is_running_work && due_time != kNoDeadline) shared_->root.request_wakeup(due_time);
 }
 
 void Runtime::run_due_work() {
   const CurrentGuard guard(*this);
-  is_running_work_ = true;
+  shared_->is_running_work = true;
   const TimePoint now = get_time();
-  while (!timers_.empty() && timers_.begin()->due_time_ <= now) schedule(*timers_.begin());
-  while (!ready_items_.empty() || !idle_items_.empty()) {
-    WorkItem& item = ready_items_.empty() ? idle_items_.front() : ready_items_.front();
+  while (!shared_->timers.empty() && shared_->timers.begin()->due_time_ <= now)
+    schedule(*shared_->timers.begin());
+  while (!shared_->ready_items.empty() || !shared_->idle_items.empty()) {
+    WorkItem& item =
+        shared_->ready_items.empty() ? shared_->idle_items.front() : shared_->ready_items.front();
     item.cancel();
     run_work_item(item);
   }
-  is_running_work_ = false;
-  if (!timers_.empty()) notify_work_added(timers_.begin()->due_time_);
+  shared_->is_running_work = false;
+  if (!shared_->timers.empty()) notify_work_added(shared_->timers.begin()->due_time_);
 }
 
 }  // namespace quorumfs

@@ -18,6 +18,8 @@ using ListHook = boost::intrusive::list_base_hook<AutoUnlink>;
 template <typename Element>
 using IntrusiveList = boost::intrusive::list<Element, boost::intrusive::constant_time_size<false>>;
 
+class Runtime;
+
 // Work that a Runtime runs later. Destroying it cancels it.
 class WorkItem : public ListHook, public boost::intrusive::set_base_hook<AutoUnlink> {
  public:
@@ -39,6 +41,8 @@ class WorkItem : public ListHook, public boost::intrusive::set_base_hook<AutoUnl
  private:
   friend class Runtime;
   TimePoint due_time_;
+  // Null unless the item belongs to a Strand.
+  Runtime* strand_ = nullptr;
 };
 
 // A WorkItem that calls a function.
@@ -56,7 +60,7 @@ class AdmissionQueue;
 // The clock, random numbers and scheduler of one single-threaded event loop, real or simulated.
 // Protocol code uses no other source of time, randomness or threads, and never iterates over a
 // hash container where the order matters, so that a simulation is reproducible from its seed.
-// Not thread-safe.
+// A coroutine always resumes in the runtime in which it suspended. Not thread-safe.
 class Runtime {
  public:
   class SleepAwaiter;
@@ -71,19 +75,19 @@ class Runtime {
   // Nanoseconds since 1970. It can jump, so use it for timestamps only.
   virtual int64_t get_wall_time_ns() const = 0;
 
-  uint64_t get_random() { return random_engine_(); }
+  uint64_t get_random() { return shared_->random_engine(); }
   // Returns a value in [0, bound).
   uint64_t get_random_below(uint64_t bound) { return get_random() % bound; }
   // Returns a duration in [duration / 2, duration * 3 / 2].
   Duration add_jitter(Duration duration);
-  std::mt19937_64& get_random_engine() { return random_engine_; }
+  std::mt19937_64& get_random_engine() { return shared_->random_engine; }
 
   // For requests and background work, and for streams whose input may wait unread. Under load, the
   // two get equal time.
-  AdmissionQueue& get_request_queue() { return *request_queue_; }
-  AdmissionQueue& get_input_queue() { return *input_queue_; }
+  AdmissionQueue& get_request_queue() { return *shared_->request_queue; }
+  AdmissionQueue& get_input_queue() { return *shared_->input_queue; }
 
-  Metrics& get_metrics() { return metrics_; }
+  Metrics& get_metrics() { return shared_->metrics; }
 
   // Runs `item` after the work that is ready now. Replaces an earlier scheduling of `item`.
   void schedule(WorkItem& item);
@@ -92,8 +96,10 @@ class Runtime {
   // Runs `item` once no other work is ready, before the loop waits. This forms batches without
   // adding delay. Does nothing if `item` is scheduled already.
   void schedule_when_idle(WorkItem& item);
-  // Runs `item` now. A simulation adds its processor time.
-  virtual void run_work_item(WorkItem& item) { item.run(); }
+  // Runs `item` now, or once its Strand is free. A simulation adds its processor time.
+  virtual void run_work_item(WorkItem& item);
+  // If this is a Strand, makes `item` run in it from now on. Scheduling implies it.
+  void bind_work_item(WorkItem& item);
 
   SleepAwaiter sleep_until(TimePoint due_time);
   SleepAwaiter sleep_for(Duration duration);
@@ -101,6 +107,11 @@ class Runtime {
   SleepAwaiter yield();
 
  protected:
+  // For a Strand, which shares the queues, random numbers and metrics of `parent`.
+  explicit Runtime(Runtime* parent);
+
+  bool is_current() const;
+
   // Makes a runtime the current one for the guard's lifetime.
   class CurrentGuard {
    public:
@@ -118,16 +129,23 @@ class Runtime {
   void run_due_work();
 
  private:
+  struct SharedState {
+    SharedState(Runtime& root_runtime, uint64_t seed);
+
+    Runtime& root;
+    IntrusiveList<WorkItem> ready_items;
+    IntrusiveList<WorkItem> idle_items;
+    boost::intrusive::multiset<WorkItem, boost::intrusive::constant_time_size<false>> timers;
+    bool is_running_work = false;
+    std::mt19937_64 random_engine;
+    Metrics metrics;
+    std::unique_ptr<AdmissionQueue> request_queue;
+    std::unique_ptr<AdmissionQueue> input_queue;
+  };
+
   void notify_work_added(TimePoint due_time);
 
-  IntrusiveList<WorkItem> ready_items_;
-  IntrusiveList<WorkItem> idle_items_;
-  boost::intrusive::multiset<WorkItem, boost::intrusive::constant_time_size<false>> timers_;
-  bool is_running_work_ = false;
-  std::mt19937_64 random_engine_;
-  Metrics metrics_;
-  std::unique_ptr<AdmissionQueue> request_queue_;
-  std::unique_ptr<AdmissionQueue> input_queue_;
+  std::shared_ptr<SharedState> shared_;
 };
 
 class Runtime::SleepAwaiter final : public WorkItem {
@@ -138,6 +156,7 @@ class Runtime::SleepAwaiter final : public WorkItem {
   bool await_ready() const { return false; }
   void await_suspend(std::coroutine_handle<> handle) {
     handle_ = handle;
+    get_current().bind_work_item(*this);
     runtime_.schedule_at(*this, wakeup_time_);
   }
   void await_resume() const {}

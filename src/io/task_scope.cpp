@@ -15,7 +15,7 @@ struct TaskScope::RootTask {
       if (--scope.task_count_ == 0) scope.became_empty_.notify_all();
     }
 
-    RootTask get_return_object() { return {}; }
+    RootTask get_return_object() { return {*this}; }
     std::suspend_always initial_suspend() noexcept { return {}; }
     std::suspend_never final_suspend() noexcept { return {}; }
     void return_void() {}
@@ -25,11 +25,19 @@ struct TaskScope::RootTask {
     TaskScope& scope;
     Membership membership;
   };
+
+  WorkItem& start_item;
 };
 
 TaskScope::RootTask TaskScope::run_root_task(Task<void> task) { co_await task; }
 
 void TaskScope::spawn(Task<void> task) { run_root_task(std::move(task)); }
+
+void TaskScope::spawn_immediately(Task<void> task) {
+  WorkItem& start_item = run_root_task(std::move(task)).start_item;
+  start_item.cancel();
+  runtime_.run_work_item(start_item);
+}
 
 void TaskScope::cancel_all() {
   while (!members_.empty()) members_.back().handle.destroy();

@@ -19,6 +19,8 @@ class TaskScope {
 
   // Starts `task` from the runtime's queue, in spawn order.
   void spawn(Task<void> task);
+  // Starts `task` with Runtime::run_work_item().
+  void spawn_immediately(Task<void> task);
   void cancel_all();
   // Waits until no task is left. Returns false if `deadline` passed first.
   Task<bool> join(Deadline deadline = kNoDeadline);

@@ -247,7 +247,9 @@ Result<std::unique_ptr<KeyValueStore>> SimulatedDisk::open_key_value_store(
   QFS_RETURN_IF_ERROR(create_directory(path));
   std::shared_ptr<SimulatedStoreData>& data = contents_.stores[path];
   if (!data) data = std::make_shared<SimulatedStoreData>();
-  return open_simulated_store(data, [this] { return count_operation(); });
+  return open_simulated_store(
+      data, [this] { return count_operation(); },
+      [this](std::string_view key) { return is_key_uncached_ && is_key_uncached_(key); });
 }
 
 Task<void> SimulatedDisk::run_on_worker(std::function<void()> function) {

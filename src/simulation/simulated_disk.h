@@ -41,6 +41,10 @@ class SimulatedDisk final : public Disk {
   // Until lose_power(), reads of the keys that `predicate` selects fail in the store at `path`.
   void fail_store_reads(const std::string& path,
                         std::function<bool(std::string_view key)> predicate);
+  // A read of a store is a cache miss if `predicate` returns true for its key. Null means never.
+  void set_uncached_keys(std::function<bool(std::string_view key)> predicate) {
+    is_key_uncached_ = std::move(predicate);
+  }
   // Reads that overlap [begin, end) of the file at `path` fail with kIoError, until the next call.
   void fail_file_reads(const std::string& path, uint64_t begin, uint64_t end);
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
@@ -77,6 +81,7 @@ class SimulatedDisk final : public Disk {
   std::map<std::string, std::shared_ptr<SimulatedFileData>> synced_files_;
   uint64_t remaining_operations_ = UINT64_MAX;
   uint64_t capacity_bytes_ = uint64_t{64} << 30;
+  std::function<bool(std::string_view key)> is_key_uncached_;
   bool is_hung_ = false;
   WaitQueue hang_ended_;
   TimePoint removal_stall_end_time_;

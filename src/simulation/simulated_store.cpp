@@ -20,10 +20,15 @@ void apply_batch(const std::vector<SimulatedStoreData::Update>& batch, Entries& 
 class SimulatedStore final : public KeyValueStore {
  public:
   SimulatedStore(std::shared_ptr<SimulatedStoreData> data,
-                 std::function<Result<void>()> count_operation)
-      : data_(std::move(data)), count_operation_(std::move(count_operation)) {}
+                 std::function<Result<void>()> count_operation,
+                 KeyPredicate is_key_uncached = nullptr, DiskReadRunner runner = nullptr)
+      : data_(std::move(data)),
+        count_operation_(std::move(count_operation)),
+        is_key_uncached_(std::move(is_key_uncached)),
+        runner_(std::move(runner)) {}
 
   Result<std::optional<std::string>> get(std::string_view key) const override {
+    load_key(key);
     QFS_RETURN_IF_ERROR(check_readable(key));
     const auto found = data_->current.find(key);
     if (found == data_->current.end()) return std::nullopt;
@@ -32,10 +37,16 @@ class SimulatedStore final : public KeyValueStore {
 
   Result<void> scan(std::string_view begin, std::string_view end,
                     const Visitor& visitor) const override {
-    for (auto entry = data_->current.lower_bound(begin);
-         entry != data_->current.end() && entry->first < end; ++entry) {
-      QFS_RETURN_IF_ERROR(check_readable(entry->first));
-      if (!visitor(entry->first, entry->second)) break;
+    load_key(begin);
+    const Entries& entries = data_->current;
+    for (auto entry = entries.lower_bound(begin); entry != entries.end() && entry->first < end;) {
+      // A write may erase the entry during a cache miss, also one of `visitor`.
+      const auto [key, value] = *entry;
+      const uint64_t write_count = data_->write_count;
+      load_key(key);
+      QFS_RETURN_IF_ERROR(check_readable(key));
+      if (!visitor(key, value)) break;
+      entry = data_->write_count == write_count ? std::next(entry) : entries.upper_bound(key);
     }
     return {};
   }
@@ -47,7 +58,12 @@ class SimulatedStore final : public KeyValueStore {
       batch.push_back({kind, std::string(key), std::string(value)});
     }
     apply_batch(batch, data_->current);
+    ++data_->write_count;
     return {};
+  }
+
+  std::unique_ptr<KeyValueReader> create_reader(DiskReadRunner runner) override {
+    return std::make_unique<SimulatedStore>(data_, nullptr, is_key_uncached_, std::move(runner));
   }
 
   std::unique_ptr<KeyValueReader> create_snapshot() override {
@@ -63,6 +79,10 @@ class SimulatedStore final : public KeyValueStore {
   }
 
  private:
+  void load_key(std::string_view key) const {
+    if (runner_ && is_key_uncached_(key)) runner_([] {});
+  }
+
   Result<void> check_readable(std::string_view key) const {
     if (!data_->is_key_unreadable || !data_->is_key_unreadable(key)) return {};
     return make_error(ErrorCode::kCorruption, "injected read failure");
@@ -70,6 +90,8 @@ class SimulatedStore final : public KeyValueStore {
 
   std::shared_ptr<SimulatedStoreData> data_;
   std::function<Result<void>()> count_operation_;
+  KeyPredicate is_key_uncached_;
+  DiskReadRunner runner_;
 };
 
 }  // namespace
@@ -80,8 +102,10 @@ void SimulatedStoreData::persist_batches(size_t batch_count) {
 }
 
 std::unique_ptr<KeyValueStore> open_simulated_store(std::shared_ptr<SimulatedStoreData> data,
-                                                    std::function<Result<void>()> count_operation) {
-  return std::make_unique<SimulatedStore>(std::move(data), std::move(count_operation));
+                                                    std::function<Result<void>()> count_operation,
+                                                    KeyPredicate is_key_uncached) {
+  return std::make_unique<SimulatedStore>(std::move(data), std::move(count_operation),
+                                          std::move(is_key_uncached));
 }
 
 }  // namespace quorumfs

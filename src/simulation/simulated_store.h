@@ -10,6 +10,8 @@
 
 namespace quorumfs {
 
+using KeyPredicate = std::function<bool(std::string_view key)>;
+
 // The contents of a KeyValueStore on a SimulatedDisk.
 struct SimulatedStoreData {
   using Entries = std::map<std::string, std::string, std::less<>>;
@@ -25,12 +27,15 @@ struct SimulatedStoreData {
   Entries current;
   Entries durable;
   std::vector<std::vector<Update>> unflushed_batches;
+  uint64_t write_count = 0;
   // If set, a get or scan that reaches a key for which it returns true fails with kCorruption.
-  std::function<bool(std::string_view key)> is_key_unreadable;
+  KeyPredicate is_key_unreadable;
 };
 
-// `count_operation` decides whether a write or flush succeeds.
+// `count_operation` decides whether a write or flush succeeds, and `is_key_uncached` whether a
+// reader from create_reader() has a cache miss.
 std::unique_ptr<KeyValueStore> open_simulated_store(std::shared_ptr<SimulatedStoreData> data,
-                                                    std::function<Result<void>()> count_operation);
+                                                    std::function<Result<void>()> count_operation,
+                                                    KeyPredicate is_key_uncached);
 
 }  // namespace quorumfs

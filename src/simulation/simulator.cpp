@@ -38,7 +38,7 @@ void SimulatedHost::consume_processor_time(Duration duration) {
 
 void SimulatedHost::run_work_item(WorkItem& item) {
   consume_processor_time(processor_costs_.work_item);
-  item.run();
+  Runtime::run_work_item(item);
 }
 
 TimePoint SimulatedHost::get_time() const {

@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "common/key_encoding.h"
+#include "io/descriptor.h"
 #include "support/descriptor_limit.h"
 #include "support/result_assertions.h"
 
@@ -40,10 +41,11 @@ void create_database(const std::string& directory, uint64_t key_count) {
 TEST(RocksDbStoreTest, GetsDoNotRereadAFilterThatExceedsACacheShard) {
   const std::string directory = fmt::format("rocksdb-store-test-{}", getpid());
   const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
-  // At 10 bits per key, the filter of one table file has 5 MB. A cache shard holds 4 MiB.
+  // At 10 bits per key, the filter of one table file has 5 MB. A cache shard holds less.
   constexpr uint64_t kKeyCount = 4'000'000;
   ASSERT_NO_FATAL_FAILURE(create_database(directory, kKeyCount));
 
+  set_max_block_cache_bytes(256 << 20);
   const auto store = get_value(open_rocksdb_store(directory));
   rocksdb::SetPerfLevel(rocksdb::kEnableCount);
   rocksdb::get_perf_context()->Reset();
@@ -55,6 +57,61 @@ TEST(RocksDbStoreTest, GetsDoNotRereadAFilterThatExceedsACacheShard) {
   const uint64_t read_bytes = rocksdb::get_perf_context()->block_read_byte;
   EXPECT_GT(read_bytes, 0);
   EXPECT_LT(read_bytes, 20'000'000);
+}
+
+void evict_from_page_cache(const std::string& directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const Descriptor file = get_value(Descriptor::open_path(entry.path(), O_RDONLY));
+    ASSERT_EQ(posix_fadvise(file.get_number(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  }
+}
+
+int64_t count_sectors_read_by_thread() {
+  rusage usage{};
+  EXPECT_EQ(getrusage(RUSAGE_THREAD, &usage), 0);
+  return usage.ru_inblock;
+}
+
+TEST(RocksDbStoreTest, ReaderPassesAllDiskReadsAndNoCachedReadsToItsRunner) {
+  const std::string directory = fmt::format("rocksdb-reader-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  // The keys exceed the block cache, so that the second pass reads from the page cache.
+  constexpr uint64_t kKeyCount = 500'000;
+  ASSERT_NO_FATAL_FAILURE(create_database(directory, kKeyCount));
+  set_max_block_cache_bytes(kMinBlockCacheBytes);
+  const absl::Cleanup restore_limit = [] { set_max_block_cache_bytes(256 << 20); };
+  const auto store = get_value(open_rocksdb_store(directory));
+  int runner_call_count = 0;
+  const auto reader = store->create_reader([&](absl::FunctionRef<void()> step) {
+    ++runner_call_count;
+    std::thread(step).join();
+  });
+  const auto check_all_keys = [&] {
+    uint64_t next_key = 0;
+    get_value(reader->scan("", encode_key(UINT64_MAX), [&](std::string_view key, auto) {
+      EXPECT_EQ(key, encode_key(next_key));
+      next_key += 2;
+      return true;
+    }));
+    EXPECT_EQ(next_key, 2 * kKeyCount);
+  };
+  const auto check_sampled_keys = [&] {
+    for (uint64_t key = 0; key < 2 * kKeyCount; key += 997) {
+      EXPECT_EQ(get_value(reader->get(encode_key(key))).has_value(), key % 2 == 0);
+    }
+  };
+  for (const auto& check_keys : {std::function(check_all_keys), {check_sampled_keys}}) {
+    // Loads the code, whose page faults would count as disk reads.
+    check_keys();
+    evict_from_page_cache(directory);
+    const int64_t sector_count = count_sectors_read_by_thread();
+    check_keys();
+    EXPECT_GT(std::exchange(runner_call_count, 0), 100);
+    EXPECT_EQ(count_sectors_read_by_thread(), sector_count);
+    get_value(store->scan("", encode_key(UINT64_MAX), [](auto, auto) { return true; }));
+    check_all_keys();
+    EXPECT_EQ(runner_call_count, 0);
+  }
 }
 
 TEST(RocksDbStoreTest, FlushWaitsForAFreeDescriptor) {

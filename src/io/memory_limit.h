@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+namespace quorumfs {
+
+// Returns the machine's memory, or the lowest limit of the process's control group and its
+// ancestors if that is less. `root_directory` contains proc and sys.
+uint64_t get_memory_limit_bytes(const std::filesystem::path& root_directory = "/");
+
+}  // namespace quorumfs
