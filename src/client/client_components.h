@@ -37,7 +37,6 @@ struct Client::Components {
   ClusterView cluster_view;
   MapSubscriber map_subscriber;
   GroupClient group_client;
-  WitnessedReader witnessed_reader;
   RemoteSegmentDirectory segment_directory;
   DataPath data_path;
   MetadataSession session;

@@ -39,9 +39,6 @@ struct ClientOptions {
   bool use_directory_leases = true;
   // Spreads the validation of reads over a partition's replicas. Off, the leader serves it.
   bool validate_on_followers = true;
-  // After this many metadata reads in a series, the client confirms the leader's term itself, which
-  // saves one or two round trips. For fewer reads, the new connections cost more. 0 never does.
-  uint32_t witnessed_read_threshold = 32;
   // Lookups return a small file's extents, so that its data is fetched during the validation.
   bool use_extent_hints = true;
   // Acknowledges the appends of a file's only writer after one round instead of two, which about
@@ -69,7 +66,6 @@ struct ClientOptions {
     visit("refuse_unreachable_targets", refuse_unreachable_targets);
     visit("use_directory_leases", use_directory_leases);
     visit("validate_on_followers", validate_on_followers);
-    visit("witnessed_read_threshold", witnessed_read_threshold);
     visit("use_extent_hints", use_extent_hints);
     visit("use_write_leases", use_write_leases);
     data_path.visit_fields(visit);

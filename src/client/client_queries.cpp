@@ -33,7 +33,7 @@ Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::st
   for (int attempt = 0; attempt < kMaxLookupAttemptCount; ++attempt) {
     const DirectoryCache::Ticket ticket = cache.get_ticket();
     QFS_CO_ASSIGN_OR_RETURN(const proto::LookupResponse response,
-                            co_await components_->session.send_read(
+                            co_await components_->session.send_query(
                                 get_inode_partition(directory_id), kLookup, request, deadline));
     hints.record_lookup(response);
     const proto::DirectoryEntry& entry = response.entry();
@@ -69,7 +69,7 @@ Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
   request.set_lease_client_id(components_->get_lease_client_id());
   const DirectoryCache::Ticket ticket = cache.get_ticket();
   QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
-                          co_await components_->session.send_read(
+                          co_await components_->session.send_query(
                               get_inode_partition(handle.inode_id), kGetAttributes,
                               std::move(request), components_->get_operation_deadline()));
   if (response.attributes().empty() || response.attributes(0).inode_id() == 0) {
@@ -131,8 +131,8 @@ Task<Result<proto::GetExtendedAttributesResponse>> Client::Components::query_ext
   proto::GetExtendedAttributesRequest request;
   request.set_inode_id(inode_id);
   request.set_name(name);
-  return session.send_read(get_inode_partition(inode_id), kGetExtendedAttributes,
-                           std::move(request), get_operation_deadline());
+  return session.send_query(get_inode_partition(inode_id), kGetExtendedAttributes,
+                            std::move(request), get_operation_deadline());
 }
 
 }  // namespace quorumfs

@@ -54,8 +54,9 @@ void ExtentQueryBatcher::send_open_batches() {
 }
 
 Task<void> ExtentQueryBatcher::send_batch(PartitionId partition_id, std::shared_ptr<Batch> batch) {
-  batch->response = co_await session_.send_read(
-      partition_id, kReadExtents, std::move(batch->request), batch->deadline, prefers_any_replica_);
+  batch->response =
+      co_await session_.send_query(partition_id, kReadExtents, std::move(batch->request),
+                                   batch->deadline, {.prefers_any_replica = prefers_any_replica_});
   batch->finished.set();
 }
 

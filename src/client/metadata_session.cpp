@@ -19,11 +19,9 @@ bool is_outcome(const Result<proto::MutationResponse>& abort_result) {
 }  // namespace
 
 MetadataSession::MetadataSession(Runtime& runtime, GroupClient& group_client,
-                                 WitnessedReader& witnessed_reader, ClusterView& cluster_view,
-                                 bool waits_for_settlement)
+                                 ClusterView& cluster_view, bool waits_for_settlement)
     : runtime_(runtime),
       group_client_(group_client),
-      witnessed_reader_(witnessed_reader),
       cluster_view_(cluster_view),
       waits_for_settlement_(waits_for_settlement),
       client_id_(runtime.get_random() | 1),

@@ -8,7 +8,6 @@
 #include "io/task_scope.h"
 #include "metadata/methods.h"
 #include "replication/group_client.h"
-#include "replication/witnessed_reader.h"
 
 namespace quorumfs {
 
@@ -24,8 +23,8 @@ bool is_transient_failure(const Result<T>& result) {
 class MetadataSession {
  public:
   // See ClientOptions::waits_for_settlement.
-  MetadataSession(Runtime& runtime, GroupClient& group_client, WitnessedReader& witnessed_reader,
-                  ClusterView& cluster_view, bool waits_for_settlement);
+  MetadataSession(Runtime& runtime, GroupClient& group_client, ClusterView& cluster_view,
+                  bool waits_for_settlement);
 
   // Sets the session header of `request`.
   // Errors: the operation's; kUnavailable and kOverloaded (never applied); kOutcomeUnknown.
@@ -42,17 +41,6 @@ class MetadataSession {
     options.is_read_only = true;
     co_return co_await group_client_.call(partition_id, method, std::move(request), deadline,
                                           options);
-  }
-
-  // Like send_query(), but faster, for a method of GroupHost::register_read_handler().
-  template <typename Request, typename Response>
-  Task<Result<Response>> send_read(PartitionId partition_id, GroupMethod<Request, Response> method,
-                                   Request request, Deadline deadline,
-                                   bool prefers_any_replica = false) {
-    QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
-    co_return co_await witnessed_reader_.call(
-        partition_id, method, std::move(request), deadline,
-        {.is_read_only = true, .prefers_any_replica = prefers_any_replica});
   }
 
   // Errors: kUnavailable if an earlier mutation is still unsettled at `deadline`.
@@ -88,7 +76,6 @@ class MetadataSession {
 
   Runtime& runtime_;
   GroupClient& group_client_;
-  WitnessedReader& witnessed_reader_;
   ClusterView& cluster_view_;
   const bool waits_for_settlement_;
   const uint64_t client_id_;

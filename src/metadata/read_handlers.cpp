@@ -163,14 +163,6 @@ Task<Result<proto::RenewLocksResponse>> handle_renew_locks(ServiceContext& conte
   co_return response;
 }
 
-// Returns the inode that all queries read, or 0.
-uint64_t get_common_inode_id(const proto::ReadExtentsRequest& request) {
-  if (request.queries().empty()) return 0;
-  const InodeId inode_id = request.queries(0).inode_id();
-  const auto reads_inode = [&](const auto& query) { return query.inode_id() == inode_id; };
-  return std::ranges::all_of(request.queries(), reads_inode) ? inode_id : 0;
-}
-
 // Registers a function with the signature of those above.
 template <typename Request, typename Response, typename Handler>
 void register_handler(GroupHost& group_host, ServiceContext& context,
@@ -186,16 +178,13 @@ void register_handler(GroupHost& group_host, ServiceContext& context,
 // run_settled_read().
 template <typename Request, typename Response, typename Handler>
 void register_read_handler(GroupHost& group_host, ServiceContext& context,
-                           GroupMethod<Request, Response> method, Handler handler,
-                           uint64_t (*get_object_id)(const Request&) = nullptr) {
+                           GroupMethod<Request, Response> method, Handler handler) {
   group_host.register_read_handler<Partition>(
-      method,
-      [&context, handler](Replica& replica, Partition& partition, Request request,
-                          const RequestContext& request_context) {
+      method, [&context, handler](Replica& replica, Partition& partition, Request request,
+                                  const RequestContext& request_context) {
         return run_settled_read<Response>(context, replica, partition, std::move(request),
                                           request_context.deadline, handler);
-      },
-      get_object_id);
+      });
 }
 
 // Answers with query(tables, request[, time_slice]) after a read barrier, on any replica.
@@ -222,8 +211,7 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
   register_handler(group_host, context, kScanInodes, &handle_scan_inodes);
   register_handler(group_host, context, kTestFileLock, &handle_test_file_lock);
   register_handler(group_host, context, kRenewLocks, &handle_renew_locks);
-  register_read_handler(group_host, context, kReadExtents, &handle_read_extents,
-                        &get_common_inode_id);
+  register_read_handler(group_host, context, kReadExtents, &handle_read_extents);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);
   register_query(group_host, kScanReferences, &scan_reverse_index);

@@ -1,14 +1,11 @@
 #include "replication/group_host.h"
 
-#include "replication/hot_read_pacer.h"
 #include "replication/listener_probe.h"
 #include "replication/methods.h"
-#include "replication/read_scheduler.h"
 #include "replication/replica_set.h"
 #include "replication/replication_check.h"
 #include "replication/snapshot_server.h"
 #include "replication/voter_replacement.h"
-#include "rpc/error_record.h"
 
 namespace quorumfs {
 namespace {
@@ -28,9 +25,6 @@ class GroupHost::State {
         replicas(environment),
         listener_probe(rpc_client, rpc_server, cluster_view, node_id),
         snapshot_server(runtime, storage),
-        read_scheduler(runtime, options.max_read_replies_per_iteration),
-        hot_read_pacer(runtime, options.max_hot_reads_per_second,
-                       [this] { return sum_commit_indexes(); }),
         tasks(runtime) {}
 
   void register_handlers(RpcServer& rpc_server);
@@ -45,12 +39,6 @@ class GroupHost::State {
   ReplicaSet replicas;
   ListenerProbe listener_probe;
   SnapshotServer snapshot_server;
-  ReadScheduler read_scheduler;
-  HotReadPacer hot_read_pacer;
-  prometheus::Counter& paced_read_counter = environment.runtime.get_metrics().get_counter(
-      "raft_paced_reads_total", "Reads that max_hot_reads_per_second delayed");
-  prometheus::Counter& witnessed_read_counter = environment.runtime.get_metrics().get_counter(
-      "raft_witnessed_reads_total", "Reads that this node answered without a read barrier");
   TaskScope tasks;
 
  private:
@@ -59,7 +47,6 @@ class GroupHost::State {
                                                              RequestContext context);
   void balance_leaders();
   void update_gauges();
-  uint64_t sum_commit_indexes() const;
 
   // The number of groups that each peer leads, as it last reported.
   absl::flat_hash_map<NodeId, uint32_t> leader_counts_;
@@ -85,11 +72,6 @@ void GroupHost::State::register_handlers(RpcServer& rpc_server) {
         proto::GetReplicaStatusesResponse response;
         for (auto& status : get_statuses()) *response.add_replicas() = std::move(status);
         co_return response;
-      });
-  rpc_server.register_handler(
-      kGetTerm, [this](auto request, RequestContext) -> Task<Result<proto::ReplicaTerm>> {
-        QFS_CO_ASSIGN_OR_RETURN(const auto replica, replicas.get_replica(request.group_id()));
-        co_return replica->get_witnessed_term();
       });
   rpc_server.register_handler(
       kReadSnapshot,
@@ -185,14 +167,6 @@ void GroupHost::State::update_gauges() {
             storage.get_failure().has_value());
 }
 
-uint64_t GroupHost::State::sum_commit_indexes() const {
-  uint64_t sum = 0;
-  for (const auto& [group_id, replica] : replicas.get_replicas()) {
-    sum += replica->get_consensus().get_commit_index();
-  }
-  return sum;
-}
-
 GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcServer& rpc_server,
                      ClusterView& cluster_view, NodeId node_id, ReplicationOptions options,
                      StateMachineFactory state_machine_factory)
@@ -264,50 +238,6 @@ std::vector<proto::ReplicaStatus> GroupHost::get_statuses() const { return state
 
 const std::optional<Error>& GroupHost::get_disk_error() const {
   return state_->storage.get_failure();
-}
-
-Task<Result<GroupHost::PreparedRead>> GroupHost::prepare_read(const RequestContext& context,
-                                                              uint64_t object_id) {
-  // This precedes every step of the read, so it is equivalent to a delay in the network.
-  const Duration delay = state_->hot_read_pacer.reserve_slot(object_id, context.connection_id);
-  if (delay > 0s) {
-    state_->paced_read_counter.Increment();
-    co_await state_->environment.runtime.sleep_for(delay);
-  }
-  QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(context.payload));
-  QFS_CO_ASSIGN_OR_RETURN(const auto replica, state_->replicas.get_replica(header.group_id));
-  PreparedRead read{replica, header.term};
-  const bool is_leader = replica->can_serve_witnessed_reads();
-  const bool skips_barrier = is_leader && header.read_proof == ReadProof::kWitnessed;
-  if (header.read_proof != ReadProof::kBarrier) {
-    proto::ReadCertificate& certificate = read.certificate.emplace();
-    certificate.set_has_passed_barrier(!skips_barrier);
-    if (is_leader) {
-      QFS_CO_ASSIGN_OR_RETURN(*certificate.mutable_term(), replica->get_witnessed_term());
-      certificate.set_is_admitted(
-          state_->read_scheduler.try_admit_witnessed_reader(context.connection_id));
-    }
-  }
-  if (skips_barrier) {
-    state_->witnessed_read_counter.Increment();
-    *read.certificate->mutable_membership() = replica->get_consensus().get_log().get_membership();
-    QFS_CO_RETURN_IF_ERROR(co_await replica->wait_for_local_commits(context.deadline));
-  } else {
-    QFS_CO_RETURN_IF_ERROR(co_await replica->wait_for_read_barrier(context.deadline));
-  }
-  co_await state_->read_scheduler.wait_for_reply_slot(context.connection_id);
-  co_return read;
-}
-
-Result<Buffer> GroupHost::finish_read(PreparedRead& read, const Error* error) {
-  QFS_ASSIGN_OR_RETURN(Buffer leader_hint, finish_request(*read.replica, read.client_term));
-  // After kUnavailable the client tries again, so that error needs no proof.
-  if (error != nullptr && (!read.certificate || error->code == ErrorCode::kUnavailable)) {
-    return Failure(*error);
-  }
-  if (!read.certificate) return leader_hint;
-  if (error != nullptr) *read.certificate->mutable_error() = make_error_record(*error);
-  return Buffer::copy_from(read.certificate->SerializeAsString());
 }
 
 Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& context,

@@ -77,26 +77,15 @@ class GroupHost {
   }
 
   // Like register_handler(), for a request that changes nothing. `handler` runs on any replica,
-  // after a read barrier or its equivalent. Callers use GroupClient or WitnessedReader.
-  // `get_object_id` returns the only object that a request reads, or 0; see HotReadPacer.
+  // after a read barrier.
   template <typename Machine, typename Request, typename Response, typename Handler>
-  void register_read_handler(
-      GroupMethod<Request, Response> method, Handler handler,
-      uint64_t (*get_object_id)(const std::type_identity_t<Request>&) = nullptr) {
-    rpc_server_.register_handler(
+  void register_read_handler(GroupMethod<Request, Response> method, Handler handler) {
+    register_handler<Machine>(
         method,
-        [this, method, get_object_id, handler = std::move(handler)](
-            Request request, RequestContext context) -> Task<Result<Envelope<Response>>> {
-          const uint64_t object_id = get_object_id != nullptr ? get_object_id(request) : 0;
-          QFS_CO_ASSIGN_OR_RETURN(PreparedRead read, co_await prepare_read(context, object_id));
-          QFS_CO_ASSIGN_OR_RETURN(Machine * machine,
-                                  get_machine<Machine>(*read.replica, method.name));
-          Result<Response> response =
-              co_await handler(*read.replica, *machine, std::move(request), std::move(context));
-          QFS_CO_ASSIGN_OR_RETURN(Buffer payload,
-                                  finish_read(read, response ? nullptr : &response.error()));
-          co_return Envelope<Response>{std::move(response).value_or(Response()),
-                                       std::move(payload)};
+        [handler = std::move(handler)](Replica& replica, Machine& machine, Request request,
+                                       RequestContext context) -> Task<Result<Response>> {
+          QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(context.deadline));
+          co_return co_await handler(replica, machine, std::move(request), std::move(context));
         });
   }
 
@@ -133,13 +122,6 @@ class GroupHost {
     Buffer forwarded_header;
   };
 
-  struct PreparedRead {
-    std::shared_ptr<Replica> replica;
-    uint64_t client_term = 0;
-    // Present for a WitnessedReader.
-    std::optional<proto::ReadCertificate> certificate;
-  };
-
   template <typename Machine>
   static Result<Machine*> get_machine(Replica& replica, const char* method_name) {
     if (auto* machine = dynamic_cast<Machine*>(&replica.get_state_machine())) return machine;
@@ -147,9 +129,6 @@ class GroupHost {
                       replica.get_group_id(), method_name);
   }
 
-  Task<Result<PreparedRead>> prepare_read(const RequestContext& context, uint64_t object_id);
-  // Returns the response's payload. `error` is the handler's, or null.
-  static Result<Buffer> finish_read(PreparedRead& read, const Error* error);
   Task<Result<Route>> route_request(const RequestContext& context, Routing routing);
   static Task<void> run_until_leader_changes(Replica& replica, Task<void> call);
   // Returns the leader hint, or kOutcomeUnknown if `replica` stopped while the handler ran.

@@ -10,8 +10,6 @@ namespace quorumfs {
 // Addressed to a node.
 inline constexpr Method<proto::GetReplicaStatusesRequest, proto::GetReplicaStatusesResponse>
     kGetReplicaStatuses{300, "get_replica_statuses", Access::kClient};
-inline constexpr Method<proto::GetTermRequest, proto::ReplicaTerm> kGetTerm{306, "get_term",
-                                                                            Access::kClient};
 // The request's payload is a RoutingHeader. The response's is the replica's Leadership, once that
 // is later than the request's term or kLeaderWaitDuration has passed. It is empty without a leader.
 inline constexpr Method<proto::ReplicaTerm, proto::Empty> kWaitForLeader{308, "wait_for_leader",

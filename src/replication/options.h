@@ -21,10 +21,6 @@ struct ReplicationOptions : raft::Options {
   uint32_t max_pending_proposals = 8192;
   // Per replica: background proposals beyond this many unapplied ones wait.
   uint32_t max_background_proposals = 2;
-  // Replies to reads between two polls for input, which may be a write. 0 is unlimited.
-  uint32_t max_read_replies_per_iteration = 4;
-  // Per node and file that many clients read, while the node has writes. 0 is unlimited.
-  uint32_t max_hot_reads_per_second = 1000;
   bool is_leader_balancing_enabled = true;
 
   template <typename Visitor>
@@ -36,8 +32,6 @@ struct ReplicationOptions : raft::Options {
     visit("retained_log_bytes", retained_log_bytes);
     visit("max_pending_proposals", max_pending_proposals);
     visit("max_background_proposals", max_background_proposals);
-    visit("max_read_replies_per_iteration", max_read_replies_per_iteration);
-    visit("max_hot_reads_per_second", max_hot_reads_per_second);
     visit("leader_balancing", is_leader_balancing_enabled);
   }
 };

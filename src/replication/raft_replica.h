@@ -63,12 +63,6 @@ class RaftReplica final : public Replica {
   Task<void> run_until_leader_changes(Task<void> call);
   // Like wait_for_read_barrier(), but also in a suspended group.
   Task<Result<void>> wait_for_read_index(Deadline deadline);
-  // Returns once the store contains every command that was committed before the call, unless a
-  // later term had begun by then. Sends no message. Requires can_serve_witnessed_reads().
-  Task<Result<void>> wait_for_local_commits(Deadline deadline);
-  bool can_serve_witnessed_reads() const;
-  // See kGetTerm.
-  Result<proto::ReplicaTerm> get_witnessed_term() const;
   // See kPauseProposals.
   Task<Result<proto::PauseProposalsResponse>> pause_proposals(Duration duration, Deadline deadline);
   // Errors: kUnavailable if the cluster map suspends this group.

@@ -196,30 +196,6 @@ Task<Result<void>> RaftReplica::wait_for_read_index(Deadline deadline) {
   co_return co_await wait_until_applied(consensus_.get_confirmed_read().index, deadline);
 }
 
-// A leader that has applied its first entry knows every commit up to its own term.
-bool RaftReplica::can_serve_witnessed_reads() const {
-  return consensus_.get_leader() != nullptr && leadership_term_ == get_term() && !is_suspended();
-}
-
-Task<Result<void>> RaftReplica::wait_for_local_commits(Deadline deadline) {
-  QFS_CHECK(can_serve_witnessed_reads());
-  return wait_until_applied(consensus_.get_commit_index(),
-                            std::min(deadline, runtime_.get_time() + kMaxReadWait));
-}
-
-// A recovering replica may have forgotten a higher term, so its acknowledgements count in no
-// quorum, and neither does its term.
-Result<proto::ReplicaTerm> RaftReplica::get_witnessed_term() const {
-  if (is_stopped() || !is_descriptor_durable_ || consensus_.is_recovering()) {
-    return make_error(ErrorCode::kUnavailable, "group_id={}: node_id={:016x} counts in no quorum",
-                      get_group_id(), environment_.node_id);
-  }
-  proto::ReplicaTerm term;
-  term.set_lineage(descriptor_.lineage());
-  term.set_term(get_term());
-  return term;
-}
-
 Task<Result<void>> RaftReplica::wait_until_applied(uint64_t index, Deadline deadline) {
   while (!is_stopped() && applied_index_ < index) {
     if (!co_await read_progressed_.wait(deadline)) co_return make_unavailable_error();

@@ -5,7 +5,7 @@
 namespace quorumfs {
 
 Buffer encode_routing_header(RoutingHeader header) {
-  const uint8_t flags = static_cast<uint8_t>(header.read_proof) << 1 | header.is_forwarded;
+  const uint8_t flags = header.is_forwarded;
   return Buffer::copy_from(encode_key(header.group_id, header.term, flags));
 }
 
@@ -16,13 +16,12 @@ Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
                       kHeaderBytes, payload.size());
   }
   const uint8_t flags = payload.get_view().back();
-  const auto read_proof = static_cast<ReadProof>(flags >> 1);
-  if (read_proof > ReadProof::kWitnessed) {
+  if (flags > 1) {
     return make_error(ErrorCode::kProtocolError, "routing header: unknown flags {:#x}", flags);
   }
   return RoutingHeader{decode_key_integer<GroupId>(payload.get_view(), 0),
                        decode_key_integer<uint64_t>(payload.get_view(), sizeof(GroupId)),
-                       (flags & 1) != 0, read_proof};
+                       flags != 0};
 }
 
 Buffer encode_leadership(const Leadership& leadership) {

@@ -8,22 +8,12 @@
 
 namespace quorumfs {
 
-// How a read proves that its result is current. See witnessed_reader.h.
-enum class ReadProof : uint8_t {
-  kBarrier = 0,
-  // A barrier too, and the response's payload is a ReadCertificate.
-  kAdmissionRequest = 1,
-  // The leader skips the barrier, and the response's payload is a ReadCertificate.
-  kWitnessed = 2,
-};
-
 struct RoutingHeader {
   GroupId group_id = 0;
   // The latest term whose leader the client knows, or 0.
   uint64_t term = 0;
   // A replica has forwarded the request already, so it is not forwarded again.
   bool is_forwarded = false;
-  ReadProof read_proof = ReadProof::kBarrier;
 };
 
 Buffer encode_routing_header(RoutingHeader header);

@@ -26,8 +26,6 @@ _SETTINGS = {
     "storage.capacity_bytes": 4 << 30,
     "storage.checkpoint_interval_ms": 3000,
     "replication.journal_bytes": 4 << 20,
-    # Serial reads then use witnesses at once, and concurrent ones a read barrier.
-    "client.witnessed_read_threshold": 1,
     # A paused or cut-off client then loses its lock.
     "metadata.lock_timeout_ms": 2000,
     "controller.epoch_interval_ms": 6000,

@@ -1,7 +1,6 @@
 """A client that only reads, one call after another.
 
-Only such a client validates most of its reads with witnesses instead of a read barrier. It also
-reopens files often, because the first read after a lookup uses the lookup's extents as a hint.
+It reopens files often, because the first read after a lookup uses the lookup's extents.
 """
 
 import random
@@ -12,7 +11,6 @@ from .interfaces import FileSystem
 from .path_workload import PathWorkload
 from .recorder import Recorder
 
-# Well below the 20 ms after which a client's series of reads ends.
 _CALL_INTERVAL_SECONDS = 0.003
 _READ_ACTIONS: dict[str, float] = {"read": 4, "size": 1, "stat": 1}
 _PATH_READ_PROBABILITY = 0.2

@@ -195,7 +195,7 @@ class RequestFlood {
 
  private:
   Task<void> repeat_request(Peer node) {
-    while (true) std::ignore = co_await rpc_client_.call(node, kGetTerm, {}, kNoDeadline);
+    while (true) std::ignore = co_await rpc_client_.call(node, kWaitForLeader, {}, kNoDeadline);
   }
 
   SimulatedHost& host_;

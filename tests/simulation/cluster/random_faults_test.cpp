@@ -48,7 +48,6 @@ INSTANTIATE_TEST_SUITE_P(LeaseSeed, ClusterSimulationTest,
 TEST_P(ClusterSimulationTest, TransientFaultsBreakNoPromise) {
   scenario.simulator.run_for(1s);
   scenario.run_transient_faults(4);
-  EXPECT_GT(scenario.cluster.sum_metric("raft_witnessed_reads_total"), 0);
   scenario.verify_final_state();
 }
 

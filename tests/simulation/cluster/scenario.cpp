@@ -35,9 +35,7 @@ SimulatedCluster::Options Scenario::get_cluster_options(uint64_t seed) {
 Scenario::Scenario(uint64_t seed, SimulatedCluster::Options options, bool use_write_leases)
     : simulator(seed),
       cluster(simulator, std::move(options)),
-      // Serial reads use witnesses at once, and the first of each burst a read barrier.
-      workload(simulator, cluster,
-               {.witnessed_read_threshold = 1, .use_write_leases = use_write_leases}) {
+      workload(simulator, cluster, {.use_write_leases = use_write_leases}) {
   simulator.get_network_options().latency = seed % 3 == 0 ? 700us : 100us;
 }
 

@@ -24,7 +24,7 @@ class RandomFaultRun {
     remove_faults();
     clients.cancel_all();
     reads.cancel_all();
-    EXPECT_GT(reader.get_metric("client_witnessed_reads_total"), 0);
+    EXPECT_GT(successful_read_count_, 0);
     cluster_.simulator.run_for(3s);
     ASSERT_TRUE(cluster_.wait_until_converged());
     for (GroupId group_id = 0; group_id < kGroupCount; ++group_id) check_records(group_id);
@@ -57,6 +57,7 @@ class RandomFaultRun {
       const std::string key = latest_key_;
       const Result<std::string> number = co_await reader.look_up_async(key);
       EXPECT_TRUE(number || has_error(number, ErrorCode::kUnavailable)) << key;
+      successful_read_count_ += number.has_value();
     }
   }
 
@@ -164,6 +165,7 @@ class RandomFaultRun {
 
   ReplicatedCluster cluster_;
   uint64_t key_count_ = 0;
+  uint64_t successful_read_count_ = 0;
   // The key of group 0 that was acknowledged last.
   std::string latest_key_ = "initial";
   std::map<GroupId, Records> acknowledged_;

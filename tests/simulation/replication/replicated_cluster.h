@@ -6,7 +6,6 @@
 #include "replication/group_client.h"
 #include "replication/group_host.h"
 #include "replication/methods.h"
-#include "replication/witnessed_reader.h"
 #include "simulation/simulator.h"
 #include "support/result_assertions.h"
 
@@ -109,18 +108,16 @@ class ReplicatedCluster {
   std::map<NodeId, std::unique_ptr<Process>> processes_;
 };
 
-// A further client of a ReplicatedCluster on its own host, which uses witnessed reads.
+// A further client of a ReplicatedCluster on its own host.
 struct ReadingClient {
   ReadingClient(ReplicatedCluster& cluster, const std::string& host_name);
 
   Task<Result<std::string>> look_up_async(std::string key, GroupId group_id = 0);
-  double get_metric(const std::string& name) { return host.get_metrics().get_values()[name]; }
 
   SimulatedHost& host;
   ClusterView cluster_view;
   RpcClient rpc_client{host, host.get_network()};
   GroupClient group_client{rpc_client, cluster_view};
-  WitnessedReader reader{rpc_client, cluster_view, group_client, /*min_serial_read_count=*/8};
 };
 
 }  // namespace quorumfs
