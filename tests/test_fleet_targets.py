@@ -1,0 +1,174 @@
+"""The verdicts of the fleet report, on synthetic results with one defect each."""
+
+import pytest
+
+from fleet.plan import Host, Plan
+from fleet.results import HostRecord, StepResult
+from fleet.targets import format_targets
+
+HOST_COUNTS = {"storage": 600, "metadata": 10, "generator": 2, "coordinator": 1}
+HOSTS = tuple(Host(f"{role}{index}", role, "host.invalid", 1)
+              for role, count in HOST_COUNTS.items() for index in range(count))
+PLAN = Plan(HOSTS, rate_per_node=250, clients_per_node=5, peak_percent=240, phase_seconds=20,
+            partition_count=None, settings=())
+(FAILURES, LATENCY, SLOW_LATENCY, DEADLINE, UNKNOWN_OUTCOMES, PEAK, HIGHEST_RATE, HEALTHY_BACKFILL,
+ LOSS_BACKFILL, DATA, NIGHT_SPREAD, PEAK_SPREAD) = range(12)
+LOSS_SECOND = 80
+
+
+def make_operations(write_count):
+    return {"operations": {
+        name: {"latency": {"count": write_count, "p99_us": 50_000, "max_us": 90_000},
+               "error_latency": {"max_us": 0}, "errors": {"file_gone": 1}}
+        for name in ("write", "write_call", "create")}}
+
+
+def make_report(**fields):
+    return {"process_count": 2, "counters": {},
+            "verification": {"failure_count": 0, "file_count": 1, "bytes": 1}, **fields}
+
+
+def make_load(step, start_time):
+    phases = PLAN.get_phases(step)
+    result = StepResult(step, PLAN, start_time, start_time + phases[-1].end_second, start_time,
+                        generator_names=PLAN.get_names("generator"))
+    result.reports["load"] = make_report(
+        summary={phase.name: make_operations(phase.rate * phase.get_duration())
+                 for phase in phases},
+        intervals=[make_operations(phase.rate)
+                   for phase in phases for _ in range(phase.get_duration())])
+    for name in ("storage0", *PLAN.get_names("metadata")):
+        result.records[name] = HostRecord([
+            {"time": start_time + second, "process_cpu_seconds_total": second / 2,
+             "backfill_oldest_age_seconds": 5, "raft_leaders": name == "metadata0"}
+            for second in range(phases[-1].end_second)])
+    return result
+
+
+class Run:
+    """Meets every target."""
+
+    def __init__(self):
+        self.night, self.ramp = make_load("night", 1000), make_load("ramp", 1110)
+        self.night.down_names = ["storage0", "metadata0"]
+        for name in self.night.down_names:
+            del self.night.records[name].samples[LOSS_SECOND:]
+        self.night.reports["slow"] = make_report()
+        self.deletes = {"latency": {"count": 50_000}, "errors": {}}
+        self.night.reports["cleanup"] = make_report(
+            intervals=[{"operations": {"delete": self.deletes}}])
+        self.backfill = StepResult("backfill", PLAN, 1300, 1310, down_names=self.night.down_names)
+        self.verify = StepResult(
+            "verify", PLAN, 1320, 1400, down_names=["metadata0", *PLAN.get_names("storage")[:5]],
+            records={name: HostRecord(values={"manifest_count": 3})
+                     for name in PLAN.get_names("generator")}, reports={"verify": make_report()})
+        self.results = [self.night, self.ramp, self.backfill, self.verify]
+
+    def get_rows(self, baseline=None):
+        lines = format_targets(self.results, baseline and baseline.results).splitlines()
+        return [line.strip("| ").split(" | ") for line in lines if line.startswith("| ")][1:]
+
+    def get_unmet_targets(self, baseline=None):
+        return {index: verdict.split("**")[1]
+                for index, (_, _, verdict) in enumerate(self.get_rows(baseline)) if "**" in verdict}
+
+
+def get_statistics(result, second, operation):
+    return result.reports["load"]["intervals"][second]["operations"][operation]
+
+
+def get_latency(result, phase_name):
+    return result.reports["load"]["summary"][phase_name]["operations"]["write"]["latency"]
+
+
+@pytest.fixture
+def run():
+    return Run()
+
+
+def test_design_size_has_the_design_load():
+    assert PLAN.format_description().splitlines()[1] == (
+        "3,000 clients, 150,000 writes/s, 1,500 directories, 50,000 deletes under 2,000 writers.")
+
+
+def test_run_without_defects_meets_every_target(run):
+    assert run.get_unmet_targets() == {}
+    assert run.get_rows()[HIGHEST_RATE][1] == "At least 600 writes/s"
+    assert run.get_rows()[PEAK_SPREAD][1] == "1.00 times; 5.0 cores in all at 300,000 writes/s"
+
+
+@pytest.mark.parametrize("step, second, operation, error, expected_targets", [
+    ("night", 0, "write", "overloaded", [FAILURES]),
+    ("night", 99, "create", "outcome_unknown", [FAILURES, UNKNOWN_OUTCOMES]),
+    ("ramp", 49, "write", "overloaded", []),
+    ("ramp", 50, "write", "overloaded", [PEAK]),
+    ("ramp", 70, "write", "outcome_unknown", [UNKNOWN_OUTCOMES]),
+])
+def test_one_error_misses_its_targets(run, step, second, operation, error, expected_targets):
+    get_statistics(getattr(run, step), second, operation)["errors"][error] = 1
+    assert run.get_unmet_targets() == dict.fromkeys(expected_targets, "missed")
+
+
+@pytest.mark.parametrize("step, phase_name, key, value, expected_target", [
+    ("night", "start", "p99_us", 100_000, LATENCY),
+    ("night", "slow", "p99_us", 56_000, SLOW_LATENCY),
+    ("ramp", "200%", "count", 20 * 280_000, PEAK),
+])
+def test_phase_beyond_a_limit_misses_it(run, step, phase_name, key, value, expected_target):
+    get_latency(getattr(run, step), phase_name)[key] = value
+    assert run.get_unmet_targets() == {expected_target: "missed"}
+
+
+def test_repeated_step_hides_no_late_answer_or_wrong_data(run):
+    get_statistics(run.ramp, 3, "write_call")["error_latency"]["max_us"] = 2_001_000
+    run.ramp.reports["load"]["verification"]["failure_count"] = 1
+    run.results.insert(2, make_load("ramp", 1200))
+    assert run.get_unmet_targets() == {DEADLINE: "missed", DATA: "missed"}
+
+
+@pytest.mark.parametrize("second, age, expected_targets", [
+    (LOSS_SECOND - 5, 60, [HEALTHY_BACKFILL]),
+    (LOSS_SECOND + 5, 60, []),
+    (LOSS_SECOND + 5, 600, [LOSS_BACKFILL]),
+])
+def test_backfill_limit_changes_at_the_losses(run, second, age, expected_targets):
+    run.night.records["metadata1"].samples[second]["backfill_oldest_age_seconds"] = age
+    assert run.get_unmet_targets() == dict.fromkeys(expected_targets, "missed")
+
+
+def test_busy_metadata_node_misses_the_spread(run):
+    for sample in run.night.records["metadata1"].samples:
+        sample["process_cpu_seconds_total"] *= 1.7
+    assert run.get_unmet_targets() == {NIGHT_SPREAD: "missed"}
+
+
+@pytest.mark.parametrize("change_run, expected_targets", [
+    (lambda run: run.night.records["metadata0"].samples[-1].update(raft_leaders=0),
+     [FAILURES, LOSS_BACKFILL]),
+    (lambda run: run.night.records["storage0"].samples[-1].update(time=1099),
+     [FAILURES, LOSS_BACKFILL]),
+    (lambda run: run.deletes["latency"].update(count=49_999), [FAILURES]),
+    (lambda run: run.night.reports.pop("slow"), [FAILURES, SLOW_LATENCY, HEALTHY_BACKFILL]),
+    (lambda run: run.ramp.reports["load"].update(process_count=1),
+     [DEADLINE, UNKNOWN_OUTCOMES, PEAK, HIGHEST_RATE, DATA, PEAK_SPREAD]),
+    (lambda run: run.results.remove(run.ramp),
+     [DEADLINE, UNKNOWN_OUTCOMES, PEAK, HIGHEST_RATE, PEAK_SPREAD]),
+    (lambda run: setattr(run.backfill, "error", "timeout"), [LOSS_BACKFILL, DATA]),
+    (lambda run: run.verify.down_names.pop(), [DATA]),
+    (lambda run: run.verify.reports["verify"]["counters"].update(unverified_files=1), [DATA]),
+    (lambda run: run.results.append(make_load("ramp", 1500)), [DATA]),
+])
+def test_omission_makes_its_targets_incomplete(run, change_run, expected_targets):
+    change_run(run)
+    assert run.get_unmet_targets() == dict.fromkeys(expected_targets, "incomplete")
+
+
+@pytest.mark.parametrize("failure_second, baseline_failure_second, expected_verdict", [
+    (70, 78, "met"), (49, 78, "missed"), (49, None, "missed"), (70, None, "incomplete")])
+def test_highest_rate_is_compared_with_the_baseline(run, failure_second, baseline_failure_second,
+                                                    expected_verdict):
+    baseline = Run()
+    for ramp, second in (run.ramp, failure_second), (baseline.ramp, baseline_failure_second):
+        if second:
+            get_statistics(ramp, second, "write")["errors"]["overloaded"] = 1
+    assert run.get_rows(baseline)[HIGHEST_RATE][2].strip("*").startswith(expected_verdict)
