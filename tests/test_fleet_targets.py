@@ -164,7 +164,7 @@ def test_omission_makes_its_targets_incomplete(run, change_run, expected_targets
 
 
 @pytest.mark.parametrize("failure_second, baseline_failure_second, expected_verdict", [
-    (70, 78, "met"), (49, 78, "missed"), (49, None, "missed"), (70, None, "incomplete")])
+    (70, 78, "met"), (49, 78, "missed"), (49, None, "missed"), (78, None, "incomplete")])
 def test_highest_rate_is_compared_with_the_baseline(run, failure_second, baseline_failure_second,
                                                     expected_verdict):
     baseline = Run()
