@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "io/task_scope.h"
+
 namespace quorumfs {
 
 class DelayedNetwork::DelayedStream final : public Stream {
@@ -51,6 +53,30 @@ class DelayedNetwork::DelayedStream final : public Stream {
   Callback timer_{[this] { send_due_buffers(); }};
 };
 
+class DelayedNetwork::DelayedDatagramSocket final : public DatagramSocket {
+ public:
+  DelayedDatagramSocket(DelayedNetwork& network, std::unique_ptr<DatagramSocket> transport)
+      : network_(network), transport_(std::move(transport)), delayed_sends_(network.runtime_) {}
+
+  size_t get_max_length() const override { return transport_->get_max_length(); }
+
+  bool send(std::string_view bytes, const ReturnPath& return_path) override {
+    if (network_.delay_ == 0ns) return transport_->send(bytes, return_path);
+    delayed_sends_.spawn(send_after_delay(std::string(bytes), return_path));
+    return true;
+  }
+
+ private:
+  Task<void> send_after_delay(std::string bytes, ReturnPath return_path) {
+    co_await network_.runtime_.sleep_for(network_.delay_);
+    transport_->send(bytes, return_path);
+  }
+
+  DelayedNetwork& network_;
+  std::unique_ptr<DatagramSocket> transport_;
+  TaskScope delayed_sends_;
+};
+
 Task<Result<std::unique_ptr<Stream>>> DelayedNetwork::connect(std::string address) {
   QFS_CO_ASSIGN_OR_RETURN(auto stream, co_await transport_.connect(std::move(address)));
   co_return std::make_unique<DelayedStream>(*this, std::move(stream));
@@ -62,6 +88,19 @@ Result<std::unique_ptr<Listener>> DelayedNetwork::listen(const std::string& addr
                            [this, handler = std::move(handler)](std::unique_ptr<Stream> stream) {
                              handler(std::make_unique<DelayedStream>(*this, std::move(stream)));
                            });
+}
+
+Task<Result<std::unique_ptr<DatagramSocket>>> DelayedNetwork::connect_datagram_socket(
+    std::string address, DatagramSocket::Receiver& receiver) {
+  QFS_CO_ASSIGN_OR_RETURN(
+      auto socket, co_await transport_.connect_datagram_socket(std::move(address), receiver));
+  co_return std::make_unique<DelayedDatagramSocket>(*this, std::move(socket));
+}
+
+Result<std::unique_ptr<DatagramSocket>> DelayedNetwork::bind_datagram_socket(
+    const std::string& address, DatagramSocket::Receiver& receiver) {
+  QFS_ASSIGN_OR_RETURN(auto socket, transport_.bind_datagram_socket(address, receiver));
+  return std::make_unique<DelayedDatagramSocket>(*this, std::move(socket));
 }
 
 }  // namespace quorumfs

@@ -7,8 +7,8 @@
 
 namespace quorumfs {
 
-// Fault injection: wraps a Network and delays everything that is sent on its streams. It must
-// outlive them.
+// Fault injection: wraps a Network and delays everything that is sent on its streams and datagram
+// sockets. It must outlive them.
 class DelayedNetwork final : public Network {
  public:
   DelayedNetwork(Runtime& runtime, Network& transport) : runtime_(runtime), transport_(transport) {}
@@ -22,9 +22,14 @@ class DelayedNetwork final : public Network {
   }
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler handler) override;
+  Task<Result<std::unique_ptr<DatagramSocket>>> connect_datagram_socket(
+      std::string address, DatagramSocket::Receiver& receiver) override;
+  Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(
+      const std::string& address, DatagramSocket::Receiver& receiver) override;
 
  private:
   class DelayedStream;
+  class DelayedDatagramSocket;
 
   Runtime& runtime_;
   Network& transport_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -30,6 +31,9 @@ class Descriptor {
   }
 
   int get_number() const { return number_; }
+  void set_socket_option(int level, int name, int value) const {
+    ::setsockopt(number_, level, name, &value, sizeof value);
+  }
 
  private:
   int number_;

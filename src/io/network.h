@@ -8,6 +8,7 @@
 #include "common/buffer.h"
 #include "common/result.h"
 #include "common/time.h"
+#include "io/datagram_socket.h"
 #include "io/task.h"
 
 namespace quorumfs {
@@ -97,6 +98,17 @@ class Network {
   virtual Task<bool> prefetch_address(std::string address) { co_return true; }
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                                    AcceptHandler handler) = 0;
+
+  // `receiver` and this network must outlive the socket. Connecting sends nothing, and takes at
+  // most a name lookup. A bound socket is read in the turns of Runtime::get_input_queue().
+  virtual Task<Result<std::unique_ptr<DatagramSocket>>> connect_datagram_socket(
+      std::string address, DatagramSocket::Receiver& receiver) {
+    co_return make_error(ErrorCode::kNotSent, "the network has no datagrams");
+  }
+  virtual Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(
+      const std::string& address, DatagramSocket::Receiver& receiver) {
+    return make_error(ErrorCode::kIoError, "the network has no datagrams");
+  }
 };
 
 }  // namespace quorumfs

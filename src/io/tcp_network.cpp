@@ -14,6 +14,7 @@
 #include "io/descriptor.h"
 #include "io/host_resolver.h"
 #include "io/socket_address.h"
+#include "io/udp_socket.h"
 
 namespace quorumfs {
 namespace {
@@ -37,18 +38,25 @@ std::string get_error_message(int errno_value) {
   return std::system_category().message(errno_value);
 }
 
-void set_socket_option(const Descriptor& socket, int level, int name, int value) {
-  ::setsockopt(socket.get_number(), level, name, &value, sizeof value);
+Failure make_listen_error(const std::string& address, const std::string& cause) {
+  return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", address, cause);
+}
+
+Result<SocketAddress> resolve_listen_address(const std::string& address) {
+  const auto targets = resolve_address(address, /*may_block=*/true);
+  if (has_error(targets, ErrorCode::kInvalidArgument)) return Failure(targets.error());
+  if (!targets) return make_listen_error(address, targets.error().message);
+  return targets->front();
 }
 
 // Accepted sockets inherit these options from the listening socket.
 Descriptor create_socket(const SocketAddress& address) {
   Descriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
   if (socket.get_number() < 0) return socket;
-  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
-  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
-  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  socket.set_socket_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  socket.set_socket_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
+  socket.set_socket_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  socket.set_socket_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   return socket;
 }
 
@@ -251,21 +259,31 @@ class TcpNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler handler) override {
-    const auto make_listen_error = [&](const std::string& cause) {
-      return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", address, cause);
-    };
-    const auto targets = resolve_address(address, /*may_block=*/true);
-    if (has_error(targets, ErrorCode::kInvalidArgument)) return Failure(targets.error());
-    if (!targets) return make_listen_error(targets.error().message);
-    const SocketAddress& target = targets->front();
+    QFS_ASSIGN_OR_RETURN(const SocketAddress target, resolve_listen_address(address));
     Descriptor socket = create_socket(target);
-    if (socket.get_number() < 0) return make_listen_error(get_error_message(errno));
-    set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    if (socket.get_number() < 0) return make_listen_error(address, get_error_message(errno));
+    socket.set_socket_option(SOL_SOCKET, SO_REUSEADDR, 1);
     if (::bind(socket.get_number(), target.get_pointer(), target.length) != 0 ||
         ::listen(socket.get_number(), kListenBacklog) != 0) {
-      return make_listen_error(get_error_message(errno));
+      return make_listen_error(address, get_error_message(errno));
     }
     return std::make_unique<TcpListener>(loop_, std::move(socket), std::move(handler));
+  }
+
+  Task<Result<std::unique_ptr<DatagramSocket>>> connect_datagram_socket(
+      std::string address, DatagramSocket::Receiver& receiver) override {
+    QFS_CO_ASSIGN_OR_RETURN(
+        const std::vector<SocketAddress> targets,
+        co_await HostResolver::get_process_instance().resolve_for_connect(loop_, address));
+    co_return connect_udp_socket(loop_, targets.front(), receiver);
+  }
+
+  Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(
+      const std::string& address, DatagramSocket::Receiver& receiver) override {
+    QFS_ASSIGN_OR_RETURN(const SocketAddress target, resolve_listen_address(address));
+    auto socket = bind_udp_socket(loop_, target, receiver);
+    if (!socket) return make_listen_error(address, socket.error().message);
+    return socket;
   }
 
  private:

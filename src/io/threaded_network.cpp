@@ -274,6 +274,16 @@ class ThreadedNetwork final : public Network {
     return listener;
   }
 
+  Task<Result<std::unique_ptr<DatagramSocket>>> connect_datagram_socket(
+      std::string address, DatagramSocket::Receiver& receiver) override {
+    return network_->connect_datagram_socket(std::move(address), receiver);
+  }
+
+  Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(
+      const std::string& address, DatagramSocket::Receiver& receiver) override {
+    return network_->bind_datagram_socket(address, receiver);
+  }
+
   Task<bool> prefetch_address(std::string address) override {
     return network_->prefetch_address(std::move(address));
   }

@@ -68,6 +68,7 @@ Task<Result<void>> Node::start_roles() {
   }
   register_handlers();
   QFS_CO_RETURN_IF_ERROR(rpc_server_.listen(options_.listen_address));
+  if (storage_) QFS_CO_RETURN_IF_ERROR(rpc_server_.listen_for_datagrams(options_.listen_address));
   map_subscriber_.emplace(rpc_client_, view_, environment_.seed_addresses,
                           MapSource::kControllerReplica);
   heartbeat_sender_.emplace(

@@ -20,6 +20,14 @@ constexpr size_t kMaxKeyFileBytes = 256;
 
 }  // namespace
 
+Secret derive_secret(const Secret& secret, std::string_view label) {
+  Secret derived{};
+  QFS_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(),
+                 reinterpret_cast<const unsigned char*>(label.data()), label.size(), derived.data(),
+                 nullptr) != nullptr);
+  return derived;
+}
+
 ClusterKey generate_node_key() {
   ClusterKey key{.access = Access::kNode};
   QFS_CHECK(RAND_bytes(key.secret.data(), key.secret.size()) == 1);
@@ -28,12 +36,7 @@ ClusterKey generate_node_key() {
 
 ClusterKey derive_client_key(const ClusterKey& node_key) {
   QFS_CHECK(node_key.access == Access::kNode);
-  const std::string_view label = kClientKeyTag;
-  ClusterKey key{.access = Access::kClient};
-  QFS_CHECK(HMAC(EVP_sha256(), node_key.secret.data(), node_key.secret.size(),
-                 reinterpret_cast<const unsigned char*>(label.data()), label.size(),
-                 key.secret.data(), nullptr) != nullptr);
-  return key;
+  return {Access::kClient, derive_secret(node_key.secret, kClientKeyTag)};
 }
 
 Result<void> write_key_file(const std::string& path, const ClusterKey& key) {

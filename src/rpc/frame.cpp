@@ -75,6 +75,20 @@ void set_frame_checksums(std::span<Buffer> frames) {
   }
 }
 
+void append_encoded_frame(FrameHeader header, std::string_view message, std::string_view payload,
+                          std::string& output) {
+  header.message_length = message.size();
+  header.payload_length = payload.size();
+  header.checksum = compute_frame_checksum(header, message, payload);
+  output.reserve(output.size() + sizeof header + message.size() + payload.size());
+  output.append(reinterpret_cast<const char*>(&header), sizeof header);
+  output.append(message).append(payload);
+}
+
+uint32_t get_timeout_ms(Deadline deadline, TimePoint now) {
+  return deadline == kNoDeadline ? 0 : std::clamp<int64_t>((deadline - now) / 1ms, 1, UINT32_MAX);
+}
+
 Result<void> FrameParser::parse_bytes(std::string_view bytes,
                                       const std::function<void(Frame)>& handler) {
   while (!bytes.empty()) {

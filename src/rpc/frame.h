@@ -46,6 +46,11 @@ void append_frame(FrameHeader header, std::string_view message, Buffer payload,
                   std::vector<Buffer>& output);
 // Sets the checksums in `frames`, which is the output of append_frame(). Changes no payload.
 void set_frame_checksums(std::span<Buffer> frames);
+// Appends a copy of the whole frame to `output`, setting the lengths and the checksum of `header`.
+void append_encoded_frame(FrameHeader header, std::string_view message, std::string_view payload,
+                          std::string& output);
+// Returns the FrameHeader::timeout_ms of a request that is sent at `now`.
+uint32_t get_timeout_ms(Deadline deadline, TimePoint now);
 
 // Splits a byte stream into verified frames.
 class FrameParser {

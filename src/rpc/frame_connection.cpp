@@ -18,11 +18,6 @@ void FrameConnection::send_frame(const FrameHeader& header, std::string_view mes
   runtime_.schedule_when_idle(flush_);
 }
 
-void FrameConnection::send_error(uint64_t request_id, const Error& error) {
-  send_frame({.kind = FrameKind::kError, .request_id = request_id},
-             make_error_record(error).SerializeAsString(), {});
-}
-
 size_t FrameConnection::get_queued_bytes() const {
   return output_bytes_ + (stream_ ? stream_->get_queued_bytes() : 0);
 }
@@ -64,7 +59,7 @@ void FrameConnection::handle_frame(Frame frame) {
 }
 
 void FrameConnection::handle_parse_error(const Error& error) {
-  send_error(0, error);
+  send_frame({.kind = FrameKind::kError}, make_error_record(error).SerializeAsString(), {});
   flush_output();
   close(error);
 }

@@ -28,7 +28,6 @@ class FrameConnection final : private Stream::Receiver {
   Stream* get_stream() const { return stream_.get(); }
 
   void send_frame(const FrameHeader& header, std::string_view message, Buffer payload);
-  void send_error(uint64_t request_id, const Error& error);
   size_t get_queued_bytes() const;
 
   // Calls the close handler, once. No frame is sent or received afterwards.

@@ -39,6 +39,9 @@ struct Method {
   Queueing queueing = Queueing::kAfterReading;
   // The share of a busy server, relative to that of other methods.
   int weight = 1;
+  // A request may travel as a datagram, with Access::kClient. Anyone who has recorded it can replay
+  // it, so executing it again at any later time must be harmless, and its response must be short.
+  bool allows_datagrams = false;
 };
 
 // A Protocol Buffers message and raw bytes that travel beside it without being parsed.

@@ -6,7 +6,9 @@
 #include <algorithm>
 
 #include "io/task_scope.h"
+#include "rpc/datagram_channel.h"
 #include "rpc/frame_connection.h"
+#include "rpc/pending_call.h"
 
 namespace quorumfs {
 namespace {
@@ -17,54 +19,62 @@ constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kReconnectDelay = 50ms;
 constexpr Duration kIdleTimeout = 60s;
 
-struct PendingCall {
-  std::optional<Result<Envelope<Buffer>>> result;
-  WaitQueue finished;
-};
-
 }  // namespace
 
 // The connection to one address on one lane, and the calls that wait for it.
 class RpcClient::Channel {
  public:
   Channel(Runtime& runtime, Network& network, const NotificationHandlers& notification_handlers,
-          std::string address, Lane lane)
+          std::string address, Lane lane, bool has_datagrams)
       : runtime_(runtime),
         network_(network),
         notification_handlers_(notification_handlers),
         address_(std::move(address)),
         lane_(lane),
-        scope_(runtime) {}
+        scope_(runtime) {
+    if (has_datagrams) datagrams_ = std::make_unique<DatagramChannel>(runtime, network, address_);
+  }
 
-  Task<Result<Envelope<Buffer>>> exchange(OutgoingRequest& request) {
-    const uint64_t request_id = ++last_request_id_;
-    QFS_CO_RETURN_IF_ERROR(send_request(request, FrameKind::kRequest, request_id));
-    PendingCall call;
-    pending_calls_.emplace(request_id, &call);
-    const absl::Cleanup forget_call = [&] {
-      if (!call.result) pending_calls_.erase(request_id);
-    };
-    co_await call.finished.wait(request.deadline);
-    if (call.result) co_return std::move(*call.result);
-    co_return make_error(ErrorCode::kNoResponse, "{}: no response before the deadline", address_);
+  Task<Result<Envelope<Buffer>>> exchange(OutgoingRequest request) {
+    DatagramChannel::Call call;
+    // Without a node id, a datagram could be redirected to another node.
+    if (datagrams_ && request.allows_datagrams && request.node_id != 0) {
+      last_use_time_ = runtime_.get_time();
+      const FrameHeader header{.method_id = request.method_id, .node_id = request.node_id};
+      co_await datagrams_->try_exchange(call, header, request.body, request.deadline);
+      if (call.result) co_return std::move(*call.result);
+    }
+    const bool was_sent = call.send_count > 0;
+    if (!was_sent || runtime_.get_time() < request.deadline) {
+      co_await exchange_on_connection(call, request);
+    }
+    if (!call.result) {
+      co_return make_error(ErrorCode::kNoResponse, "{}: no response before the deadline", address_);
+    }
+    if (was_sent && has_error(*call.result, ErrorCode::kNotSent)) {
+      call.result->error().code = ErrorCode::kNoResponse;
+    }
+    co_return std::move(*call.result);
   }
 
   Result<void> send_request(OutgoingRequest& request, FrameKind kind, uint64_t request_id) {
     const TimePoint now = runtime_.get_time();
     QFS_RETURN_IF_ERROR(check_sendable(request, now));
     record_use(now);
-    FrameHeader header{.kind = kind,
-                       .method_id = request.method_id,
-                       .request_id = request_id,
-                       .node_id = request.node_id};
-    if (request.deadline != kNoDeadline) {
-      header.timeout_ms = std::clamp<int64_t>((request.deadline - now) / 1ms, 1, UINT32_MAX);
-    }
+    const FrameHeader header{.kind = kind,
+                             .method_id = request.method_id,
+                             .request_id = request_id,
+                             .node_id = request.node_id,
+                             .timeout_ms = get_timeout_ms(request.deadline, now)};
     connection_->send_frame(header, request.body.message, std::move(request.body.payload));
     return {};
   }
 
   bool is_connected() const { return has_connection() && connection_->get_stream() != nullptr; }
+
+  bool can_send_datagram(size_t body_length) const {
+    return datagrams_ && datagrams_->has_capacity(sizeof(FrameHeader) + body_length);
+  }
 
   Task<Result<void>> wait_until_connected(Deadline deadline) {
     while (runtime_.get_time() >= reconnect_time_) {
@@ -79,12 +89,24 @@ class RpcClient::Channel {
   }
 
   void start_connecting() {
+    if (datagrams_ && !datagrams_->is_suspended()) return datagrams_->start_opening();
     if (runtime_.get_time() >= reconnect_time_) record_use(runtime_.get_time());
   }
 
   bool is_idle(TimePoint now) const { return now - last_use_time_ >= kIdleTimeout; }
 
  private:
+  Task<void> exchange_on_connection(PendingCall& call, OutgoingRequest& request) {
+    const uint64_t request_id = ++last_request_id_;
+    if (Result<void> sent = send_request(request, FrameKind::kRequest, request_id); !sent) {
+      co_return call.set_result(Failure(std::move(sent.error())));
+    }
+    pending_calls_.emplace(request_id, &call);
+    const absl::Cleanup forget_call = [&] { pending_calls_.erase(request_id); };
+    while (!call.result && co_await call.changed.wait(request.deadline)) {
+    }
+  }
+
   Result<void> check_sendable(const OutgoingRequest& request, TimePoint now) const {
     const auto& [message, payload] = request.body;
     if (message.size() > kMaxMessageBytes || payload.size() > kMaxPayloadBytes) {
@@ -138,12 +160,7 @@ class RpcClient::Channel {
     if (found == pending_calls_.end()) return;
     PendingCall& call = *found->second;
     pending_calls_.erase(found);
-    if (frame.header.kind == FrameKind::kError) {
-      call.result = Failure(decode_error_frame(frame));
-    } else {
-      call.result = Envelope<Buffer>{std::move(frame.message), std::move(frame.payload)};
-    }
-    call.finished.notify_one();
+    call.set_response(std::move(frame));
   }
 
   void handle_close(const Error& cause) {
@@ -154,8 +171,7 @@ class RpcClient::Channel {
       reconnect_time_ = runtime_.get_time() + kReconnectDelay;
     }
     for (const auto& [request_id, call] : std::exchange(pending_calls_, {})) {
-      call->result = Failure(error);
-      call->finished.notify_one();
+      call->set_result(Failure(error));
     }
     runtime_.schedule(discard_connection_);
   }
@@ -165,6 +181,7 @@ class RpcClient::Channel {
   const NotificationHandlers& notification_handlers_;
   std::string address_;
   Lane lane_;
+  std::unique_ptr<DatagramChannel> datagrams_;
   std::unique_ptr<FrameConnection> connection_;
   Callback discard_connection_{[this] { connection_.reset(); }};
   absl::btree_map<uint64_t, PendingCall*> pending_calls_;
@@ -196,6 +213,7 @@ struct RpcClient::State {
   NotificationHandlers notification_handlers;
   // Indexed by Lane.
   std::array<Channels, kLaneCount> lanes;
+  std::optional<Lane> datagram_lane;
   Callback idle_timer{[this] { close_idle_channels(); }};
 };
 
@@ -206,12 +224,24 @@ RpcClient::RpcClient(Runtime& runtime, Network& network)
 
 RpcClient::~RpcClient() = default;
 
+void RpcClient::enable_datagrams(Lane lane) { state_->datagram_lane = lane; }
+
 Network& RpcClient::get_network() { return state_->network; }
 
-bool RpcClient::is_connected(const Peer& peer, Lane lane) const {
+const RpcClient::Channel* RpcClient::find_channel(const Peer& peer, Lane lane) const {
   const auto& channels = state_->lanes[static_cast<int>(lane)];
   const auto found = channels.find(peer.address);
-  return found != channels.end() && found->second->is_connected();
+  return found != channels.end() ? found->second.get() : nullptr;
+}
+
+bool RpcClient::is_connected(const Peer& peer, Lane lane) const {
+  const Channel* channel = find_channel(peer, lane);
+  return channel != nullptr && channel->is_connected();
+}
+
+bool RpcClient::can_send_datagram(const Peer& peer, Lane lane, size_t body_length) const {
+  const Channel* channel = find_channel(peer, lane);
+  return channel != nullptr && channel->can_send_datagram(body_length);
 }
 
 Task<Result<void>> RpcClient::wait_until_connected(const Peer& peer, Lane lane, Deadline deadline) {
@@ -229,24 +259,28 @@ std::shared_ptr<RpcClient::Channel> RpcClient::get_channel(const Peer& peer, Lan
   std::shared_ptr<Channel>& channel = state_->lanes[static_cast<int>(lane)][peer.address];
   if (!channel) {
     channel = std::make_shared<Channel>(runtime_, state_->network, state_->notification_handlers,
-                                        peer.address, lane);
+                                        peer.address, lane, lane == state_->datagram_lane);
   }
   return channel;
 }
 
 RpcClient::OutgoingRequest RpcClient::prepare_request(const Peer& peer, uint16_t method_id,
+                                                      bool allows_datagrams,
                                                       const google::protobuf::MessageLite& message,
                                                       Buffer payload, Deadline deadline,
                                                       Lane lane) {
   return {get_channel(peer, lane),
           peer.node_id,
           method_id,
+          allows_datagrams,
           {message.SerializeAsString(), std::move(payload)},
           deadline};
 }
 
 Task<Result<Envelope<Buffer>>> RpcClient::exchange(OutgoingRequest request) {
-  co_return co_await request.channel->exchange(request);
+  // The task keeps the channel alive through its `request`.
+  Channel& channel = *request.channel;
+  return channel.exchange(std::move(request));
 }
 
 std::shared_ptr<void> RpcClient::add_notification_handler(uint16_t method_id,

@@ -27,6 +27,10 @@ class RpcClient {
   RpcClient(Runtime& runtime, Network& network);
   ~RpcClient();
 
+  // Calls on `lane` whose method allows it then travel as datagrams where possible (see
+  // DatagramChannel), and may be executed repeatedly and in any order. Call it before using `lane`.
+  void enable_datagrams(Lane lane);
+
   // Sends the request when the task starts, without retries. The arguments need not outlive the
   // call. Cancelling the task drops the response; the request may still be delivered.
   // Errors: the handler's; kNotSent (no connection, a full send queue, or another node at the
@@ -37,16 +41,16 @@ class RpcClient {
                                                      const Request& request, Buffer payload,
                                                      Deadline deadline,
                                                      Lane lane = Lane::kLatency) {
-    return parse_response<Response, Envelope<Response>>(
-        exchange(prepare_request(peer, method.id, request, std::move(payload), deadline, lane)));
+    return parse_response<Response, Envelope<Response>>(exchange(prepare_request(
+        peer, method.id, method.allows_datagrams, request, std::move(payload), deadline, lane)));
   }
 
   template <typename Request, typename Response>
   Task<Result<Response>> call(const Peer& peer, Method<Request, Response> method,
                               const Request& request, Deadline deadline,
                               Lane lane = Lane::kLatency) {
-    return parse_response<Response, Response>(
-        exchange(prepare_request(peer, method.id, request, {}, deadline, lane)));
+    return parse_response<Response, Response>(exchange(
+        prepare_request(peer, method.id, method.allows_datagrams, request, {}, deadline, lane)));
   }
 
   // Sends a request that gets no response. It may be lost; those that arrive keep their order
@@ -54,16 +58,20 @@ class RpcClient {
   template <typename Request, typename Response>
   bool send(const Peer& peer, Method<Request, Response> method, const Request& request,
             Buffer payload = {}, Lane lane = Lane::kLatency) {
-    return send_one_way(
-        prepare_request(peer, method.id, request, std::move(payload), kNoDeadline, lane));
+    return send_one_way(prepare_request(peer, method.id, method.allows_datagrams, request,
+                                        std::move(payload), kNoDeadline, lane));
   }
 
   bool is_connected(const Peer& peer, Lane lane) const;
+  // Returns true if a call with `body_length` bytes of message and payload would leave at once as a
+  // datagram, provided that its method allows that.
+  bool can_send_datagram(const Peer& peer, Lane lane, size_t body_length) const;
   // Opens the connection, so that a later request is sent at once. Errors: kNotSent.
   Task<Result<void>> wait_until_connected(const Peer& peer, Lane lane, Deadline deadline);
 
   // Opens the connection in the background, and keeps it open while idle until the result is
-  // destroyed, which must not outlive this client.
+  // destroyed, which must not outlive this client. While datagrams work, the connection is opened
+  // only by the first request that needs it.
   [[nodiscard]] std::shared_ptr<void> hold_connection(const Peer& peer, Lane lane);
 
   // Calls handler(Request) for each RpcServer::send_notification() of `method` that arrives, until
@@ -90,12 +98,14 @@ class RpcClient {
     std::shared_ptr<Channel> channel;
     NodeId node_id;
     uint16_t method_id;
+    bool allows_datagrams;
     Envelope<std::string> body;
     Deadline deadline;
   };
 
+  const Channel* find_channel(const Peer& peer, Lane lane) const;
   std::shared_ptr<Channel> get_channel(const Peer& peer, Lane lane);
-  OutgoingRequest prepare_request(const Peer& peer, uint16_t method_id,
+  OutgoingRequest prepare_request(const Peer& peer, uint16_t method_id, bool allows_datagrams,
                                   const google::protobuf::MessageLite& message, Buffer payload,
                                   Deadline deadline, Lane lane);
   static Task<Result<Envelope<Buffer>>> exchange(OutgoingRequest request);

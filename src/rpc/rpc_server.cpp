@@ -7,6 +7,8 @@
 #include "common/log.h"
 #include "io/admission_queue.h"
 #include "io/task_scope.h"
+#include "rpc/datagram_listener.h"
+#include "rpc/error_record.h"
 #include "rpc/frame_connection.h"
 
 namespace quorumfs {
@@ -19,6 +21,15 @@ constexpr size_t kRequestOverheadBytes = 2048;
 constexpr size_t kMaxQueuedResponseBytes = 256 << 20;
 constexpr size_t kMaxQueuedNotificationBytes = 32 << 20;
 
+// Where a request came from.
+struct Origin {
+  bool is_datagram() const { return connection_id == 0; }
+
+  Access access = Access::kClient;
+  uint64_t connection_id = 0;
+  ReturnPath return_path{};
+};
+
 }  // namespace
 
 struct RpcServer::State {
@@ -27,6 +38,7 @@ struct RpcServer::State {
     Access required_access;
     Queueing queueing;
     int weight;
+    bool allows_datagrams;
     RawHandler handler;
     prometheus::Counter& request_counter;
     size_t running_request_bytes = 0;
@@ -37,9 +49,9 @@ struct RpcServer::State {
 
   void add_connection(std::unique_ptr<Stream> stream) {
     const uint64_t connection_id = ++last_connection_id;
+    const Origin origin{stream->get_peer_access(), connection_id};
     auto connection = std::make_unique<FrameConnection>(
-        runtime,
-        [this, connection_id](Frame frame) { accept_request(connection_id, std::move(frame)); },
+        runtime, [this, origin](Frame frame) { accept_request(origin, std::move(frame)); },
         [this, connection_id](const Error& cause) {
           scope.spawn(remove_connection(connection_id, cause));
         });
@@ -59,7 +71,7 @@ struct RpcServer::State {
     co_return;
   }
 
-  Result<Registration*> find_registration(const FrameHeader& header, Access access) {
+  Result<Registration*> find_registration(const FrameHeader& header, const Origin& origin) {
     if (header.kind != FrameKind::kRequest && header.kind != FrameKind::kOneWayRequest) {
       return make_error(ErrorCode::kProtocolError, "malformed frame: expected a request");
     }
@@ -73,8 +85,11 @@ struct RpcServer::State {
                         header.method_id);
     }
     Registration& registration = found->second;
-    if (access < registration.required_access) {
+    if (origin.access < registration.required_access) {
       return make_error(ErrorCode::kUnauthenticated, "{} requires the node key", registration.name);
+    }
+    if (origin.is_datagram() && !registration.allows_datagrams) {
+      return make_error(ErrorCode::kProtocolError, "{} requires a connection", registration.name);
     }
     if (registration.running_request_bytes > kMaxRunningRequestBytes) {
       return make_error(ErrorCode::kOverloaded, "running {} requests exceed {} bytes",
@@ -83,24 +98,22 @@ struct RpcServer::State {
     return &registration;
   }
 
-  void accept_request(uint64_t connection_id, Frame frame) {
-    FrameConnection& connection = *connections.at(connection_id);
-    const Access access = connection.get_stream()->get_peer_access();
-    const Result<Registration*> registration = find_registration(frame.header, access);
-    if (!registration)
-      return send_response(connection_id, frame.header, Failure(registration.error()));
-    if ((*registration)->queueing == Queueing::kBeforeReading) {
-      connection.get_stream()->enable_scheduled_reads();
+  void accept_request(const Origin& origin, Frame frame) {
+    const Result<Registration*> registration = find_registration(frame.header, origin);
+    if (!registration) return send_response(origin, frame.header, Failure(registration.error()));
+    if ((*registration)->queueing == Queueing::kBeforeReading && !origin.is_datagram()) {
+      connections.at(origin.connection_id)->get_stream()->enable_scheduled_reads();
     }
-    RequestContext context{
-        .payload = std::move(frame.payload), .access = access, .connection_id = connection_id};
+    RequestContext context{.payload = std::move(frame.payload),
+                           .access = origin.access,
+                           .connection_id = origin.connection_id};
     if (frame.header.timeout_ms != 0) {
       context.deadline = runtime.get_time() + frame.header.timeout_ms * 1ms;
     }
     (*registration)->request_counter.Increment();
     (*registration)->running_request_bytes += get_request_cost(frame.header);
     scope.spawn(
-        run_handler(connection_id, frame.header, **registration,
+        run_handler(origin, frame.header, **registration,
                     (*registration)->handler(std::move(frame.message), std::move(context))));
   }
 
@@ -108,18 +121,18 @@ struct RpcServer::State {
     return kRequestOverheadBytes + header.message_length + header.payload_length;
   }
 
-  Task<void> run_handler(uint64_t connection_id, FrameHeader header, Registration& registration,
+  Task<void> run_handler(Origin origin, FrameHeader header, Registration& registration,
                          RawTask handler_task) {
     // The other half is left for the handler and the response.
     const Deadline start_deadline =
         header.timeout_ms == 0 ? kNoDeadline : runtime.get_time() + header.timeout_ms * 500us;
     if (registration.queueing != Queueing::kAfterReading ||
         co_await runtime.get_request_queue().wait_for_turn(
-            {header.method_id, connection_id, registration.weight}, start_deadline)) {
-      send_response(connection_id, header, co_await handler_task);
+            {header.method_id, origin.connection_id, registration.weight}, start_deadline)) {
+      send_response(origin, header, co_await handler_task);
     } else {
       expired_request_counter.Increment();
-      send_response(connection_id, header,
+      send_response(origin, header,
                     make_error(ErrorCode::kOverloaded,
                                "{} waited on node {:016x} for half of its timeout of {} ms",
                                registration.name, node_id, header.timeout_ms));
@@ -127,22 +140,33 @@ struct RpcServer::State {
     registration.running_request_bytes -= get_request_cost(header);
   }
 
-  void send_response(uint64_t connection_id, const FrameHeader& request,
+  void send_response(const Origin& origin, const FrameHeader& request,
                      Result<Envelope<std::string>> response) {
-    const auto found = connections.find(connection_id);
-    if (request.kind == FrameKind::kOneWayRequest || found == connections.end()) return;
-    FrameConnection& connection = *found->second;
-    if (connection.get_queued_bytes() > kMaxQueuedResponseBytes) {
-      return connection.close({ErrorCode::kOverloaded, "the peer does not read its responses"});
-    }
+    if (request.kind == FrameKind::kOneWayRequest) return;
     if (response && (response->message.size() > kMaxMessageBytes ||
                      response->payload.size() > kMaxPayloadBytes)) {
       response = make_error(ErrorCode::kTooLarge, "response to method {} exceeds the frame limit",
                             request.method_id);
     }
-    if (!response) return connection.send_error(request.request_id, response.error());
-    connection.send_frame({.kind = FrameKind::kResponse, .request_id = request.request_id},
-                          response->message, std::move(response->payload));
+    const FrameHeader header{.kind = response ? FrameKind::kResponse : FrameKind::kError,
+                             .request_id = request.request_id};
+    if (response)
+      return send_frame(origin, header, response->message, std::move(response->payload));
+    send_frame(origin, header, make_error_record(response.error()).SerializeAsString(), {});
+  }
+
+  void send_frame(const Origin& origin, const FrameHeader& header, std::string_view message,
+                  Buffer payload) {
+    if (origin.is_datagram()) {
+      return datagram_listener->send_frame(origin.return_path, header, message, payload.get_view());
+    }
+    const auto found = connections.find(origin.connection_id);
+    if (found == connections.end()) return;
+    FrameConnection& connection = *found->second;
+    if (connection.get_queued_bytes() > kMaxQueuedResponseBytes) {
+      return connection.close({ErrorCode::kOverloaded, "the peer does not read its responses"});
+    }
+    connection.send_frame(header, message, std::move(payload));
   }
 
   Runtime& runtime;
@@ -156,6 +180,7 @@ struct RpcServer::State {
   prometheus::Gauge& connection_gauge =
       runtime.get_metrics().get_gauge("rpc_connections", "Open inbound connections");
   std::unique_ptr<Listener> listener;
+  std::unique_ptr<DatagramListener> datagram_listener;
   TaskScope scope;
 };
 
@@ -172,10 +197,19 @@ Result<std::string> RpcServer::listen(const std::string& address) {
   return state_->listener->get_address();
 }
 
+Result<void> RpcServer::listen_for_datagrams(const std::string& address) {
+  state_->datagram_listener = std::make_unique<DatagramListener>(
+      state_->runtime, [this](Frame frame, const ReturnPath& return_path) {
+        state_->accept_request({.return_path = return_path}, std::move(frame));
+      });
+  return state_->datagram_listener->start_listening(state_->network, address);
+}
+
 void RpcServer::stop() {
   state_->listener.reset();
   state_->scope.cancel_all();
   state_->connections.clear();
+  state_->datagram_listener.reset();
 }
 
 uint64_t RpcServer::get_accepted_connection_count() const { return state_->last_connection_id; }
@@ -194,13 +228,15 @@ bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id
 }
 
 void RpcServer::register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                                     Queueing queueing, int weight, RawHandler handler) {
+                                     Queueing queueing, int weight, bool allows_datagrams,
+                                     RawHandler handler) {
   prometheus::Counter& request_counter = state_->runtime.get_metrics().get_counter(
       "rpc_requests_total", "Requests that were accepted", {{"method", name}});
   const bool is_new =
       state_->registrations
-          .emplace(method_id, State::Registration{name, required_access, queueing, weight,
-                                                  std::move(handler), request_counter})
+          .emplace(method_id,
+                   State::Registration{name, required_access, queueing, weight, allows_datagrams,
+                                       std::move(handler), request_counter})
           .second;
   QFS_CHECK(is_new);
 }

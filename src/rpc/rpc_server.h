@@ -18,7 +18,7 @@ struct RequestContext {
   Deadline deadline = kNoDeadline;
   Buffer payload;
   Access access = Access::kNode;
-  // For send_notification(). A newer connection has a higher id.
+  // For send_notification(). A newer connection has a higher id. 0 for a datagram.
   uint64_t connection_id = 0;
 };
 
@@ -33,6 +33,8 @@ class RpcServer {
 
   // Returns the bound address.
   Result<std::string> listen(const std::string& address);
+  // Also serves the methods with `allows_datagrams` on the UDP port of `address`.
+  Result<void> listen_for_datagrams(const std::string& address);
   // Closes all connections and cancels running handlers.
   void stop();
   // Counts completed handshakes, including those of connections that have closed.
@@ -44,6 +46,7 @@ class RpcServer {
   void register_handler(Method<Request, Response> method, Handler handler) {
     register_raw_handler(
         method.id, method.name, method.required_access, method.queueing, method.weight,
+        method.allows_datagrams,
         [handler = std::move(handler)](Buffer message, RequestContext context) -> RawTask {
           Request request;
           if (!request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
@@ -74,7 +77,8 @@ class RpcServer {
   struct State;
 
   void register_raw_handler(uint16_t method_id, const char* name, Access required_access,
-                            Queueing queueing, int weight, RawHandler handler);
+                            Queueing queueing, int weight, bool allows_datagrams,
+                            RawHandler handler);
   bool send_raw_notification(uint64_t connection_id, uint16_t method_id, std::string_view message);
 
   std::unique_ptr<State> state_;

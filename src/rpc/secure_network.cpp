@@ -7,6 +7,7 @@
 
 #include "common/log.h"
 #include "io/task_scope.h"
+#include "rpc/datagram_cipher.h"
 #include "rpc/tls_stream.h"
 
 namespace quorumfs {
@@ -84,6 +85,38 @@ class SecureListener final : public Listener {
   TaskScope scope_;
 };
 
+// Drops the datagrams that are not authentic.
+class SecureDatagramSocket final : public DatagramSocket, public DatagramSocket::Receiver {
+ public:
+  SecureDatagramSocket(DatagramCipher& cipher, DatagramSocket::Receiver& receiver)
+      : cipher_(cipher), receiver_(receiver) {}
+
+  void attach_transport(std::unique_ptr<DatagramSocket> transport) {
+    transport_ = std::move(transport);
+  }
+
+  size_t get_max_length() const override {
+    return transport_->get_max_length() - DatagramCipher::kOverheadBytes;
+  }
+
+  bool send(std::string_view bytes, const ReturnPath& return_path) override {
+    return transport_->send(cipher_.encrypt_datagram(bytes), return_path);
+  }
+
+  void handle_datagram(std::string_view bytes, const ReturnPath& return_path) override {
+    if (const auto plaintext = cipher_.decrypt_datagram(bytes)) {
+      receiver_.handle_datagram(*plaintext, return_path);
+    }
+  }
+
+  void handle_delivery_error() override { receiver_.handle_delivery_error(); }
+
+ private:
+  DatagramCipher& cipher_;
+  DatagramSocket::Receiver& receiver_;
+  std::unique_ptr<DatagramSocket> transport_;
+};
+
 class SecureNetwork final : public Network {
  public:
   SecureNetwork(Runtime& runtime, Network& transport, const ClusterKey& key, bool encrypt)
@@ -113,10 +146,28 @@ class SecureNetwork final : public Network {
     return listener;
   }
 
+  Task<Result<std::unique_ptr<DatagramSocket>>> connect_datagram_socket(
+      std::string address, DatagramSocket::Receiver& receiver) override {
+    auto socket = std::make_unique<SecureDatagramSocket>(cipher_, receiver);
+    QFS_CO_ASSIGN_OR_RETURN(
+        auto transport, co_await transport_.connect_datagram_socket(std::move(address), *socket));
+    socket->attach_transport(std::move(transport));
+    co_return std::move(socket);
+  }
+
+  Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(
+      const std::string& address, DatagramSocket::Receiver& receiver) override {
+    auto socket = std::make_unique<SecureDatagramSocket>(cipher_, receiver);
+    QFS_ASSIGN_OR_RETURN(auto transport, transport_.bind_datagram_socket(address, *socket));
+    socket->attach_transport(std::move(transport));
+    return socket;
+  }
+
  private:
   Runtime& runtime_;
   Network& transport_;
   TlsSettings settings_;
+  DatagramCipher cipher_{settings_.key};
 };
 
 }  // namespace

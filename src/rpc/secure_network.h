@@ -10,12 +10,16 @@
 
 namespace quorumfs {
 
+using Secret = std::array<unsigned char, 32>;
+
 // A pre-shared key. The client key is derived from the node key, so nodes need only their own.
 struct ClusterKey {
   Access access = Access::kNone;
-  std::array<unsigned char, 32> secret{};
+  Secret secret{};
 };
 
+// Returns the HMAC-SHA256 of `label`, keyed with `secret`.
+Secret derive_secret(const Secret& secret, std::string_view label);
 ClusterKey generate_node_key();
 ClusterKey derive_client_key(const ClusterKey& node_key);
 // Creates `path` with mode 0600. Errors: kAlreadyExists.
@@ -25,7 +29,8 @@ Result<ClusterKey> read_key_file(const std::string& path);
 
 // Wraps `transport` so that both ends of every connection prove a key in a TLS 1.3 handshake.
 // Listeners, which need the node key, report only authenticated streams. If both ends pass false
-// for `encrypt`, the bytes after the handshake travel in clear text.
+// for `encrypt`, the bytes after the handshake travel in clear text. Datagrams are always
+// encrypted, and prove only the client key.
 std::unique_ptr<Network> create_secure_network(Runtime& runtime, Network& transport,
                                                const ClusterKey& key, bool encrypt);
 

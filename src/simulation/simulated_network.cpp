@@ -14,15 +14,40 @@ namespace {
 constexpr Duration kRetransmissionTimeout = 200ms;
 constexpr Duration kUnacknowledgedTimeout = 3s;
 constexpr size_t kSocketBufferBytes = 1 << 20;
+// What a queued datagram takes in a socket's buffer, beyond its length.
+constexpr size_t kDatagramOverheadBytes = 768;
+constexpr int kMaxDatagramsPerReceive = 32;
 
+SimulatedHost* find_host(Simulator& simulator, const std::string& address) {
+  return simulator.find_host(address.substr(0, address.rfind(':')));
+}
+
+std::string get_port(const std::string& address) { return address.substr(address.rfind(':') + 1); }
+
+bool draw_event(SimulatedHost& host, double probability) {
+  return probability > 0 && std::bernoulli_distribution(probability)(host.get_random_engine());
+}
+
+Duration draw_packet_latency(SimulatedHost& source) {
+  return source.add_jitter(source.get_simulator().get_network_options().latency) +
+         source.get_network_delay();
+}
+
+// Includes the retransmission of a lost packet.
 Duration draw_latency(SimulatedHost& source) {
-  const Simulator::NetworkOptions& options = source.get_simulator().get_network_options();
-  Duration latency = source.add_jitter(options.latency) + source.get_network_delay();
-  if (options.loss_probability > 0 &&
-      std::bernoulli_distribution(options.loss_probability)(source.get_random_engine())) {
-    latency += kRetransmissionTimeout;
-  }
-  return latency;
+  const Duration latency = draw_packet_latency(source);
+  const bool is_lost =
+      draw_event(source, source.get_simulator().get_network_options().loss_probability);
+  return is_lost ? latency + kRetransmissionTimeout : latency;
+}
+
+// Occupies the links of both hosts, and returns the arrival time.
+TimePoint enqueue_transmission(SimulatedHost& source, SimulatedHost& destination, size_t byte_count,
+                               Duration latency) {
+  const TimePoint now = source.get_time();
+  return now + latency +
+         std::max(source.get_outbound_link().enqueue_operation(now, byte_count),
+                  destination.get_inbound_link().enqueue_operation(now, byte_count));
 }
 
 void consume_transfer_time(SimulatedHost& host, size_t byte_count) {
@@ -52,11 +77,8 @@ class SimulatedStream final : public Stream, private WorkItem {
     for (const Buffer& buffer : buffers) byte_count += buffer.size();
     consume_transfer_time(host_, byte_count);
     if (peer_ == nullptr) return;
-    const TimePoint now = host_.get_time();
     const TimePoint arrival_time =
-        now + draw_latency(host_) +
-        std::max(host_.get_outbound_link().enqueue_operation(now, byte_count),
-                 remote_host_.get_inbound_link().enqueue_operation(now, byte_count));
+        enqueue_transmission(host_, remote_host_, byte_count, draw_latency(host_));
     for (const Buffer& buffer : buffers) peer_->add_input({arrival_time, buffer});
   }
 
@@ -168,10 +190,119 @@ class SimulatedNetwork::SimulatedListener final : public Listener {
   Callback accept_{[this] { accept_connection(); }};
 };
 
+// Its ReturnPath is the text of the sender's address.
+class SimulatedNetwork::SimulatedDatagramSocket final : public DatagramSocket, private WorkItem {
+ public:
+  // `remote_address` is empty for a listening socket.
+  SimulatedDatagramSocket(SimulatedNetwork& network, std::string port, std::string remote_address,
+                          Receiver& receiver)
+      : network_(network),
+        host_(network.host_),
+        port_(std::move(port)),
+        remote_address_(std::move(remote_address)),
+        receiver_(receiver) {
+    network_.datagram_sockets_[port_] = this;
+    const std::string address = host_.get_name() + ":" + port_;
+    QFS_CHECK(address.copy(own_path_.data(), own_path_.size()) < own_path_.size());
+  }
+  ~SimulatedDatagramSocket() override { network_.datagram_sockets_.erase(port_); }
+
+  size_t get_max_length() const override {
+    return is_listening() ? kMaxReplyDatagramBytes : get_options().max_datagram_bytes;
+  }
+
+  bool send(std::string_view bytes, const ReturnPath& return_path) override {
+    QFS_CHECK(bytes.size() <= get_max_length());
+    host_.count_send();
+    consume_transfer_time(host_, bytes.size());
+    const std::string destination = is_listening() ? return_path.data() : remote_address_;
+    const Simulator::NetworkOptions& options = get_options();
+    Simulator& simulator = host_.get_simulator();
+    do {
+      const TimePoint arrival_time = enqueue_transmission(host_, *find_host(simulator, destination),
+                                                          bytes.size(), draw_packet_latency(host_));
+      if (bytes.size() >= options.min_dropped_datagram_bytes ||
+          draw_event(host_, options.loss_probability)) {
+        continue;
+      }
+      simulator.schedule_event(arrival_time,
+                               std::bind_front(&handle_arrival, std::ref(host_), destination,
+                                               Datagram{own_path_, Buffer::copy_from(bytes)}));
+    } while (draw_event(host_, options.duplication_probability));
+    return true;
+  }
+
+ private:
+  struct Datagram {
+    size_t get_cost() const { return kDatagramOverheadBytes + (bytes ? bytes->size() : 0); }
+
+    ReturnPath source;
+    // nullopt reports a closed port.
+    std::optional<Buffer> bytes;
+  };
+
+  static void handle_arrival(SimulatedHost& source_host, const std::string& destination,
+                             const Datagram& datagram) {
+    Simulator& simulator = source_host.get_simulator();
+    SimulatedHost& host = *find_host(simulator, destination);
+    if (simulator.is_link_blocked(source_host.get_name(), host.get_name())) return;
+    const auto& sockets = static_cast<SimulatedNetwork&>(host.get_network()).datagram_sockets_;
+    if (const auto found = sockets.find(get_port(destination)); found != sockets.end()) {
+      found->second->add_input(datagram);
+    } else if (datagram.bytes) {
+      simulator.schedule_event(simulator.get_time() + simulator.get_network_options().latency,
+                               std::bind_front(&handle_arrival, std::ref(host),
+                                               std::string(datagram.source.data()), Datagram{}));
+    }
+  }
+
+  bool is_listening() const { return remote_address_.empty(); }
+  const Simulator::NetworkOptions& get_options() const {
+    return host_.get_simulator().get_network_options();
+  }
+
+  void add_input(const Datagram& datagram) {
+    if (input_bytes_ >= kSocketBufferBytes || (is_listening() && !datagram.bytes)) return;
+    input_bytes_ += datagram.get_cost();
+    input_.push_back(datagram);
+    schedule_read();
+  }
+
+  void schedule_read() {
+    if (is_listening()) return host_.get_input_queue().schedule_item(*this, {.class_id = 1});
+    if (!is_scheduled()) host_.schedule(*this);
+  }
+
+  void run() override {
+    size_t byte_count = 0;
+    for (int i = 0; i < kMaxDatagramsPerReceive && !input_.empty(); ++i) {
+      const Datagram datagram = std::move(input_.front());
+      input_.pop_front();
+      input_bytes_ -= datagram.get_cost();
+      if (datagram.bytes) {
+        byte_count += datagram.bytes->size();
+        receiver_.handle_datagram(datagram.bytes->get_view(), datagram.source);
+      } else {
+        receiver_.handle_delivery_error();
+      }
+    }
+    consume_transfer_time(host_, byte_count);
+    if (!input_.empty()) schedule_read();
+  }
+
+  SimulatedNetwork& network_;
+  SimulatedHost& host_;
+  const std::string port_;
+  const std::string remote_address_;
+  Receiver& receiver_;
+  ReturnPath own_path_{};
+  std::deque<Datagram> input_;
+  size_t input_bytes_ = 0;
+};
+
 Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(std::string address) {
-  const size_t colon_index = address.rfind(':');
   Simulator& simulator = host_.get_simulator();
-  SimulatedHost* remote_host = simulator.find_host(address.substr(0, colon_index));
+  SimulatedHost* remote_host = find_host(simulator, address);
   if (remote_host == nullptr) co_return make_error(ErrorCode::kNotSent, "host not found");
   co_await host_.sleep_for(draw_latency(host_) + draw_latency(*remote_host) +
                            host_.get_outbound_link().enqueue_operation(host_.get_time(), 0) +
@@ -181,7 +312,7 @@ Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(std::string addr
     co_await host_.sleep_for(1s);
   }
   const auto& listeners = static_cast<SimulatedNetwork&>(remote_host->get_network()).listeners_;
-  const auto found = listeners.find(address.substr(colon_index + 1));
+  const auto found = listeners.find(get_port(address));
   if (found == listeners.end()) co_return make_error(ErrorCode::kNotSent, "Connection refused");
   host_.consume_processor_time(host_.get_processor_costs().handshake);
   auto local_stream = std::make_unique<SimulatedStream>(host_, *remote_host);
@@ -193,11 +324,28 @@ Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(std::string addr
 
 Result<std::unique_ptr<Listener>> SimulatedNetwork::listen(const std::string& address,
                                                            AcceptHandler handler) {
-  std::string port = address.substr(address.rfind(':') + 1);
+  std::string port = get_port(address);
   if (listeners_.contains(port)) {
     return make_error(ErrorCode::kIoError, "cannot listen on {}: Address already in use", address);
   }
   return std::make_unique<SimulatedListener>(*this, std::move(port), std::move(handler));
+}
+
+Task<Result<std::unique_ptr<DatagramSocket>>> SimulatedNetwork::connect_datagram_socket(
+    std::string address, DatagramSocket::Receiver& receiver) {
+  if (find_host(host_.get_simulator(), address) == nullptr) {
+    co_return make_error(ErrorCode::kNotSent, "host not found");
+  }
+  co_return std::make_unique<SimulatedDatagramSocket>(*this, std::to_string(++last_ephemeral_port_),
+                                                      std::move(address), receiver);
+}
+
+Result<std::unique_ptr<DatagramSocket>> SimulatedNetwork::bind_datagram_socket(
+    const std::string& address, DatagramSocket::Receiver& receiver) {
+  if (datagram_sockets_.contains(get_port(address))) {
+    return make_error(ErrorCode::kIoError, "cannot listen on {}: Address already in use", address);
+  }
+  return std::make_unique<SimulatedDatagramSocket>(*this, get_port(address), "", receiver);
 }
 
 }  // namespace quorumfs

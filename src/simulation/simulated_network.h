@@ -10,7 +10,8 @@ namespace quorumfs {
 class SimulatedHost;
 
 // Models TCP between SimulatedHosts: ordered delivery after a random latency, retransmission
-// delays, and connections that break when a link stays blocked.
+// delays, and connections that break when a link stays blocked. Also models UDP: datagrams are
+// reordered, duplicated and lost, and a closed port reports an error.
 class SimulatedNetwork final : public Network {
  public:
   explicit SimulatedNetwork(SimulatedHost& host) : host_(host) {}
@@ -18,13 +19,20 @@ class SimulatedNetwork final : public Network {
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override;
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            AcceptHandler handler) override;
+  Task<Result<std::unique_ptr<DatagramSocket>>> connect_datagram_socket(
+      std::string address, DatagramSocket::Receiver& receiver) override;
+  Result<std::unique_ptr<DatagramSocket>> bind_datagram_socket(
+      const std::string& address, DatagramSocket::Receiver& receiver) override;
 
  private:
   class SimulatedListener;
+  class SimulatedDatagramSocket;
 
   SimulatedHost& host_;
   // Keyed by port.
   std::map<std::string, SimulatedListener*> listeners_;
+  std::map<std::string, SimulatedDatagramSocket*> datagram_sockets_;
+  uint64_t last_ephemeral_port_ = 1 << 16;
 };
 
 }  // namespace quorumfs

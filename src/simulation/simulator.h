@@ -90,8 +90,14 @@ class Simulator {
   struct NetworkOptions {
     // One-way; each transmission gets between half and one and a half times this.
     Duration latency = 100us;
-    // Probability that a transmission is lost, and delays its stream by a retransmission timeout.
+    // Probability that a transmission is lost. That delays a stream by a retransmission timeout.
     double loss_probability = 0;
+    // Probability that a datagram is transmitted once more.
+    double duplication_probability = 0;
+    // That of an MTU of 1,500 bytes.
+    size_t max_datagram_bytes = 1432;
+    // Datagrams of this length or more are dropped silently, as by a firewall or a wrong MTU.
+    size_t min_dropped_datagram_bytes = SIZE_MAX;
   };
 
   explicit Simulator(uint64_t seed);

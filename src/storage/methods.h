@@ -6,7 +6,12 @@
 namespace quorumfs {
 
 inline constexpr Method<proto::WriteShardRequest, proto::FenceToken> kWriteShard{
-    200, "write_shard", Access::kClient, Queueing::kBeforeReading};
+    .id = 200,
+    .name = "write_shard",
+    .required_access = Access::kClient,
+    .queueing = Queueing::kBeforeReading,
+    .allows_datagrams = true};
+inline constexpr size_t kMaxWriteShardMessageBytes = 32;
 inline constexpr Method<proto::ReadFragmentRequest, proto::Empty> kReadFragment{
     201, "read_fragment", Access::kClient, Queueing::kBeforeReading};
 inline constexpr Method<proto::GetDurableRangesRequest, proto::GetDurableRangesResponse>

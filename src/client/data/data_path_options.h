@@ -23,6 +23,8 @@ struct DataPathOptions {
   // scales it with a write timeout above the default.
   Duration congestion_latency = 350ms;
 
+  // Sends shards that fit in one packet as UDP datagrams. See journal/datagrams.md.
+  bool use_datagrams = false;
   // Stripes of one iteration of the event loop share one request per node, up to this size.
   uint64_t max_coalesced_shard_bytes = 128 << 10;
   // Extends large shards to a block boundary, by at most 3%, which saves each node a journal write.
@@ -52,6 +54,7 @@ struct DataPathOptions {
     visit("use_hedged_reads", use_hedged_reads);
     visit("use_write_admission", use_write_admission);
     visit("congestion_latency_ms", congestion_latency);
+    visit("use_datagrams", use_datagrams);
     visit("max_coalesced_shard_bytes", max_coalesced_shard_bytes);
     visit("pad_large_shards", pad_large_shards);
     visit("max_batch_delay_ms", max_batch_delay);

@@ -57,8 +57,11 @@ Duration NodeHealthTable::get_slow_threshold(Duration peer_latency) const {
                             kTypicalLatencyFactor * typical_latency_});
 }
 
-bool NodeHealthTable::has_open_connection(const NodeHealth& node, Lane lane) const {
-  return context_.rpc_client.is_connected(node.peer, lane);
+bool NodeHealthTable::has_open_connection(const NodeHealth& node, Lane lane,
+                                          size_t shard_length) const {
+  return context_.rpc_client.can_send_datagram(node.peer, lane,
+                                               kMaxWriteShardMessageBytes + shard_length) ||
+         context_.rpc_client.is_connected(node.peer, lane);
 }
 
 void NodeHealthTable::record_response(NodeHealth& node, Lane lane) {

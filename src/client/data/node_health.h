@@ -50,7 +50,8 @@ class NodeHealthTable {
   // A node is slow after this time without a response even if its connection is new.
   static constexpr Duration kConnectionAllowance = 300ms;
   // A request on a new connection includes the handshake, and is not compared.
-  bool has_open_connection(const NodeHealth& node, Lane lane) const;
+  // Datagrams count as a connection for a shard of `shard_length` bytes that fits in one.
+  bool has_open_connection(const NodeHealth& node, Lane lane, size_t shard_length = 0) const;
 
   void record_response(NodeHealth& node, Lane lane);
   void record_failure(NodeHealth& node, const Error& error);

@@ -43,7 +43,9 @@ ShardSender::ShardSender(DataPathContext& context, NodeHealthTable& health,
       missed_shard_counter_(context.runtime.get_metrics().get_counter(
           "client_missed_shards_total", "Shards that a client did not deliver")),
       compute_pool_(context.runtime, context.options.encoding_thread_count),
-      tasks_(context.runtime) {}
+      tasks_(context.runtime) {
+  if (context.options.use_datagrams) context.rpc_client.enable_datagrams(Lane::kSmallData);
+}
 
 StripeCopy ShardSender::send_stripe(std::shared_ptr<OpenSegment> segment,
                                     const WriteClass& write_class, const Buffer& data,
@@ -160,7 +162,7 @@ void ShardSender::start_sending(StripeTransfer& transfer, int first_shard_index,
 
 Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
   const ShardSet connected_members = transfer.segment->select_members([&](const NodeHealth& node) {
-    return health_.has_open_connection(node, transfer.write_class.lane);
+    return health_.has_open_connection(node, transfer.write_class.lane, transfer.shard_length);
   });
   while (transfer.get_pending_shards().any() && !transfer.median_latency) {
     co_await transfer.sender_queue.wait();

@@ -65,7 +65,8 @@ class Network:
                 if ports:
                     rules.append(
                         f"add rule ip faults drop_packets ct direction {direction} "
-                        f"ct mark {set(openers)} tcp {port} {ports} {verdict}"
+                        f"ct mark {set(openers)} meta l4proto {{ tcp, udp }} "
+                        f"th {port} {ports} {verdict}"
                     )
         _run_nft("\n".join(rules))
         try:

@@ -117,6 +117,7 @@ void FaultInjector::inject_transient_fault() {
       return;
     case TransientFault::kPacketLoss:
       simulator_.get_network_options().loss_probability = 0.01 * (1 + draw_below(10));
+      simulator_.get_network_options().duplication_probability = 0.1;
       return;
     case TransientFault::kDiskErrors:
       for (const int index : draw_nodes(1 + draw_below(3))) {
@@ -194,6 +195,7 @@ void FaultInjector::heal_cluster() {
   QFS_LOG_INFO("healing all faults");
   simulator_.unblock_all_links();
   simulator_.get_network_options().loss_probability = 0;
+  simulator_.get_network_options().duplication_probability = 0;
   for (const int index : std::exchange(paused_client_indexes_, {})) {
     workload_.set_client_paused(index, false);
   }

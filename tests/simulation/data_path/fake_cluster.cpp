@@ -20,6 +20,7 @@ void FakeStorageNode::start() {
     return handle_read(std::move(request));
   });
   get_value(server_->listen(host.get_name() + ":1"));
+  QFS_CHECK(server_->listen_for_datagrams(host.get_name() + ":1").has_value());
 }
 
 Task<Result<proto::FenceToken>> FakeStorageNode::handle_write(proto::WriteShardRequest request,

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <string_view>
+
+namespace quorumfs {
+
+inline constexpr size_t kMaxDatagramBytes = 32 << 10;
+// Fits in the minimum MTU of IPv6.
+inline constexpr size_t kMaxReplyDatagramBytes = 1232;
+
+// Where the reply to a datagram goes. Only the network that received it interprets the bytes.
+using ReturnPath = std::array<char, 48>;
+
+// Sends and receives messages that may be lost, duplicated or reordered. It is either connected to
+// one peer, or listens and replies. Destroying it closes it.
+class DatagramSocket {
+ public:
+  // Called from the event loop, never from inside a method of the socket. A receiver must not
+  // destroy the socket during these calls.
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    // `bytes` is valid during the call only.
+    virtual void handle_datagram(std::string_view bytes, const ReturnPath& return_path) = 0;
+    // The network reports that a datagram of a connected socket was not delivered.
+    virtual void handle_delivery_error() {}
+  };
+
+  virtual ~DatagramSocket() = default;
+
+  // Returns the limit for send(). Such a datagram needs no IP fragmentation.
+  virtual size_t get_max_length() const = 0;
+  // A connected socket ignores `return_path`. Returns false if the datagram was dropped at once.
+  virtual bool send(std::string_view bytes, const ReturnPath& return_path) = 0;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <openssl/evp.h>
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "rpc/secure_network.h"
+
+namespace quorumfs {
+
+// Encrypts and authenticates datagrams with AES-256-GCM, without a handshake. Each instance
+// encrypts with a traffic key of its own, which it derives from the client key and a random id, and
+// with a counter as the nonce. It does not detect replays. Not thread-safe, and a forked child must
+// not use it.
+class DatagramCipher {
+ public:
+  // The header and the tag.
+  static constexpr size_t kOverheadBytes = 40;
+  // With datagrams of kMaxDatagramBytes, this stays below the limit in RFC 8446, section 5.5.
+  static constexpr uint32_t kDatagramsPerKey = 1 << 22;
+
+  // `key` is the client key, or the node key from which it is derived.
+  explicit DatagramCipher(const ClusterKey& key, uint32_t datagrams_per_key = kDatagramsPerKey);
+
+  // Each result is valid until the next call of the same method.
+  std::string_view encrypt_datagram(std::string_view plaintext);
+  // Returns nullopt unless a holder of the client key has produced `datagram`.
+  std::optional<std::string_view> decrypt_datagram(std::string_view datagram);
+
+ private:
+  using KeyId = std::array<unsigned char, 16>;
+  struct ContextDeleter {
+    void operator()(EVP_CIPHER_CTX* context) const { EVP_CIPHER_CTX_free(context); }
+  };
+  using Context = std::unique_ptr<EVP_CIPHER_CTX, ContextDeleter>;
+
+  // Needs no additional authenticated data: `magic` is constant, and the other members select the
+  // key and the nonce.
+  struct Header {
+    uint32_t magic = 0x31444651;  // "QFD1"
+    uint32_t sequence = 0;
+    KeyId key_id{};
+  };
+
+  Context create_context(const KeyId& key_id, bool is_encrypting) const;
+
+  const ClusterKey client_key_;
+  const uint32_t datagrams_per_key_;
+  Header next_header_;
+  Context encryption_context_;
+  absl::flat_hash_map<KeyId, Context> decryption_contexts_;
+  Buffer ciphertext_ = Buffer::allocate(kMaxDatagramBytes);
+  Buffer plaintext_ = Buffer::allocate(kMaxDatagramBytes);
+};
+
+}  // namespace quorumfs
