@@ -19,7 +19,7 @@ constexpr size_t kDeletionBatchLength = 128;
 
 PartitionLeader::PartitionLeader(ServiceContext& context, Replica& replica, Partition& partition)
     : context_(context),
-      runtime_(context.runtime),
+      runtime_(replica.get_runtime()),
       replica_(replica),
       partition_(partition),
       partition_id_(replica.get_group_id()),
