@@ -40,6 +40,11 @@ std::optional<proto::GroupRecord> plan_correction(const proto::ClusterMap& map,
   return std::nullopt;
 }
 
+// A restore has staged records on a member of each partition, which must keep its replica.
+bool is_group_suspended(const proto::ClusterMap& map, int group_index) {
+  return map.are_partitions_suspended() && map.groups(group_index).group_id() != kControllerGroupId;
+}
+
 class ReplicaMover {
  public:
   ReplicaMover(Controller& controller, GroupClient& group_client)
@@ -73,6 +78,7 @@ class ReplicaMover {
   Deadline get_deadline() const { return runtime_.get_time() + kRequestTimeout; }
 
   void start_step(int group_index) {
+    if (is_group_suspended(controller_.get_map(), group_index)) return;
     if (busy_indexes_.insert(group_index).second) scope_.spawn(run_step(group_index));
   }
 
@@ -92,7 +98,8 @@ class ReplicaMover {
       // After a failure the next step repeats the request.
       std::ignore = co_await controller_.change_map(
           [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
-            if (updated && map.groups(group_index).modified_version() == group.modified_version()) {
+            if (updated && !is_group_suspended(map, group_index) &&
+                map.groups(group_index).modified_version() == group.modified_version()) {
               *change.add_groups() = *updated;
             }
             return {};

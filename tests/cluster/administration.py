@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import threading
@@ -11,6 +12,23 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import BINARY
+
+
+def start_cluster_with_metadata_nodes(start_cluster, node_count=23, dead_timeout_ms=1000,
+                                      storage_node_count=14, settings=None):
+    """The first storage_node_count nodes only store data, and the others hold every replica."""
+    cluster = start_cluster(
+        node_count=node_count, mount_count=0,
+        settings={"controller.dead_timeout_ms": dead_timeout_ms} | (settings or {}),
+    )
+    cluster.stop()
+    for index in range(node_count):
+        shutil.rmtree(cluster.directory / f"node.{index}")
+        path = cluster.directory / "config" / f"node.{index}.toml"
+        role = "storage" if index < storage_node_count else "metadata"
+        path.write_text(f"roles = ['{role}']\n{path.read_text()}")
+    cluster.start()
+    return cluster
 
 
 def read_node_config(cluster, index):

@@ -12,26 +12,9 @@ import pytest
 
 from administration import (
     assert_files_equal, is_healthy, read_file, read_node_config, run_in_threads, run_node,
-    run_verified_writers, write_file, write_tree,
+    run_verified_writers, start_cluster_with_metadata_nodes, write_file, write_tree,
 )
 from local_cluster import BINARY, BUILD_DIRECTORY, wait_until
-
-
-def start_cluster_with_metadata_nodes(start_cluster, node_count=23, dead_timeout_ms=1000,
-                                      storage_node_count=14, settings=None):
-    """The first storage_node_count nodes only store data, and the others hold every replica."""
-    cluster = start_cluster(
-        node_count=node_count, mount_count=0,
-        settings={"controller.dead_timeout_ms": dead_timeout_ms} | (settings or {}),
-    )
-    cluster.stop()
-    for index in range(node_count):
-        shutil.rmtree(cluster.directory / f"node.{index}")
-        path = cluster.directory / "config" / f"node.{index}.toml"
-        role = "storage" if index < storage_node_count else "metadata"
-        path.write_text(f"roles = ['{role}']\n{path.read_text()}")
-    cluster.start()
-    return cluster
 
 
 def erase_nodes(cluster, indexes):

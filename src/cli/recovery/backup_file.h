@@ -25,6 +25,7 @@ class BackupWriter {
 
   // The header comes first.
   Result<void> write_record(const google::protobuf::MessageLite& record);
+  bool has_failed() const { return std::ferror(file_.get()) != 0; }
   // Makes the file durable, and returns its size.
   Result<uint64_t> finish();
 

@@ -12,29 +12,30 @@ namespace {
 constexpr Duration kPauseDuration = 500ms;
 constexpr Duration kResumeTimeout = 2s;
 constexpr Duration kRetryDelay = 1s;
-constexpr int kMaxAttemptCount = 8;
 
+// Retains the data of all segments that exist now.
+Task<Result<proto::MapVersionResponse>> retain_data(ClusterConnection& cluster,
+                                                    uint64_t retention_seconds) {
+  proto::RetainDataRequest request;
+  request.set_duration_seconds(retention_seconds);
+  co_return co_await change_cluster_map(cluster, kRetainData, request);
+}
+
+// One attempt, which fails if a leader changes during the pause or a source loses its replica.
 class BackupCreation {
  public:
   BackupCreation(ClusterConnection& cluster, BackupWriter& writer)
       : cluster_(cluster), writer_(writer), snapshots_(cluster.view.get_map()->partition_count()) {}
 
-  Task<Result<void>> create_consistent_snapshots(uint64_t min_map_version) {
-    for (int attempt = 1;; ++attempt) {
-      Result<void> result = choose_sources(co_await survey_nodes(cluster_), min_map_version);
-      if (result) result = co_await settle_write_leases(cluster_.group_client, cluster_.view);
-      if (result) result = co_await attempt_snapshots();
-      if (result) co_return {};
-      if (attempt == kMaxAttemptCount) {
-        co_return make_error(result.error().code, "no consistent snapshot in {} attempts: {}",
-                             attempt, result.error().message);
-      }
-      co_await cluster_.loop.sleep_for(kRetryDelay);
-    }
+  Task<Result<void>> write_pages(const proto::BackupHeader& header) {
+    QFS_CO_RETURN_IF_ERROR(choose_sources(co_await survey_nodes(cluster_), header.map_version()));
+    QFS_CO_RETURN_IF_ERROR(co_await settle_write_leases(cluster_.group_client, cluster_.view));
+    QFS_CO_RETURN_IF_ERROR(co_await create_consistent_snapshots());
+    // New epochs may have started meanwhile, and the retention must cover their segments.
+    QFS_CO_RETURN_IF_ERROR(co_await retain_data(cluster_, header.retention_seconds()));
+    // A snapshot expires when it is not read, so all are read at the same time.
+    co_return co_await run_step(&BackupCreation::copy_snapshot);
   }
-
-  // A snapshot expires when it is not read, so all are read at the same time.
-  Task<Result<void>> copy_snapshots() { return run_step(&BackupCreation::copy_snapshot); }
 
  private:
   struct Snapshot {
@@ -69,7 +70,7 @@ class BackupCreation {
 
   // If no partition has committed anything between its snapshot and the creation of the last
   // snapshot, all had their states at that instant. The pause only makes that likely.
-  Task<Result<void>> attempt_snapshots() {
+  Task<Result<void>> create_consistent_snapshots() {
     pause_deadline_ = cluster_.get_deadline(kPauseDuration);
     Result<void> result = co_await run_step(&BackupCreation::pause_partition);
     if (result) result = co_await run_step(&BackupCreation::create_snapshot);
@@ -137,26 +138,30 @@ class BackupCreation {
 
 Task<Result<uint64_t>> create_backup(ClusterConnection& cluster, std::string path,
                                      uint64_t retention_seconds) {
-  QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<BackupWriter> writer, BackupWriter::create(path));
+  QFS_CO_ASSIGN_OR_RETURN(std::unique_ptr<BackupWriter> writer, BackupWriter::create(path));
   proto::BackupHeader header;
   header.set_cluster_id(cluster.view.get_map()->cluster_id());
   header.set_partition_count(cluster.view.get_map()->partition_count());
   header.set_creation_time_ns(cluster.loop.get_wall_time_ns());
   header.set_retention_seconds(retention_seconds);
 
-  proto::RetainDataRequest request;
-  request.set_duration_seconds(retention_seconds);
   QFS_CO_ASSIGN_OR_RETURN(const proto::MapVersionResponse retained,
-                          co_await change_cluster_map(cluster, kRetainData, request));
+                          co_await retain_data(cluster, retention_seconds));
   header.set_map_version(retained.map_version());
-  QFS_CO_RETURN_IF_ERROR(writer->write_record(header));
 
-  BackupCreation creation(cluster, *writer);
-  QFS_CO_RETURN_IF_ERROR(co_await creation.create_consistent_snapshots(retained.map_version()));
-  // New epochs may have started meanwhile, and the retention must cover their segments.
-  QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster, kRetainData, request));
-  QFS_CO_RETURN_IF_ERROR(co_await creation.copy_snapshots());
-  co_return writer->finish();
+  for (int attempt = 1;; ++attempt) {
+    QFS_CO_RETURN_IF_ERROR(writer->write_record(header));
+    const Result<void> result = co_await BackupCreation(cluster, *writer).write_pages(header);
+    if (result) co_return writer->finish();
+    if (writer->has_failed()) co_return Failure(result.error());
+    if (attempt == kMaxRecoveryAttemptCount) {
+      co_return make_error(result.error().code, "no consistent snapshot in {} attempts: {}",
+                           attempt, result.error().message);
+    }
+    fmt::print(stderr, "Starting again: {}\n", result.error().message);
+    QFS_CO_ASSIGN_OR_RETURN(writer, BackupWriter::create(path));
+    co_await cluster.loop.sleep_for(kRetryDelay);
+  }
 }
 
 }  // namespace quorumfs

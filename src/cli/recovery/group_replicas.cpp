@@ -18,8 +18,10 @@ Task<Result<void>> promote_replica(ClusterConnection& cluster, GroupId group_id,
   request.set_added_node_id(node_id);
   while (true) {
     const proto::NodeRecord* node = cluster.view.find_node(node_id);
+    const proto::GroupRecord& group = *cluster.view.find_group(group_id);
+    // A leaving member could become a voter again just before it deletes its replica.
     if (node == nullptr || node->state() != proto::NODE_STATE_UP ||
-        !is_group_member(*cluster.view.find_group(group_id), node_id)) {
+        !is_group_member(group, node_id) || node_id == group.leaving_node_id()) {
       co_return {};
     }
     QFS_CO_ASSIGN_OR_RETURN(

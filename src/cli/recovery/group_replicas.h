@@ -8,6 +8,8 @@
 namespace quorumfs {
 
 inline constexpr Duration kRecoveryRequestTimeout = 30s;
+// For the steps of a backup or a restore that a change of leader or of members can interrupt.
+inline constexpr int kMaxRecoveryAttemptCount = 8;
 
 struct ReachableReplica {
   Peer peer;
@@ -18,7 +20,8 @@ struct ReachableReplica {
 std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, GroupId group_id,
                                                       const NodeObservations& observations);
 
-// Makes `replicas` voters again, after an import or a recovery has left one voter.
+// Makes `replicas` voters again, after an import or a recovery has left one voter. Skips those
+// that the controller is removing.
 Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id,
                                     std::vector<ReachableReplica> replicas);
 

@@ -99,6 +99,22 @@ TEST_P(ControllerTest, RestartChangesTheIncarnation) {
       20s));
 }
 
+TEST_P(ControllerTest, SuspendedPartitionKeepsTheReplicaOfADrainingNode) {
+  const NodeId node_id = get_map().groups(0).member_ids(0);
+  proto::SuspendPartitionsRequest suspension;
+  suspension.set_is_suspended(true);
+  ASSERT_TRUE(is_ok(call_controller(kSuspendPartitions, suspension)));
+  proto::DrainNodeRequest drain;
+  drain.set_node_id(node_id);
+  drain.set_is_draining(true);
+  ASSERT_TRUE(is_ok(call_controller(kDrainNode, drain)));
+
+  const auto has_left = [&] { return !is_group_member(get_map().groups(0), node_id); };
+  EXPECT_FALSE(simulator_.run_until(has_left, 10s));
+  ASSERT_TRUE(is_ok(call_controller(kSuspendPartitions)));
+  EXPECT_TRUE(simulator_.run_until(has_left, 10s));
+}
+
 TEST_P(ControllerTest, EightSuccessiveLossesOfOneGroupAreReplaced) {
   for (int round = 0; round < 2; ++round) {
     const proto::GroupRecord group = *get_map().groups().rbegin();
