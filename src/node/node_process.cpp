@@ -16,6 +16,7 @@
 #include "node/metrics_endpoint.h"
 #include "node/node.h"
 #include "node/node_check.h"
+#include "node/startup_disk_probe.h"
 #include "rpc/secure_network.h"
 
 namespace quorumfs {
@@ -86,9 +87,10 @@ Task<Result<void>> serve_until_stopped(NodeEnvironment environment, const NodeCo
   Runtime& runtime = environment.runtime;
   std::map<const Disk*, std::filesystem::path> directories;
   for (const NodeDisk& source : environment.disks) {
+    if (source.disk == nullptr) continue;
     std::error_code error;
     std::filesystem::path directory = std::filesystem::canonical(source.name, error);
-    if (source.disk != nullptr && !error) directories[source.disk] = std::move(directory);
+    if (!error) directories[source.disk] = std::move(directory);
   }
   QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node,
                           co_await Node::start(std::move(environment), config.options));
@@ -129,12 +131,16 @@ Result<void> run_node_process(const NodeConfig& config) {
       .seed_addresses = config.seeds,
       .set_network_delay = [&](Duration delay) { delayed_network.set_delay(delay); },
       .update_process_metrics = [&] { update_process_metrics(loop.get_metrics()); }};
+  const std::vector<Result<void>> probe_results =
+      loop.run_task(probe_directories(loop, config.directories, signals.first));
+  if (signals.first.is_set()) return {};
   std::vector<std::unique_ptr<Disk>> disks;
-  for (const std::string& directory : config.directories) {
+  for (size_t i = 0; i < config.directories.size(); ++i) {
+    const std::string& directory = config.directories[i];
     Result<std::unique_ptr<Disk>> disk =
-        check_disk_is_mounted(directory, config.directories).and_then([&] {
-          return loop.open_disk(directory);
-        });
+        probe_results[i]
+            .and_then([&] { return check_disk_is_mounted(directory, config.directories); })
+            .and_then([&] { return loop.open_disk(directory); });
     if (!disk && (has_error(disk, ErrorCode::kBusy) || config.directories.size() == 1)) {
       return Failure(disk.error());
     }

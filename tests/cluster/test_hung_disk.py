@@ -1,15 +1,16 @@
 """A file system of a node blocks all writes, without an error."""
 
 import contextlib
+import fcntl
 import os
-import re
 import select
 import shutil
 import signal
 import subprocess
 
+from administration import read_file, write_file
 from disk_support import freeze_file_system, mount_ext4_image
-from local_cluster import BINARY, run_quorumfs, wait_until
+from local_cluster import BINARY, wait_until
 
 
 def wait_for_exit(process_descriptor):
@@ -17,7 +18,18 @@ def wait_for_exit(process_descriptor):
     os.close(process_descriptor)
 
 
-def test_hung_disk_is_named_and_does_not_block_a_restart_without_it(start_cluster, tmp_path):
+def is_locked(directory):
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    finally:
+        os.close(descriptor)
+    return False
+
+
+def test_hung_disk_is_named_and_does_not_block_a_restart(start_cluster, tmp_path):
     journal_sizes = {"storage.journal_bytes": 4 << 20, "replication.journal_bytes": 4 << 20}
     cluster = start_cluster(
         node_count=14, mount_count=0, settings=journal_sizes, arguments=["--disks", 2]
@@ -35,7 +47,8 @@ def test_hung_disk_is_named_and_does_not_block_a_restart_without_it(start_cluste
         shutil.copytree(contents, disk, dirs_exist_ok=True)
         stack.callback(cluster.stop)
         cluster.start()
-        stack.callback(wait_for_exit, os.pidfd_open(cluster.get_pid(0)))
+        after_unfreeze = stack.enter_context(contextlib.ExitStack())
+        after_unfreeze.callback(wait_for_exit, os.pidfd_open(cluster.get_pid(0)))
         stack.enter_context(freeze_file_system(disk))
 
         problems = cluster.get_report("status", check=False)["problems"]
@@ -43,16 +56,20 @@ def test_hung_disk_is_named_and_does_not_block_a_restart_without_it(start_cluste
         assert get_node_report()["round_trip_ms"] > 0
 
         cluster.signal_nodes([0], signal.SIGTERM)
-        wait_until(
-            lambda: "disk.1 is locked"
-            in run_quorumfs("node", "--config", config_path, check=False).stderr
-        )
+        wait_until(lambda: not is_locked(disk.with_name("disk.0")))
+        assert is_locked(disk)
 
-        reduced_config_path = config_path.with_name("reduced.toml")
-        reduced_config_path.write_text(
-            re.sub(r""",\s*['"]../node.0/disk.1['"]""", "", config_path.read_text())
-        )
-        node = subprocess.Popen([BINARY, "node", "--config", reduced_config_path])
-        stack.enter_context(node)
+        node = subprocess.Popen([BINARY, "node", "--config", config_path])
+        # The process can exit only after the file system is unfrozen.
+        after_unfreeze.enter_context(node)
         stack.callback(node.terminate)
-        wait_until(lambda: len(get_node_report()["disks"]) == 1)
+        disks = wait_until(lambda: get_node_report().get("disks"), timeout=90)
+        assert not disks[0]["error"] and "test write within 60 s" in disks[1]["error"]
+
+        # A write now needs a shard on node 0.
+        cluster.kill_nodes([1, 2])
+        wait_until(lambda: get_node_report()["state"] == "up")
+        contents = write_file(cluster, "/file")
+        assert read_file(cluster, "/file") == contents
+        node.terminate()
+        wait_until(lambda: not is_locked(disk.with_name("disk.0")))
