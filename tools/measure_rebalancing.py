@@ -8,6 +8,7 @@ import os
 import statistics
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 NODE_CAPACITY_BYTES = 400_000_000
@@ -20,7 +21,7 @@ def run_command(*arguments: object) -> str:
     return subprocess.check_output(list(map(str, arguments)), text=True)
 
 
-def measure_run(binary: Path, is_rebalancing: bool) -> float:
+def measure_run(binary: Path, settings: list[str], is_rebalancing: bool) -> float:
     """Print the figures of one run on a new cluster, and return its write p99 in milliseconds."""
     with contextlib.ExitStack() as stack:
         cluster = Path(stack.enter_context(tempfile.TemporaryDirectory()), "cluster")
@@ -28,9 +29,11 @@ def measure_run(binary: Path, is_rebalancing: bool) -> float:
         stack.callback(run_command, binary, "cluster", "down", cluster)
         run_command(binary, "cluster", "up", cluster, "--nodes", 18, "--mounts", 1,
                     "--set", f"storage.capacity_bytes={NODE_CAPACITY_BYTES}",
-                    "--set", f"maintenance.relocation={json.dumps(is_rebalancing)}")
-        for index in range(FILE_COUNT):
-            (cluster / "mnt0" / str(index)).write_bytes(os.urandom(FILE_BYTES))
+                    "--set", f"maintenance.relocation={json.dumps(is_rebalancing)}",
+                    *(f"--set={setting}" for setting in settings))
+        paths = [cluster / "mnt0" / str(index) for index in range(FILE_COUNT)]
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(lambda path: path.write_bytes(os.urandom(FILE_BYTES)), paths))
         # Seals the segments, so that they can move.
         run_command(binary, "gc", "run", config)
         run_command(binary, "cluster", "up", cluster, "--nodes", 24)
@@ -50,10 +53,12 @@ def main() -> None:
     parser.add_argument("--binary", type=Path,
                         default=Path(__file__).resolve().parents[1] / "build/release/quorumfs")
     parser.add_argument("--pairs", type=int, default=5)
+    parser.add_argument("--set", action="append", default=[], help="passed to `cluster up`")
     arguments = parser.parse_args()
     latencies: dict[bool, list[float]] = {False: [], True: []}
     for is_rebalancing in [False, True] * arguments.pairs:
-        latencies[is_rebalancing].append(measure_run(arguments.binary, is_rebalancing))
+        latencies[is_rebalancing].append(
+            measure_run(arguments.binary, arguments.set, is_rebalancing))
     ratio = statistics.median(latencies[True]) / statistics.median(latencies[False])
     print(f"ratio of the median p99: {ratio:.2f}")
 
