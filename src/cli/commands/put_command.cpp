@@ -43,7 +43,9 @@ class PutCommand final : public FileCommand {
 
   std::string source_path_;
   std::string path_;
-  TreeOptions options_;
+  // A small file takes three log entries in sequence, and the nodes' cost is mostly per batch of
+  // entries. See journal/tree-copy.md.
+  TreeOptions options_{.file_concurrency = 512};
 };
 
 const CommandRegistration<PutCommand> kRegistration{"put", "Copy local files into the cluster"};
