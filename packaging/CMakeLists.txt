@@ -11,6 +11,7 @@ install(FILES quorumfs-node.service quorumfs-mount@.service quorumfs-backup.serv
         quorumfs-backup.timer DESTINATION /lib/systemd/system)
 install(PROGRAMS run_backup.sh DESTINATION libexec/quorumfs)
 install(FILES 30-quorumfs.conf DESTINATION lib/sysctl.d)
+install(FILES modules-load.conf DESTINATION lib/modules-load.d RENAME quorumfs.conf)
 install(FILES plocate-updatedb.conf DESTINATION /lib/systemd/system/plocate-updatedb.service.d
         RENAME quorumfs.conf)
 install(FILES alerts.yml DESTINATION share/quorumfs)

@@ -42,20 +42,45 @@ struct WriteArguments {
   bool may_be_buffered = true;
 };
 
-KernelRequest::Handler write_and_reply(KernelRequest& request, WriteArguments write) {
+// Removes each part from `write` once it is written, so that another attempt continues after it.
+Task<Result<void>> write_parts(KernelRequest& request, WriteArguments* write) {
   MountContext& context = request.get_context();
-  const OpenFile file = context.open_files.at(write.open_handle);
+  const OpenFile file = context.open_files.at(write->open_handle);
   file.node->truncation_filter.record_other_change(request.get_caller().pid);
-  const size_t length = write.data.size();
-  if (file.write_buffer && write.may_be_buffered) {
-    QFS_CO_RETURN_IF_ERROR(co_await file.write_buffer->add_write(
-        write.offset, std::move(write.data), write.set_id_bits));
-  } else {
-    if (!file.node->write_buffer.expired()) co_await wait_for_buffered_writes(*file.node);
-    QFS_CO_RETURN_IF_ERROR(co_await context.client.write_file(
-        file.node->handle, write.offset, std::move(write.data), write.set_id_bits));
+  while (!write->data.empty()) {
+    const bool is_buffered = file.write_buffer && write->may_be_buffered;
+    const WriteSizer& sizer = is_buffered ? file.write_buffer->get_sizer() : context.write_sizer;
+    const size_t length = std::min(write->data.size(), sizer.get_part_length());
+    const Buffer part = write->data.get_slice(0, length);
+    if (is_buffered) {
+      QFS_CO_RETURN_IF_ERROR(
+          co_await file.write_buffer->add_write(write->offset, part, write->set_id_bits));
+      // The caller's next write follows at once.
+      context.poller.start_polling();
+    } else {
+      if (!file.node->write_buffer.expired()) co_await wait_for_buffered_writes(*file.node);
+      const Result<WriteResult> result = co_await context.write_sizer.measure_write(
+          length,
+          context.client.write_file(file.node->handle, write->offset, part, write->set_id_bits));
+      if (has_error(result, ErrorCode::kOverloaded) && length > WriteSizer::kMinPartLength)
+        continue;
+      QFS_CO_RETURN_IF_ERROR(result);
+    }
+    write->data = write->data.get_slice(length, write->data.size() - length);
+    if (write->offset != kAppendOffset) write->offset += length;
   }
-  fuse_reply_write(request.get_raw_request(), length);
+  co_return Result<void>{};
+}
+
+// Replies with a short count if only the first parts succeed. `write` keeps the others.
+KernelRequest::Handler write_and_reply(KernelRequest& request, WriteArguments& write) {
+  const size_t length = write.data.size();
+  const Result<void> result = co_await request.run_attempts<write_parts>(&write);
+  if (!result) {
+    if (write.data.size() == length) co_return result;
+    request.get_context().failed_write_log.record_failure(request.get_origin(), result.error());
+  }
+  fuse_reply_write(request.get_raw_request(), length - write.data.size());
   co_return Result<void>{};
 }
 
@@ -78,7 +103,7 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
                           co_await context.caller_inspector.is_appending(call, inspected_write));
   if (!is_append) {
     ticket.reset();
-    co_return co_await write_and_reply(request, std::move(write));
+    co_return co_await write_and_reply(request, write);
   }
 
   const bool follows_failed_part =
@@ -90,9 +115,10 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
   // The kernel's offset of an append is the size that it last saw, so the partition assigns it.
   write.offset = kAppendOffset;
   // The ticket is held across the attempts.
-  Result<void> result = co_await request.run_attempts<write_and_reply>(std::move(write));
+  Result<void> result = co_await write_and_reply(request, write);
   // A failed synchronous call has no further parts, so a write at its end offset is a new call.
-  if (last_append) last_append->allows_next_part = result || call.is_synchronous_write();
+  if (last_append)
+    last_append->allows_next_part = write.data.empty() || call.is_synchronous_write();
   co_return result;
 }
 
@@ -102,7 +128,7 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
   request.set_write_origin(context.open_files.at(write.open_handle).origin);
   co_await wait_for_buffered_writes(*node);
-  const Result<WriteResult> result =
+  const Result<void> result =
       co_await context.page_writer.write_pages(node->handle, write.offset, write.data);
   if (!result) {
     for (auto& [open_handle, file] : context.open_files) {
@@ -136,9 +162,10 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
   QFS_CO_ASSIGN_OR_RETURN(Buffer data,
                           co_await read_open_file(request.get_context(), source.fh, source_offset,
                                                   std::min(length, kMaxCopyBytes)));
-  co_return co_await write_and_reply(request, {.open_handle = target.fh,
-                                               .offset = static_cast<uint64_t>(target_offset),
-                                               .data = std::move(data)});
+  WriteArguments write{.open_handle = target.fh,
+                       .offset = static_cast<uint64_t>(target_offset),
+                       .data = std::move(data)};
+  co_return co_await write_and_reply(request, write);
 }
 
 KernelRequest::Handler handle_fsync(KernelRequest& request, fuse_ino_t, int, fuse_file_info file) {

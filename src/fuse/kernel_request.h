@@ -49,6 +49,7 @@ class KernelRequest final : private WorkItem {
   const fuse_ctx& get_caller() const { return caller_; }
   // Makes a failure of this request a failed write of `origin` in the log.
   void set_write_origin(const RequestOrigin& origin) { write_origin_ = origin; }
+  RequestOrigin get_origin() const;
   // Set by any signal to the caller.
   Event& get_interrupt_event() { return interrupted_; }
 
@@ -58,7 +59,6 @@ class KernelRequest final : private WorkItem {
  private:
   explicit KernelRequest(fuse_req_t raw_request);
 
-  RequestOrigin get_origin() const;
   bool should_retry(const Error& error);
   void reply_error(const Error& error);
   void release_caller(const Error& error);

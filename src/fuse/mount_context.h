@@ -13,6 +13,7 @@
 #include "fuse/mount_options.h"
 #include "fuse/node_table.h"
 #include "fuse/page_writer.h"
+#include "fuse/write_sizer.h"
 
 namespace quorumfs {
 
@@ -59,6 +60,8 @@ struct MountContext {
   BusyPoller poller;
   CallerInspector caller_inspector;
   PageWriter page_writer;
+  // Of the writes that are not buffered.
+  WriteSizer write_sizer{client.get_runtime()};
   NodeTable nodes;
   // Keyed by the handle in fuse_file_info::fh.
   uint64_t next_open_handle = 1;

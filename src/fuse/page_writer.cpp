@@ -3,14 +3,25 @@
 #include "client/overload_retry.h"
 #include "client/transient_error.h"
 #include "common/stripe_geometry.h"
+#include "fuse/write_sizer.h"
+#include "io/concurrent_loop.h"
 
 namespace quorumfs {
 
-// A request of the kernel holds at most one stripe.
 PageWriter::PageWriter(Client& client, const MountOptions& options)
     : client_(client), options_(options), in_flight_bytes_(kMaxStripeLength) {}
 
-Task<Result<WriteResult>> PageWriter::write_pages(FileHandle handle, uint64_t offset, Buffer data) {
+Task<Result<void>> PageWriter::write_pages(FileHandle handle, uint64_t offset, Buffer data) {
+  constexpr size_t kPartLength = WriteSizer::kMinPartLength;
+  const size_t part_count = (data.size() + kPartLength - 1) / kPartLength;
+  co_return co_await run_until_error(part_count, part_count, [&](size_t index) {
+    const size_t begin = index * kPartLength;
+    return write_part(handle, offset + begin,
+                      data.get_slice(begin, std::min(data.size() - begin, size_t{kPartLength})));
+  });
+}
+
+Task<Result<void>> PageWriter::write_part(FileHandle handle, uint64_t offset, Buffer data) {
   Runtime& runtime = client_.get_runtime();
   const TimePoint arrival_time = runtime.get_time();
   // The kernel may write a page any number of times, so an unknown outcome is repeated too.
@@ -19,17 +30,19 @@ Task<Result<WriteResult>> PageWriter::write_pages(FileHandle handle, uint64_t of
       [&](const Error& error) { return is_transient_error(error) && !has_expired(arrival_time); });
 }
 
-Task<Result<WriteResult>> PageWriter::attempt_write(FileHandle handle, uint64_t offset, Buffer data,
-                                                    TimePoint arrival_time) {
+Task<Result<void>> PageWriter::attempt_write(FileHandle handle, uint64_t offset, Buffer data,
+                                             TimePoint arrival_time) {
   const std::optional<Semaphore::Permit> permit = co_await in_flight_bytes_.acquire(data.size());
   if (first_failure_ && has_expired(arrival_time)) co_return Failure(first_failure_->first);
   Result<WriteResult> result = co_await client_.write_file(handle, offset, std::move(data));
   if (result) {
     first_failure_.reset();
-  } else if (!first_failure_ && is_transient_error(result.error())) {
+    co_return Result<void>{};
+  }
+  if (!first_failure_ && is_transient_error(result.error())) {
     first_failure_.emplace(result.error(), client_.get_runtime().get_time());
   }
-  co_return result;
+  co_return Failure(std::move(result.error()));
 }
 
 bool PageWriter::has_expired(TimePoint arrival_time) const {

@@ -17,11 +17,12 @@ class PageWriter {
 
   // Errors: those of Client::write_file(). Transient ones only after no page write has succeeded
   // until MountOptions::get_retry_deadline().
-  Task<Result<WriteResult>> write_pages(FileHandle handle, uint64_t offset, Buffer data);
+  Task<Result<void>> write_pages(FileHandle handle, uint64_t offset, Buffer data);
 
  private:
-  Task<Result<WriteResult>> attempt_write(FileHandle handle, uint64_t offset, Buffer data,
-                                          TimePoint arrival_time);
+  Task<Result<void>> write_part(FileHandle handle, uint64_t offset, Buffer data);
+  Task<Result<void>> attempt_write(FileHandle handle, uint64_t offset, Buffer data,
+                                   TimePoint arrival_time);
   bool has_expired(TimePoint arrival_time) const;
 
   Client& client_;

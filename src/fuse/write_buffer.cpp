@@ -9,12 +9,9 @@
 namespace quorumfs {
 namespace {
 
-constexpr size_t kMaxRunBytes = kMaxStripeLength;
 // Bounds the time that fsync and close wait, and one file's share of the memory.
 constexpr size_t kMaxRunCount = 9;
 constexpr size_t kMaxConcurrentRunCount = 4;
-// After slower commits, a stripe that is stored ahead could reach its deadline before its turn.
-constexpr Duration kMaxPipelinedCommitDuration = 100ms;
 // Memory is reserved in steps of at least this, so that tiny writes need few permits.
 constexpr uint64_t kMinReservationBytes = 16 << 10;
 
@@ -36,8 +33,8 @@ void WriteBuffer::Run::append_data(Buffer data) {
     return;
   }
   if (length > storage.size()) {
-    const Buffer old_storage =
-        std::exchange(storage, Buffer::allocate(std::min(std::bit_ceil(2 * length), kMaxRunBytes)));
+    const Buffer old_storage = std::exchange(
+        storage, Buffer::allocate(std::min<size_t>(std::bit_ceil(2 * length), kMaxStripeLength)));
     std::copy_n(old_storage.data(), old_length, storage.get_mutable_data());
   }
   std::ranges::copy(data.get_view(), storage.get_mutable_data() + old_length);
@@ -85,16 +82,18 @@ WriteBuffer::Run* WriteBuffer::find_extensible_run(uint64_t offset, size_t size,
   Run& run = runs_.back();
   const uint64_t next_offset = run.offset == kAppendOffset ? run.offset : run.offset + run.length;
   const bool is_extensible = !run.is_sealed && offset == next_offset &&
-                             set_id_bits == run.set_id_bits && run.length + size <= kMaxRunBytes;
+                             set_id_bits == run.set_id_bits &&
+                             run.length + size <= sizer_.get_part_length();
   return is_extensible ? &run : nullptr;
 }
 
 void WriteBuffer::start_pipelined_attempts() {
-  if (last_commit_duration_ > kMaxPipelinedCommitDuration) return;
+  // Otherwise a stripe that is stored ahead could reach its deadline before its predecessor ends.
+  if (!sizer_.is_link_fast()) return;
   size_t index = 0;
   for (Run& run : runs_) {
     if (index == kMaxConcurrentRunCount) return;
-    const bool may_grow = &run == &runs_.back() && run.length < kMaxRunBytes;
+    const bool may_grow = &run == &runs_.back() && run.length < kMaxStripeLength;
     if (index++ == 0 || run.is_sealed || may_grow) continue;
     run.pipelined_attempt.spawn(
         detail::store_result(write_run(run, &run.predecessor_committed), run.pipelined_result));
@@ -103,8 +102,9 @@ void WriteBuffer::start_pipelined_attempts() {
 
 Task<Result<WriteResult>> WriteBuffer::write_run(Run& run, Event* commit_gate) {
   run.is_sealed = true;
-  return client_.write_file(handle_, run.offset, run.storage.get_slice(0, run.length),
-                            run.set_id_bits, commit_gate);
+  return sizer_.measure_write(
+      run.length, client_.write_file(handle_, run.offset, run.storage.get_slice(0, run.length),
+                                     run.set_id_bits, commit_gate));
 }
 
 Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {
@@ -132,9 +132,7 @@ Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {
 Task<void> WriteBuffer::commit_runs() {
   while (!runs_.empty()) {
     start_pipelined_attempts();
-    const TimePoint start_time = client_.get_runtime().get_time();
     const Result<WriteResult> result = co_await commit_run(runs_.front());
-    last_commit_duration_ = client_.get_runtime().get_time() - start_time;
     runs_.pop_front();
     if (!result) {
       error_ = result.error();

@@ -6,6 +6,7 @@
 
 #include "client/client.h"
 #include "fuse/mount_options.h"
+#include "fuse/write_sizer.h"
 #include "io/task_scope.h"
 
 namespace quorumfs {
@@ -28,6 +29,7 @@ class WriteBuffer {
   // Errors: that of the first write that failed.
   Task<Result<void>> flush_writes();
   bool has_failed() const { return error_.has_value(); }
+  const WriteSizer& get_sizer() const { return sizer_; }
 
  private:
   // Adjacent writes, or successive appends.
@@ -65,8 +67,7 @@ class WriteBuffer {
   const std::function<void(const Error&)> failure_handler_;
   // The first is being committed.
   std::list<Run> runs_;
-  // From the end of the preceding commit.
-  Duration last_commit_duration_ = Duration::max();
+  WriteSizer sizer_{client_.get_runtime()};
   uint64_t committed_run_count_ = 0;
   std::optional<Error> error_;
   WaitQueue progressed_;

@@ -11,7 +11,7 @@ class PageWriterTest : public ClientFixture {
   // Starts all requests at once, as the kernel does. Returns the number that failed.
   int write_pages(int request_count, size_t request_bytes) {
     const Buffer data = Buffer::copy_from(std::string(request_bytes, 'p'));
-    std::vector<Task<Result<WriteResult>>> writes;
+    std::vector<Task<Result<void>>> writes;
     writes.reserve(request_count);
     for (int i = 0; i < request_count; ++i) {
       writes.push_back(writer.write_pages(file, i * request_bytes, data));
@@ -36,10 +36,16 @@ TEST_F(PageWriterTest, WritebackThatTakesLongerThanTheRetryTimeoutLosesNoPage) {
   EXPECT_EQ(get_allocated_bytes(), 64 << 20);
 }
 
+TEST_F(PageWriterTest, RequestsOfOneStripeSucceedOnALinkThatIsTooSlowForAStripe) {
+  simulator.get_host("first").get_outbound_link().set_limits({.bytes_per_second = 25e6 / 8});
+  EXPECT_EQ(write_pages(4, kMaxStripeLength), 0);
+  EXPECT_EQ(get_allocated_bytes(), 4 * kMaxStripeLength);
+}
+
 TEST_F(PageWriterTest, UnknownOutcomeIsRepeated) {
   ASSERT_EQ(write_pages(1, 4096), 0);
   block_requests_to_metadata("first");
-  std::optional<Result<WriteResult>> result;
+  std::optional<Result<void>> result;
   TaskScope scope(first->get_runtime());
   scope.spawn(detail::store_result(writer.write_pages(file, 0, Buffer::copy_from("new")), result));
   simulator.run_for(4s);

@@ -16,6 +16,15 @@ class WriteBufferTest : public ClientFixture {
 
   Result<void> flush_writes() { return run(*first, buffer.flush_writes()); }
 
+  // Returns the contents that it appends.
+  std::string enable_pipelining() {
+    std::string text(WriteSizer::kMinPartLength, 'a');
+    add_append(text);
+    EXPECT_TRUE(is_ok(flush_writes()));
+    EXPECT_TRUE(buffer.get_sizer().is_link_fast());
+    return text;
+  }
+
   Semaphore memory{64 << 20};
   MountOptions options;
   WriteBuffer buffer{*first, options, memory, file, [](const Error&) {}};
@@ -69,9 +78,7 @@ TEST_F(WriteBufferTest, FlushReturnsWithin12SecondsAlthoughEachCommitSucceedsBef
 }
 
 TEST_F(WriteBufferTest, SmallRunThatIsStoredFirstIsCommittedAfterItsLargePredecessors) {
-  add_append("a");
-  ASSERT_TRUE(is_ok(flush_writes()));
-  std::string expected = "a";
+  std::string expected = enable_pipelining();
   for (const char byte : {'b', 'c', 'd'}) {
     for (const std::string& text : {std::string(kMaxStripeLength, byte), std::string("-")}) {
       add_append(text);
@@ -84,16 +91,23 @@ TEST_F(WriteBufferTest, SmallRunThatIsStoredFirstIsCommittedAfterItsLargePredece
 }
 
 TEST_F(WriteBufferTest, RunsThatWereStoredAheadAreDroppedAfterAFailure) {
+  // Opens the segment for small stripes.
   add_append("a");
-  ASSERT_TRUE(is_ok(flush_writes()));
+  enable_pipelining();
   block_responses_from_metadata("first");
   for (const uint64_t offset : {1, 3, 5, 7}) {
     get_value(run(*first, buffer.add_write(offset, Buffer::copy_from("b"), SetIdBits::kKeep)));
   }
   EXPECT_TRUE(is_error(flush_writes(), ErrorCode::kOutcomeUnknown));
-  EXPECT_EQ(first->get_runtime().get_metrics().get_counter("client_stripes_total", "").Value(), 4);
+  EXPECT_EQ(first->get_runtime().get_metrics().get_counter("client_stripes_total", "").Value(), 5);
   simulator.run_for(15s);
-  EXPECT_EQ(read_text(*second), "ab");
+  EXPECT_EQ(read_text(*second).substr(0, 8), "abaaaaaa");
+}
+
+TEST_F(WriteBufferTest, RunsStayShortOnALinkThatIsTooSlowForAStripe) {
+  simulator.get_host("first").get_outbound_link().set_limits({.bytes_per_second = 25e6 / 8});
+  for (int i = 0; i < 128; ++i) add_append(std::string(64 << 10, 'a'));
+  EXPECT_TRUE(is_ok(flush_writes()));
 }
 
 TEST_F(WriteBufferTest, AppendWithAnUnknownOutcomeIsNotRepeated) {
