@@ -14,7 +14,8 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxMemoryReaderCount = 4;
-constexpr size_t kMaxOpenFileCount = 64;
+// With more writing threads, most writes open a file.
+constexpr size_t kMaxOpenFileCount = 512;
 constexpr size_t kMaxThreadFileBytes = 4096;
 // A thread that has queued its request is about to sleep, but may have to wait for a core first.
 constexpr Duration kMinSleepPollInterval = 10us;
