@@ -53,6 +53,9 @@ class Client {
   // directly after the lookup or creation. It sends no request. A client that is paused or cut off
   // for too long can lose the contents; its reads then fail with kFileGone.
   FileClaim claim_file(FileHandle handle);
+  // Starts the release of the file's write lease, so that its next user need not recall it. The end
+  // of the file's claim does the same, slightly later.
+  void close_file(FileHandle handle);
   // Extends the file or makes a hole. Reserves no space.
   Task<Result<FileAttributes>> allocate_range(FileHandle handle, uint64_t offset, uint64_t length,
                                               AllocationMode mode);

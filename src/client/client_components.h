@@ -44,8 +44,7 @@ struct Client::Components {
   LockManager lock_manager;
   ClaimReporter claim_reporter;
   ActivityReporter activity_reporter;
-  // Null without ClientOptions::use_write_leases.
-  std::unique_ptr<WriteLeaseSet> write_leases;
+  WriteLeaseSet write_leases;
   FileWriter writer;
   FileReader reader;
   std::optional<FileSystemUsage> usage;

@@ -135,8 +135,12 @@ Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
   const GroupCallOptions call_options{.is_long_running =
                                           may_wait_for_leases(directory_cache, request)};
   const DirectoryCache::PendingChange pending_change(directory_cache, get_leased_keys(request));
+  const Deadline deadline = get_operation_deadline();
+  const auto send_mutation = [&](proto::MutationRequest mutation) {
+    return lock_manager.send_mutation(std::move(mutation), deadline, call_options);
+  };
   Result<proto::MutationResponse> response =
-      co_await lock_manager.send_mutation(request, get_operation_deadline(), call_options);
+      co_await write_leases.send_mutation(request, deadline, send_mutation);
   if (!has_error(response, ErrorCode::kOutcomeUnknown)) std::move(invalidate_cache).Cancel();
   if (response) {
     update_directory_cache(directory_cache, request, *response);

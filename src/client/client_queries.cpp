@@ -1,6 +1,7 @@
 // Client's operations that read the namespace.
 #include "client/attribute_conversion.h"
 #include "client/client_components.h"
+#include "metadata/response_attributes.h"
 
 namespace quorumfs {
 namespace {
@@ -11,6 +12,25 @@ constexpr int kMaxLookupAttemptCount = 100;
 FileAttributes limit_lease(FileAttributes attributes, TimePoint lease_expiry) {
   attributes.lease_expiry = std::min(attributes.lease_expiry, lease_expiry);
   return attributes;
+}
+
+// Like MetadataSession::send_query(). It recalls only the write leases of other clients.
+template <typename Request, typename Response>
+Task<Result<Response>> query_attributes(MetadataSession& session, const WriteLeaseSet& leases,
+                                        PartitionId partition_id,
+                                        GroupMethod<Request, Response> method, Request request,
+                                        Deadline deadline) {
+  request.set_ignores_write_leases(leases.has_lease_in_partition(partition_id));
+  Result<Response> response = co_await session.send_query(partition_id, method, request, deadline);
+  const auto complete_attributes = [&](proto::InodeAttributes* attributes) {
+    return leases.complete_attributes(*attributes);
+  };
+  if (!response || !request.ignores_write_leases() ||
+      std::ranges::all_of(list_attributes(*response), complete_attributes)) {
+    co_return response;
+  }
+  request.set_ignores_write_leases(false);
+  co_return co_await session.send_query(partition_id, method, std::move(request), deadline);
 }
 
 }  // namespace
@@ -32,9 +52,10 @@ Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::st
   const Deadline deadline = components_->get_operation_deadline();
   for (int attempt = 0; attempt < kMaxLookupAttemptCount; ++attempt) {
     const DirectoryCache::Ticket ticket = cache.get_ticket();
-    QFS_CO_ASSIGN_OR_RETURN(const proto::LookupResponse response,
-                            co_await components_->session.send_query(
-                                get_inode_partition(directory_id), kLookup, request, deadline));
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::LookupResponse response,
+        co_await query_attributes(components_->session, components_->write_leases,
+                                  get_inode_partition(directory_id), kLookup, request, deadline));
     hints.record_lookup(response);
     const proto::DirectoryEntry& entry = response.entry();
     Result<FileAttributes> attributes;
@@ -68,10 +89,11 @@ Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
   request.set_generation(handle.generation);
   request.set_lease_client_id(components_->get_lease_client_id());
   const DirectoryCache::Ticket ticket = cache.get_ticket();
-  QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
-                          co_await components_->session.send_query(
-                              get_inode_partition(handle.inode_id), kGetAttributes,
-                              std::move(request), components_->get_operation_deadline()));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const proto::GetAttributesResponse response,
+      co_await query_attributes(components_->session, components_->write_leases,
+                                get_inode_partition(handle.inode_id), kGetAttributes,
+                                std::move(request), components_->get_operation_deadline()));
   if (response.attributes().empty() || response.attributes(0).inode_id() == 0) {
     co_return make_error(ErrorCode::kFileGone, "inode {} was deleted or recreated",
                          handle.inode_id);
@@ -90,10 +112,11 @@ Task<Result<DirectoryPage>> Client::read_directory(InodeId directory_id, std::st
   request.set_directory_id(directory_id);
   request.set_start_after_name(std::move(start_after));
   request.set_includes_attributes(include_attributes);
-  QFS_CO_ASSIGN_OR_RETURN(proto::ReadDirectoryResponse response,
-                          co_await components_->session.send_query(
-                              get_inode_partition(directory_id), kReadDirectory, std::move(request),
-                              components_->get_operation_deadline()));
+  QFS_CO_ASSIGN_OR_RETURN(
+      proto::ReadDirectoryResponse response,
+      co_await query_attributes(components_->session, components_->write_leases,
+                                get_inode_partition(directory_id), kReadDirectory,
+                                std::move(request), components_->get_operation_deadline()));
   DirectoryPage page{.has_more = response.has_more(), .parent_id = response.parent_id()};
   page.entries.reserve(response.entries_size());
   for (proto::DirectoryEntry& entry : *response.mutable_entries()) {

@@ -8,17 +8,54 @@ namespace {
 // The queries of a request share one limit on extents, so large batches would need more pages.
 constexpr int kMaxBatchLength = 128;
 
+// Returns whether an uncommitted append could change what `query` reads.
+bool depends_on_write_lease(const proto::ExtentQuery& query, const proto::ExtentPage& page) {
+  return page.attributes().write_lease_id() != 0 &&
+         query.offset() + query.length() > page.attributes().size();
+}
+
+Result<proto::ExtentPage> take_page(Result<proto::ReadExtentsResponse>& response, int index) {
+  if (!response) return Failure(response.error());
+  if (index >= response->pages_size()) {
+    return make_error(ErrorCode::kProtocolError, "a partition returned no page for query {}",
+                      index);
+  }
+  proto::ExtentPage& page = *response->mutable_pages(index);
+  if (page.has_error()) return Failure(parse_error_record(page.error()));
+  return std::move(page);
+}
+
 }  // namespace
 
 ExtentQueryBatcher::ExtentQueryBatcher(Runtime& runtime, MetadataSession& session,
-                                       bool prefers_any_replica)
+                                       const WriteLeaseSet& write_leases, bool prefers_any_replica)
     : runtime_(runtime),
       session_(session),
+      write_leases_(write_leases),
       prefers_any_replica_(prefers_any_replica),
       scope_(runtime) {}
 
 Task<Result<proto::ExtentPage>> ExtentQueryBatcher::fetch_page(proto::ExtentQuery query,
                                                                Deadline deadline) {
+  Result<proto::ExtentPage> page = co_await fetch_committed_page(query, deadline);
+  if (!page || !depends_on_write_lease(query, *page)) co_return page;
+  if (const auto lease = write_leases_.find_active_lease(page->attributes())) {
+    if (lease->get_acknowledged_size() <= page->attributes().size()) co_return page;
+    if (co_await lease->commit_acknowledged_writes(deadline)) {
+      co_return co_await fetch_committed_page(std::move(query), deadline);
+    }
+  }
+  // It is sent alone, so that no other query waits for the recall.
+  proto::ReadExtentsRequest request;
+  *request.add_queries() = query;
+  Result<proto::ReadExtentsResponse> response =
+      co_await session_.send_query(get_inode_partition(query.inode_id()), kReadExtents,
+                                   std::move(request), deadline, {.is_long_running = true});
+  co_return take_page(response, 0);
+}
+
+Task<Result<proto::ExtentPage>> ExtentQueryBatcher::fetch_committed_page(proto::ExtentQuery query,
+                                                                         Deadline deadline) {
   const PartitionId partition_id = get_inode_partition(query.inode_id());
   std::shared_ptr<Batch>& open_batch = open_batches_[partition_id];
   if (!open_batch) open_batch = std::make_shared<Batch>();
@@ -37,14 +74,7 @@ Task<Result<proto::ExtentPage>> ExtentQueryBatcher::fetch_page(proto::ExtentQuer
     co_return make_error(ErrorCode::kUnavailable, "partition {} did not answer a read in time",
                          partition_id);
   }
-  if (!batch->response) co_return Failure(batch->response.error());
-  if (index >= batch->response->pages_size()) {
-    co_return make_error(ErrorCode::kProtocolError, "partition {} returned no page for query {}",
-                         partition_id, index);
-  }
-  proto::ExtentPage& page = *batch->response->mutable_pages(index);
-  if (page.has_error()) co_return Failure(parse_error_record(page.error()));
-  co_return std::move(page);
+  co_return take_page(batch->response, index);
 }
 
 void ExtentQueryBatcher::send_open_batches() {
@@ -54,6 +84,7 @@ void ExtentQueryBatcher::send_open_batches() {
 }
 
 Task<void> ExtentQueryBatcher::send_batch(PartitionId partition_id, std::shared_ptr<Batch> batch) {
+  batch->request.set_ignores_write_leases(true);
   batch->response =
       co_await session_.send_query(partition_id, kReadExtents, std::move(batch->request),
                                    batch->deadline, {.prefers_any_replica = prefers_any_replica_});

@@ -15,7 +15,7 @@ uint64_t get_read_ahead_budget(const ClientOptions& options) {
 }  // namespace
 
 FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-                       const ClientOptions& options)
+                       const WriteLeaseSet& write_leases, const ClientOptions& options)
     : runtime_(runtime),
       data_path_(data_path),
       options_(options),
@@ -23,7 +23,7 @@ FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& dat
           "client_read_seconds", "Duration of successful reads")),
       read_bytes_counter_(
           runtime.get_metrics().get_counter("client_read_bytes_total", "Bytes returned by reads")),
-      batcher_(runtime, session, options.validate_on_followers),
+      batcher_(runtime, session, write_leases, options.validate_on_followers),
       planner_(options.max_read_ahead_bytes, get_read_ahead_budget(options)),
       read_ahead_bytes_(get_read_ahead_budget(options)),
       scope_(runtime) {}

@@ -13,7 +13,7 @@ namespace quorumfs {
 class FileReader {
  public:
   FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-             const ClientOptions& options);
+             const WriteLeaseSet& write_leases, const ClientOptions& options);
 
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length);
   ExtentHints& get_extent_hints() { return hints_; }

@@ -29,7 +29,7 @@ SegmentId get_oldest_segment_id(const std::vector<proto::Extent>& extents) {
 }  // namespace
 
 FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-                       LockManager& lock_manager, WriteLeaseSet* leases,
+                       LockManager& lock_manager, WriteLeaseSet& leases,
                        const ClientOptions& options)
     : runtime_(runtime),
       session_(session),
@@ -41,8 +41,6 @@ FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& dat
           "client_write_seconds", "Duration of acknowledged writes")),
       written_bytes_counter_(runtime.get_metrics().get_counter("client_written_bytes_total",
                                                                "Bytes of acknowledged writes")),
-      leased_write_counter_(runtime.get_metrics().get_counter(
-          "client_leased_writes_total", "Writes that were acknowledged in one round")),
       pending_write_slots_(options.max_pending_write_count),
       storage_(runtime, options, options.data_path.congestion_latency, "a quorum of storage nodes",
                std::bind_front(&FileWriter::probe_storage, this)) {}
@@ -73,7 +71,6 @@ Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t off
     co_return result;
   }
   if (result.error().code == ErrorCode::kFileGone) gone_files_.record_file_gone(handle);
-  if (leases_ != nullptr && is_transient_error(result.error())) leases_->suspend_leases();
   runtime_.get_metrics()
       .get_counter("client_write_errors_total", "Failed writes",
                    {{"error", std::string(get_error_name(result.error().code))}})
@@ -100,7 +97,9 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
     co_return WriteResult{.offset = write.offset == kAppendOffset ? 0 : write.offset};
   }
   Target& partition = get_partition(write.handle);
-  QFS_CO_RETURN_IF_ERROR(co_await partition.reachability.admit_write());
+  if (!can_append_under_lease(write)) {
+    QFS_CO_RETURN_IF_ERROR(co_await partition.reachability.admit_write());
+  }
   GoneFileTable::UncheckedWrite unchecked_write{.handle = write.handle};
   gone_files_.add_write(unchecked_write);
 
@@ -135,55 +134,68 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
                          "max_pending_write_count={} writes are in progress",
                          options_.max_pending_write_count);
   }
-  if (leases_ != nullptr && write.commit_gate == nullptr) {
-    QFS_CO_ASSIGN_OR_RETURN(const std::optional<WriteResult> result,
-                            co_await append_under_lease(write));
-    if (result) co_return *result;
-  }
   WriteWindow& window = get_partition(write.handle).window;
   while (true) {
     WriteWindow::Permit permit(window, get_commit_bytes(write.data.size()));
     // No shards are stored for a commit that the partition would refuse.
-    if (window.has_late_writes())
+    if (window.has_late_writes() && !can_append_under_lease(write))
       QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
-    QFS_CO_ASSIGN_OR_RETURN(std::vector<proto::Extent> extents, co_await store_data(write));
+    std::unique_ptr<WriteLease::Append> append;
+    Result<std::vector<proto::Extent>> extents = co_await store_data(write, append);
+    if (append != nullptr) {
+      QFS_CO_ASSIGN_OR_RETURN(const auto result,
+                              co_await finish_append(write, std::move(append), extents));
+      if (result) co_return *result;
+    }
+    if (!extents) co_return Failure(std::move(extents.error()));
     if (write.commit_gate != nullptr && !co_await write.commit_gate->wait(write.data_deadline)) {
       co_return make_error(ErrorCode::kOverloaded, "the preceding write has not finished");
     }
 
     QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
-    const SegmentId oldest_segment_id = get_oldest_segment_id(extents);
-    Result<WriteResult> result = co_await commit_extents(write, std::move(extents));
+    // A commit would end a lease that was granted after this write had started.
+    co_await leases_.wait_for_grant(write.handle.inode_id, write.data_deadline);
+    append = leases_.start_append(write.handle, write.offset, write.data.size());
+    if (append != nullptr) {
+      QFS_CO_ASSIGN_OR_RETURN(const auto result,
+                              co_await finish_append(write, std::move(append), extents));
+      if (result) {
+        permit.record_success();
+        co_return *result;
+      }
+    }
+    const SegmentId oldest_segment_id = get_oldest_segment_id(*extents);
+    Result<WriteResult> result = co_await commit_extents(write, std::move(*extents));
     if (result) permit.record_success();
     if (!has_error(result, ErrorCode::kSegmentClosed)) co_return result;
     data_path_.abandon_segments(oldest_segment_id);
   }
 }
 
-Task<Result<std::optional<WriteResult>>> FileWriter::append_under_lease(const Write& write) {
-  const std::unique_ptr<WriteLease::Append> append =
-      co_await leases_->start_append(write.handle, write.offset, write.data.size());
-  if (append == nullptr) co_return std::nullopt;
-  const auto extents = co_await store_data(write, &append->get_stripe());
-  std::optional<WriteResult> result;
-  if (extents) result = append->try_acknowledge(extents->front());
-  if (result) {
-    leased_write_counter_.Increment();
-  } else if (append->get_stripe().was_sent) {
-    // Recovery could commit the stripe, so only the end of the lease decides the write.
-    const Deadline deadline = options_.waits_for_settlement ? kNoDeadline : write.commit_deadline;
-    QFS_CO_ASSIGN_OR_RETURN(result, co_await append->settle_write(deadline));
-  }
-  if (!result && !extents) co_return Failure(extents.error());
-  co_return result;
+bool FileWriter::can_append_under_lease(const Write& write) const {
+  return (write.commit_gate == nullptr || write.commit_gate->is_set()) &&
+         leases_.can_append(write.handle, write.offset, write.data.size());
 }
 
-Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& write,
-                                                                LeasedStripe* leased) {
+Task<Result<std::optional<WriteResult>>> FileWriter::finish_append(
+    const Write& write, std::unique_ptr<WriteLease::Append> append,
+    const Result<std::vector<proto::Extent>>& extents) {
+  if (extents) append->record_extent(extents->front());
+  co_return co_await append->wait_for_result(write.data_deadline, write.commit_deadline,
+                                             options_.waits_for_settlement);
+}
+
+Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(
+    const Write& write, std::unique_ptr<WriteLease::Append>& append) {
   QFS_CO_RETURN_IF_ERROR(co_await storage_.reachability.admit_write());
   WriteWindow::Permit permit(
       storage_.window, write.data.size() * kShardCount / kDataShardCount + kShardRequestBytes);
   QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
+  // Only an admitted write gets a file offset, so a refusal before this point needs no log entry.
+  if (can_append_under_lease(write)) {
+    append = leases_.start_append(write.handle, write.offset, write.data.size());
+  }
+  LeasedStripe* leased = append != nullptr ? &append->get_stripe() : nullptr;
   const TimePoint start_time = runtime_.get_time();
   auto extents =
       co_await data_path_.write_data(write.data, write.data_deadline, WriteMode::kQuorum, leased);
@@ -202,18 +214,17 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   if (!commit.is_append()) commit.set_offset(write.offset);
   commit.set_clears_set_id_bits(write.set_id_bits == SetIdBits::kClear);
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
-  const auto lease = leases_ != nullptr ? leases_->request_lease(commit) : nullptr;
 
+  const auto send_commit = [&](proto::MutationRequest mutation) {
+    return lock_manager_.send_mutation(std::move(mutation), write.commit_deadline,
+                                       {.send_deadline = write.data_deadline});
+  };
   const TimePoint start_time = runtime_.get_time();
-  Result<proto::MutationResponse> response = co_await lock_manager_.send_mutation(
-      std::move(request), write.commit_deadline, {.send_deadline = write.data_deadline});
+  Result<proto::MutationResponse> response =
+      co_await leases_.send_mutation(std::move(request), write.data_deadline, send_commit);
   record_outcome(get_partition(write.handle), response, start_time, write.commit_deadline);
   if (!response) co_return Failure(std::move(response.error()));
-  const WriteResult result{response->offset(), response->size(), response->version()};
-  if (leases_ != nullptr) {
-    leases_->record_commit(write.handle, result, response->is_lease_granted() ? lease : nullptr);
-  }
-  co_return result;
+  co_return WriteResult{response->offset(), response->size(), response->version()};
 }
 
 FileWriter::Target& FileWriter::get_partition(FileHandle handle) {

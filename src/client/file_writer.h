@@ -19,9 +19,8 @@ namespace quorumfs {
 // a write lease needs only its stripe.
 class FileWriter {
  public:
-  // `leases` may be null.
   FileWriter(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-             LockManager& lock_manager, WriteLeaseSet* leases, const ClientOptions& options);
+             LockManager& lock_manager, WriteLeaseSet& leases, const ClientOptions& options);
 
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
                                        SetIdBits set_id_bits, Event* commit_gate);
@@ -52,10 +51,14 @@ class FileWriter {
   Task<Result<WriteResult>> execute_write(const Write& write);
   bool should_query_generation(ErrorCode code);
   Task<Result<WriteResult>> store_and_commit(const Write& write);
-  // Returns nullopt if the write has not been applied, and needs two rounds.
-  Task<Result<std::optional<WriteResult>>> append_under_lease(const Write& write);
+  bool can_append_under_lease(const Write& write) const;
+  // Sets `append` if it stores the data under a lease.
   Task<Result<std::vector<proto::Extent>>> store_data(const Write& write,
-                                                      LeasedStripe* leased = nullptr);
+                                                      std::unique_ptr<WriteLease::Append>& append);
+  // Returns nullopt if the lease never applies the write.
+  Task<Result<std::optional<WriteResult>>> finish_append(
+      const Write& write, std::unique_ptr<WriteLease::Append> append,
+      const Result<std::vector<proto::Extent>>& extents);
   Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents);
   Target& get_partition(FileHandle handle);
   template <typename T>
@@ -67,12 +70,11 @@ class FileWriter {
   MetadataSession& session_;
   DataPath& data_path_;
   LockManager& lock_manager_;
-  WriteLeaseSet* const leases_;
+  WriteLeaseSet& leases_;
   GoneFileTable gone_files_{session_};
   const ClientOptions& options_;
   prometheus::Histogram& latency_histogram_;
   prometheus::Counter& written_bytes_counter_;
-  prometheus::Counter& leased_write_counter_;
   Semaphore pending_write_slots_;
   TokenBucket overload_query_tokens_{/*tokens_per_second=*/0.5, /*max_token_count=*/1};
   Target storage_;

@@ -1,82 +1,171 @@
 #include "client/write_lease.h"
 
+#include "client/transient_error.h"
+#include "io/task_scope.h"
+
 namespace quorumfs {
 namespace {
 
-constexpr Duration kBatchInterval = 1s;
-constexpr size_t kBatchExtentCount = 256;
-constexpr size_t kMaxUncommittedExtentCount = 3 * kBatchExtentCount;
-constexpr Duration kIdleTimeout = 2s;
+constexpr Duration kRenewalInterval = kWriteLeaseTimeout / 3;
+constexpr size_t kBatchWriteCount = 256;
+// Recovery reads each fragment from its start offset, so a renewal is due after this many bytes.
+constexpr uint64_t kMaxScanBytes = 4 << 20;
+// For new segments and tokens, a new leader, and the end of the claim.
+constexpr Duration kPollInterval = 100ms;
 constexpr Duration kCommitTimeout = 2s;
 constexpr Duration kRetryDelay = 20ms;
-constexpr Duration kMaxPredecessorWait = 100ms;
+// This long before a write's deadline, an unanswered release is also sent through other replicas.
+constexpr Duration kForwardingMargin = 300ms;
 
 }  // namespace
 
 WriteLease::Append::Append(std::shared_ptr<WriteLease> lease, uint64_t length)
-    : lease_(std::move(lease)),
-      end_offset_(lease_->last_result_->file_size + length),
-      stripe_{.lease_id = lease_->lease_id_, .file_offset = end_offset_ - length} {
-  lease_->is_write_in_flight_ = true;
-  lease_->last_write_time_ = lease_->runtime_.get_time();
-  for (Segment& leased : lease_->segments_) {
-    leased.start_offset = leased.segment->next_fragment_offset;
+    : lease_(std::move(lease)), write_(std::make_shared<Write>()) {
+  const FileState& previous =
+      lease_->writes_.empty() ? lease_->acknowledged_ : lease_->writes_.back()->file_state;
+  const TimePoint now = lease_->runtime_.get_time();
+  write_->stripe = {.lease_id = lease_->lease_id_, .file_offset = previous.size};
+  write_->file_state = {previous.size + length, previous.version + 1,
+                        (now.time_since_epoch() + lease_->wall_time_offset_) / 1ns};
+  for (const Segment& leased : lease_->segments_) {
+    write_->start_offsets.emplace_back(leased.segment->segment_id,
+                                       leased.segment->next_fragment_offset);
   }
+  lease_->writes_.push_back(write_);
+  lease_->last_write_time_ = now;
+  lease_->has_writes_ = true;
+  lease_->has_large_writes_ |= length >= kLargeTransferBytes;
 }
 
 WriteLease::Append::~Append() {
-  lease_->is_write_in_flight_ = false;
-  lease_->write_finished_.notify_all();
-  const bool is_acknowledged = lease_->last_result_->file_size == end_offset_;
-  if (lease_->is_releasing_ || (stripe_.was_sent && !is_acknowledged)) lease_->start_release();
-}
-
-std::optional<WriteResult> WriteLease::Append::try_acknowledge(proto::Extent extent) {
-  const bool has_quorum = lease_->has_token_quorum(extent.segment_id(), stripe_.tokens);
-  extent.set_file_offset(stripe_.file_offset);
-  lease_->uncommitted_extents_.push_back(std::move(extent));
-  if (!has_quorum || !lease_->is_valid()) return std::nullopt;
-  if (lease_->uncommitted_extents_.size() >= kBatchExtentCount) lease_->commit_wakeup_.notify_all();
-  lease_->last_result_ = make_result();
-  return lease_->last_result_;
-}
-
-Task<Result<std::optional<WriteResult>>> WriteLease::Append::settle_write(Deadline deadline) {
-  lease_->is_write_in_flight_ = false;
-  lease_->needs_final_size_ = true;
-  lease_->start_release();
-  co_await lease_->released_.wait(deadline);
-  if (!lease_->final_size_) {
-    co_return make_error(ErrorCode::kOutcomeUnknown,
-                         "partition {} has not reported how the write lease of inode_id={} ended",
-                         get_inode_partition(lease_->inode_id_), lease_->inode_id_);
-  }
-  if (*lease_->final_size_ < end_offset_) co_return std::nullopt;
-  co_return make_result();
-}
-
-WriteResult WriteLease::Append::make_result() const {
-  return {stripe_.file_offset, end_offset_, lease_->last_result_->version + 1};
-}
-
-WriteLease::WriteLease(Runtime& runtime, GroupClient& group_client, InodeId inode_id,
-                       const std::vector<std::shared_ptr<const OpenSegment>>& segments)
-    : runtime_(runtime),
-      group_client_(group_client),
-      inode_id_(inode_id),
-      lease_id_(runtime.get_random() | 1),
-      expiry_time_(runtime.get_time() + kWriteLeaseTimeout),
-      last_write_time_(runtime.get_time()) {
-  for (const auto& segment : segments) {
-    segments_.push_back({segment, segment->latest_tokens, segment->next_fragment_offset});
+  if (is_acknowledged() || !lease_->is_active()) return;
+  if (!may_apply() && lease_->writes_.back() == write_) {
+    lease_->writes_.pop_back();
+  } else {
+    lease_->start_release();
   }
 }
 
-proto::WriteLease WriteLease::make_request() const {
-  proto::WriteLease request;
-  request.set_lease_id(lease_id_);
-  for (const Segment& leased : segments_) {
-    proto::LeasedSegment& segment = *request.add_segments();
+LeasedStripe& WriteLease::Append::get_stripe() { return write_->stripe; }
+
+bool WriteLease::Append::is_acknowledged() const {
+  return lease_->acknowledged_.size >= write_->file_state.size;
+}
+
+bool WriteLease::Append::may_apply() const { return write_->extent || write_->stripe.was_sent; }
+
+void WriteLease::Append::record_extent(proto::Extent extent) {
+  extent.set_file_offset(write_->stripe.file_offset);
+  write_->extent = std::move(extent);
+  lease_->acknowledge_durable_writes();
+}
+
+Task<Result<std::optional<WriteResult>>> WriteLease::Append::wait_for_result(
+    TimePoint release_time, Deadline deadline, bool waits_for_settlement) {
+  if (!may_apply()) co_return std::nullopt;
+  WriteLease& lease = *lease_;
+  const auto is_decided = [&] { return is_acknowledged() || lease.has_ended_; };
+  if (write_->extent) co_await lease.progress_.wait_until(is_decided, release_time);
+  if (!is_decided()) {
+    // Recovery could commit the stripe, so only the end of the lease decides the write.
+    lease.start_release();
+    TaskScope forwarding(lease.runtime_);
+    if (!co_await lease.progress_.wait_until(is_decided, deadline - kForwardingMargin) &&
+        lease.runtime_.get_time() >= lease.next_forwarding_time_) {
+      lease.next_forwarding_time_ = deadline;
+      forwarding.spawn(lease.send_release(kReleaseWriteLease, deadline));
+    }
+    co_await lease.progress_.wait_until(is_decided, waits_for_settlement ? kNoDeadline : deadline);
+  }
+  const FileState& state = write_->file_state;
+  if (is_acknowledged())
+    co_return WriteResult{write_->stripe.file_offset, state.size, state.version};
+  if (lease.has_final_size_) co_return std::nullopt;
+  co_return make_error(ErrorCode::kOutcomeUnknown,
+                       "partition {} has not reported how the write lease of inode_id={} ended",
+                       get_inode_partition(lease.inode_id_), lease.inode_id_);
+}
+
+WriteLease::WriteLease(const Context& context) : context_(context) {}
+
+void WriteLease::record_grant(const proto::InodeAttributes& attributes,
+                              PartitionId granting_partition_id) {
+  inode_id_ = attributes.inode_id();
+  acknowledged_ = {attributes.size(), attributes.version(), attributes.mtime_ns()};
+  committed_size_ = attributes.size();
+  if (granting_partition_id == get_inode_partition(inode_id_)) {
+    leader_id_ = context_.group_client.get_presumed_leader(granting_partition_id);
+  }
+  // The leader read its clock between the request and now. This client's wall clock only selects
+  // the point in that interval.
+  const TimePoint now = runtime_.get_time();
+  const Duration grant_age = std::clamp<Duration>(
+      Duration(runtime_.get_wall_time_ns() - attributes.ctime_ns()), 0s, now - renewal_time_);
+  wall_time_offset_ = Duration(attributes.ctime_ns()) + grant_age - now.time_since_epoch();
+}
+
+bool WriteLease::can_append(uint64_t offset, uint64_t length) const {
+  const uint64_t size = writes_.empty() ? acknowledged_.size : writes_.back()->file_state.size;
+  return is_active() && runtime_.get_time() < renewal_time_ + kWriteLeaseTimeout &&
+         (offset == kAppendOffset || offset == size) && length <= kMaxStripeLength &&
+         size <= kMaxFileSize - length && writes_.size() < kMaxLeasedWriteCount;
+}
+
+void WriteLease::add_acknowledged_writes(proto::InodeAttributes& attributes) const {
+  if (attributes.size() >= acknowledged_.size) return;
+  attributes.set_allocated_bytes(attributes.allocated_bytes() + acknowledged_.size -
+                                 attributes.size());
+  attributes.set_size(acknowledged_.size);
+  attributes.set_version(acknowledged_.version);
+  attributes.set_mtime_ns(acknowledged_.mtime_ns);
+  attributes.set_ctime_ns(acknowledged_.mtime_ns);
+}
+
+Task<bool> WriteLease::commit_acknowledged_writes(Deadline deadline) {
+  requested_size_ = acknowledged_.size;
+  renewal_wakeup_.notify_all();
+  return progress_.wait_until(
+      [this, size = requested_size_] { return committed_size_ >= size || has_ended_; }, deadline);
+}
+
+void WriteLease::start_release() {
+  if (!release_started_.is_set()) needs_final_size_ = acknowledged_count_ < writes_.size();
+  release_started_.set();
+}
+
+Task<bool> WriteLease::wait_until_ended(Deadline deadline) {
+  return progress_.wait_until([this] { return has_ended_; }, deadline);
+}
+
+const WriteLease::Segment* WriteLease::find_segment(const std::vector<Segment>& segments,
+                                                    SegmentId segment_id) {
+  const auto found = std::ranges::find(
+      segments, segment_id, [](const Segment& entry) { return entry.segment->segment_id; });
+  return found == segments.end() ? nullptr : &*found;
+}
+
+std::vector<WriteLease::Segment> WriteLease::list_current_segments(size_t committed_count) const {
+  std::vector<Segment> segments;
+  // A log's lease would otherwise be renewed for the bytes of other files' large writes.
+  for (auto& segment : context_.data_path.list_leasable_segments(
+           /*includes_large=*/has_large_writes_ || !has_writes_)) {
+    uint64_t start_offset = segment->next_fragment_offset;
+    if (committed_count < writes_.size()) {
+      start_offset = 0;
+      for (const auto& [segment_id, offset] : writes_[committed_count]->start_offsets) {
+        if (segment_id == segment->segment_id) start_offset = offset;
+      }
+    }
+    segments.push_back({segment, segment->latest_tokens, start_offset});
+  }
+  return segments;
+}
+
+proto::WriteLease WriteLease::make_lease_message(const std::vector<Segment>& segments) const {
+  proto::WriteLease message;
+  message.set_lease_id(lease_id_);
+  for (const Segment& leased : segments) {
+    proto::LeasedSegment& segment = *message.add_segments();
     segment.set_segment_id(leased.segment->segment_id);
     segment.set_start_offset(leased.start_offset);
     for (int i = 0; i < kShardCount; ++i) {
@@ -84,75 +173,143 @@ proto::WriteLease WriteLease::make_request() const {
       segment.add_incarnations(leased.tokens[i].incarnation);
     }
   }
+  return message;
+}
+
+proto::CommitLeasedWritesRequest WriteLease::make_commit_request() const {
+  proto::CommitLeasedWritesRequest request;
+  request.set_inode_id(inode_id_);
+  request.set_lease_id(lease_id_);
+  for (const auto& write : writes_) {
+    const std::optional<proto::Extent>& extent = write->extent;
+    if (!extent) break;
+    *request.add_extents() = *extent;
+    request.set_mtime_ns(write->file_state.mtime_ns);
+  }
   return request;
 }
 
-void WriteLease::record_grant(const WriteResult& result) { last_result_ = result; }
-
-Task<bool> WriteLease::wait_until_appendable(uint64_t offset) {
-  // Two rounds are faster than a longer queue.
-  if (is_write_in_flight_ && !write_finished_.has_waiters()) {
-    co_await write_finished_.wait(runtime_.get_time() + kMaxPredecessorWait);
-  }
-  const bool is_at_end =
-      last_result_ && (offset == kAppendOffset || offset == last_result_->file_size);
-  const bool has_room = uncommitted_extents_.size() < kMaxUncommittedExtentCount;
-  co_return is_valid() && !is_write_in_flight_ && is_at_end && has_room;
-}
-
-void WriteLease::start_release() {
-  is_releasing_ = true;
-  commit_wakeup_.notify_all();
-}
-
-bool WriteLease::has_token_quorum(SegmentId segment_id, const FenceTokens& tokens) const {
-  const auto leased = std::ranges::find(
-      segments_, segment_id, [](const Segment& entry) { return entry.segment->segment_id; });
-  if (leased == segments_.end()) return false;
+bool WriteLease::has_token_quorum(const Write& write) const {
+  const Segment* leased =
+      write.extent ? find_segment(segments_, write.extent->segment_id()) : nullptr;
+  if (leased == nullptr) return false;
   int match_count = 0;
   for (int i = 0; i < kShardCount; ++i) {
-    if (tokens[i].incarnation != 0 && tokens[i] == leased->tokens[i]) ++match_count;
+    const FenceToken& token = write.stripe.tokens[i];
+    if (token.incarnation != 0 && token == leased->tokens[i]) ++match_count;
   }
   return match_count >= kWriteQuorum;
 }
 
-Task<void> WriteLease::run_commits() {
-  while (true) {
-    co_await commit_wakeup_.wait_until(
-        [this] { return is_releasing_ || uncommitted_extents_.size() >= kBatchExtentCount; },
-        runtime_.get_time() + kBatchInterval);
-    const TimePoint start_time = runtime_.get_time();
-    if (!is_valid() || start_time - last_write_time_ >= kIdleTimeout) break;
-    const auto batch_length = std::ssize(uncommitted_extents_);
-    if (batch_length == 0) continue;
-    const auto response = co_await send_commit(/*ends_lease=*/false);
-    if (!response || !response->is_renewed()) break;
-    uncommitted_extents_.erase(uncommitted_extents_.begin(),
-                               uncommitted_extents_.begin() + batch_length);
-    expiry_time_ = start_time + kWriteLeaseTimeout;
+void WriteLease::acknowledge_durable_writes() {
+  while (is_active() && acknowledged_count_ < writes_.size() &&
+         has_token_quorum(*writes_[acknowledged_count_])) {
+    acknowledged_ = writes_[acknowledged_count_++]->file_state;
+    context_.leased_write_counter.Increment();
+    progress_.notify_all();
   }
-
-  is_releasing_ = true;
-  co_await commit_wakeup_.wait_until([this] { return !is_write_in_flight_; });
-  Result<proto::CommitLeasedWritesResponse> response;
-  while (!(response = co_await send_commit(/*ends_lease=*/true))) {
-    co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
-  }
-  if (response->has_final_size()) final_size_ = response->final_size();
-  released_.set();
+  if (is_commit_due()) renewal_wakeup_.notify_all();
 }
 
-Task<Result<proto::CommitLeasedWritesResponse>> WriteLease::send_commit(bool ends_lease) {
-  proto::CommitLeasedWritesRequest request;
-  request.set_inode_id(inode_id_);
-  request.set_lease_id(lease_id_);
-  request.mutable_extents()->Add(uncommitted_extents_.begin(), uncommitted_extents_.end());
-  for (const Segment& leased : segments_) request.add_start_offsets(leased.start_offset);
-  request.set_ends_lease(ends_lease);
+void WriteLease::record_committed_size(uint64_t size, prometheus::Counter& fallback_counter) {
+  committed_size_ = size;
+  for (; !writes_.empty() && writes_.front()->file_state.size <= size; writes_.pop_front()) {
+    if (acknowledged_count_ > 0) {
+      --acknowledged_count_;
+    } else {
+      acknowledged_ = writes_.front()->file_state;
+      fallback_counter.Increment();
+    }
+  }
+  progress_.notify_all();
+}
+
+bool WriteLease::is_commit_due() const {
+  const bool is_write_waiting =
+      acknowledged_count_ < writes_.size() && writes_[acknowledged_count_]->extent;
+  return is_write_waiting || requested_size_ > committed_size_ ||
+         acknowledged_count_ >= kBatchWriteCount;
+}
+
+bool WriteLease::is_renewal_due() const {
+  const auto is_outdated = [this](const Segment& current) {
+    const Segment* leased = find_segment(segments_, current.segment->segment_id);
+    return leased == nullptr || leased->tokens != current.tokens ||
+           current.start_offset - leased->start_offset > kMaxScanBytes;
+  };
+  return is_commit_due() || runtime_.get_time() >= renewal_time_ + kRenewalInterval ||
+         leader_id_ != context_.group_client.get_presumed_leader(get_inode_partition(inode_id_)) ||
+         std::ranges::any_of(list_current_segments(writes_.size()), is_outdated);
+}
+
+Task<void> WriteLease::run_commits() {
+  TaskScope renewals(runtime_);
+  renewals.spawn(run_renewals());
+  co_await release_started_.wait();
+  // The release repeats the extents of a renewal in flight.
+  renewals.cancel_all();
+  while (!has_ended_) {
+    co_await send_release(kCommitLeasedWrites, runtime_.get_time() + kCommitTimeout);
+    if (!has_ended_) co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+  }
+}
+
+Task<void> WriteLease::run_renewals() {
+  while (is_active()) {
+    const TimePoint now = runtime_.get_time();
+    if ((claim_ && claim_->expired()) || now - last_write_time_ >= kWriteLeaseTimeout) {
+      start_release();
+    } else if (is_renewal_due()) {
+      co_await send_renewal();
+    } else {
+      // The tasks of all leases wake at the same time.
+      co_await renewal_wakeup_.wait(now + kPollInterval - now.time_since_epoch() % kPollInterval);
+    }
+  }
+}
+
+Task<void> WriteLease::send_renewal() {
+  proto::CommitLeasedWritesRequest request = make_commit_request();
+  const int write_count = request.extents_size();
+  const uint64_t size =
+      write_count > 0 ? writes_[write_count - 1]->file_state.size : committed_size_;
+  std::vector<Segment> segments = list_current_segments(write_count);
+  request.mutable_segments()->Swap(make_lease_message(segments).mutable_segments());
+  request.set_renewal_sequence(++renewal_sequence_);
+  // Until the response, recovery may use either list.
+  for (Segment& leased : segments_) {
+    const Segment* renewed = find_segment(segments, leased.segment->segment_id);
+    for (int i = 0; i < kShardCount; ++i) {
+      if (renewed == nullptr || renewed->tokens[i] != leased.tokens[i]) leased.tokens[i] = {};
+    }
+  }
+
+  const PartitionId partition_id = get_inode_partition(inode_id_);
+  const TimePoint start_time = runtime_.get_time();
+  const auto response = co_await context_.group_client.call(
+      partition_id, kCommitLeasedWrites, std::move(request), start_time + kCommitTimeout);
+  if (!response && is_transient_error(response.error())) {
+    co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+  } else if (!response || !response->is_renewed()) {
+    start_release();
+  } else {
+    segments_ = std::move(segments);
+    renewal_time_ = start_time;
+    leader_id_ = context_.group_client.get_presumed_leader(partition_id);
+    record_committed_size(size, context_.renewal_fallback_counter);
+    acknowledge_durable_writes();
+  }
+}
+
+Task<void> WriteLease::send_release(CommitMethod method, Deadline deadline) {
+  proto::CommitLeasedWritesRequest request = make_commit_request();
+  request.set_ends_lease(true);
   request.set_keeps_final_size(needs_final_size_);
-  return group_client_.call(get_inode_partition(inode_id_),
-                            ends_lease ? kReleaseWriteLease : kCommitLeasedWrites,
-                            std::move(request), runtime_.get_time() + kCommitTimeout);
+  const auto response = co_await context_.group_client.call(get_inode_partition(inode_id_), method,
+                                                            std::move(request), deadline);
+  if (!response || std::exchange(has_ended_, true)) co_return;
+  has_final_size_ = response->has_final_size();
+  record_committed_size(response->final_size(), context_.release_fallback_counter);
 }
 
 }  // namespace quorumfs

@@ -1,9 +1,13 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "client/data/data_path.h"
 #include "client/data/open_segment.h"
 #include "client/file_types.h"
 #include "metadata/write_lease_methods.h"
@@ -11,82 +15,158 @@
 
 namespace quorumfs {
 
-// The holder's side of one write lease (docs/design/write-leases.md). Its segments and tokens never
-// change, and it has one write in flight at a time. A write that its tokens cannot acknowledge ends
-// the lease, so each file offset belongs to one write.
+// The holder's side of one write lease (docs/design/write-leases.md). Its writes are acknowledged
+// in offset order. A write that fails after it was sent ends the lease, so each file offset belongs
+// to one write.
 class WriteLease {
+  struct Write;
+
  public:
-  // The write in flight. Destroying it after its stripe was sent, and before it has a result, ends
-  // the lease.
+  // What the leases of one client share.
+  struct Context {
+    Runtime& runtime;
+    GroupClient& group_client;
+    DataPath& data_path;
+    // Of the writes that were acknowledged on their tokens, by a renewal, and by a release.
+    prometheus::Counter& leased_write_counter;
+    prometheus::Counter& renewal_fallback_counter;
+    prometheus::Counter& release_fallback_counter;
+  };
+
+  // One write at the end of the file. Destroying it before it has a result ends the lease, unless
+  // nothing was sent.
   class Append {
    public:
+    // Requires can_append().
     Append(std::shared_ptr<WriteLease> lease, uint64_t length);
     Append(const Append&) = delete;
     ~Append();
 
-    LeasedStripe& get_stripe() { return stripe_; }
-    // Call it once the stripe is durable at `extent`. Returns a result if recovery is certain to
-    // commit the write.
-    std::optional<WriteResult> try_acknowledge(proto::Extent extent);
-    // Ends the lease. Returns a result if the write was committed, and nullopt if it never will be.
-    // Errors: kOutcomeUnknown.
-    Task<Result<std::optional<WriteResult>>> settle_write(Deadline deadline);
+    LeasedStripe& get_stripe();
+    // Call it once the stripe is durable at `extent`.
+    void record_extent(proto::Extent extent);
+    // Call it once the stripe is durable or has failed. Returns nullopt if the lease never applies
+    // the write. It ends the lease at `release_time` at the latest. With `waits_for_settlement`, it
+    // waits beyond `deadline`. Errors: kOutcomeUnknown.
+    Task<Result<std::optional<WriteResult>>> wait_for_result(TimePoint release_time,
+                                                             Deadline deadline,
+                                                             bool waits_for_settlement);
 
    private:
-    WriteResult make_result() const;
+    bool is_acknowledged() const;
+    bool may_apply() const;
 
     const std::shared_ptr<WriteLease> lease_;
-    const uint64_t end_offset_;
-    LeasedStripe stripe_;
+    const std::shared_ptr<Write> write_;
   };
 
-  // Fixes the tokens that `segments` have now, so call it before sending the request.
-  WriteLease(Runtime& runtime, GroupClient& group_client, InodeId inode_id,
-             const std::vector<std::shared_ptr<const OpenSegment>>& segments);
+  // Fixes the tokens that the client knows now, so call it before sending the request.
+  explicit WriteLease(const Context& context);
 
   uint64_t get_lease_id() const { return lease_id_; }
-  proto::WriteLease make_request() const;
-  // `result` is that of the write whose commit got the lease.
-  void record_grant(const WriteResult& result);
-  // Commits the acknowledged writes in batches. Returns once the lease has ended in the partition.
+  InodeId get_inode_id() const { return inode_id_; }
+  proto::WriteLease make_request() const { return make_lease_message(segments_); }
+  // `attributes` are those at the grant. The request went to `granting_partition_id`.
+  void record_grant(const proto::InodeAttributes& attributes, PartitionId granting_partition_id);
+  // The lease is released soon after the last copy of `claim` is destroyed.
+  void record_claim(const FileClaim& claim) { claim_ = claim; }
+  // Call it after record_grant(). Renews the lease, and returns once it has ended in the partition.
   Task<void> run_commits();
 
-  // Returns whether an Append at `offset`, which may be kAppendOffset, can start before the caller
-  // suspends. One caller may wait briefly for the write in flight.
-  Task<bool> wait_until_appendable(uint64_t offset);
+  // `offset` may be kAppendOffset.
+  bool can_append(uint64_t offset, uint64_t length) const;
+  // Whether the lease is granted, and no write that was not acknowledged has returned.
+  bool is_active() const { return inode_id_ != 0 && !release_started_.is_set(); }
+  bool has_ended() const { return has_ended_; }
+  bool has_writes() const { return has_writes_; }
+  // Adds the acknowledged writes to `attributes`, which the partition returned during this lease.
+  void add_acknowledged_writes(proto::InodeAttributes& attributes) const;
+  uint64_t get_acknowledged_size() const { return acknowledged_.size; }
+  // Waits until the writes that are acknowledged now are committed. Returns false at `deadline`.
+  Task<bool> commit_acknowledged_writes(Deadline deadline);
+
   // No write is acknowledged on its tokens afterwards. It may precede record_grant().
   void start_release();
+  // Returns false at `deadline`.
+  Task<bool> wait_until_ended(Deadline deadline);
 
  private:
+  // The file after a write.
+  struct FileState {
+    uint64_t size = 0;
+    uint64_t version = 0;
+    int64_t mtime_ns = 0;
+  };
+
+  struct Write {
+    LeasedStripe stripe;
+    FileState file_state;
+    // The ends of the lease's segments when the write started.
+    absl::InlinedVector<std::pair<SegmentId, uint64_t>, kMaxLeasedSegmentCount> start_offsets;
+    // Present once the stripe is durable.
+    std::optional<proto::Extent> extent;
+  };
+
   struct Segment {
     std::shared_ptr<const OpenSegment> segment;
     FenceTokens tokens;
-    // The end of the segment when the latest write started.
     uint64_t start_offset = 0;
   };
 
-  bool is_valid() const { return !is_releasing_ && runtime_.get_time() < expiry_time_; }
-  bool has_token_quorum(SegmentId segment_id, const FenceTokens& tokens) const;
-  Task<Result<proto::CommitLeasedWritesResponse>> send_commit(bool ends_lease);
+  using CommitMethod = decltype(kCommitLeasedWrites);
 
-  Runtime& runtime_;
-  GroupClient& group_client_;
-  const InodeId inode_id_;
-  const uint64_t lease_id_;
-  std::vector<Segment> segments_;
-  TimePoint expiry_time_;
-  // Of the latest acknowledged write. Absent before the grant.
-  std::optional<WriteResult> last_result_;
-  TimePoint last_write_time_;
-  // Of the acknowledged writes. During the release, an unacknowledged one may follow them.
-  std::vector<proto::Extent> uncommitted_extents_;
-  bool is_write_in_flight_ = false;
-  bool is_releasing_ = false;
+  static const Segment* find_segment(const std::vector<Segment>& segments, SegmentId segment_id);
+  // Returns the segments for a request that commits the first `committed_count` of `writes_`.
+  std::vector<Segment> list_current_segments(size_t committed_count) const;
+  proto::WriteLease make_lease_message(const std::vector<Segment>& segments) const;
+  // It has the writes up to the first that is not durable.
+  proto::CommitLeasedWritesRequest make_commit_request() const;
+
+  bool has_token_quorum(const Write& write) const;
+  void acknowledge_durable_writes();
+  void record_committed_size(uint64_t size, prometheus::Counter& fallback_counter);
+
+  bool is_commit_due() const;
+  bool is_renewal_due() const;
+  Task<void> run_renewals();
+  Task<void> send_renewal();
+  Task<void> send_release(CommitMethod method, Deadline deadline);
+
+  const Context& context_;
+  Runtime& runtime_ = context_.runtime;
+  const uint64_t lease_id_ = runtime_.get_random() | 1;
+  // 0 before the grant.
+  InodeId inode_id_ = 0;
+  std::optional<FileClaim::weak_type> claim_;
+
+  // The uncommitted writes, in offset order. The first `acknowledged_count_` are acknowledged.
+  std::deque<std::shared_ptr<Write>> writes_;
+  size_t acknowledged_count_ = 0;
+  FileState acknowledged_;
+  uint64_t committed_size_ = 0;
+  // A reader waits for the commit up to this size.
+  uint64_t requested_size_ = 0;
+  bool has_writes_ = false;
+  bool has_large_writes_ = false;
+  TimePoint last_write_time_ = runtime_.get_time();
+  // The partition's wall time minus this client's monotonic time.
+  Duration wall_time_offset_{0};
+
+  // Only the tokens that both the latest confirmed request and all later ones have.
+  std::vector<Segment> segments_ = list_current_segments(0);
+  uint64_t renewal_sequence_ = 0;
+  // When the latest confirmed request was sent, and the leader that knows this client's connection.
+  TimePoint renewal_time_ = runtime_.get_time();
+  std::optional<NodeId> leader_id_;
+
+  Event release_started_;
   bool needs_final_size_ = false;
-  std::optional<uint64_t> final_size_;
-  WaitQueue write_finished_;
-  WaitQueue commit_wakeup_;
-  Event released_;
+  TimePoint next_forwarding_time_;
+  bool has_ended_ = false;
+  bool has_final_size_ = false;
+  // Notified when a write is acknowledged or committed, and at the end of the lease.
+  WaitQueue progress_;
+  WaitQueue renewal_wakeup_;
 };
 
 }  // namespace quorumfs

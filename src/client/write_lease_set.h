@@ -1,57 +1,92 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
-#include "client/data/data_path.h"
+#include "client/claim_reporter.h"
 #include "client/write_lease.h"
 #include "io/task_scope.h"
 #include "proto/metadata.pb.h"
 
 namespace quorumfs {
 
-// The write leases of one client. It asks for a lease with the second consecutive append to a file.
+// The write leases of one client, and the choice of the mutations that request one.
 class WriteLeaseSet {
  public:
-  WriteLeaseSet(RpcClient& rpc_client, GroupClient& group_client, DataPath& data_path);
+  using MutationSender =
+      std::function<Task<Result<proto::MutationResponse>>(proto::MutationRequest)>;
 
-  // Returns null if the write needs two rounds. The file's lease is then released.
-  Task<std::unique_ptr<WriteLease::Append>> start_append(FileHandle handle, uint64_t offset,
-                                                         uint64_t length);
+  // Without `is_enabled`, it requests no lease.
+  WriteLeaseSet(RpcClient& rpc_client, GroupClient& group_client, DataPath& data_path,
+                const ClaimReporter& claims, bool is_enabled);
 
-  // Adds a request to `commit` and returns its lease, or returns null if none is worthwhile.
-  std::shared_ptr<WriteLease> request_lease(proto::CommitWrite& commit);
-  // Call it after each successful commit, with the result of request_lease() if that was granted.
-  void record_commit(FileHandle handle, const WriteResult& result,
-                     std::shared_ptr<WriteLease> granted_lease);
+  // `offset` may be kAppendOffset.
+  bool can_append(FileHandle handle, uint64_t offset, uint64_t length) const;
+  // Returns null unless can_append().
+  std::unique_ptr<WriteLease::Append> start_append(FileHandle handle, uint64_t offset,
+                                                   uint64_t length);
+  // Waits while a commit that requests a lease on the file is in flight.
+  Task<void> wait_for_grant(InodeId inode_id, Deadline deadline);
 
-  // Call it after a transient error. Releases all leases and requests none for a while, because
-  // refusing a leased write needs a log entry, which an overloaded partition may not provide in
-  // time.
-  void suspend_leases();
+  // Calls `send` once this client's lease on the inode that `request` changes has ended. A creation
+  // or a commit may request a lease.
+  // Errors: those of `send`; kUnavailable if the lease has not ended at `send_deadline`.
+  Task<Result<proto::MutationResponse>> send_mutation(proto::MutationRequest request,
+                                                      Deadline send_deadline, MutationSender send);
+
+  bool has_lease_in_partition(PartitionId partition_id) const;
+  // Returns the lease with InodeAttributes::write_lease_id if it is active here, or null.
+  std::shared_ptr<WriteLease> find_active_lease(const proto::InodeAttributes& attributes) const;
+  // Adds this client's acknowledged writes. Returns false if `attributes` may lack other writes.
+  bool complete_attributes(proto::InodeAttributes& attributes) const;
+
+  // See Client::claim_file() and Client::close_file().
+  void record_claim(const FileClaim& claim);
+  void close_file(InodeId inode_id);
   // Returns false if a lease has not ended at `deadline`. Its partition then recovers it.
   Task<bool> release_leases(Deadline deadline);
 
  private:
-  // A file that this client has written recently.
+  // A file that this client has created or written recently.
   struct File {
-    // After this client's latest write.
+    uint64_t generation = 0;
+    // After this client's latest write without a lease, or at the end of its latest lease.
     uint64_t size = 0;
-    TimePoint last_write_time;
+    // The latest write began at the previous `size`, so there is probably no other writer.
+    bool is_sequential = false;
+    TimePoint last_use_time;
     TimePoint backoff_end_time;
-    std::weak_ptr<WriteLease> lease;
+    // The commits in flight.
+    size_t commit_count = 0;
+    bool is_grant_pending = false;
+    WaitQueue grant_finished;
+    // Granted, and not known to have ended.
+    std::shared_ptr<WriteLease> lease;
   };
 
-  std::shared_ptr<WriteLease> find_lease(FileHandle handle) const;
+  std::shared_ptr<File> find_file(InodeId inode_id) const;
+  std::shared_ptr<File> add_file(InodeId inode_id);
+  std::shared_ptr<WriteLease> find_lease(InodeId inode_id) const;
+  Task<Result<proto::MutationResponse>> send_creation(proto::MutationRequest request,
+                                                      const MutationSender& send);
+  Task<Result<proto::MutationResponse>> send_commit(proto::MutationRequest request,
+                                                    const MutationSender& send);
+  Task<Result<proto::MutationResponse>> send_with_lease_request(proto::MutationRequest request,
+                                                                const MutationSender& send);
+  Task<void> run_lease(std::shared_ptr<File> file, std::shared_ptr<WriteLease> lease);
   void handle_recall(const proto::WriteLeaseId& id);
-  void forget_idle_files();
-  void start_releases();
 
   Runtime& runtime_;
-  GroupClient& group_client_;
-  DataPath& data_path_;
-  std::map<FileHandle, File> files_;
+  const ClaimReporter& claims_;
+  const bool is_enabled_;
+  const WriteLease::Context context_;
+  prometheus::Counter& unleased_write_counter_;
+  std::map<InodeId, std::shared_ptr<File>> files_;
+  // By lease id, from the request to the end.
+  std::map<uint64_t, std::shared_ptr<WriteLease>> leases_;
+  // False while the files that this client creates stay empty.
+  bool expects_writes_to_new_files_ = true;
   TimePoint next_sweep_time_;
-  TimePoint suspension_end_time_;
   std::shared_ptr<void> recall_subscription_;
   TaskScope tasks_;
 };

@@ -49,6 +49,7 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
 void remove_open_file(MountContext& context, uint64_t open_handle) {
   const std::shared_ptr<MountNode> node = context.open_files.extract(open_handle).mapped().node;
   if (--node->open_count > 0) return;
+  context.client.close_file(node->handle);
   node->truncation_filter = {};
   node->write_sequencer.reset();
   node->last_append.reset();

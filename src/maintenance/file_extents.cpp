@@ -15,6 +15,7 @@ Range get_stripe_range(const proto::Extent& extent) {
 Task<Result<proto::ExtentPage>> read_extent_page(GroupClient& group_client, FileHandle handle,
                                                  Range file_range) {
   proto::ReadExtentsRequest request;
+  request.set_ignores_write_leases(true);
   proto::ExtentQuery& query = *request.add_queries();
   query.set_inode_id(handle.inode_id);
   query.set_generation(handle.generation);

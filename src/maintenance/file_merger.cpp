@@ -73,6 +73,7 @@ Task<Result<void>> clear_unchanged_hints(const LeaderContext& context,
 Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewriter& rewriter,
                                       const proto::HintList& hints, bool is_urgent) {
   proto::GetAttributesRequest request;
+  request.set_ignores_write_leases(true);
   for (const proto::FileHint& hint : hints.files()) request.add_inode_ids(hint.inode_id());
   QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
                           co_await query_partition(context.group_client, context.get_partition_id(),

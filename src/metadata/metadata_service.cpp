@@ -129,12 +129,13 @@ void MetadataService::register_with(GroupHost& group_host) {
   register_write_lease_service(group_host, context);
   for (const auto& method : {kMutate, kCommit, kAbort}) {
     group_host.register_handler<Partition>(
-        method, [this](Replica& replica, Partition& partition, proto::MutationRequest request,
-                       const RequestContext& request_context) {
-          filter_lease_request(state_->context, replica.get_group_id(), request,
-                               request_context.connection_id);
-          return state_->mutation_handler.handle_mutation(replica, partition, std::move(request),
-                                                          request_context.deadline);
+        method,
+        [this](Replica& replica, Partition& partition, proto::MutationRequest request,
+               RequestContext request_context) -> Task<Result<proto::MutationResponse>> {
+          QFS_CO_RETURN_IF_ERROR(co_await prepare_leases_for_mutation(state_->context, partition,
+                                                                      request, request_context));
+          co_return co_await state_->mutation_handler.handle_mutation(
+              replica, partition, std::move(request), request_context.deadline);
         });
   }
   group_host.register_handler<Partition>(

@@ -55,7 +55,7 @@ std::string Partition::apply_command(std::string_view command, const ApplyContex
 
   has_unflushed_changes_ = true;
   tables.extents.set_log_index(context.log_index);
-  log_index_ = context.log_index;
+  tables.write_leases.set_log_index(context.log_index);
   const size_t contended_count = tables.write_leases.get_contended_inodes().size();
   std::string result = apply_partition_command(parsed);
   if (tables.write_leases.get_contended_inodes().size() > contended_count) {
@@ -86,6 +86,7 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kMutation:
       return apply_mutation(command);
     case Command::kCommitLeasedWrites:
+      applied_commit_count_ += command.commit_leased_writes().extents_size();
       if (command.commit_leased_writes().ends_lease()) write_leases_changed_.notify_all();
       return encode_success(
           commit_leased_writes(tables, command.commit_leased_writes(), command.time_ns()));
@@ -210,7 +211,12 @@ Result<proto::MutationResponse> Partition::apply_inode_mutation(const Request& r
     case Request::kCommitWrite: {
       ++applied_commit_count_;
       auto response = commit_write(tables, request.commit_write(), time_ns);
-      if (response) response->set_is_lease_granted(grant_write_lease(tables, request, log_index_));
+      const InodeId inode_id = request.commit_write().inode_id();
+      if (response && grant_write_lease(tables, request, inode_id)) {
+        *response->mutable_attributes() =
+            export_attributes(*tables.inodes.find_inode_for_update(inode_id));
+        response->mutable_attributes()->set_write_lease_id(request.requested_lease().lease_id());
+      }
       return response;
     }
     case Request::kSetAttributes:

@@ -64,8 +64,6 @@ class Partition final : public StateMachine {
   std::unique_ptr<State> state_;
   SegmentTable segment_table_;
   bool has_unflushed_changes_ = false;
-  // Of the command that is being applied.
-  uint64_t log_index_ = 0;
   uint64_t applied_commit_count_ = 0;
   WaitQueue transaction_started_;
   WaitQueue transaction_progressed_;

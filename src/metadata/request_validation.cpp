@@ -35,8 +35,9 @@ Result<void> validate_extent(const proto::Extent& extent) {
   return {};
 }
 
-Result<void> validate_sorted_extents(std::string_view field_name, const ExtentList& extents) {
-  QFS_RETURN_IF_ERROR(validate_list_length(field_name, extents.size(), kMaxSwapExtentCount));
+Result<void> validate_sorted_extents(std::string_view field_name, const ExtentList& extents,
+                                     size_t max_extent_count = kMaxSwapExtentCount) {
+  QFS_RETURN_IF_ERROR(validate_list_length(field_name, extents.size(), max_extent_count));
   uint64_t previous_end = 0;
   for (const proto::Extent& extent : extents) {
     QFS_RETURN_IF_ERROR(validate_extent(extent));
@@ -50,10 +51,10 @@ Result<void> validate_sorted_extents(std::string_view field_name, const ExtentLi
   return {};
 }
 
-Result<void> validate_lease(const proto::WriteLease& lease) {
-  QFS_RETURN_IF_ERROR(
-      validate_list_length("segments", lease.segments_size(), kMaxLeasedSegmentCount));
-  for (const proto::LeasedSegment& segment : lease.segments()) {
+Result<void> validate_leased_segments(
+    const google::protobuf::RepeatedPtrField<proto::LeasedSegment>& segments) {
+  QFS_RETURN_IF_ERROR(validate_list_length("segments", segments.size(), kMaxLeasedSegmentCount));
+  for (const proto::LeasedSegment& segment : segments) {
     if (segment.node_ids_size() != kShardCount || segment.incarnations_size() != kShardCount) {
       return make_argument_error(
           "a leased segment has {} node_ids and {} incarnations, expected {}",
@@ -64,7 +65,6 @@ Result<void> validate_lease(const proto::WriteLease& lease) {
 }
 
 Result<void> validate_commit(const proto::CommitWrite& request) {
-  QFS_RETURN_IF_ERROR(validate_lease(request.requested_lease()));
   QFS_RETURN_IF_ERROR(
       validate_list_length("extents", request.extents_size(), kMaxCommitExtentCount));
   uint64_t length = 0;
@@ -169,6 +169,7 @@ Result<void> validate_mutation(const proto::MutationRequest& request, PartitionI
         session.client_id(), session.sequence(), session.lowest_unresolved_sequence());
   }
   QFS_RETURN_IF_ERROR(validate_operation(request, partition_count));
+  QFS_RETURN_IF_ERROR(validate_leased_segments(request.requested_lease().segments()));
   if (!request.has_abort_mutation() && get_mutation_partition(request) != partition_id) {
     return make_argument_error("a mutation for partition {} was sent to partition {}",
                                get_mutation_partition(request), partition_id);
@@ -179,7 +180,8 @@ Result<void> validate_mutation(const proto::MutationRequest& request, PartitionI
 Result<void> validate_leased_writes(const proto::CommitLeasedWritesRequest& request,
                                     PartitionId partition_id) {
   QFS_RETURN_IF_ERROR(validate_partition(request.inode_id(), partition_id));
-  return validate_sorted_extents("extents", request.extents());
+  QFS_RETURN_IF_ERROR(validate_leased_segments(request.segments()));
+  return validate_sorted_extents("extents", request.extents(), kMaxLeasedWriteCount);
 }
 
 Result<void> validate_swap(const proto::SwapExtentsRequest& request, PartitionId partition_id) {

@@ -1,27 +1,17 @@
 // Makes a read see the writes that were acknowledged under a write lease before it started.
 #pragma once
 
-#include <vector>
-
 #include "metadata/partition.h"
+#include "metadata/response_attributes.h"
 #include "metadata/service_context.h"
 #include "metadata/write_lease_methods.h"
 #include "replication/replica.h"
 
 namespace quorumfs {
 
-// Each returns the inodes for which an uncommitted append would change the response.
-std::vector<InodeId> list_dependencies(const proto::LookupRequest& request,
-                                       const proto::LookupResponse& response);
-std::vector<InodeId> list_dependencies(const proto::GetAttributesRequest& request,
-                                       const proto::GetAttributesResponse& response);
-std::vector<InodeId> list_dependencies(const proto::ReadDirectoryRequest& request,
-                                       const proto::ReadDirectoryResponse& response);
-std::vector<InodeId> list_dependencies(const proto::ReadExtentsRequest& request,
-                                       const proto::ReadExtentsResponse& response);
-
-// Call it on any replica, after a read barrier. Repeats `run_query` until its response depends on
-// no lease that existed at its first run. The query must not suspend after it has read the tables.
+// Call it on any replica, after a read barrier. Sets the `write_lease_id` of the response's
+// attributes. Without `ignores_write_leases`, it repeats `run_query` until none of them has a lease
+// that existed at its first run. The query must not suspend after it has read the tables.
 template <typename Response, typename Request, typename Query>
 Task<Result<Response>> run_settled_read(ServiceContext& context, Replica& replica,
                                         Partition& partition, Request request, Deadline deadline,
@@ -33,10 +23,14 @@ Task<Result<Response>> run_settled_read(ServiceContext& context, Replica& replic
     last_grant_index = std::min(last_grant_index, leases.get_last_grant_index());
 
     proto::SettleWriteLeasesRequest settlement;
-    for (const InodeId inode_id : list_dependencies(request, *response)) {
-      const proto::WriteLeaseRecord* record = leases.find_lease(inode_id);
-      if (record != nullptr && record->grant_log_index() <= last_grant_index) {
-        settlement.add_inode_ids(inode_id);
+    for (proto::InodeAttributes* attributes : list_attributes(*response)) {
+      // A retained generation has the inode id of the current one.
+      if (attributes->link_count() == 0) continue;
+      const proto::WriteLeaseRecord* record = leases.find_lease(attributes->inode_id());
+      if (record == nullptr) continue;
+      attributes->set_write_lease_id(record->lease().lease_id());
+      if (!request.ignores_write_leases() && record->grant_log_index() <= last_grant_index) {
+        settlement.add_inode_ids(attributes->inode_id());
       }
     }
     if (settlement.inode_ids().empty()) co_return response;

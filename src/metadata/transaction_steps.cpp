@@ -4,6 +4,7 @@
 #include "metadata/methods.h"
 #include "metadata/retention_operations.h"
 #include "metadata/transaction_plan.h"
+#include "metadata/write_lease_operations.h"
 
 namespace quorumfs {
 namespace {
@@ -66,10 +67,14 @@ Result<void> check_directory_empty(const PartitionTables& tables,
   return {};
 }
 
-Result<void> prepare_step(PartitionTables& tables, Step& step) {
+Result<void> prepare_step(PartitionTables& tables, const proto::MutationRequest& request,
+                          Step& step) {
   if (step.kind() == Step::NEW_INODE) {
     step.set_inode_id(tables.inodes.create_inode(step.attributes()).attributes().inode_id());
     step.mutable_attributes()->set_inode_id(step.inode_id());
+    if (grant_write_lease(tables, request, step.inode_id())) {
+      step.mutable_attributes()->set_write_lease_id(request.requested_lease().lease_id());
+    }
     return {};
   }
   if (tables.key_locks.find_lock(get_step_key(step)) != nullptr) return make_conflict_error(step);
@@ -183,7 +188,7 @@ Result<std::optional<PartitionId>> prepare_steps(PartitionTables& tables,
     QFS_ASSIGN_OR_RETURN(std::optional<Step> step, plan_next_step(transaction));
     if (!step) return std::nullopt;
     if (step->partition_id() != tables.partition_id) return step->partition_id();
-    QFS_RETURN_IF_ERROR(prepare_step(tables, *step));
+    QFS_RETURN_IF_ERROR(prepare_step(tables, transaction.request(), *step));
     step->set_branch_id(branch_id);
     *transaction.add_steps() = std::move(*step);
   }
@@ -214,6 +219,7 @@ void abort_steps(PartitionTables& tables, const StepList& steps) {
       if (proto::InodeRecord* inode = tables.inodes.find_inode_for_update(step.inode_id())) {
         delete_inode(tables, *inode);
       }
+      tables.write_leases.erase_lease(step.inode_id());
     }
   }
 }

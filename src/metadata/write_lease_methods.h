@@ -9,8 +9,13 @@
 namespace quorumfs {
 
 inline constexpr int kMaxLeasedSegmentCount = 4;
+// The uncommitted writes of a lease. A fast writer does not reach it during a failover.
+inline constexpr size_t kMaxLeasedWriteCount = 4096;
 // A leader recalls a lease that has not been renewed for this long, and its holder stops using it.
-inline constexpr Duration kWriteLeaseTimeout = 4s;
+inline constexpr Duration kWriteLeaseTimeout = 30s;
+// A leader revokes a lease this long after its recall. With one attempt of recovery, a silent
+// holder then delays other clients by less than a second.
+inline constexpr Duration kWriteLeaseRecallTimeout = 200ms;
 // A file that turned out to be shared gets no lease for this long.
 inline constexpr Duration kWriteLeaseBackoff = 2s;
 

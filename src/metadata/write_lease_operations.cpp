@@ -9,8 +9,8 @@ namespace {
 // Part of the replicated logic.
 constexpr size_t kMaxLeaseCount = 65536;
 
-// Returns the new size of the file. Only the last extent of a release, which is unacknowledged, can
-// lie outside the lease's segments and so be refused.
+// Returns the new size of the file. Only an unacknowledged write can lie outside the lease's
+// segments, and so be refused.
 uint64_t append_extents(PartitionTables& tables, const proto::WriteLease& lease,
                         const proto::CommitLeasedWritesRequest& request, int64_t time_ns) {
   const proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
@@ -30,26 +30,28 @@ uint64_t append_extents(PartitionTables& tables, const proto::WriteLease& lease,
   return inode->attributes().size();
 }
 
+bool has_closed_segment(PartitionTables& tables, const proto::WriteLease& lease) {
+  return get_lowest_epoch(lease) < tables.get_statistics().commit_watermark();
+}
+
 }  // namespace
 
 bool grant_write_lease(PartitionTables& tables, const proto::MutationRequest& request,
-                       uint64_t log_index) {
-  const proto::CommitWrite& commit = request.commit_write();
-  if (!commit.has_requested_lease()) return false;
-  const proto::InodeRecord& inode = *tables.inodes.find_inode_for_update(commit.inode_id());
+                       InodeId inode_id) {
+  if (!request.has_requested_lease()) return false;
+  const proto::InodeRecord& inode = *tables.inodes.find_inode_for_update(inode_id);
   // A prepared transaction commits without another check.
-  const bool is_prepared =
-      tables.key_locks.find_lock(make_inode_lock_key(commit.inode_id())) != nullptr;
+  const bool is_prepared = tables.key_locks.find_lock(make_inode_lock_key(inode_id)) != nullptr;
   if (is_prepared || inode.has_file_locks() ||
-      (inode.attributes().mode() & (S_ISUID | S_ISGID)) != 0 ||
-      get_lowest_epoch(commit.requested_lease()) < tables.get_statistics().commit_watermark() ||
+      (inode.attributes().mode() & (S_IFMT | S_ISUID | S_ISGID)) != S_IFREG ||
+      has_closed_segment(tables, request.requested_lease()) ||
       tables.write_leases.get_leases().size() >= kMaxLeaseCount) {
     return false;
   }
   proto::WriteLeaseRecord record;
-  *record.mutable_lease() = commit.requested_lease();
-  record.set_inode_id(commit.inode_id());
-  record.set_grant_log_index(log_index);
+  *record.mutable_lease() = request.requested_lease();
+  record.set_inode_id(inode_id);
+  record.set_grant_log_index(tables.write_leases.get_log_index());
   record.set_session_epoch(request.session().epoch());
   tables.write_leases.put_record(std::move(record));
   return true;
@@ -67,22 +69,32 @@ proto::CommitLeasedWritesResponse commit_leased_writes(
     }
     return response;
   }
-  if (current->is_revoked() && !request.ends_lease()) return response;
+  if (!request.ends_lease() &&
+      (current->is_revoked() || request.renewal_sequence() < current->renewal_sequence())) {
+    return response;
+  }
 
+  const uint64_t size = append_extents(tables, current->lease(), request,
+                                       request.mtime_ns() != 0 ? request.mtime_ns() : time_ns);
   proto::WriteLeaseRecord record = *current;
-  auto& segments = *record.mutable_lease()->mutable_segments();
-  const uint64_t size = append_extents(tables, record.lease(), request, time_ns);
+  // A lease can outlast the sessions of the epoch of its grant.
+  for (const proto::LeasedSegment& segment : current->lease().segments()) {
+    record.set_session_epoch(
+        std::max(record.session_epoch(), get_segment_epoch(segment.segment_id())));
+  }
   if (request.ends_lease()) {
     leases.erase_lease(request.inode_id());
     response.set_final_size(size);
     if (!request.keeps_final_size()) return response;
-    segments.Clear();
+    record.mutable_lease()->clear_segments();
     record.set_final_size(size);
   } else {
+    *record.mutable_lease()->mutable_segments() = request.segments();
+    record.set_renewal_sequence(request.renewal_sequence());
+    const bool is_extent_refused =
+        !request.extents().empty() && size <= request.extents().rbegin()->file_offset();
+    if (is_extent_refused || has_closed_segment(tables, record.lease())) return response;
     response.set_is_renewed(true);
-    for (int i = 0; i < std::min(segments.size(), request.start_offsets_size()); ++i) {
-      segments[i].set_start_offset(request.start_offsets(i));
-    }
   }
   leases.put_record(std::move(record));
   return response;

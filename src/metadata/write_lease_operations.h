@@ -5,10 +5,10 @@
 
 namespace quorumfs {
 
-// Call it after the CommitWrite of `request` has succeeded. Returns whether it got its
+// Call it after `request` has created the inode or written to it. Returns whether it got its
 // `requested_lease`.
 bool grant_write_lease(PartitionTables& tables, const proto::MutationRequest& request,
-                       uint64_t log_index);
+                       InodeId inode_id);
 
 proto::CommitLeasedWritesResponse commit_leased_writes(
     PartitionTables& tables, const proto::CommitLeasedWritesRequest& request, int64_t time_ns);

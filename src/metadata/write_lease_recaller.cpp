@@ -9,8 +9,6 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kExpiryInterval = 1s;
-// With one attempt of recovery, a silent holder delays other clients by less than a second.
-constexpr Duration kRecallTimeout = 200ms;
 constexpr Duration kMinRecoveryTimeout = 250ms;
 constexpr Duration kMaxRecoveryTimeout = 4s;
 constexpr Duration kProposalTimeout = 5s;
@@ -20,7 +18,7 @@ constexpr Duration kProposalTimeout = 5s;
 WriteLeaseRecaller::WriteLeaseRecaller(ServiceContext& context, GroupHost& group_host,
                                        Replica& replica, Partition& partition)
     : context_(context),
-      runtime_(context.runtime),
+      runtime_(replica.get_runtime()),
       group_host_(group_host),
       replica_(replica),
       partition_(partition),
@@ -86,7 +84,7 @@ Task<void> WriteLeaseRecaller::end_lease(proto::WriteLeaseId id) {
   if (holder != holders_.end() && holder->second.connection_id &&
       group_host_.get_rpc_server().send_notification(*holder->second.connection_id,
                                                      kRecallWriteLease, id)) {
-    co_await changes.wait_until(has_ended, runtime_.get_time() + kRecallTimeout);
+    co_await changes.wait_until(has_ended, runtime_.get_time() + kWriteLeaseRecallTimeout);
   }
   for (Duration timeout = kMinRecoveryTimeout; !has_ended();
        timeout = std::min(2 * timeout, kMaxRecoveryTimeout)) {

@@ -13,6 +13,8 @@ namespace {
 
 // The caller then repeats its request, possibly to another leader.
 constexpr Duration kMaxWaitTime = 2s;
+// Lets the refusal of a mutation reach the client before its deadline.
+constexpr Duration kRefusalMargin = 100ms;
 
 WriteLeaseRecaller* find_recaller(const ServiceContext& context, PartitionId partition_id) {
   const auto found = context.lease_recallers.find(partition_id);
@@ -76,8 +78,8 @@ Task<Result<proto::CommitLeasedWritesResponse>> handle_commit(
     ServiceContext& context, Replica& replica, Partition& partition,
     proto::CommitLeasedWritesRequest request, RequestContext request_context) {
   QFS_CO_RETURN_IF_ERROR(validate_leased_writes(request, replica.get_group_id()));
-  WriteLeaseRecaller* recaller = find_recaller(context, replica.get_group_id());
-  if (recaller != nullptr && !request.ends_lease()) {
+  if (WriteLeaseRecaller* recaller = find_recaller(context, replica.get_group_id())) {
+    // A recall during a release waits for that, whichever connection has delivered it.
     recaller->record_holder_request(request.lease_id(), request_context.connection_id);
   }
   proto::PartitionCommand command;
@@ -85,6 +87,53 @@ Task<Result<proto::CommitLeasedWritesResponse>> handle_commit(
   *command.mutable_commit_leased_writes() = std::move(request);
   co_return co_await propose_command<proto::CommitLeasedWritesResponse>(replica, std::move(command),
                                                                         request_context.deadline);
+}
+
+// Returns the leased inodes of this partition that `request` would change.
+std::vector<InodeId> list_conflicting_inodes(const PartitionTables& tables,
+                                             const proto::MutationRequest& request) {
+  std::vector<InodeId> inode_ids;
+  if (tables.write_leases.get_leases().empty()) return inode_ids;
+  const auto add_inode = [&](InodeId inode_id) {
+    const proto::WriteLeaseRecord* record = tables.write_leases.find_lease(inode_id);
+    // An earlier attempt of `request` may have got the lease.
+    if (record != nullptr && record->lease().lease_id() != request.requested_lease().lease_id()) {
+      inode_ids.push_back(inode_id);
+    }
+  };
+  const auto add_entry = [&](InodeId directory_id, const std::string& name) {
+    proto::DirectoryEntry entry;
+    if (tables.store.get_record(keys::make_entry_key(directory_id, name), entry)) {
+      add_inode(entry.inode_id());
+    }
+  };
+  if (const std::optional<FileHandle> handle = find_mutated_handle(request)) {
+    if (handle->generation == 0 || !tables.inodes.is_known_gone(*handle))
+      add_inode(handle->inode_id);
+  } else if (request.has_link_inode()) {
+    add_inode(request.link_inode().inode_id());
+  } else if (request.has_remove_entry()) {
+    add_entry(request.remove_entry().directory_id(), request.remove_entry().name());
+  } else if (request.has_rename_entry()) {
+    const proto::RenameEntry& rename = request.rename_entry();
+    add_entry(rename.source_directory_id(), rename.source_name());
+    add_entry(rename.target_directory_id(), rename.target_name());
+  } else if (request.create_inode().existing_file_action() != proto::EXISTING_FILE_FAIL) {
+    add_entry(request.create_inode().directory_id(), request.create_inode().name());
+  }
+  return inode_ids;
+}
+
+void filter_lease_request(ServiceContext& context, PartitionId partition_id,
+                          proto::MutationRequest& request, uint64_t connection_id) {
+  if (!request.has_requested_lease()) return;
+  WriteLeaseRecaller* recaller = find_recaller(context, partition_id);
+  if (recaller != nullptr &&
+      (request.has_create_inode() || recaller->should_grant(request.commit_write().inode_id()))) {
+    recaller->record_holder_request(request.requested_lease().lease_id(), connection_id);
+  } else {
+    request.clear_requested_lease();
+  }
 }
 
 }  // namespace
@@ -100,16 +149,17 @@ void register_write_lease_service(GroupHost& group_host, ServiceContext& context
   }
 }
 
-void filter_lease_request(ServiceContext& context, PartitionId partition_id,
-                          proto::MutationRequest& request, uint64_t connection_id) {
-  if (!request.commit_write().has_requested_lease()) return;
-  proto::CommitWrite& commit = *request.mutable_commit_write();
-  WriteLeaseRecaller* recaller = find_recaller(context, partition_id);
-  if (recaller != nullptr && recaller->should_grant(commit.inode_id())) {
-    recaller->record_holder_request(commit.requested_lease().lease_id(), connection_id);
-  } else {
-    commit.clear_requested_lease();
+Task<Result<void>> prepare_leases_for_mutation(ServiceContext& context, Partition& partition,
+                                               proto::MutationRequest& request,
+                                               const RequestContext& request_context) {
+  std::vector<InodeId> inode_ids = list_conflicting_inodes(partition.get_tables(), request);
+  if (!inode_ids.empty()) {
+    QFS_CO_RETURN_IF_ERROR(co_await settle_leases(context, partition, std::move(inode_ids),
+                                                  request_context.deadline - kRefusalMargin));
   }
+  filter_lease_request(context, partition.get_tables().partition_id, request,
+                       request_context.connection_id);
+  co_return {};
 }
 
 }  // namespace quorumfs

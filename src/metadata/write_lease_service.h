@@ -9,8 +9,11 @@ namespace quorumfs {
 
 void register_write_lease_service(GroupHost& group_host, ServiceContext& context);
 
-// Call it before proposing `request`. Removes its `requested_lease` unless the leader agrees.
-void filter_lease_request(ServiceContext& context, PartitionId partition_id,
-                          proto::MutationRequest& request, uint64_t connection_id);
+// Call it before proposing `request`. Waits outside the log for the leases that it would conflict
+// with in this partition, and removes its `requested_lease` unless the leader agrees.
+// Errors: kUnavailable, kNotLeader.
+Task<Result<void>> prepare_leases_for_mutation(ServiceContext& context, Partition& partition,
+                                               proto::MutationRequest& request,
+                                               const RequestContext& request_context);
 
 }  // namespace quorumfs

@@ -63,8 +63,7 @@ void WriteLeaseTable::index_record(proto::WriteLeaseRecord record) {
 }
 
 void WriteLeaseTable::erase_lease(InodeId inode_id) {
-  store_.erase(make_key(leases_.at(inode_id)));
-  leases_.erase(inode_id);
+  if (const auto lease = leases_.extract(inode_id)) store_.erase(make_key(lease.mapped()));
   contended_inodes_.erase(inode_id);
 }
 

@@ -25,6 +25,10 @@ class WriteLeaseTable {
   // At least the `grant_log_index` of every lease, and below that of every later one.
   uint64_t get_last_grant_index() const { return last_grant_index_; }
 
+  // Of the command that is being applied.
+  void set_log_index(uint64_t log_index) { log_index_ = log_index; }
+  uint64_t get_log_index() const { return log_index_; }
+
   // Adds or replaces a record. One with a `final_size` requires that its lease was erased.
   void put_record(proto::WriteLeaseRecord record);
   void erase_lease(InodeId inode_id);
@@ -50,6 +54,7 @@ class WriteLeaseTable {
   std::map<std::pair<InodeId, uint64_t>, proto::WriteLeaseRecord> ended_leases_;
   std::set<InodeId> contended_inodes_;
   uint64_t last_grant_index_ = 0;
+  uint64_t log_index_ = 0;
 };
 
 // Returns the lowest epoch of the lease's segments.

@@ -5,6 +5,7 @@
 
 #include "client/data/read_cache.h"
 #include "client/data/stripe_writer.h"
+#include "client/data/token_fetcher.h"
 #include "io/batch_scheduler.h"
 
 namespace quorumfs {
@@ -27,6 +28,7 @@ struct DataPath::Components {
   WriteAdmission admission{context};
   BatchScheduler small_stripe_scheduler{context.runtime, context.options.max_batch_delay};
   ShardSender sender{context, health, admission};
+  TokenFetcher token_fetcher{context};
   StripeWriter small_writer{
       context, health, layouts, sender, make_quorum_class(Lane::kSmallData), placement_seed};
   StripeWriter large_writer{context,       health, layouts, sender, make_quorum_class(Lane::kBulk),
@@ -111,10 +113,19 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
   co_return extents;
 }
 
-std::vector<std::shared_ptr<const OpenSegment>> DataPath::list_recent_segments() const {
-  std::vector segments{components_->small_writer.find_recent_segment(),
-                       components_->large_writer.find_recent_segment()};
-  std::erase(segments, nullptr);
+std::vector<std::shared_ptr<const OpenSegment>> DataPath::list_leasable_segments(
+    bool includes_large) {
+  std::vector<std::shared_ptr<const OpenSegment>> segments;
+  const auto add_segments = [&](const SegmentPool& pool) {
+    for (std::shared_ptr<OpenSegment>& segment : pool.list_segments()) {
+      components_->token_fetcher.request_tokens(segment, pool.get_write_class().lane);
+      if (std::ranges::count(segment->latest_tokens, FenceToken()) <= kShardCount - kWriteQuorum) {
+        segments.push_back(std::move(segment));
+      }
+    }
+  };
+  add_segments(components_->small_writer.get_pool());
+  if (includes_large) add_segments(components_->large_writer.get_pool());
   return segments;
 }
 

@@ -44,8 +44,9 @@ class DataPath {
   Task<Result<std::vector<proto::Extent>>> write_data(Buffer data, Deadline deadline,
                                                       WriteMode mode = WriteMode::kQuorum,
                                                       LeasedStripe* leased = nullptr);
-  // Returns the segments that the latest small and large quorum writes went to.
-  std::vector<std::shared_ptr<const OpenSegment>> list_recent_segments() const;
+  // Returns the active and standby segments of small quorum writes, and optionally of large ones,
+  // that have a quorum of known tokens. It fetches the tokens of new segments in the background.
+  std::vector<std::shared_ptr<const OpenSegment>> list_leasable_segments(bool includes_large);
 
   // Call after kSegmentClosed for a commit into `segment_id`. Later writes use only segments of
   // a higher epoch.

@@ -57,8 +57,7 @@ void FileModel::check_read(const Observation& start, const Result<std::string>& 
     if (!final_contents_) final_contents_ = *result;
     EXPECT_TRUE(*result == final_contents_) << name_ << ": the contents changed after the delete";
   }
-  EXPECT_GE(result->size(), start.size) << name_ << ": a read misses earlier data";
-  observation_.size = std::max(observation_.size, result->size());
+  check_size(start, result->size());
   for (uint64_t offset = 0; offset < result->size();) {
     Write* write = parse_record(*result, offset);
     if (write == nullptr) return;
@@ -72,6 +71,11 @@ void FileModel::check_read(const Observation& start, const Result<std::string>& 
     }
     offset += write->length;
   }
+}
+
+void FileModel::check_size(const Observation& start, uint64_t size) {
+  EXPECT_GE(size, start.size) << name_ << ": a read misses earlier data";
+  observation_.size = std::max(observation_.size, size);
 }
 
 void FileModel::check_file_gone(ErrorCode code) {

@@ -42,6 +42,7 @@ class FileModel {
   std::string begin_write(uint64_t write_id, size_t length);
   void finish_write(uint64_t write_id, const Observation& start, const Result<WriteResult>& result);
   void check_read(const Observation& start, const Result<std::string>& result);
+  void check_size(const Observation& start, uint64_t size);
 
   void begin_delete() { may_be_deleted_ = true; }
   void finish_delete() { observation_.is_deleted = true; }

@@ -173,6 +173,16 @@ Task<void> Workload::run_private_appends(int index) {
       co_await write_file(process, any_file);
     } else if (choice < 12 && !any_file.model.may_be_deleted()) {
       co_await delete_file(client, any_file);
+    } else if (choice < 14) {
+      co_await read_size(client, any_file);
+    } else if (choice < 24) {
+      co_await read_size(client, *own_file);
+    } else if (choice < 27) {
+      std::ignore = co_await read_file(client, *own_file);
+    } else if (choice < 28) {
+      client.close_file(own_file->handle);
+    } else if (choice < 48) {
+      co_await write_concurrently(process, *own_file);
     } else {
       co_await write_file(process, *own_file);
     }
@@ -211,6 +221,23 @@ Task<void> Workload::write_file(ClientProcess& process, File& file) {
   statistics_.history_checksum = statistics_.history_checksum * 31 +
                                  runtime.get_time().time_since_epoch().count() +
                                  (result ? result->version : 0);
+}
+
+Task<void> Workload::write_concurrently(ClientProcess& process, File& file) {
+  Runtime& runtime = process.client->get_runtime();
+  TaskScope writes(runtime);
+  for (int i = 0; i < 3; ++i) {
+    writes.spawn(write_file(process, file));
+    co_await runtime.sleep_for(runtime.add_jitter(100us));
+  }
+  // Otherwise, the unfinished writes are cancelled.
+  if (runtime.get_random_below(20) != 0) co_await writes.join();
+}
+
+Task<void> Workload::read_size(Client& client, File& file) {
+  const FileModel::Observation start = file.model.get_observation();
+  const Result<FileAttributes> attributes = co_await client.get_attributes(file.handle);
+  if (attributes) file.model.check_size(start, attributes->size);
 }
 
 Task<Result<void>> Workload::read_file(Client& client, File& file) {

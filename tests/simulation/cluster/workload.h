@@ -76,6 +76,8 @@ class Workload {
   Task<void> run_private_appends(int index);
   Task<void> write_file(ClientProcess& process, File& file);
   Task<Result<void>> read_file(Client& client, File& file);
+  Task<void> write_concurrently(ClientProcess& process, File& file);
+  Task<void> read_size(Client& client, File& file);
   Task<void> delete_file(Client& client, File& file);
   Task<void> move_token(Client& client, int index);
   Task<void> verify_with_client(Client& client);

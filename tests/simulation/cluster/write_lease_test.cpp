@@ -7,6 +7,7 @@
 #include "maintenance/operations/backfill_wait.h"
 #include "maintenance/operations/reclamation_run.h"
 #include "maintenance/partition_calls.h"
+#include "metadata/write_lease_methods.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"
@@ -14,21 +15,19 @@
 namespace quorumfs {
 namespace {
 
-SimulatedCluster::Options make_cluster_options(int storage_node_count) {
-  SimulatedCluster::Options options{.node_count = kVoterCount + storage_node_count,
-                                    .metadata_node_count = kVoterCount};
-  // Merging reads files, which recalls their leases.
-  options.node.maintenance.is_compaction_enabled = false;
-  return options;
-}
-
 class WriteLeaseTest : public testing::TestWithParam<uint64_t> {
  protected:
   explicit WriteLeaseTest(int storage_node_count = kShardCount)
-      : cluster(simulator, make_cluster_options(storage_node_count)) {
+      : cluster(simulator, {.node_count = kVoterCount + storage_node_count,
+                            .metadata_node_count = kVoterCount}) {
     simulator.run_for(3s);
     handle = get_value(run_other(other->create_file(kRootInodeId, "file", CreateMode::kExclusive)))
                  .handle;
+  }
+
+  template <typename T>
+  T run_holder(Task<T> task) {
+    return simulator.run_task(holder_host, std::move(task));
   }
 
   template <typename T>
@@ -58,6 +57,7 @@ class WriteLeaseTest : public testing::TestWithParam<uint64_t> {
   double count_leased_writes() {
     return holder_host.get_metrics().get_counter("client_leased_writes_total", "").Value();
   }
+  double count_log_entries() { return cluster.sum_metric("raft_proposals_total"); }
   double count_recalls() { return cluster.sum_metric("metadata_write_lease_recalls_total"); }
   double count_recoveries() { return cluster.sum_metric("metadata_write_lease_recoveries_total"); }
 
@@ -69,6 +69,43 @@ class WriteLeaseTest : public testing::TestWithParam<uint64_t> {
       simulator.run_for(10ms);
     }
     ASSERT_EQ(count_leased_writes(), expected_count);
+  }
+
+  // Replaces `handle` by a file that the holder creates once all its segments are open.
+  void create_as_holder() {
+    for (const size_t length : {1000, 500'000}) get_value(append_as_holder(length));
+    simulator.run_for(1s);
+    holder->close_file(handle);
+    handle = get_value(run_holder(holder->create_file(kRootInodeId, "new", CreateMode::kExclusive)))
+                 .handle;
+    expected_contents.clear();
+  }
+
+  // Starts one append for each of `lengths`, all at once, and waits for them.
+  std::vector<Result<WriteResult>> append_concurrently(const std::vector<size_t>& lengths) {
+    std::vector<std::string> records;
+    std::vector<Task<Result<WriteResult>>> writes;
+    for (const size_t length : lengths) {
+      records.push_back(make_record(length));
+      writes.push_back(
+          holder->write_file(handle, kAppendOffset, Buffer::copy_from(records.back())));
+    }
+    auto results = run_holder(run_all(std::move(writes)));
+    for (size_t i = 0; i < results.size(); ++i) {
+      if (!results[i]) continue;
+      expected_contents.resize(std::max(expected_contents.size(), results[i]->file_size));
+      expected_contents.replace(results[i]->offset, records[i].size(), records[i]);
+    }
+    return results;
+  }
+
+  int find_leader_index() {
+    int index = 0;
+    const PartitionId partition_id = get_inode_partition(handle.inode_id);
+    while (!cluster.find_node(index)->find_group_host()->find_replica(partition_id)->is_leader()) {
+      ++index;
+    }
+    return index;
   }
 
   void verify_contents() {
@@ -94,7 +131,7 @@ class WriteLeaseTest : public testing::TestWithParam<uint64_t> {
   SimulatedHost& holder_host = simulator.get_host("holder");
   SimulatedHost& other_host = simulator.get_host("other");
   std::unique_ptr<Client> holder = cluster.connect_client("holder", {.use_write_leases = true});
-  std::unique_ptr<Client> other = cluster.connect_client("other");
+  std::unique_ptr<Client> other = cluster.connect_client("other", {.use_write_leases = false});
   GroupClient group_client{other->get_rpc_client(), other->get_cluster_view()};
   FileHandle handle;
   std::string expected_contents;
@@ -103,8 +140,8 @@ class WriteLeaseTest : public testing::TestWithParam<uint64_t> {
 INSTANTIATE_TEST_SUITE_P(Seed, WriteLeaseTest, testing::ValuesIn(get_test_seeds(2)),
                          testing::PrintToStringParamName());
 
-TEST_P(WriteLeaseTest, DefaultClientGetsNoLease) {
-  holder = cluster.connect_client("holder");
+TEST_P(WriteLeaseTest, ClientWithoutTheOptionGetsNoLease) {
+  holder = cluster.connect_client("holder", {.use_write_leases = false});
   for (int i = 0; i < 10; ++i) get_value(append_as_holder());
   verify_contents();
   EXPECT_EQ(count_leased_writes(), 0);
@@ -125,9 +162,6 @@ TEST_P(WriteLeaseTest, EachUseOfTheFileRecallsTheLease) {
   const std::vector<std::function<uint64_t()>> size_queries{
       [&] { return get_value(run_other(other->read_file(handle, 0, 1 << 20))).size(); },
       [&] { return get_value(run_other(other->get_attributes(handle))).size; },
-      [&] {
-        return get_value(simulator.run_task(holder_host, holder->get_attributes(handle))).size;
-      },
       [&] { return get_value(run_other(other->look_up_entry(kRootInodeId, "file"))).size; },
       [&] {
         const auto page = get_value(run_other(other->read_directory(kRootInodeId, "", true)));
@@ -153,11 +187,104 @@ TEST_P(WriteLeaseTest, EachUseOfTheFileRecallsTheLease) {
   EXPECT_EQ(count_recoveries(), 0);
 }
 
-TEST_P(WriteLeaseTest, ReadBelowTheCommittedSizeRecallsNothing) {
+TEST_P(WriteLeaseTest, ReadBelowTheCommittedSizeWaitsForNoRecall) {
   write_under_lease();
   EXPECT_EQ(get_value(run_other(other->read_file(handle, 0, 2000))).get_view(),
             expected_contents.substr(0, 2000));
   EXPECT_EQ(count_recalls(), 0);
+
+  holder_host.set_paused(true);
+  std::optional<Result<Buffer>> head;
+  std::optional<Result<Buffer>> tail;
+  TaskScope scope(other_host);
+  scope.spawn(detail::store_result(other->read_file(handle, 2000, 1 << 20), tail));
+  scope.spawn(detail::store_result(other->read_file(handle, 0, 2000), head));
+  simulator.run_for(50ms);
+  EXPECT_TRUE(head && *head && !tail);
+  simulator.run_for(1s);
+  EXPECT_TRUE(tail && get_value(*tail).get_view() == expected_contents.substr(2000));
+}
+
+TEST_P(WriteLeaseTest, AllWritesOfANewFileTakeOneRoundAndNoLogEntry) {
+  create_as_holder();
+  const double entry_count = count_log_entries();
+  for (const size_t length :
+       {size_t{300'000}, size_t{100}, size_t{kMaxStripeLength}, size_t{8000}}) {
+    get_value(append_as_holder(length));
+    simulator.run_for(1500ms);
+  }
+  EXPECT_EQ(count_leased_writes(), 4);
+  EXPECT_EQ(count_log_entries(), entry_count);
+  holder.reset();
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, HolderReadsItsOwnWritesWithoutARecall) {
+  write_under_lease();
+  const FileAttributes attributes = get_value(run_holder(holder->get_attributes(handle)));
+  EXPECT_EQ(attributes.size, expected_contents.size());
+  EXPECT_EQ(get_value(run_holder(holder->look_up_entry(kRootInodeId, "file"))).size,
+            attributes.size);
+  const auto page = get_value(run_holder(holder->read_directory(kRootInodeId, "", true)));
+  EXPECT_EQ(page.entries.front().attributes.value_or(FileAttributes()).size, attributes.size);
+  EXPECT_TRUE(get_value(run_holder(holder->read_file(handle, 0, 1 << 20))).get_view() ==
+              expected_contents);
+  EXPECT_EQ(count_recalls(), 0);
+  get_value(append_as_holder());
+  EXPECT_EQ(count_leased_writes(), 4);
+}
+
+TEST_P(WriteLeaseTest, ModificationTimeIsThatOfTheWriteOnTheLeadersClock) {
+  holder_host.shift_wall_clock(GetParam() % 2 == 0 ? 1h : -1h);
+  write_under_lease();
+  simulator.run_for(2s);
+  const int64_t write_time_ns = cluster.get_host(find_leader_index()).get_wall_time_ns();
+  get_value(append_as_holder());
+  const FileAttributes own = get_value(run_holder(holder->get_attributes(handle)));
+  EXPECT_LT(Duration(std::abs(own.mtime_ns - write_time_ns)), 10ms);
+  simulator.run_for(2s);
+  const FileAttributes committed = get_value(run_other(other->get_attributes(handle)));
+  EXPECT_EQ(committed.mtime_ns, own.mtime_ns);
+  EXPECT_EQ(committed.version, own.version);
+  EXPECT_EQ(committed.allocated_bytes, own.allocated_bytes);
+}
+
+TEST_P(WriteLeaseTest, CloseTheEndOfTheClaimAndIdlenessReleaseTheLease) {
+  const std::vector<std::function<void()>> actions{[&] { holder->close_file(handle); },
+                                                   [&] { holder->claim_file(handle); },
+                                                   [&] { simulator.run_for(kWriteLeaseTimeout); }};
+  for (const auto& run_action : actions) {
+    write_under_lease();
+    run_action();
+    simulator.run_for(200ms);
+    verify_contents();
+    EXPECT_EQ(count_recalls(), 0);
+  }
+}
+
+TEST_P(WriteLeaseTest, WritesDoNotWaitForAFailover) {
+  write_under_lease();
+  cluster.get_host(find_leader_index()).set_paused(true);
+  const TimePoint end_time = simulator.get_time() + 2s;
+  double write_count = count_leased_writes();
+  for (; simulator.get_time() < end_time; ++write_count) get_value(append_as_holder(20));
+  EXPECT_EQ(count_leased_writes(), write_count);
+  verify_contents();
+  EXPECT_EQ(count_recoveries(), 0);
+}
+
+TEST_P(WriteLeaseTest, NewTokensAndSegmentsCostAtMostTwoWritesASecondRound) {
+  write_under_lease();
+  restart_nodes(kVoterCount, 2);
+  get_value(run_other(call_partition(group_client, kControllerGroupId, kRaiseEpoch)));
+  for (int i = 0; i < 50; ++i) {
+    simulator.run_for(2s);
+    get_value(append_as_holder());
+  }
+  EXPECT_GE(count_leased_writes(), 3 + 48);
+  EXPECT_EQ(count_recalls(), 0);
+  holder.reset();
+  verify_contents();
 }
 
 TEST_P(WriteLeaseTest, OverwriteByTheHolderFollowsItsAppends) {
@@ -197,7 +324,7 @@ TEST_P(WriteLeaseTest, ShutdownReleasesAndExpiryRecovers) {
   write_under_lease();
   EXPECT_EQ(count_recalls(), 0);
   holder.reset();
-  simulator.run_for(6s);
+  simulator.run_for(kWriteLeaseTimeout + 2s);
   EXPECT_EQ(count_recoveries(), 1);
   verify_contents();
 }
@@ -287,16 +414,17 @@ TEST_P(WriteLeaseTest, RefusedWriteWithElevenShardsNeverAppears) {
   verify_contents();
 }
 
-TEST_P(WriteLeaseTest, RefusalSuspendsLeases) {
+TEST_P(WriteLeaseTest, RefusedWritesDoNotShareTheirOffsetsWithLaterOnes) {
   write_under_lease();
   disconnect_holder(kVoterCount, 3);
-  EXPECT_FALSE(append_as_holder());
+  for (const Result<WriteResult>& result : append_concurrently({1000, 1000, 1000, 1000, 1000})) {
+    EXPECT_TRUE(!result && is_definite_refusal(result.error()));
+  }
+  // The late shards then complete their stripes.
   simulator.unblock_all_links();
   simulator.run_for(5s);
-  for (int i = 0; i < 8; ++i) get_value(append_as_holder());
-  EXPECT_EQ(count_leased_writes(), 3);
-  simulator.run_for(5s);
   write_under_lease();
+  holder.reset();
   verify_contents();
 }
 
@@ -314,11 +442,7 @@ TEST_P(WriteLeaseTest, WriteThatRecoveryCanCommitIsNotRefused) {
 
 TEST_P(WriteLeaseTest, RefusalIsDefiniteWhileOnlyFollowersAreReachable) {
   write_under_lease();
-  for (int i = 0; i < kVoterCount; ++i) {
-    const auto replica =
-        cluster.find_node(i)->find_group_host()->find_replica(get_inode_partition(handle.inode_id));
-    if (replica->is_leader()) disconnect_holder(i, 1);
-  }
+  disconnect_holder(find_leader_index(), 1);
   for (int i = 0; i < 3; ++i) cluster.crash_node(kVoterCount + i);
   EXPECT_TRUE(is_error(append_as_holder(), ErrorCode::kUnavailable));
   verify_contents();
@@ -336,23 +460,21 @@ TEST_P(WriteLeaseTest, CancelledWriteDoesNotShareItsOffsetWithTheNextOne) {
 }
 
 TEST_P(WriteLeaseTest, ConcurrentAppendsOfTheHolderGetDistinctOffsets) {
-  write_under_lease();
-  for (const int write_count : {2, 5}) {
-    std::vector<std::string> records;
-    std::vector<Task<Result<WriteResult>>> writes;
-    for (int i = 0; i < write_count; ++i) {
-      records.push_back(make_record());
-      writes.push_back(
-          holder->write_file(handle, kAppendOffset, Buffer::copy_from(records.back())));
-      expected_contents += std::string(records.back().size(), '\0');
-    }
-    const auto results = simulator.run_task(holder_host, run_all(std::move(writes)));
-    for (int i = 0; i < write_count; ++i) {
-      expected_contents.replace(get_value(results[i]).offset, records[i].size(), records[i]);
-    }
-  }
-  EXPECT_EQ(count_leased_writes(), 3 + 2);
+  create_as_holder();
+  append_concurrently({1000, 900'000, 1000, 1000, 300'000, 1000});
+  EXPECT_EQ(expected_contents.size(), 1'204'000);
+  EXPECT_EQ(count_leased_writes(), 6);
   holder.reset();
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, WritesThatOverlapTheGrantDoNotRecallIt) {
+  get_value(append_as_holder());
+  append_concurrently({1000, 1000, 1000, 1000});
+  get_value(append_as_holder());
+  EXPECT_EQ(count_leased_writes(), 1);
+  EXPECT_EQ(count_recalls(), 0);
+  EXPECT_EQ(expected_contents.size(), 6000);
   verify_contents();
 }
 
@@ -455,12 +577,13 @@ class WriteLeaseWithSpareNodesTest : public WriteLeaseTest {
 INSTANTIATE_TEST_SUITE_P(Seed, WriteLeaseWithSpareNodesTest, testing::ValuesIn(get_test_seeds(1)),
                          testing::PrintToStringParamName());
 
-TEST_P(WriteLeaseWithSpareNodesTest, HedgeThatWinsOutsideTheLeaseIsCommittedBeforeItsResult) {
+TEST_P(WriteLeaseWithSpareNodesTest, HedgeThatWinsTakesOneRoundAndSurvivesItsHolder) {
   // The standby segment opens meanwhile.
   simulator.run_for(500ms);
   for (int i = 0; i < 3; ++i) disconnect_holder(member_indexes[i], 1);
   get_value(append_as_holder());
   EXPECT_EQ(holder_host.get_metrics().get_counter("client_hedged_write_wins_total", "").Value(), 1);
+  EXPECT_EQ(count_leased_writes(), 4);
   holder.reset();
   verify_contents();
 }
@@ -468,7 +591,8 @@ TEST_P(WriteLeaseWithSpareNodesTest, HedgeThatWinsOutsideTheLeaseIsCommittedBefo
 TEST_P(WriteLeaseWithSpareNodesTest, RelocatedFragmentsEndTheWaitForFourNodes) {
   holder.reset();
   for (int i = 0; i < 4; ++i) cluster.crash_node(member_indexes[i]);
-  simulator.run_for(30s);
+  simulator.run_for(kWriteLeaseTimeout + 10s);
+  EXPECT_EQ(count_recalls(), 1);
   EXPECT_EQ(count_recoveries(), 0);
   simulator.run_for(2min);
   verify_contents();
@@ -482,7 +606,8 @@ TEST_P(WriteLeaseWithSpareNodesTest,
     removals[i].set_node_id(cluster.find_node(member_indexes[i])->get_node_id());
     cluster.crash_node(member_indexes[i]);
   }
-  simulator.run_for(30s);
+  simulator.run_for(kWriteLeaseTimeout + 10s);
+  EXPECT_EQ(count_recalls(), 1);
   EXPECT_EQ(count_recoveries(), 0);
   for (const proto::RemoveNodeRequest& removal : removals) {
     get_value(run_other(call_partition(group_client, kControllerGroupId, kRemoveNode, removal)));

@@ -13,7 +13,7 @@ class WriteLeaseTableTest : public PartitionTest {
 
   proto::MutationRequest make_lease_request() const {
     proto::MutationRequest request = make_append(file, make_extent(10));
-    proto::WriteLease& lease = *request.mutable_commit_write()->mutable_requested_lease();
+    proto::WriteLease& lease = *request.mutable_requested_lease();
     lease.set_lease_id(kLeaseId);
     proto::LeasedSegment& segment = *lease.add_segments();
     segment.set_segment_id(kTestSegmentId);
@@ -22,7 +22,9 @@ class WriteLeaseTableTest : public PartitionTest {
     return request;
   }
 
-  bool request_lease() { return get_value(mutate(make_lease_request())).is_lease_granted(); }
+  bool request_lease() {
+    return get_value(mutate(make_lease_request())).attributes().write_lease_id() == kLeaseId;
+  }
 
   proto::CommitLeasedWritesResponse commit_writes(uint64_t write_count, bool ends_lease) {
     proto::PartitionCommand command;
@@ -35,6 +37,25 @@ class WriteLeaseTableTest : public PartitionTest {
       *request.add_extents() = make_extent(10, 100 * i, kTestSegmentId, 10 * i);
     }
     return get_value(apply<proto::CommitLeasedWritesResponse>(command));
+  }
+
+  // The renewal names only `segment_id`. With `has_write`, it commits a write in it instead.
+  bool renew_lease(uint64_t sequence, SegmentId segment_id, bool has_write = false) {
+    proto::PartitionCommand command;
+    proto::CommitLeasedWritesRequest& request = *command.mutable_commit_leased_writes();
+    request.set_inode_id(file.inode_id());
+    request.set_lease_id(kLeaseId);
+    request.set_renewal_sequence(sequence);
+    if (has_write) {
+      *request.add_extents() = make_extent(10, 0, segment_id, get_size());
+    } else {
+      request.add_segments()->set_segment_id(segment_id);
+    }
+    return get_value(apply<proto::CommitLeasedWritesResponse>(command)).is_renewed();
+  }
+
+  SegmentId get_leased_segment_id() {
+    return get_tables().write_leases.find_lease(file.inode_id())->lease().segments(0).segment_id();
   }
 
   uint64_t get_size() const { return get_inode(file.inode_id()).size(); }
@@ -110,7 +131,39 @@ TEST_F(WriteLeaseTableTest, LeasePinsItsSegmentBelowTheCommitWatermark) {
 
   proto::MutationRequest request = make_lease_request();
   request.mutable_commit_write()->mutable_extents(0)->set_segment_id(make_segment_id(0, 5, 1));
-  EXPECT_FALSE(get_value(mutate(request)).is_lease_granted());
+  EXPECT_EQ(get_value(mutate(request)).attributes().write_lease_id(), 0);
+}
+
+TEST_F(WriteLeaseTableTest, DelayedRenewalDoesNotReplaceTheSegmentsOfALaterOne) {
+  ASSERT_TRUE(request_lease());
+  EXPECT_TRUE(renew_lease(2, kTestSegmentId + 2));
+  restart();
+  EXPECT_FALSE(renew_lease(1, kTestSegmentId + 1));
+  EXPECT_TRUE(renew_lease(2, kTestSegmentId + 2));
+  EXPECT_EQ(get_leased_segment_id(), kTestSegmentId + 2);
+}
+
+TEST_F(WriteLeaseTableTest, RenewalAddsNoReferenceToAClosedSegment) {
+  ASSERT_TRUE(request_lease());
+  proto::PartitionCommand command;
+  command.set_raise_commit_watermark(5);
+  get_value(apply<proto::PartitionStatistics>(command));
+  EXPECT_FALSE(renew_lease(1, kTestSegmentId + 1));
+  EXPECT_FALSE(renew_lease(2, kTestSegmentId + 1, /*has_write=*/true));
+  EXPECT_EQ(get_leased_segment_id(), kTestSegmentId);
+  EXPECT_EQ(get_size(), 10);
+}
+
+TEST_F(WriteLeaseTableTest, OnlyANewRegularFileGetsALeaseAtItsCreation) {
+  const auto create_with_lease = [&](proto::MutationRequest request) {
+    request.mutable_requested_lease()->set_lease_id(kLeaseId);
+    return get_value(mutate(request)).attributes().write_lease_id() == kLeaseId;
+  };
+  EXPECT_FALSE(
+      create_with_lease(make_create(kRootInodeId, "file", S_IFREG, proto::EXISTING_FILE_OPEN)));
+  EXPECT_FALSE(create_with_lease(make_create(kRootInodeId, "fifo", S_IFIFO)));
+  EXPECT_TRUE(create_with_lease(make_create(kRootInodeId, "new", S_IFREG)));
+  EXPECT_EQ(store.count_keys(keys::kWriteLeaseTag), 1);
 }
 
 TEST_F(WriteLeaseTableTest, RestoreDiscardsLeases) {
@@ -148,7 +201,7 @@ TEST_F(WriteLeaseTableTest, FileInAPreparedTransactionGetsNoLease) {
 TEST_F(WriteLeaseTableTest, SegmentWithoutFourteenNodesIsInvalid) {
   proto::MutationRequest request = add_session(make_lease_request(), kClientId, 1, 1);
   EXPECT_TRUE(is_ok(validate_mutation(request, 0, 1)));
-  request.mutable_commit_write()->mutable_requested_lease()->mutable_segments(0)->add_node_ids(1);
+  request.mutable_requested_lease()->mutable_segments(0)->add_node_ids(1);
   EXPECT_TRUE(is_error(validate_mutation(request, 0, 1), ErrorCode::kInvalidArgument));
 }
 
