@@ -1,19 +1,23 @@
 #!/usr/bin/python3
 """Measures durable writes on quorumfs builds and on peer systems alternately, and prints a table.
 
-PEERS_DIRECTORY holds ceph.sh, gluster.sh, measure.py and shard_roofline.cpp. A SYSTEM is `ceph`,
-`gluster`, `bare` (the shard round alone) or NAME=BINARY[,ARGUMENT...], where each ARGUMENT goes to
-`cluster up`, as in plain=build/release/quorumfs,--set=encrypt=false. Each round starts every system
-afresh. Cells are `median (minimum-maximum)`. Requires root, fio and g++.
+PEERS_DIRECTORY holds ceph.sh, gluster.sh, measure.py, pipeline_jobs.py and shard_roofline.cpp. A
+SYSTEM is `ceph`, `gluster`, `bare` (the shard round alone) or NAME=BINARY[,ARGUMENT...], where each
+ARGUMENT goes to `cluster up`, as in plain=build/release/quorumfs,--set=encrypt=false. Each round
+starts every system afresh. Cells are `median (minimum-maximum)`. Requires root, fio and g++.
 """
 
 import argparse
 import contextlib
+import errno
 import json
+import os
+import runpy
 import statistics
 import subprocess
 import sys
 import tempfile
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -26,17 +30,22 @@ SampleTable = dict[str, dict[str, list[float]]]
 
 @dataclass(frozen=True)
 class Workload:
-    """The arguments are those of measure.py, `quorumfs bench` and shard_roofline."""
+    """The arguments are those of measure.py, `quorumfs bench` and shard_roofline.
+
+    The mount arguments "frame" select the first job of pipeline_jobs.py.
+    """
     reported_metrics: str
     mount_arguments: str = ""
     library_arguments: str = ""
     bare_arguments: str = ""
+    is_buffered: bool = False
 
 
 WORKLOADS = {
     "append_1": Workload("p50_ms p99_ms", "append", bare_arguments="1 1 13312"),
     "pause_1": Workload("p99_ms", "append --straggler cycle"),
     "append_64": Workload("writes/s cpu_us", "append --writers 64", bare_arguments="8 8 13312"),
+    "append_256": Workload("writes/s", "append --writers 256", bare_arguments="8 32 13312"),
     "pause_64": Workload("writes/s p99_ms", "append --writers 64 --straggler cycle"),
     "create_64": Workload("writes/s", "create --writers 64"),
     "library_1": Workload("p50_ms", "", "append --writers 1 --clients 1", "1 1 13312"),
@@ -54,6 +63,10 @@ WORKLOADS = {
     "size_1m": Workload("MB/s", "", "append --writers 32 --size 1048576", "8 4 1048576"),
     "sequential_1": Workload("MB/s", "sequential", bare_arguments="1 1 1048576"),
     "sequential_8": Workload("MB/s", "sequential --writers 8", bare_arguments="8 4 1048576"),
+    "frame": Workload("seconds", "frame"),
+    "buffered_1": Workload("MB/s", "sequential", is_buffered=True),
+    "buffered_8": Workload("MB/s", "sequential --writers 8", is_buffered=True),
+    "buffered_frame": Workload("seconds", "frame", is_buffered=True),
     **{f"night_{rate}k": Workload("writes/s MB/s max_ms", "", f"night --rate {rate * 1000} "
                                   "--clients 16 --threads 16") for rate in (20, 40, 80)},
 }
@@ -63,10 +76,31 @@ def run_command(*command: object) -> str:
     return subprocess.check_output([str(word) for word in command], text=True)
 
 
+def measure_frame(peers_directory: Path, mount_point: Path) -> Metrics:
+    write_file = runpy.run_path(str(peers_directory / "pipeline_jobs.py"))["write_file"]
+    path, data = Path(tempfile.mkdtemp(dir=mount_point), "frame"), os.urandom(16 << 20)
+    start_time = time.monotonic()
+    write_file(path, data, 8191)
+    return {"seconds": time.monotonic() - start_time}
+
+
+def set_buffering(mount_point: Path, is_buffered: bool) -> bool:
+    """Returns False if the file system has no such attribute."""
+    try:
+        os.setxattr(mount_point, "quorumfs.buffered", b"1" if is_buffered else b"0")
+    except OSError as error:
+        if error.errno != errno.EOPNOTSUPP:
+            raise
+        return False
+    return True
+
+
 def measure_mount(peers_directory: Path, directory: Path, seconds: int,
                   workload: Workload) -> Metrics:
     if not workload.mount_arguments:
         return {}
+    if workload.mount_arguments == "frame":
+        return measure_frame(peers_directory, directory / "mnt0")
     result = json.loads(run_command(sys.executable, peers_directory / "measure.py", directory,
                                     *workload.mount_arguments.split(), "--seconds", seconds))
     if "mb_per_second" in result:
@@ -133,7 +167,12 @@ def start_system(system: str, peers_directory: Path,
         def measure_workload(workload: Workload) -> Metrics:
             if binary and workload.library_arguments:
                 return measure_library(binary, directory, seconds, workload)
-            return measure_mount(peers_directory, directory, seconds, workload)
+            if workload.is_buffered and not (binary and set_buffering(directory / "mnt0", True)):
+                return {}
+            metrics = measure_mount(peers_directory, directory, seconds, workload)
+            if workload.is_buffered:
+                set_buffering(directory / "mnt0", False)
+            return metrics
 
         with start_cluster(system, peers_directory, directory) as binary:
             yield measure_workload
