@@ -14,6 +14,7 @@ proto::ClusterMap copy_header_fields(const proto::ClusterMap& source) {
   map.set_oldest_delta_base_version(source.oldest_delta_base_version());
   if (source.has_backup_retention()) *map.mutable_backup_retention() = source.backup_retention();
   map.set_are_partitions_suspended(source.are_partitions_suspended());
+  map.set_rollback_epoch(source.rollback_epoch());
   return map;
 }
 

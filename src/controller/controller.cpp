@@ -52,6 +52,7 @@ bool Controller::apply_change(proto::MapChange& change) {
     map_.set_epoch(change.epoch());
     epoch_start_time_ = replica_.get_runtime().get_time();
   }
+  if (change.announces_rollback()) map_.set_rollback_epoch(map_.epoch());
   if (change.has_backup_retention()) *map_.mutable_backup_retention() = change.backup_retention();
   if (change.has_are_partitions_suspended()) {
     map_.set_are_partitions_suspended(change.are_partitions_suspended());

@@ -117,10 +117,29 @@ Task<Result<proto::MapVersionResponse>> handle_retain_data(Replica& replica, Con
       context.deadline);
 }
 
-Task<Result<proto::BackupRetention>> handle_get_retention(Replica& replica, Controller& controller,
-                                                          proto::Empty, RequestContext context) {
+Task<Result<proto::DeletionConstraints>> handle_get_deletion_constraints(Replica& replica,
+                                                                         Controller& controller,
+                                                                         proto::Empty,
+                                                                         RequestContext context) {
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(context.deadline));
-  co_return controller.get_map().backup_retention();
+  proto::DeletionConstraints constraints;
+  *constraints.mutable_backup_retention() = controller.get_map().backup_retention();
+  constraints.set_rollback_epoch(controller.get_map().rollback_epoch());
+  co_return constraints;
+}
+
+Result<void> plan_rollback(const proto::ClusterMap& map, proto::MapChange& change) {
+  // A segment may have been opened one epoch ahead.
+  change.set_epoch(map.epoch() + 2);
+  change.set_announces_rollback(true);
+  return {};
+}
+
+Task<Result<proto::MapVersionResponse>> handle_announce_rollback(Replica& replica,
+                                                                 Controller& controller,
+                                                                 proto::Empty,
+                                                                 RequestContext context) {
+  co_return co_await change_current_map(replica, controller, &plan_rollback, context.deadline);
 }
 
 Task<Result<proto::MapVersionResponse>> handle_suspend_partitions(
@@ -130,12 +149,10 @@ Task<Result<proto::MapVersionResponse>> handle_suspend_partitions(
       replica, controller,
       [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
         change.set_are_partitions_suspended(request.is_suspended());
-        // A segment may have been opened one epoch ahead.
-        if (request.is_suspended()) change.set_epoch(map.epoch() + 2);
         if (request.restored_map_version() != 0) {
           plan_restoration(map, request.restored_map_version(), change);
         }
-        return {};
+        return request.is_suspended() ? plan_rollback(map, change) : Result<void>();
       },
       context.deadline);
 }
@@ -204,7 +221,9 @@ void ControllerService::register_with(GroupHost& group_host, CloneDetector& clon
         return handle_replace_down_voters(options_, replica, controller, context.deadline);
       });
   group_host.register_handler<Controller>(kRetainData, &handle_retain_data);
-  group_host.register_handler<Controller>(kGetRetention, &handle_get_retention);
+  group_host.register_handler<Controller>(kGetDeletionConstraints,
+                                          &handle_get_deletion_constraints);
+  group_host.register_handler<Controller>(kAnnounceRollback, &handle_announce_rollback);
   group_host.register_handler<Controller>(kSuspendPartitions, &handle_suspend_partitions);
   group_host.register_handler<Controller>(kGetClusterUsage, &handle_get_cluster_usage);
   group_host.add_leader_task([this](Replica& replica) -> Task<void> {

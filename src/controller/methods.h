@@ -34,10 +34,14 @@ inline constexpr GroupMethod<proto::Empty, proto::StorageUsage> kGetClusterUsage
 // Starts or extends ClusterMap.backup_retention for a backup that is about to be taken.
 inline constexpr GroupMethod<proto::RetainDataRequest, proto::MapVersionResponse> kRetainData{
     {605, "retain_data", Access::kNode}, Routing::kLeader};
-// Returns ClusterMap.backup_retention, linearizably.
-inline constexpr GroupMethod<proto::Empty, proto::BackupRetention> kGetRetention{
-    {607, "get_retention", Access::kNode}, Routing::kAnyReplica};
-// Sets ClusterMap.are_partitions_suspended. Suspending also starts an epoch that no segment has.
+// Linearizable.
+inline constexpr GroupMethod<proto::Empty, proto::DeletionConstraints> kGetDeletionConstraints{
+    {607, "get_deletion_constraints", Access::kNode}, Routing::kAnyReplica};
+// Starts an epoch that no segment has, and makes it ClusterMap.rollback_epoch. Call it before a
+// partition returns to an older state.
+inline constexpr GroupMethod<proto::Empty, proto::MapVersionResponse> kAnnounceRollback{
+    {608, "announce_rollback", Access::kNode}, Routing::kLeader};
+// Sets ClusterMap.are_partitions_suspended. Suspending includes kAnnounceRollback.
 inline constexpr GroupMethod<proto::SuspendPartitionsRequest, proto::MapVersionResponse>
     kSuspendPartitions{{606, "suspend_partitions", Access::kNode}, Routing::kLeader};
 

@@ -1,6 +1,10 @@
 // Calls from background work to partitions.
 #pragma once
 
+#include <algorithm>
+#include <map>
+#include <set>
+
 #include "io/task_scope.h"
 #include "replication/group_client.h"
 
@@ -28,25 +32,52 @@ Task<Result<Response>> query_partition(GroupClient& group_client, PartitionId pa
       {.is_read_only = true, .prefers_any_replica = true, .is_long_running = true});
 }
 
-// Runs `function(partition_id)`, which returns Task<Result<void>>, for all partitions at once.
-// Returns the first error, with its partition.
+// Each message names its partition.
+using PartitionErrors = std::map<PartitionId, Error>;
+
+inline Result<void> get_first_error(const PartitionErrors& errors) {
+  if (errors.empty()) return {};
+  return Failure(errors.begin()->second);
+}
+
+inline bool has_failed_partition(const std::set<PartitionId>& partition_ids,
+                                 const PartitionErrors& errors) {
+  return std::ranges::any_of(
+      errors, [&](const auto& entry) { return partition_ids.contains(entry.first); });
+}
+
+inline std::set<PartitionId> list_all_partitions(const proto::ClusterMap& map) {
+  std::set<PartitionId> partition_ids;
+  for (PartitionId id = 0; id < map.partition_count(); ++id) partition_ids.insert(id);
+  return partition_ids;
+}
+
+// Runs `function(partition_id)`, which returns Task<Result<void>>, for `partition_ids` at once, and
+// adds the failures to `errors`. It skips the partitions that are in `errors` already.
+template <typename Function>
+Task<void> run_for_partitions(std::set<PartitionId> partition_ids, PartitionErrors& errors,
+                              Function function) {
+  const auto run_function = [&](PartitionId partition_id) -> Task<void> {
+    const Result<void> result = co_await function(partition_id);
+    if (result) co_return;
+    errors[partition_id] = {result.error().code,
+                            fmt::format("partition {}: {}", partition_id, result.error().message)};
+  };
+  TaskScope scope(Runtime::get_current());
+  for (const PartitionId partition_id : partition_ids) {
+    if (!errors.contains(partition_id)) scope.spawn(run_function(partition_id));
+  }
+  co_await scope.join();
+}
+
+// Like run_for_partitions(). Returns the first error.
 template <typename Function>
 Task<Result<void>> run_for_all_partitions(const ClusterView& cluster_view, Function function) {
-  const uint32_t partition_count = cluster_view.get_map()->partition_count();
-  if (partition_count == 0) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
-  std::vector<Task<Result<void>>> tasks;
-  tasks.reserve(partition_count);
-  for (PartitionId partition_id = 0; partition_id < partition_count; ++partition_id) {
-    tasks.push_back(function(partition_id));
-  }
-  const std::vector<Result<void>> results = co_await run_all(std::move(tasks));
-  for (PartitionId partition_id = 0; partition_id < partition_count; ++partition_id) {
-    if (const Result<void>& result = results[partition_id]; !result) {
-      co_return make_error(result.error().code, "partition {}: {}", partition_id,
-                           result.error().message);
-    }
-  }
-  co_return Result<void>();
+  std::set<PartitionId> partition_ids = list_all_partitions(*cluster_view.get_map());
+  if (partition_ids.empty()) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
+  PartitionErrors errors;
+  co_await run_for_partitions(std::move(partition_ids), errors, std::move(function));
+  co_return get_first_error(errors);
 }
 
 }  // namespace quorumfs

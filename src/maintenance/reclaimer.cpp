@@ -119,8 +119,8 @@ Task<void> Reclaimer::rewrite_periodically() {
     Scope scope = space_.is_space_low() ? Scope::kAllSegments : Scope::kIdleSegments;
     if (!context_.options.is_compaction_enabled) scope = Scope::kRequiredOnly;
     ExtentRewriter rewriter(context_, data_path_, kBackgroundBatchBytes, throttle);
-    log_failure("compaction",
-                co_await compactor_.compact_segments(scope, epochs_.get_closed_epoch(), rewriter));
+    log_failure("compaction", co_await compactor_.compact_segments(
+                                  scope, context_.partition.get_commit_watermark(), rewriter));
     log_failure("a read for compaction", rewriter.get_read_result());
   }
 }

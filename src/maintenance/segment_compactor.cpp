@@ -2,6 +2,7 @@
 
 #include "cluster/placement.h"
 #include "common/stripe_geometry.h"
+#include "metadata/methods.h"
 #include "metadata/segment_service.h"
 
 namespace quorumfs {
@@ -13,19 +14,20 @@ constexpr size_t kCandidatePageLength = 512;
 Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epoch,
                                                       ExtentRewriter& rewriter) {
   // Compaction creates segments, which must not prolong the pass.
-  const SegmentId end_id = make_segment_id(context_.get_partition_id(),
-                                           std::min(end_epoch, epochs_.get_closed_epoch()), 0);
+  const SegmentId end_id = make_segment_id(context_.get_partition_id(), end_epoch, 0);
+  PartitionErrors errors;
   for (SegmentId start_id = 0;;) {
     auto segment_ids = context_.table.list_compaction_candidates(start_id, kCandidatePageLength);
     std::erase_if(segment_ids, [&](SegmentId segment_id) { return segment_id >= end_id; });
-    if (segment_ids.empty()) co_return Result<void>();
+    if (segment_ids.empty()) co_return get_first_error(errors);
     start_id = segment_ids.back() + 1;
     const auto candidates = co_await load_candidates(std::move(segment_ids), scope);
     for (const std::vector<SegmentId>& group : context_.get_compaction_policy().select_groups(
              candidates, context_.runtime.get_wall_time_ns(), scope == Scope::kAllSegments)) {
+      std::vector<ReferenceQuery> segments = co_await select_reachable_segments(group, errors);
+      if (segments.empty()) continue;
       QFS_CO_RETURN_IF_ERROR(co_await wait_for_space());
-      QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(group, rewriter));
-      QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());
+      QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::move(segments), rewriter));
     }
     co_await context_.runtime.yield();
   }
@@ -38,7 +40,7 @@ Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_candidates(
   std::vector<proto::SegmentUpdate> updates;
   for (const SegmentId segment_id : segment_ids) {
     std::optional<proto::SegmentRecord> record = context_.table.find_segment(segment_id);
-    if (!record) continue;
+    if (!record || !marker_.has_closed_epoch(*record)) continue;
     const auto tracked = monitor_.get_tracked_segments().find(segment_id);
     const SegmentHealth* health =
         tracked != monitor_.get_tracked_segments().end() ? &tracked->second.health : nullptr;
@@ -83,11 +85,38 @@ Task<Result<void>> SegmentCompactor::wait_for_space() {
                        kShardCount);
 }
 
-Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<SegmentId> segment_ids,
+Task<std::vector<ReferenceQuery>> SegmentCompactor::select_reachable_segments(
+    std::vector<SegmentId> segment_ids, PartitionErrors& errors) {
+  std::vector<ReferenceQuery> segments;
+  for (const SegmentId segment_id : segment_ids) {
+    if (const auto record = context_.table.find_segment(segment_id)) {
+      segments.push_back(make_reference_query(*record, *context_.view.get_map()));
+    }
+  }
+  const auto probe_partition = [&](PartitionId partition_id) -> Task<Result<void>> {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await query_partition(context_.group_client, partition_id, kGetPartitionStatistics));
+    co_return Result<void>();
+  };
+  co_await run_for_partitions(list_queried_partitions(segments), errors, probe_partition);
+  std::erase_if(segments, [&](const ReferenceQuery& segment) {
+    return has_failed_partition(segment.partition_ids, errors);
+  });
+  co_return segments;
+}
+
+Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<ReferenceQuery> segments,
                                                       ExtentRewriter& rewriter) {
-  const uint32_t partition_count = context_.view.get_map()->partition_count();
-  for (PartitionId partition_id = 0; partition_id < partition_count; ++partition_id) {
-    ReferenceCursor cursor(context_.group_client, partition_id, segment_ids,
+  std::vector<SegmentId> segment_ids;
+  std::map<PartitionId, std::vector<SegmentId>> segment_ids_by_partition;
+  for (const ReferenceQuery& segment : segments) {
+    segment_ids.push_back(segment.segment_id);
+    for (const PartitionId partition_id : segment.partition_ids) {
+      segment_ids_by_partition[partition_id].push_back(segment.segment_id);
+    }
+  }
+  for (const auto& [partition_id, referenced_ids] : segment_ids_by_partition) {
+    ReferenceCursor cursor(context_.group_client, partition_id, referenced_ids,
                            /*includes_extents=*/true);
     while (!cursor.is_at_end()) {
       QFS_CO_ASSIGN_OR_RETURN(const proto::GetLiveRangesResponse page, co_await cursor.read_page());
@@ -104,7 +133,8 @@ Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<SegmentId> seg
   for (const SegmentId segment_id : segment_ids) {
     updates.emplace_back(make_segment_update(segment_id)).mutable_request_mark();
   }
-  co_return co_await context_.propose_updates(std::move(updates));
+  QFS_CO_RETURN_IF_ERROR(co_await context_.propose_updates(std::move(updates)));
+  co_return co_await marker_.mark_selected_segments(std::move(segment_ids));
 }
 
 }  // namespace quorumfs

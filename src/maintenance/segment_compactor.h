@@ -19,7 +19,8 @@ class SegmentCompactor {
                    const SegmentMonitor& monitor, SegmentMarker& marker, FragmentSweeper& sweeper)
       : context_(context), epochs_(epochs), monitor_(monitor), marker_(marker), sweeper_(sweeper) {}
 
-  // Makes one pass over the candidates that are closed and were opened before `end_epoch`.
+  // Makes one pass over the candidates that are closed and were opened before `end_epoch`. The
+  // error of a partition is returned after the segments that do not need it.
   Task<Result<void>> compact_segments(Scope scope, Epoch end_epoch, ExtentRewriter& rewriter);
 
  private:
@@ -30,7 +31,11 @@ class SegmentCompactor {
   // is garbage on 13 others, and without a reserve no segment could be emptied any more.
   // Errors: kNoSpace; kBusy.
   Task<Result<void>> wait_for_space();
-  Task<Result<void>> rewrite_segments(std::vector<SegmentId> segment_ids, ExtentRewriter& rewriter);
+  // Omits the segments that could be emptied only in part, because a partition does not answer.
+  Task<std::vector<ReferenceQuery>> select_reachable_segments(std::vector<SegmentId> segment_ids,
+                                                              PartitionErrors& errors);
+  Task<Result<void>> rewrite_segments(std::vector<ReferenceQuery> segments,
+                                      ExtentRewriter& rewriter);
 
   const LeaderContext& context_;
   const EpochTracker& epochs_;

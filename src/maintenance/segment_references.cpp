@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <span>
 
-#include "maintenance/partition_calls.h"
 #include "metadata/methods.h"
 
 namespace quorumfs {
@@ -39,28 +38,79 @@ Task<Result<proto::GetLiveRangesResponse>> ReferenceCursor::read_page() {
   co_return page;
 }
 
-Task<Result<std::vector<SegmentReferences>>> collect_references(
-    GroupClient& group_client, const ClusterView& cluster_view,
-    std::vector<SegmentId> segment_ids) {
-  std::vector<SegmentReferences> references(segment_ids.size());
+bool has_valid_referring_partitions(const proto::SegmentRecord& record, Epoch rollback_epoch) {
+  return record.referring_partitions().watermark() > rollback_epoch;
+}
+
+ReferenceQuery make_reference_query(const proto::SegmentRecord& record,
+                                    const proto::ClusterMap& map) {
+  const auto& recorded_ids = record.referring_partitions().partition_ids();
+  return {record.layout().segment_id(),
+          has_valid_referring_partitions(record, map.rollback_epoch())
+              ? std::set<PartitionId>(recorded_ids.begin(), recorded_ids.end())
+              : list_all_partitions(map)};
+}
+
+Task<std::vector<std::optional<SegmentReferences>>> query_references(
+    GroupClient& group_client, std::vector<ReferenceQuery> queries, PartitionErrors& errors) {
+  std::vector<SegmentReferences> totals(queries.size());
   const auto add_partition = [&](PartitionId partition_id) -> Task<Result<void>> {
-    ReferenceCursor cursor(group_client, partition_id, segment_ids, /*includes_extents=*/false);
+    std::vector<SegmentId> segment_ids;
+    std::vector<size_t> query_indexes;
+    for (size_t i = 0; i < queries.size(); ++i) {
+      if (!queries[i].partition_ids.contains(partition_id)) continue;
+      segment_ids.push_back(queries[i].segment_id);
+      query_indexes.push_back(i);
+    }
+    ReferenceCursor cursor(group_client, partition_id, std::move(segment_ids),
+                           /*includes_extents=*/false);
     while (!cursor.is_at_end()) {
       size_t index = cursor.get_next_index();
       QFS_CO_ASSIGN_OR_RETURN(const proto::GetLiveRangesResponse page, co_await cursor.read_page());
       for (const proto::SegmentUsage& usage : page.segments()) {
         QFS_CO_ASSIGN_OR_RETURN(const RangeSet ranges, RangeSet::from_proto(usage.ranges()));
-        SegmentReferences& total = references[index++];
+        SegmentReferences& total = totals[query_indexes[index++]];
         total.ranges.add(ranges);
         total.live_bytes += usage.live_bytes();
         total.is_closed &=
             get_segment_epoch(usage.segment_id()) < page.commit_watermark() &&
             !std::ranges::binary_search(page.pinned_segment_ids(), usage.segment_id());
+        total.lowest_watermark = std::min(total.lowest_watermark, page.commit_watermark());
+        if (usage.extent_count() > 0) total.referring_partition_ids.insert(partition_id);
       }
     }
     co_return Result<void>();
   };
-  QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(cluster_view, add_partition));
+  co_await run_for_partitions(list_queried_partitions(queries), errors, add_partition);
+  std::vector<std::optional<SegmentReferences>> answers(queries.size());
+  for (size_t i = 0; i < queries.size(); ++i) {
+    if (!has_failed_partition(queries[i].partition_ids, errors)) answers[i] = std::move(totals[i]);
+  }
+  co_return answers;
+}
+
+std::set<PartitionId> list_queried_partitions(const std::vector<ReferenceQuery>& queries) {
+  std::set<PartitionId> partition_ids;
+  for (const ReferenceQuery& query : queries) {
+    partition_ids.insert(query.partition_ids.begin(), query.partition_ids.end());
+  }
+  return partition_ids;
+}
+
+Task<Result<std::vector<SegmentReferences>>> collect_references(
+    GroupClient& group_client, const ClusterView& cluster_view,
+    std::vector<SegmentId> segment_ids) {
+  const std::set<PartitionId> partition_ids = list_all_partitions(*cluster_view.get_map());
+  if (partition_ids.empty()) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
+  std::vector<ReferenceQuery> queries;
+  queries.reserve(segment_ids.size());
+  for (const SegmentId segment_id : segment_ids) queries.push_back({segment_id, partition_ids});
+  PartitionErrors errors;
+  std::vector<SegmentReferences> references;
+  for (auto& answer : co_await query_references(group_client, std::move(queries), errors)) {
+    if (!answer) co_return Failure(errors.begin()->second);
+    references.push_back(std::move(*answer));
+  }
   co_return references;
 }
 

@@ -1,21 +1,36 @@
 // Queries of the partitions' reverse indexes.
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "common/range_set.h"
+#include "maintenance/partition_calls.h"
 #include "proto/metadata.pb.h"
-#include "replication/group_client.h"
+#include "proto/segments.pb.h"
 
 namespace quorumfs {
 
-// What the files of all partitions refer to in one segment.
+// What the files of the queried partitions refer to in one segment.
 struct SegmentReferences {
   RangeSet ranges;
   uint64_t live_bytes = 0;
   // Every partition refused commits into the segment before it answered, so no reference is added.
   bool is_closed = true;
+  Epoch lowest_watermark = std::numeric_limits<Epoch>::max();
+  std::set<PartitionId> referring_partition_ids;
 };
+
+struct ReferenceQuery {
+  SegmentId segment_id = 0;
+  std::set<PartitionId> partition_ids;
+};
+
+// True if a mark has found the segment closed, and no partition has been rolled back since.
+bool has_valid_referring_partitions(const proto::SegmentRecord& record, Epoch rollback_epoch);
+// Returns a query of the partitions that may refer to the segment.
+ReferenceQuery make_reference_query(const proto::SegmentRecord& record,
+                                    const proto::ClusterMap& map);
 
 // Pages through one partition's references to a list of segments.
 class ReferenceCursor {
@@ -36,6 +51,13 @@ class ReferenceCursor {
   size_t next_index_ = 0;
   uint64_t next_fragment_offset_ = 0;
 };
+
+// Returns one answer per query, or nullopt if one of its partitions failed. See
+// run_for_partitions() for `errors`.
+Task<std::vector<std::optional<SegmentReferences>>> query_references(
+    GroupClient& group_client, std::vector<ReferenceQuery> queries, PartitionErrors& errors);
+
+std::set<PartitionId> list_queried_partitions(const std::vector<ReferenceQuery>& queries);
 
 // Returns the references to each of `segment_ids`. Fails unless every partition answers.
 Task<Result<std::vector<SegmentReferences>>> collect_references(GroupClient& group_client,

@@ -126,11 +126,10 @@ void ExtentStore::scan_references(ReferencePosition start, SegmentId last_segmen
       });
 }
 
-void ExtentStore::list_segment_hints(Epoch epoch_limit, uint32_t limit,
+void ExtentStore::list_segment_hints(SegmentId start_id, Epoch epoch_limit, uint32_t limit,
                                      proto::HintList& hints) const {
-  if (limit == 0) return;
-  store_.scan(keys::get_tag_begin(keys::kSegmentHintTag),
-              keys::FixedKey(keys::kSegmentHintTag, epoch_limit),
+  if (limit == 0 || get_segment_epoch(start_id) >= epoch_limit) return;
+  store_.scan(make_hint_key(start_id), keys::FixedKey(keys::kSegmentHintTag, epoch_limit),
               [&](std::string_view key, std::string_view value) {
                 proto::SegmentHint& hint = *hints.add_segments();
                 hint.set_segment_id(decode_key_integer<SegmentId>(key, 1 + sizeof(Epoch)));

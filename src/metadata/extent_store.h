@@ -48,7 +48,9 @@ class ExtentStore {
                        absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor,
                        absl::FunctionRef<bool(ReferencePosition)> gap_handler) const;
 
-  void list_segment_hints(Epoch epoch_limit, uint32_t limit, proto::HintList& hints) const;
+  // In order of epoch, and then of id.
+  void list_segment_hints(SegmentId start_id, Epoch epoch_limit, uint32_t limit,
+                          proto::HintList& hints) const;
   // Does nothing if the hint has been renewed.
   void clear_segment_hint(const proto::SegmentHint& hint);
 

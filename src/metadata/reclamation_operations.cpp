@@ -176,7 +176,7 @@ void clear_file_hint(PartitionTables& tables, proto::InodeRecord& inode) {
 
 proto::HintList list_hints(const PartitionTables& tables, const proto::ListHintsRequest& request) {
   proto::HintList hints;
-  tables.extents.list_segment_hints(request.segment_epoch_limit(),
+  tables.extents.list_segment_hints(request.start_segment_id(), request.segment_epoch_limit(),
                                     std::min(request.segment_limit(), kMaxPageLength), hints);
   const int file_limit = std::min(request.file_limit(), kMaxPageLength);
   if (file_limit == 0) return hints;

@@ -303,6 +303,9 @@ void SegmentTable::record_usage(proto::SegmentRecord& record,
     record.set_live_bytes_changed_ns(usage.time_ns());
     record.set_retained_since_clock_ms(usage.retention_clock_ms());
   }
+  if (usage.has_referring_partitions()) {
+    *record.mutable_referring_partitions() = usage.referring_partitions();
+  }
   if (is_retained) record.set_needs_rewrite(false);
   const std::string mark_key = encode_key(kMarkTag, segment_id);
   // The mark request of a retained segment stays, and leads to its deletion.

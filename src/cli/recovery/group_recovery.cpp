@@ -71,20 +71,15 @@ Task<Result<void>> recover_partition(ClusterConnection& cluster, PartitionId par
                          "no reachable replica of partition {} has data; restore a backup",
                          partition_id);
   }
-  // A segment may have been opened one epoch ahead, so the fence needs two new epochs.
-  Epoch epoch = 0;
-  for (int count = 0; count < 2; ++count) {
-    const Result<proto::RaiseEpochResponse> raised = co_await cluster.group_client.call(
-        kControllerGroupId, kRaiseEpoch, {}, cluster.get_deadline(5s));
-    if (!raised) {
-      co_return make_error(ErrorCode::kUnavailable, "recover the controller first: {}",
-                           raised.error().message);
-    }
-    epoch = raised->epoch();
+  const Result<proto::MapVersionResponse> announcement = co_await cluster.group_client.call(
+      kControllerGroupId, kAnnounceRollback, {}, cluster.get_deadline(5s));
+  if (!announcement) {
+    co_return make_error(ErrorCode::kUnavailable, "recover the controller first: {}",
+                         announcement.error().message);
   }
   proto::RecoverGroupRequest request;
   request.set_group_id(partition_id);
-  request.set_first_command(encode_fence_command(epoch));
+  request.set_first_command(encode_fence_command(announcement->epoch()));
   QFS_CO_RETURN_IF_ERROR(
       co_await cluster.rpc_client.call(replicas.front().peer, kRecoverGroup, request,
                                        cluster.get_deadline(kRecoveryRequestTimeout)));
@@ -112,6 +107,8 @@ Task<Result<void>> recover_controller(ClusterConnection& cluster, std::string ne
   map.set_version(map.version() + kVersionMargin);
   map.set_oldest_delta_base_version(map.version());
   map.set_epoch(map.epoch() + kEpochMargin);
+  // Those versions may have announced a rollback.
+  map.set_rollback_epoch(map.epoch());
   proto::GroupRecord group;
   group.set_group_id(kControllerGroupId);
   group.mutable_member_ids()->Add(member_ids.begin(), member_ids.end());

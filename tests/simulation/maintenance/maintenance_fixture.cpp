@@ -14,7 +14,8 @@ MaintenanceFixture::MaintenanceFixture(uint64_t seed) : simulator_(seed) {
 }
 
 void MaintenanceFixture::start_cluster(int storage_node_count, bool separate_roles) {
-  options_.metadata_node_count = separate_roles ? kMetadataNodeCount : 0;
+  options_.metadata_node_count =
+      separate_roles ? std::max(options_.metadata_node_count, kMetadataNodeCount) : 0;
   options_.node_count = options_.metadata_node_count + storage_node_count;
   cluster_.emplace(simulator_, options_);
   for (int i = 0; i < options_.node_count; ++i) {

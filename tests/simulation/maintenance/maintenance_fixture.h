@@ -20,7 +20,8 @@ namespace quorumfs {
 class MaintenanceFixture : public testing::Test {
  protected:
   static constexpr uint32_t kPartitionCount = 2;
-  // Of the nodes of a cluster with `separate_roles`; the storage nodes follow.
+  // Of the nodes of a cluster with `separate_roles`, unless `options_` has more; the storage nodes
+  // follow.
   static constexpr int kMetadataNodeCount = 9;
 
   explicit MaintenanceFixture(uint64_t seed = 1);

@@ -26,6 +26,7 @@ TEST_F(MapUpdateTest, DeltaHasOnlyChangedRecordsAndReproducesTheMap) {
   add_node(5000);
   add_node(4000);
   map_.set_epoch(9);
+  map_.set_rollback_epoch(7);
   map_.set_are_partitions_suspended(true);
   map_.mutable_backup_retention()->set_epoch(3);
   map_.mutable_groups(7)->add_member_ids(4000);
