@@ -233,7 +233,7 @@ void ControllerService::register_with(GroupHost& group_host, CloneDetector& clon
 }
 
 Task<void> ControllerService::run_leader_tasks(Controller& controller) {
-  TaskScope scope(runtime_);
+  TaskScope scope(Runtime::get_current());
   scope.spawn(run_replica_mover(controller, group_client_, options_));
   co_await monitor_nodes(controller);
 }
