@@ -10,7 +10,6 @@ namespace {
 constexpr size_t kMaxBatchLength = 256;
 constexpr Duration kBatchDelay = 1ms;
 constexpr Duration kSlowLatency = 250ms;
-constexpr Duration kSlowPeriod = 30s;
 }  // namespace
 
 proto::FragmentId make_fragment_id(SegmentId segment_id, uint32_t shard_index) {
@@ -47,13 +46,13 @@ Task<SegmentSnapshot> FragmentProber::probe_segment(proto::SegmentLayout layout)
 }
 
 void FragmentProber::report_slow_node(NodeId node_id) {
-  histories_[node_id].slow_until = rpc_client_.get_runtime().get_time() + kSlowPeriod;
+  histories_[node_id].slowness_breaker.record_failure(rpc_client_.get_runtime().get_time());
 }
 
 bool FragmentProber::is_node_slow(NodeId node_id) const {
   const auto history = histories_.find(node_id);
   return history != histories_.end() &&
-         rpc_client_.get_runtime().get_time() < history->second.slow_until;
+         history->second.slowness_breaker.is_open(rpc_client_.get_runtime().get_time());
 }
 
 Task<Result<FragmentProber::Answers>> FragmentProber::fetch_ranges(

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/cluster_view.h"
+#include "common/circuit_breaker.h"
 #include "maintenance/request_batcher.h"
 #include "maintenance/segment_snapshot.h"
 #include "proto/storage.pb.h"
@@ -30,7 +31,7 @@ class FragmentProber {
  private:
   struct NodeHistory {
     bool has_last_probe_failed = false;
-    TimePoint slow_until;
+    CircuitBreaker slowness_breaker{/*open_duration=*/30s};
   };
 
   // A fragment with too many ranges for a response has no answer.

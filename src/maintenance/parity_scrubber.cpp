@@ -34,7 +34,7 @@ Task<Result<proto::SegmentLayout>> ParityScrubber::fetch_layout(SegmentId segmen
   co_return response.layouts(0);
 }
 
-Task<void> ParityScrubber::check_segment(SegmentId segment_id, RateLimiter& rate_limiter) {
+Task<void> ParityScrubber::check_segment(SegmentId segment_id, ScrubThrottle throttle) {
   const Result<proto::SegmentLayout> layout = co_await fetch_layout(segment_id);
   if (!layout) {
     QFS_LOG_WARNING("cannot check the parity of segment_id={:016x}: {}", segment_id,
@@ -52,7 +52,7 @@ Task<void> ParityScrubber::check_segment(SegmentId segment_id, RateLimiter& rate
   for (const RangeSet& ranges :
        split_into_scrub_reads(snapshot.get_ranges_with_shards(kDataShardCount + 1))) {
     if (locations.size() <= kDataShardCount) co_return;
-    co_await rate_limiter.acquire_bytes(locations.size() * get_scrub_charge(ranges));
+    co_await throttle(locations.size() * get_scrub_charge(ranges));
     ParityComparison comparison(rpc_client_, view_, segment_id, ranges);
     const std::vector<proto::FragmentLocation> asked_locations = std::exchange(locations, {});
     co_await run_concurrently(asked_locations.size(), [&](size_t index) -> Task<void> {

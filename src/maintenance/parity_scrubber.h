@@ -3,7 +3,7 @@
 #include "maintenance/fragment_prober.h"
 #include "metadata/segment_damage_reporter.h"
 #include "replication/group_client.h"
-#include "storage/rate_limiter.h"
+#include "storage/scrubber.h"
 
 namespace quorumfs {
 
@@ -15,9 +15,9 @@ class ParityScrubber {
                  SegmentDamageReporter& damage_reporter);
 
   // Compares the ranges that have more than ten shards. At the first mismatch it has the segment
-  // rewritten, which chooses among the shards by the client's checksums. Charges `rate_limiter`
+  // rewritten, which chooses among the shards by the client's checksums. Charges `throttle`
   // for the bytes that all nodes read.
-  Task<void> check_segment(SegmentId segment_id, RateLimiter& rate_limiter);
+  Task<void> check_segment(SegmentId segment_id, ScrubThrottle throttle);
 
  private:
   Task<Result<proto::SegmentLayout>> fetch_layout(SegmentId segment_id);

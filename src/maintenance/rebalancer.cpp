@@ -32,6 +32,8 @@ Rebalancer::Rebalancer(const LeaderContext& context, SegmentMonitor& monitor,
 
 Task<void> Rebalancer::rebalance_periodically() {
   Runtime& runtime = context_.runtime;
+  TokenBucket byte_limiter(static_cast<double>(context_.options.compaction_bytes_per_second),
+                           /*max_token_count=*/0);
   while (true) {
     const TimePoint start_time = runtime.get_time();
     const std::vector<Move> moves = co_await plan_round();
@@ -43,14 +45,12 @@ Task<void> Rebalancer::rebalance_periodically() {
     // The rate grows with the cluster, so that the load on one node does not depend on its size.
     const uint64_t node_count =
         std::ranges::count_if(context_.view.get_map()->nodes(), is_capacity_counted);
-    const uint64_t rate = context_.options.compaction_bytes_per_second *
-                          std::max<uint64_t>(node_count / kShardCount, 1);
-    if (round_bytes == 0) {
-      co_await runtime.sleep_for(context_.options.check_interval);
-    } else if (rate > 0) {
-      co_await runtime.sleep_until(
-          start_time + from_seconds(static_cast<double>(round_bytes) / static_cast<double>(rate)));
-    }
+    const uint64_t rate_factor = std::max<uint64_t>(node_count / kShardCount, 1);
+    byte_limiter.reserve_tokens(
+        start_time, static_cast<double>(round_bytes) / static_cast<double>(rate_factor));
+    const TimePoint now = runtime.get_time();
+    co_await runtime.sleep_until(round_bytes == 0 ? now + context_.options.check_interval
+                                                  : byte_limiter.get_available_time(now));
   }
 }
 

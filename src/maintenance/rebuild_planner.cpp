@@ -220,7 +220,8 @@ void RebuildPlanner::submit_job(const Check& check, proto::FragmentLocation targ
                          .snapshot_time = context_.runtime.get_time(),
                          .is_repair = is_repair,
                          .lowest_shard_count = check.lowest_shard_count,
-                         .debt_start_time = fragment.debt.get_start_time()});
+                         .debt_start_time = fragment.debt.get_start_time(),
+                         .payable_time = fragment.payable_time});
 }
 
 bool RebuildPlanner::has_enough_nodes_for_rewrite() const {

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "metadata/segment_layout.h"
 #include "metadata/segment_service.h"
+#include "storage/background_pacer.h"
 #include "storage/methods.h"
 
 namespace quorumfs {
@@ -15,7 +16,22 @@ constexpr Duration kBackfillStepTimeout = 20s;
 constexpr Duration kRepairStepTimeout = 60s;
 constexpr Duration kMaxSnapshotAge = 10s;
 constexpr Duration kOverloadRetryDelay = 500ms;
+constexpr Duration kFullUrgencyDebtAge = 8min;
 }  // namespace
+
+double compute_urgency(const RebuildJob& job, const MaintenanceOptions& options, TimePoint now) {
+  double urgency =
+      static_cast<double>(kWriteQuorum - job.lowest_shard_count) / (kWriteQuorum - kDataShardCount);
+  // Rises from 0 to 1 in the second half of `limit`.
+  const auto include_age = [&](TimePoint start_time, Duration limit) {
+    urgency = std::max(urgency, 2 * to_seconds(now - start_time) / to_seconds(limit) - 1);
+  };
+  if (!job.is_repair) {
+    include_age(std::max(job.debt_start_time, job.payable_time), options.admission_debt_age);
+    include_age(job.debt_start_time, kFullUrgencyDebtAge);
+  }
+  return std::clamp(urgency, 0.0, kFullUrgency);
+}
 
 RebuildScheduler::RebuildScheduler(const LeaderContext& context, FragmentProber& prober,
                                    FragmentSweeper& sweeper, CompletionHandler completion_handler)
@@ -161,15 +177,21 @@ Task<Result<void>> RebuildScheduler::run_step(const RebuildJob& job, const Rebui
   *request.mutable_ranges() = step.ranges.to_proto();
   request.mutable_sources()->Add(step.sources.begin(), step.sources.end());
   request.set_is_repair(job.is_repair);
-  const Deadline deadline =
-      context_.runtime.get_time() + (job.is_repair ? kRepairStepTimeout : kBackfillStepTimeout);
+  const Duration timeout = job.is_repair ? kRepairStepTimeout : kBackfillStepTimeout;
+  Deadline deadline = context_.runtime.get_time() + timeout;
   while (true) {
+    if (is_cancelled(job)) co_return Result<void>();
+    request.set_urgency(compute_urgency(job, context_.options, context_.runtime.get_time()));
     const std::optional<Peer> peer = context_.view.find_peer(job.target.node_id());
     if (!peer) co_return make_error(ErrorCode::kNotSent, "the target was removed");
     const auto response =
         co_await context_.rpc_client.call(*peer, kRebuildFragment, request, deadline);
     if (response) break;
-    if (response.error().code != ErrorCode::kOverloaded || context_.runtime.get_time() > deadline) {
+    if (has_error(response, ErrorCode::kBusy)) {
+      // The target works, at a limited rate.
+      deadline = context_.runtime.get_time() + timeout;
+    } else if (response.error().code != ErrorCode::kOverloaded ||
+               context_.runtime.get_time() > deadline) {
       co_return Failure(response.error());
     }
     co_await context_.runtime.sleep_for(context_.runtime.add_jitter(kOverloadRetryDelay));

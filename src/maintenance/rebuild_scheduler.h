@@ -24,7 +24,13 @@ struct RebuildJob {
   // Jobs run in order of these two.
   int lowest_shard_count = 0;
   TimePoint debt_start_time;
+  // IncompleteFragment::payable_time.
+  TimePoint payable_time;
 };
+
+// Returns the urgency for the target's BackgroundPacer. It is full when the next loss would be
+// final, and for backfill also when writers would be slowed or the 10 minutes are near.
+double compute_urgency(const RebuildJob& job, const MaintenanceOptions& options, TimePoint now);
 
 // Runs rebuild jobs. Each target node has one queue for backfill and one for repair, so neither a
 // slow node nor rate-limited repair delays other work.

@@ -13,10 +13,10 @@ class RateLimiter {
       : runtime_(runtime), bytes_(static_cast<double>(bytes_per_second), /*max_token_count=*/0) {}
 
   // Waits until `length` bytes may be transferred. Returns false at once, and reserves nothing, if
-  // that is after `deadline`.
+  // it would have to wait beyond `deadline`.
   Task<bool> acquire_bytes(uint64_t length, Deadline deadline = kNoDeadline) {
     const TimePoint now = runtime_.get_time();
-    if (bytes_.get_available_time(now) > deadline) co_return false;
+    if (bytes_.get_available_time(now) > std::max(now, deadline)) co_return false;
     co_await runtime_.sleep_until(bytes_.reserve_tokens(now, static_cast<double>(length)));
     co_return true;
   }

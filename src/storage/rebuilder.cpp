@@ -5,12 +5,12 @@
 namespace quorumfs {
 namespace {
 
-constexpr uint64_t kPieceLength = 1 << 20;
+constexpr uint64_t kMaxPieceLength = 1 << 20;
 constexpr size_t kMaxRangesPerPiece = 1024;
 // Limits on the total length of a disk's pieces in progress. Their sources use ten times as much
 // memory.
-constexpr uint64_t kBackfillLengthLimit = 8 * kPieceLength;
-constexpr uint64_t kRepairLengthLimit = 4 * kPieceLength;
+constexpr uint64_t kBackfillLengthLimit = 8 * kMaxPieceLength;
+constexpr uint64_t kRepairLengthLimit = 4 * kMaxPieceLength;
 constexpr uint64_t kMinChargedLength = 32 << 10;
 
 prometheus::Counter& get_bytes_counter(Runtime& runtime, const std::string& rebuild_class) {
@@ -36,9 +36,11 @@ uint64_t scale_repair_rate(uint64_t bytes_per_second, size_t disk_count) {
 Rebuilder::MemoryLimits::MemoryLimits()
     : backfill(kBackfillLengthLimit), repair(kRepairLengthLimit) {}
 
-Rebuilder::Rebuilder(Runtime& runtime, DiskSet& disks, uint64_t repair_bytes_per_second)
+Rebuilder::Rebuilder(Runtime& runtime, DiskSet& disks, BackgroundPacer& pacer,
+                     uint64_t repair_bytes_per_second)
     : runtime_(runtime),
       disks_(disks),
+      pacer_(pacer),
       repair_rate_limiter_(runtime,
                            scale_repair_rate(repair_bytes_per_second, disks.get_disks().size())),
       memory_limits_(disks.get_disks().size()),
@@ -46,14 +48,26 @@ Rebuilder::Rebuilder(Runtime& runtime, DiskSet& disks, uint64_t repair_bytes_per
       repair_bytes_counter_(get_bytes_counter(runtime, "repair")) {}
 
 Task<Result<void>> Rebuilder::rebuild_fragment(FragmentKey key, RangeSet ranges,
-                                               SourceReader sources, RebuildClass rebuild_class,
+                                               SourceReader sources, RebuildPriority priority,
                                                Deadline deadline) {
   QFS_CO_ASSIGN_OR_RETURN(const RangeSet present_ranges,
                           co_await disks_.get_present_ranges(key, deadline));
+  // The other half is left for the last piece.
+  const Deadline start_deadline = deadline - (deadline - runtime_.get_time()) / 2;
+  const uint64_t source_count = sources.get_required_source_count();
+  const uint64_t piece_length = std::min(kMaxPieceLength, pacer_.get_burst_bytes() / source_count);
   Result<void> first_result;
   for (const RangeSet& piece :
-       split_ranges(ranges.get_difference(present_ranges), kPieceLength, kMaxRangesPerPiece)) {
-    Result<void> result = co_await rebuild_piece(key, piece, sources, rebuild_class, deadline);
+       split_ranges(ranges.get_difference(present_ranges), piece_length, kMaxRangesPerPiece)) {
+    if (!co_await wait_for_rate_limits(piece.get_total_length(), source_count, priority,
+                                       start_deadline)) {
+      QFS_CO_RETURN_IF_ERROR(first_result);
+      co_return make_error(ErrorCode::kBusy,
+                           "rebuild of fragment {} used half of its timeout before offset {}",
+                           format_fragment_key(key), piece.begin()->begin);
+    }
+    Result<void> result = co_await rebuild_piece(
+        key, piece, sources, priority.work_class == BackgroundClass::kRepair, deadline);
     if (!result && !has_error(result, ErrorCode::kRangeMissing) &&
         !has_error(result, ErrorCode::kCorruption)) {
       co_return result;
@@ -66,14 +80,19 @@ Task<Result<void>> Rebuilder::rebuild_fragment(FragmentKey key, RangeSet ranges,
   co_return co_await disks_.wait_until_durable(key, std::move(ranges), deadline);
 }
 
+Task<bool> Rebuilder::wait_for_rate_limits(uint64_t length, uint64_t source_count,
+                                           RebuildPriority priority, Deadline deadline) {
+  if (!co_await pacer_.acquire_bytes(priority.work_class, length * source_count, priority.urgency,
+                                     deadline))
+    co_return false;
+  if (priority.work_class != BackgroundClass::kRepair) co_return true;
+  co_return co_await repair_rate_limiter_.acquire_bytes(length, deadline);
+}
+
 Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, const RangeSet& piece,
-                                            SourceReader& sources, RebuildClass rebuild_class,
+                                            SourceReader& sources, bool is_repair,
                                             Deadline deadline) {
-  const bool is_repair = rebuild_class == RebuildClass::kRepair;
   const uint64_t length = piece.get_total_length();
-  if (is_repair && !co_await repair_rate_limiter_.acquire_bytes(length, deadline)) {
-    co_return make_deadline_error(key, piece);
-  }
   QFS_CO_ASSIGN_OR_RETURN(const StorageDisk* const disk, disks_.choose_write_disk(key));
   MemoryLimits& limits = memory_limits_[disk->get_store().get_disk_index()];
   const auto permit = co_await (is_repair ? limits.repair : limits.backfill)

@@ -1,25 +1,32 @@
 #pragma once
 
+#include "storage/background_pacer.h"
 #include "storage/disk_set.h"
 #include "storage/rate_limiter.h"
 #include "storage/source_reader.h"
 
 namespace quorumfs {
 
-enum class RebuildClass { kBackfill, kRepair };
+struct RebuildPriority {
+  // kBackfill or kRepair.
+  BackgroundClass work_class = BackgroundClass::kBackfill;
+  double urgency = 0;
+};
 
 // Stores missing ranges of this node's fragments, piece by piece, with bounded memory. Backfill and
 // repair have separate limits on each disk, so neither repair nor a hung disk delays backfill.
 class Rebuilder {
  public:
-  Rebuilder(Runtime& runtime, DiskSet& disks, uint64_t repair_bytes_per_second);
+  Rebuilder(Runtime& runtime, DiskSet& disks, BackgroundPacer& pacer,
+            uint64_t repair_bytes_per_second);
 
   // Succeeds once all of `ranges` is durable. Fetches only the bytes that are missing, and keeps
   // the finished pieces after an error, so a retry continues. A piece that the sources lack, or
-  // disagree about, does not stop the others. Errors: kDeadlineExceeded; those of
-  // SourceReader::read_ranges() and DiskSet::write_bytes().
+  // disagree about, does not stop the others. Errors: kBusy if the rate limits leave too little
+  // time for a piece; kDeadlineExceeded; those of SourceReader::read_ranges() and
+  // DiskSet::write_bytes().
   Task<Result<void>> rebuild_fragment(FragmentKey key, RangeSet ranges, SourceReader sources,
-                                      RebuildClass rebuild_class, Deadline deadline);
+                                      RebuildPriority priority, Deadline deadline);
 
  private:
   struct MemoryLimits {
@@ -30,10 +37,13 @@ class Rebuilder {
   };
 
   Task<Result<void>> rebuild_piece(FragmentKey key, const RangeSet& piece, SourceReader& sources,
-                                   RebuildClass rebuild_class, Deadline deadline);
+                                   bool is_repair, Deadline deadline);
+  Task<bool> wait_for_rate_limits(uint64_t length, uint64_t source_count, RebuildPriority priority,
+                                  Deadline deadline);
 
   Runtime& runtime_;
   DiskSet& disks_;
+  BackgroundPacer& pacer_;
   RateLimiter repair_rate_limiter_;
   // By disk index.
   std::vector<MemoryLimits> memory_limits_;

@@ -15,11 +15,11 @@ constexpr Duration kRetryInterval = 1min;
 
 class Scrubber {
  public:
-  Scrubber(Runtime& runtime, FragmentStore& store, RateLimiter& rate_limiter,
+  Scrubber(Runtime& runtime, FragmentStore& store, ScrubThrottle throttle,
            ParityChecker parity_checker)
       : runtime_(runtime),
         store_(store),
-        rate_limiter_(rate_limiter),
+        throttle_(std::move(throttle)),
         parity_checker_(std::move(parity_checker)),
         bytes_counter_(runtime.get_metrics().get_counter("storage_scrubbed_bytes_total",
                                                          "Bytes that the scrubber has read.")),
@@ -58,7 +58,7 @@ class Scrubber {
                       ErrorCode::kCorruption)) {
           QFS_CO_RETURN_IF_ERROR(co_await scrub_fragment(fragment->get_key()));
         }
-        co_await rate_limiter_.acquire_bytes(kMinChargedLength);
+        co_await throttle_(kMinChargedLength);
       }
       if (keys.size() < kListingLimit) co_return Result<void>();
       first_segment_id = keys.back().segment_id;
@@ -80,7 +80,7 @@ class Scrubber {
         }
         QFS_CO_RETURN_IF_ERROR(co_await scrub_fragment(key));
         if (key.shard_index == key.segment_id % kShardCount) {
-          co_await parity_checker_(key.segment_id, rate_limiter_);
+          co_await parity_checker_(key.segment_id, throttle_);
         }
       }
       if (keys.size() < kListingLimit) co_return Result<void>();
@@ -102,14 +102,14 @@ class Scrubber {
         break;
       }
       bytes_counter_.Increment(static_cast<double>(ranges.get_total_length()));
-      co_await rate_limiter_.acquire_bytes(get_scrub_charge(ranges));
+      co_await throttle_(get_scrub_charge(ranges));
     }
     co_return Result<void>();
   }
 
   Runtime& runtime_;
   FragmentStore& store_;
-  RateLimiter& rate_limiter_;
+  ScrubThrottle throttle_;
   ParityChecker parity_checker_;
   proto::ScrubProgress progress_;
   prometheus::Counter& bytes_counter_;
@@ -126,9 +126,9 @@ uint64_t get_scrub_charge(const RangeSet& ranges) {
   return std::max(ranges.get_total_length(), kMinChargedLength);
 }
 
-Task<void> run_scrubber(Runtime& runtime, FragmentStore& store, RateLimiter& rate_limiter,
+Task<void> run_scrubber(Runtime& runtime, FragmentStore& store, ScrubThrottle throttle,
                         Duration interval, ParityChecker parity_checker) {
-  Scrubber scrubber(runtime, store, rate_limiter, std::move(parity_checker));
+  Scrubber scrubber(runtime, store, std::move(throttle), std::move(parity_checker));
   if (const Result<void> result = co_await scrubber.sample_fragments(); !result) {
     QFS_LOG_WARNING("sampling of fragments was interrupted: {}", format_error(result.error()));
   }

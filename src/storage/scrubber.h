@@ -5,14 +5,17 @@
 
 #include "common/ids.h"
 #include "common/range_set.h"
-#include "storage/rate_limiter.h"
+#include "io/runtime.h"
+#include "io/task.h"
 
 namespace quorumfs {
 
 class FragmentStore;
 
-// Checks that the fragments of a segment form a codeword, and charges the reads to the limiter.
-using ParityChecker = std::function<Task<void>(SegmentId, RateLimiter&)>;
+// Waits until the scrub may read this many more bytes.
+using ScrubThrottle = std::function<Task<void>(uint64_t byte_count)>;
+// Checks that the fragments of a segment form a codeword, and charges the reads to the throttle.
+using ParityChecker = std::function<Task<void>(SegmentId, ScrubThrottle)>;
 
 std::vector<RangeSet> split_into_scrub_reads(const RangeSet& ranges);
 // Returns the bytes that one read of `ranges` counts as, which are at least the cost of a seek.
@@ -22,7 +25,7 @@ uint64_t get_scrub_charge(const RangeSet& ranges);
 // store drops the damaged ones. Each pass ends by removing orphaned files. A pass continues after a
 // restart. Returns only if the disk fails.
 // For each segment, the node of one shard index calls `parity_checker`.
-Task<void> run_scrubber(Runtime& runtime, FragmentStore& store, RateLimiter& rate_limiter,
+Task<void> run_scrubber(Runtime& runtime, FragmentStore& store, ScrubThrottle throttle,
                         Duration interval, ParityChecker parity_checker);
 
 }  // namespace quorumfs

@@ -213,6 +213,10 @@ Result<SourceReader> SourceReader::create(RpcClient& client, ClusterView& view, 
   return SourceReader(client, view, target, std::move(sources), std::move(mismatch_handler));
 }
 
+uint64_t SourceReader::get_required_source_count() const {
+  return sources_.front().shard_index() == target_.shard_index ? 1 : kDataShardCount;
+}
+
 Task<Result<std::vector<DataPiece>>> SourceReader::read_ranges(RangeSet ranges, Deadline deadline) {
   Runtime& runtime = client_.get_runtime();
   ShardSet excluded_shards;

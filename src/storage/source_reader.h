@@ -35,6 +35,8 @@ class SourceReader {
   // Errors: kRangeMissing if a source lacks the ranges and too few others remain; kCorruption if
   // the sources disagree in any other way; kUnavailable.
   Task<Result<std::vector<DataPiece>>> read_ranges(RangeSet ranges, Deadline deadline);
+  // Returns 1 if the best source is a copy, and otherwise 10.
+  uint64_t get_required_source_count() const;
 
  private:
   class Attempt;

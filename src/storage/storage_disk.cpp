@@ -45,10 +45,15 @@ StorageDisk::StorageDisk(Runtime& runtime, Disk& disk, std::unique_ptr<FragmentS
       operation_slots_(kMaxOperationCount),
       tasks_(runtime) {}
 
-void StorageDisk::start_scrubber(const StorageOptions& options, ParityChecker parity_checker) {
+void StorageDisk::start_scrubber(const StorageOptions& options, BackgroundPacer& pacer,
+                                 ParityChecker parity_checker) {
   scrub_rate_limiter_.emplace(runtime_, options.scrub_bytes_per_second);
-  tasks_.spawn(run_scrubber(runtime_, *store_, *scrub_rate_limiter_, options.scrub_interval,
-                            std::move(parity_checker)));
+  const auto throttle = [this, &pacer](uint64_t byte_count) -> Task<void> {
+    co_await pacer.acquire_bytes(BackgroundClass::kScrub, byte_count);
+    co_await scrub_rate_limiter_->acquire_bytes(byte_count);
+  };
+  tasks_.spawn(
+      run_scrubber(runtime_, *store_, throttle, options.scrub_interval, std::move(parity_checker)));
 }
 
 // Cancelling a Disk::run() would block the event loop until the disk responds.

@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "io/stall_detector.h"
+#include "storage/background_pacer.h"
 #include "storage/fragment_store.h"
+#include "storage/rate_limiter.h"
 #include "storage/scrubber.h"
 
 namespace quorumfs {
@@ -18,7 +20,8 @@ class StorageDisk {
  public:
   StorageDisk(Runtime& runtime, Disk& disk, std::unique_ptr<FragmentStore> store);
 
-  void start_scrubber(const StorageOptions& options, ParityChecker parity_checker);
+  void start_scrubber(const StorageOptions& options, BackgroundPacer& pacer,
+                      ParityChecker parity_checker);
 
   Task<Result<void>> write_bytes(FragmentKey key, DataPiece piece, SpaceClass space_class,
                                  Deadline deadline);

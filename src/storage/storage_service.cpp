@@ -86,8 +86,9 @@ class DiskStorageService final : public StorageService {
         view_(view),
         options_(options),
         first_incarnation_(runtime.get_random() | 1),
+        pacer_(runtime, disk_count),
         disks_(runtime, disk_count),
-        rebuilder_(runtime, disks_, options.repair_bytes_per_second),
+        rebuilder_(runtime, disks_, pacer_, options.repair_bytes_per_second),
         write_counter_(runtime.get_metrics().get_counter("storage_shard_writes_total",
                                                          "Shard writes that were acknowledged.")),
         failed_write_counter_(runtime.get_metrics().get_counter(
@@ -130,7 +131,7 @@ class DiskStorageService final : public StorageService {
     tasks_.spawn(publish_metrics());
     if (options_.scrub_bytes_per_second == 0) return;
     for (const auto& disk : disks_.get_disks()) {
-      if (disk) disk->start_scrubber(options_, std::ref(parity_checker_));
+      if (disk) disk->start_scrubber(options_, pacer_, std::ref(parity_checker_));
     }
   }
 
@@ -163,6 +164,7 @@ class DiskStorageService final : public StorageService {
 
   void set_damage_handler(DamageHandler handler) override { damage_handler_ = std::move(handler); }
   void set_parity_checker(ParityChecker checker) override { parity_checker_ = std::move(checker); }
+  BackgroundPacer& get_background_pacer() override { return pacer_; }
 
  private:
   template <typename Request, typename Response, typename Handler>
@@ -185,10 +187,12 @@ class DiskStorageService final : public StorageService {
                            request.offset(), kMaxFragmentLength);
     }
     const auto space_class = request.may_use_reserve() ? SpaceClass::kReserve : SpaceClass::kClient;
+    const TimePoint start_time = runtime_.get_time();
     DataPiece piece(request.offset(), context.payload, request.checksum());
     const Result<void> result = co_await (
         length == 0 ? disks_.probe_write_path(space_class, context.deadline)
                     : disks_.write_bytes(key, std::move(piece), space_class, context.deadline));
+    if (space_class == SpaceClass::kClient) pacer_.record_client_write(start_time);
     if (length > 0) (result ? write_counter_ : failed_write_counter_).Increment();
     co_return result.map([&] { return fence_.get_token(key.segment_id); });
   }
@@ -275,7 +279,9 @@ class DiskStorageService final : public StorageService {
                                                                        request_rewrite));
     QFS_CO_RETURN_IF_ERROR(co_await rebuilder_.rebuild_fragment(
         key, std::move(ranges), std::move(sources),
-        request.is_repair() ? RebuildClass::kRepair : RebuildClass::kBackfill, context.deadline));
+        {request.is_repair() ? BackgroundClass::kRepair : BackgroundClass::kBackfill,
+         request.urgency()},
+        context.deadline));
     co_return proto::Empty();
   }
 
@@ -341,7 +347,8 @@ class DiskStorageService final : public StorageService {
   uint64_t first_incarnation_;
   std::map<size_t, Error> open_errors_;
   DamageHandler damage_handler_ = [](SegmentId, bool) {};
-  ParityChecker parity_checker_ = [](SegmentId, RateLimiter&) -> Task<void> { co_return; };
+  ParityChecker parity_checker_ = [](SegmentId, ScrubThrottle) -> Task<void> { co_return; };
+  BackgroundPacer pacer_;
   DiskSet disks_;
   SegmentFence fence_{disks_, view_, first_incarnation_};
   Rebuilder rebuilder_;

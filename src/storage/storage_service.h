@@ -9,6 +9,7 @@
 #include "io/disk.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
+#include "storage/background_pacer.h"
 #include "storage/scrubber.h"
 #include "storage/storage_options.h"
 
@@ -62,6 +63,8 @@ class StorageService {
   virtual void set_damage_handler(DamageHandler handler) = 0;
   // Without it, the scrub checks only this node's own checksums.
   virtual void set_parity_checker(ParityChecker checker) = 0;
+
+  virtual BackgroundPacer& get_background_pacer() = 0;
 };
 
 }  // namespace quorumfs

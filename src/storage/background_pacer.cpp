@@ -1,0 +1,70 @@
+#include "storage/background_pacer.h"
+
+#include "common/metrics.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kWindowLength = 1s;
+// Per disk, with one client write in progress.
+constexpr double kBytesPerSecond = 64 << 20;
+// Per disk. On a saturated node, it still lets backfill and compaction keep up with the writes.
+constexpr double kMinBytesPerSecond = 8 << 20;
+constexpr Duration kBurstDuration = 100ms;
+constexpr double kMaxBurstBytes = 64 << 20;
+
+}  // namespace
+
+BackgroundPacer::BackgroundPacer(Runtime& runtime, size_t disk_count)
+    : runtime_(runtime),
+      disk_count_(static_cast<double>(disk_count)),
+      write_seconds_counter_(runtime.get_metrics().get_counter(
+          "storage_client_write_seconds_total", "Sum of the durations of clients' shard writes.")),
+      delay_seconds_counter_(runtime.get_metrics().get_counter(
+          "storage_background_delay_seconds_total",
+          "Time for which a class of background work waited because of client writes.")),
+      window_start_time_(runtime.get_time()) {}
+
+void BackgroundPacer::record_client_write(TimePoint start_time) {
+  const TimePoint now = runtime_.get_time();
+  window_write_time_ += now - start_time;
+  update_concurrency(now);
+}
+
+Task<bool> BackgroundPacer::acquire_bytes(BackgroundClass work_class, uint64_t byte_count,
+                                          double urgency, Deadline deadline) {
+  if (urgency >= kFullUrgency) co_return true;
+  ClassState& state = classes_[static_cast<size_t>(work_class)];
+  const auto permit = co_await state.mutex.acquire(1, deadline);
+  const TimePoint now = runtime_.get_time();
+  if (!permit || state.seconds.get_available_time(now) > std::max(now, deadline)) co_return false;
+  const auto busy_class_count = std::ranges::count_if(classes_, [&](ClassState& other) {
+    return &other == &state || other.seconds.get_available_time(now) > now;
+  });
+  const double delay_factor = urgency > 0 ? kFullUrgency - urgency : 1;
+  const TimePoint start_time =
+      state.seconds.reserve_tokens(now, static_cast<double>(byte_count * busy_class_count) *
+                                            get_seconds_per_byte() * delay_factor);
+  delay_seconds_counter_.Increment(to_seconds(start_time - now));
+  if (start_time > now) co_await runtime_.sleep_until(start_time);
+  co_return true;
+}
+
+uint64_t BackgroundPacer::get_burst_bytes() {
+  const double burst_seconds = to_seconds(kBurstDuration);
+  return static_cast<uint64_t>(burst_seconds /
+                               std::max(get_seconds_per_byte(), burst_seconds / kMaxBurstBytes));
+}
+
+void BackgroundPacer::update_concurrency(TimePoint now) {
+  if (now < window_start_time_ + kWindowLength) return;
+  concurrency_ = to_seconds(std::exchange(window_write_time_, 0s)) /
+                 to_seconds(now - std::exchange(window_start_time_, now)) / disk_count_;
+}
+
+double BackgroundPacer::get_seconds_per_byte() {
+  update_concurrency(runtime_.get_time());
+  return std::min(concurrency_ / kBytesPerSecond, 1 / kMinBytesPerSecond) / disk_count_;
+}
+
+}  // namespace quorumfs
