@@ -6,6 +6,7 @@
 
 #include "client/client_options.h"
 #include "client/file_types.h"
+#include "client/write_lease_hold.h"
 #include "cluster/cluster_view.h"
 #include "common/buffer.h"
 #include "common/result.h"
@@ -56,6 +57,9 @@ class Client {
   // Starts the release of the file's write lease, so that its next user need not recall it. The end
   // of the file's claim does the same, slightly later.
   void close_file(FileHandle handle);
+  // Returns null unless this client has a write lease on the file that is not about to end, and
+  // `offset` is kAppendOffset or the end of the file.
+  std::unique_ptr<WriteLeaseHold> hold_write_lease(FileHandle handle, uint64_t offset);
   // Extends the file or makes a hole. Reserves no space.
   Task<Result<FileAttributes>> allocate_range(FileHandle handle, uint64_t offset, uint64_t length,
                                               AllocationMode mode);

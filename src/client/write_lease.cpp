@@ -133,6 +133,11 @@ void WriteLease::start_release() {
   release_started_.set();
 }
 
+void WriteLease::request_release() {
+  if (hold_count_ == 0) return start_release();
+  is_release_deferred_ = true;
+}
+
 Task<bool> WriteLease::wait_until_ended(Deadline deadline) {
   return progress_.wait_until([this] { return has_ended_; }, deadline);
 }
@@ -237,7 +242,9 @@ bool WriteLease::is_renewal_due() const {
     return leased == nullptr || leased->tokens != current.tokens ||
            current.start_offset - leased->start_offset > kMaxScanBytes;
   };
-  return is_commit_due() || runtime_.get_time() >= renewal_time_ + kRenewalInterval ||
+  // Frequent renewals postpone the revocation of a recalled lease.
+  const Duration interval = is_release_deferred_ ? kPollInterval / 2 : kRenewalInterval;
+  return is_commit_due() || runtime_.get_time() >= renewal_time_ + interval ||
          leader_id_ != context_.group_client.get_presumed_leader(get_inode_partition(inode_id_)) ||
          std::ranges::any_of(list_current_segments(writes_.size()), is_outdated);
 }
@@ -258,8 +265,9 @@ Task<void> WriteLease::run_renewals() {
   while (is_active()) {
     const TimePoint now = runtime_.get_time();
     if ((claim_ && claim_->expired()) || now - last_write_time_ >= kWriteLeaseTimeout) {
-      start_release();
-    } else if (is_renewal_due()) {
+      request_release();
+    }
+    if (is_active() && is_renewal_due()) {
       co_await send_renewal();
     } else {
       // The tasks of all leases wake at the same time.

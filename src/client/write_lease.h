@@ -87,10 +87,15 @@ class WriteLease {
 
   // No write is acknowledged on its tokens afterwards. It may precede record_grant().
   void start_release();
+  // The same, once no WriteLeaseHold exists.
+  void request_release();
+  bool is_release_requested() const { return is_release_deferred_ || release_started_.is_set(); }
   // Returns false at `deadline`.
   Task<bool> wait_until_ended(Deadline deadline);
 
  private:
+  friend class WriteLeaseHold;
+
   // The file after a write.
   struct FileState {
     uint64_t size = 0;
@@ -159,6 +164,8 @@ class WriteLease {
   TimePoint renewal_time_ = runtime_.get_time();
   std::optional<NodeId> leader_id_;
 
+  size_t hold_count_ = 0;
+  bool is_release_deferred_ = false;
   Event release_started_;
   bool needs_final_size_ = false;
   TimePoint next_forwarding_time_;

@@ -47,6 +47,12 @@ std::unique_ptr<WriteLease::Append> WriteLeaseSet::start_append(FileHandle handl
   return std::make_unique<WriteLease::Append>(find_lease(handle.inode_id), length);
 }
 
+std::unique_ptr<WriteLeaseHold> WriteLeaseSet::hold_lease(FileHandle handle, uint64_t offset) {
+  std::shared_ptr<WriteLease> lease = find_lease(handle.inode_id);
+  if (!can_append(handle, offset, /*length=*/0) || lease->is_release_requested()) return nullptr;
+  return std::make_unique<WriteLeaseHold>(std::move(lease));
+}
+
 Task<void> WriteLeaseSet::wait_for_grant(InodeId inode_id, Deadline deadline) {
   if (const std::shared_ptr<File> file = find_file(inode_id)) {
     co_await file->grant_finished.wait_until([&] { return !file->is_grant_pending; }, deadline);
@@ -186,7 +192,7 @@ void WriteLeaseSet::record_claim(const FileClaim& claim) {
 
 void WriteLeaseSet::close_file(InodeId inode_id) {
   if (const auto lease = find_lease(inode_id)) {
-    lease->start_release();
+    lease->request_release();
   } else {
     files_.erase(inode_id);
   }
@@ -200,7 +206,7 @@ Task<bool> WriteLeaseSet::release_leases(Deadline deadline) {
 void WriteLeaseSet::handle_recall(const proto::WriteLeaseId& id) {
   const auto found = leases_.find(id.lease_id());
   if (found == leases_.end()) return;
-  found->second->start_release();
+  found->second->request_release();
   // The leader's backoff begins at the end of the lease.
   add_file(id.inode_id())->backoff_end_time =
       runtime_.get_time() + kWriteLeaseRecallTimeout + kWriteLeaseBackoff;

@@ -5,6 +5,7 @@
 
 #include "client/claim_reporter.h"
 #include "client/write_lease.h"
+#include "client/write_lease_hold.h"
 #include "io/task_scope.h"
 #include "proto/metadata.pb.h"
 
@@ -25,6 +26,8 @@ class WriteLeaseSet {
   // Returns null unless can_append().
   std::unique_ptr<WriteLease::Append> start_append(FileHandle handle, uint64_t offset,
                                                    uint64_t length);
+  // See Client::hold_write_lease().
+  std::unique_ptr<WriteLeaseHold> hold_lease(FileHandle handle, uint64_t offset);
   // Waits while a commit that requests a lease on the file is in flight.
   Task<void> wait_for_grant(InodeId inode_id, Deadline deadline);
 

@@ -153,12 +153,16 @@ KernelRequest::Handler change_buffering(KernelRequest& request, fuse_ino_t node_
   }
   const AttributeChanges changes{.is_buffered = value == "1"};
   QFS_CO_RETURN_IF_ERROR(co_await context.client.set_attributes(node->handle, changes));
+  node->is_buffered = value == "1";
   co_return request.reply_success();
 }
 
 KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_ino_t node_id,
                                                  std::string name, std::optional<std::string> value,
                                                  int flags) {
+  MountContext& context = request.get_context();
+  // The change ends the write lease that makes them visible.
+  co_await wait_for_buffered_writes(*context.nodes.get_node(node_id));
   if (name == kBufferedAttributeName) {
     co_return co_await change_buffering(request, node_id, value.value_or("0"));
   }
@@ -166,7 +170,6 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
   ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace;
   if (flags & XATTR_CREATE) mode = ExtendedAttributeMode::kCreate;
   if (flags & XATTR_REPLACE) mode = ExtendedAttributeMode::kReplace;
-  MountContext& context = request.get_context();
   QFS_CO_RETURN_IF_ERROR(co_await context.client.set_extended_attribute(
       context.nodes.get_inode_id(node_id), std::move(name), std::move(value), mode));
   co_return request.reply_success();

@@ -62,6 +62,7 @@ Result<void> reply_with_attributes(KernelRequest& request, MountNode& node,
                                    const FileAttributes& attributes) {
   MountContext& context = request.get_context();
   node.mode = attributes.mode;
+  node.is_buffered = attributes.is_buffered;
   const struct stat status = to_stat(attributes);
   fuse_reply_attr(request.get_raw_request(), &status,
                   get_cache_seconds(context, attributes, context.get_time()));

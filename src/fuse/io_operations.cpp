@@ -42,30 +42,39 @@ struct WriteArguments {
   bool may_be_buffered = true;
 };
 
+// Writes or buffers a prefix of the data, and returns its length.
+Task<Result<size_t>> write_first_part(MountContext& context, const OpenFile& file,
+                                      const WriteArguments& write) {
+  if (file.write_buffer && write.may_be_buffered) {
+    const Buffer part = file.write_buffer->get_sizer().get_first_part(write.data);
+    QFS_CO_ASSIGN_OR_RETURN(const bool is_buffered, co_await file.write_buffer->add_write(
+                                                        write.offset, part, write.set_id_bits));
+    if (is_buffered) {
+      // The caller's next write follows at once.
+      context.poller.start_polling();
+      co_return part.size();
+    }
+  }
+  if (!file.node->write_buffer.expired()) co_await wait_for_buffered_writes(*file.node);
+  while (true) {
+    const Buffer part = context.write_sizer.get_first_part(write.data);
+    Result<WriteResult> result = co_await context.write_sizer.measure_write(
+        part.size(),
+        context.client.write_file(file.node->handle, write.offset, part, write.set_id_bits));
+    if (result) co_return part.size();
+    if (!has_error(result, ErrorCode::kOverloaded) || part.size() <= WriteSizer::kMinPartLength) {
+      co_return Failure(std::move(result.error()));
+    }
+  }
+}
+
 // Removes each part from `write` once it is written, so that another attempt continues after it.
 Task<Result<void>> write_parts(KernelRequest& request, WriteArguments* write) {
   MountContext& context = request.get_context();
   const OpenFile file = context.open_files.at(write->open_handle);
   file.node->truncation_filter.record_other_change(request.get_caller().pid);
   while (!write->data.empty()) {
-    const bool is_buffered = file.write_buffer && write->may_be_buffered;
-    const WriteSizer& sizer = is_buffered ? file.write_buffer->get_sizer() : context.write_sizer;
-    const size_t length = std::min(write->data.size(), sizer.get_part_length());
-    const Buffer part = write->data.get_slice(0, length);
-    if (is_buffered) {
-      QFS_CO_RETURN_IF_ERROR(
-          co_await file.write_buffer->add_write(write->offset, part, write->set_id_bits));
-      // The caller's next write follows at once.
-      context.poller.start_polling();
-    } else {
-      if (!file.node->write_buffer.expired()) co_await wait_for_buffered_writes(*file.node);
-      const Result<WriteResult> result = co_await context.write_sizer.measure_write(
-          length,
-          context.client.write_file(file.node->handle, write->offset, part, write->set_id_bits));
-      if (has_error(result, ErrorCode::kOverloaded) && length > WriteSizer::kMinPartLength)
-        continue;
-      QFS_CO_RETURN_IF_ERROR(result);
-    }
+    QFS_CO_ASSIGN_OR_RETURN(const size_t length, co_await write_first_part(context, file, *write));
     write->data = write->data.get_slice(length, write->data.size() - length);
     if (write->offset != kAppendOffset) write->offset += length;
   }

@@ -17,6 +17,7 @@ std::shared_ptr<MountNode> NodeTable::add_reference(const FileAttributes& attrib
   }
   ++node->lookup_count;
   node->mode = attributes.mode;
+  node->is_buffered = attributes.is_buffered;
   return node;
 }
 

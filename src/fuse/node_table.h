@@ -36,6 +36,7 @@ struct MountNode {
   uint32_t open_count = 0;
   // As last reported to the kernel.
   uint32_t mode = 0;
+  bool is_buffered = false;
   std::string symlink_target;
   std::unique_ptr<RecentLookup> recent_lookup;
   // For each (owner, is_flock) that may hold locks, the open file through which it last locked.

@@ -25,7 +25,7 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
     open_file.claim = context.client.claim_file(node->handle);
   }
   if (is_writable(file.flags)) context.client.prepare_for_writes();
-  if (is_writable(file.flags) && context.options.is_writeback &&
+  if (is_writable(file.flags) && (context.options.is_writeback || node->is_buffered) &&
       (file.flags & (O_DSYNC | O_DIRECT)) == 0) {
     open_file.write_buffer = node->write_buffer.lock();
     // A failure is final only for the handles that were open when it happened.

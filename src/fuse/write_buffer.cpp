@@ -40,27 +40,35 @@ void WriteBuffer::Run::append_data(Buffer data) {
   std::ranges::copy(data.get_view(), storage.get_mutable_data() + old_length);
 }
 
-Task<Result<void>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits) {
-  Run* run = find_extensible_run(offset, data.size(), set_id_bits);
-  if (run == nullptr || run->length + data.size() > run->reserved_bytes) {
-    co_await progressed_.wait_until([&] {
-      return runs_.size() < kMaxRunCount ||
-             find_extensible_run(offset, data.size(), set_id_bits) != nullptr;
-    });
-    const uint64_t reserved_bytes = std::max(data.size(), kMinReservationBytes);
-    std::optional<Semaphore::Permit> permit = co_await memory_.acquire(reserved_bytes);
-    if (error_) co_return Failure(*error_);
+Task<Result<bool>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits) {
+  Run* run = nullptr;
+  const auto can_add_write = [&] {
     run = find_extensible_run(offset, data.size(), set_id_bits);
-    if (run == nullptr) {
-      if (runs_.empty()) scope_.spawn(commit_runs());
-      run = &runs_.emplace_back(client_.get_runtime(), offset, set_id_bits);
-    }
+    const bool must_drain = lease_hold_ && (lease_hold_->is_release_requested() ||
+                                            offset != runs_.back().get_next_offset());
+    return !must_drain && (run != nullptr || runs_.size() < kMaxRunCount);
+  };
+  co_await progressed_.wait_until(can_add_write);
+  const uint64_t reserved_bytes = std::max(data.size(), kMinReservationBytes);
+  std::optional<Semaphore::Permit> permit;
+  if (run == nullptr || run->length + data.size() > run->reserved_bytes) {
+    permit = co_await memory_.acquire(reserved_bytes);
+    co_await progressed_.wait_until(can_add_write);
+  }
+  if (error_) co_return Failure(*error_);
+  if (runs_.empty()) {
+    lease_hold_ = client_.hold_write_lease(handle_, offset);
+    if (!lease_hold_ && !options_.is_writeback) co_return false;
+    scope_.spawn(commit_runs());
+  }
+  if (run == nullptr) run = &runs_.emplace_back(client_.get_runtime(), offset, set_id_bits);
+  if (permit) {
     run->permits.push_back(std::move(*permit));
     run->reserved_bytes += reserved_bytes;
   }
   run->append_data(std::move(data));
   start_pipelined_attempts();
-  co_return Result<void>{};
+  co_return true;
 }
 
 Task<void> WriteBuffer::wait_for_writes() {
@@ -80,8 +88,7 @@ WriteBuffer::Run* WriteBuffer::find_extensible_run(uint64_t offset, size_t size,
                                                    SetIdBits set_id_bits) {
   if (runs_.empty()) return nullptr;
   Run& run = runs_.back();
-  const uint64_t next_offset = run.offset == kAppendOffset ? run.offset : run.offset + run.length;
-  const bool is_extensible = !run.is_sealed && offset == next_offset &&
+  const bool is_extensible = !run.is_sealed && offset == run.get_next_offset() &&
                              set_id_bits == run.set_id_bits &&
                              run.length + size <= sizer_.get_part_length();
   return is_extensible ? &run : nullptr;
@@ -142,6 +149,7 @@ Task<void> WriteBuffer::commit_runs() {
     ++committed_run_count_;
     progressed_.notify_all();
   }
+  lease_hold_.reset();
 }
 
 }  // namespace quorumfs

@@ -16,6 +16,9 @@ class WriteSizer {
 
   bool is_link_fast() const { return runtime_.get_time() < sample_expiry_time_; }
   size_t get_part_length() const { return is_link_fast() ? kMaxStripeLength : kMinPartLength; }
+  Buffer get_first_part(const Buffer& data) const {
+    return data.get_slice(0, std::min(data.size(), get_part_length()));
+  }
 
   // Runs `write`, which writes `length` bytes.
   Task<Result<WriteResult>> measure_write(size_t length, Task<Result<WriteResult>> write) {

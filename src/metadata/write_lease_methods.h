@@ -13,9 +13,11 @@ inline constexpr int kMaxLeasedSegmentCount = 4;
 inline constexpr size_t kMaxLeasedWriteCount = 4096;
 // A leader recalls a lease that has not been renewed for this long, and its holder stops using it.
 inline constexpr Duration kWriteLeaseTimeout = 30s;
-// A leader revokes a lease this long after its recall. With one attempt of recovery, a silent
-// holder then delays other clients by less than a second.
+// A leader revokes a lease this long after its recall or its holder's latest request, but at most
+// kMaxWriteLeaseRecallDuration after the recall. With one attempt of recovery, a holder then delays
+// other clients by less than a second.
 inline constexpr Duration kWriteLeaseRecallTimeout = 200ms;
+inline constexpr Duration kMaxWriteLeaseRecallDuration = 3 * kWriteLeaseRecallTimeout;
 // A file that turned out to be shared gets no lease for this long.
 inline constexpr Duration kWriteLeaseBackoff = 2s;
 

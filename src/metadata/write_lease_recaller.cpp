@@ -84,7 +84,13 @@ Task<void> WriteLeaseRecaller::end_lease(proto::WriteLeaseId id) {
   if (holder != holders_.end() && holder->second.connection_id &&
       group_host_.get_rpc_server().send_notification(*holder->second.connection_id,
                                                      kRecallWriteLease, id)) {
-    co_await changes.wait_until(has_ended, runtime_.get_time() + kWriteLeaseRecallTimeout);
+    const Deadline last_deadline = runtime_.get_time() + kMaxWriteLeaseRecallDuration;
+    Deadline deadline = runtime_.get_time() + kWriteLeaseRecallTimeout;
+    // The holder may be writing buffered appends.
+    while (runtime_.get_time() < deadline && !co_await changes.wait_until(has_ended, deadline)) {
+      deadline =
+          std::min(last_deadline, holders_[id.lease_id()].request_time + kWriteLeaseRecallTimeout);
+    }
   }
   for (Duration timeout = kMinRecoveryTimeout; !has_ended();
        timeout = std::min(2 * timeout, kMaxRecoveryTimeout)) {

@@ -1,12 +1,15 @@
 """Directory trees with the attribute quorumfs.buffered."""
 
+import contextlib
 import errno
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from mount_support import expect_errno, run_as_user
+from local_cluster import wait_until
+from mount_support import expect_errno, open_descriptor, run_as_user
 
 ATTRIBUTE = "quorumfs.buffered"
 
@@ -87,3 +90,68 @@ def test_command_changes_a_directory_or_a_tree(shared_cluster, shared_directorie
                                         (("yes", path), "yes not in")]:
         result = shared_cluster.run_command("buffering", *arguments, check=False)
         assert result.returncode != 0 and expected_message in result.stderr
+
+
+@pytest.fixture
+def buffered_cluster(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2,
+                            settings={"client.use_write_leases": True})
+    os.setxattr(cluster.mounts[0], ATTRIBUTE, b"1")
+    return cluster
+
+
+def is_stopped(pid):
+    return all(path.read_text().rpartition(")")[2].split()[0] == "T"
+               for path in Path(f"/proc/{pid}/task").glob("*/stat"))
+
+
+def test_only_files_with_the_attribute_accept_writes_during_an_outage(buffered_cluster):
+    first, second = buffered_cluster.mounts
+    (first / "durable").mkdir()
+    os.removexattr(first / "durable", ATTRIBUTE)
+    flags = os.O_WRONLY | os.O_CREAT
+    with (open_descriptor(first / "frame", flags) as buffered,
+          open_descriptor(first / "synchronous", flags | os.O_DSYNC) as synchronous,
+          open_descriptor(first / "durable/log", flags) as durable):
+        for descriptor in (buffered, synchronous, durable) * 3:
+            os.write(descriptor, b"a")
+        buffered_cluster.pause_nodes([11, 12, 13])
+        wait_until(lambda: all(is_stopped(buffered_cluster.get_pid(i)) for i in (11, 12, 13)))
+        os.write(buffered, b"b")
+        for descriptor in (synchronous, durable):
+            with pytest.raises(OSError):
+                os.write(descriptor, b"b")
+        buffered_cluster.resume_nodes([11, 12, 13])
+    buffered_cluster.kill_mount(0)
+    assert (second / "frame").read_bytes() == b"aaab"
+
+
+def test_other_mount_sees_buffered_appends_and_its_delete_fences_them(buffered_cluster):
+    first, second = buffered_cluster.mounts
+    observers = [lambda path: path.stat().st_size, lambda path: len(path.read_bytes()),
+                 lambda path: path.rename(path.with_suffix(".moved")).stat().st_size]
+    for index, get_size in enumerate(observers * 3):
+        with open_descriptor(first / str(index), os.O_WRONLY | os.O_CREAT) as descriptor:
+            for _ in range(200):
+                os.write(descriptor, bytes(8191))
+            assert get_size(second / str(index)) == 200 * 8191
+
+    with open_descriptor(first / "deleted", os.O_WRONLY | os.O_CREAT) as descriptor:
+        for _ in range(200):
+            os.write(descriptor, bytes(8191))
+        (second / "deleted").unlink()
+        with expect_errno(errno.ESTALE):
+            os.write(descriptor, b"late")
+
+
+def test_kill_of_the_mount_leaves_a_prefix_with_all_synced_writes(buffered_cluster):
+    first, second = buffered_cluster.mounts
+    records = [os.urandom(length) for length in [100, 8191, 1_000_000] * 40]
+    with contextlib.suppress(OSError), open(first / "frame", "wb", buffering=0) as file:
+        file.writelines(records[:30])
+        os.fsync(file.fileno())
+        file.writelines(records[30:])
+        buffered_cluster.kill_mount(0)
+    contents = (second / "frame").read_bytes()
+    assert len(contents) >= sum(map(len, records[:30]))
+    assert b"".join(records).startswith(contents)

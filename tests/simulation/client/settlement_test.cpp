@@ -31,7 +31,7 @@ class SettlementTest : public ClientFixture {
   }
 
   std::unique_ptr<Client> hard = cluster.connect_client("hard", {.waits_for_settlement = true});
-  const MountOptions mount_options{.is_hard = true};
+  const MountOptions mount_options{.is_writeback = true, .is_hard = true};
 };
 
 TEST_F(SettlementTest, AppendWhoseResponseIsLostReturnsItsOffset) {

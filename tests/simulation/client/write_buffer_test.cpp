@@ -26,7 +26,7 @@ class WriteBufferTest : public ClientFixture {
   }
 
   Semaphore memory{64 << 20};
-  MountOptions options;
+  MountOptions options{.is_writeback = true};
   WriteBuffer buffer{*first, options, memory, file, [](const Error&) {}};
 };
 
