@@ -87,7 +87,11 @@ def prepare_run(local_host: LocalHost) -> None:
         dataclasses.replace(local_host, directory=Path(directory)).write_configuration()
         if not local_host.key_path.exists():
             shutil.move(Path(directory, "site/node.key"), local_host.key_path)
-    print(local_host.plan.format_description())
+    plan = local_host.plan
+    print(plan.format_description())
+    for step in ("night", "ramp"):
+        print(f"The {step} takes {plan.get_phases(step)[-1].end_second} s and stores "
+              f"{plan.get_bytes_per_node(step) / 1e9:.2f} GB per storage node.")
 
 
 def coordinate_step(local_host: LocalHost, step: str, output_directory: Path) -> bool:

@@ -18,7 +18,7 @@ Task<Result<void>> check_content(TargetFile& file, const ExpectedFile& expected)
     const uint64_t offset = checker.get_offset();
     const uint64_t length = std::min(checker.get_read_length(), size - offset);
     QFS_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await file.read(offset, length));
-    if (bytes.size() == 0) {
+    if (bytes.empty()) {
       co_return make_error(ErrorCode::kCorruption, "end of file at offset {}, but the size is {}",
                            offset, size);
     }

@@ -140,6 +140,17 @@ def test_setup_is_repeatable_without_a_host_and_an_oversized_load_is_refused(fle
         "001-setup.json.gz", "002-setup.json.gz", "003-night.json.gz"]
 
 
+def test_failed_writes_are_counted_with_their_messages(fleet):
+    fleet.start_tool("prepare").communicate()
+    fleet.run_steps("setup")
+    for index in range(5):
+        fleet.kill_node(f"storage{index}")
+    output = fleet.run_steps("ramp", "verify")
+    assert "warning write failed: " in output
+    _, measurement, verdict = get_row(output, "Twice the night's rate")
+    assert measurement.startswith("0/s of 320/s") and verdict == "**missed**"
+
+
 @pytest.mark.parametrize("extra_line, arguments, expected_text", [
     ("a.invalid roles=storage,metadata", ["prepare"], "hosts.txt:31: expected HOST"),
     ("a.invalid:port roles=storage", ["prepare"], "hosts.txt:31: expected HOST"),

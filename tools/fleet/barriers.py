@@ -57,7 +57,7 @@ class BarrierClient:
         deadline = time.monotonic() + CONNECT_TIMEOUT_SECONDS
         while True:
             try:
-                self._connection = socket.create_connection(address, SILENCE_TIMEOUT_SECONDS)
+                self._connection = socket.create_connection(address, CONNECT_TIMEOUT_SECONDS)
                 self._stream = self._connection.makefile("rb")
                 self.send_message(name=host_name, step_id=step_id)
                 reply = receive_message(self._stream)

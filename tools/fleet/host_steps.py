@@ -8,10 +8,10 @@ import threading
 import time
 
 from fleet.barriers import BarrierClient, Release, compute_step_id
-from fleet.local_host import BenchProcess, LocalHost
+from fleet.local_host import BenchProcess, LocalHost, get_last_line
 from fleet.plan import NODE_ROLES, FleetError, get_share
 from fleet.probes import (SAMPLE_INTERVAL_SECONDS, fetch_metrics, find_unreachable_nodes,
-                          take_sample)
+                          group_messages, take_sample)
 
 NIGHT_ROOT = "/night"
 # From the opening of the barrier "ready" to second 0.
@@ -20,7 +20,6 @@ BENCH_SETUP_TIMEOUT_SECONDS = 60
 # From the end of the last phase to the exit of a bench process.
 BENCH_EXIT_TIMEOUT_SECONDS = 45
 WRITERS_PER_CLIENT, FILES_PER_DELETER, FILES_PER_DIRECTORY = 25, 125, 250
-MAX_LOG_BYTES = 6000
 
 
 def get_load_arguments(local_host: LocalHost, step: str, names: list[str]) -> list[object]:
@@ -111,16 +110,6 @@ def verify_files(local_host: LocalHost, client: BarrierClient) -> None:
             "manifest_count": len(paths)})
 
 
-def read_log(local_host: LocalHost, offset: int) -> str:
-    """Return the beginning and the end of the log after `offset`."""
-    path = local_host.get_log_path()
-    data = path.read_bytes()[offset:] if path.exists() else b""
-    if len(data) > MAX_LOG_BYTES:
-        data = b"\n...\n".join([data[:MAX_LOG_BYTES // 2].rpartition(b"\n")[0],
-                                data[-MAX_LOG_BYTES // 2:].partition(b"\n")[2]])
-    return data.decode(errors="replace")
-
-
 def send_samples(local_host: LocalHost, client: BarrierClient, stopped: threading.Event) -> None:
     with contextlib.suppress(OSError):
         while not stopped.is_set():
@@ -134,8 +123,7 @@ def pass_barriers(local_host: LocalHost, client: BarrierClient, step: str) -> No
         local_host.reset_directory()
     elif not local_host.directory.exists():
         raise FleetError(f"{local_host.directory} does not exist; run the step setup first")
-    log_path = local_host.get_log_path()
-    log_offset = log_path.stat().st_size if log_path.exists() else 0
+    log_offset = len(local_host.read_log())
     release = client.wait_at_barrier(
         "begin", free_bytes=shutil.disk_usage(local_host.directory).free)
     # After that barrier, no node of an earlier setup is left for a new node to join.
@@ -145,14 +133,14 @@ def pass_barriers(local_host: LocalHost, client: BarrierClient, step: str) -> No
             while not fetch_metrics(local_host.host):
                 time.sleep(0.2)
                 if not local_host.find_node_pid():
-                    raise FleetError(f"the node exited: {read_log(local_host, 0)[-400:]}")
+                    raise FleetError(f"the node exited: {get_last_line(local_host.read_log())}")
         client.wait_at_barrier("ready", has_started=is_node)
     elif step in ("night", "ramp"):
         run_load(local_host, client, step, release)
     elif step == "verify":
         verify_files(local_host, client)
     client.wait_at_barrier("finished")
-    client.wait_at_barrier("end", log=read_log(local_host, log_offset),
+    client.wait_at_barrier("end", messages=group_messages(local_host.read_log()[log_offset:]),
                            metrics=fetch_metrics(local_host.host) if is_node else {})
 
 

@@ -40,6 +40,9 @@ class LocalHost:
     def get_log_path(self) -> Path:
         return self.directory / "log"
 
+    def read_log(self) -> str:
+        return self.get_log_path().read_text(errors="replace")
+
     def run_quorumfs(self, *arguments: object, timeout: float = 120, check: bool = True) -> str:
         try:
             process = subprocess.run([str(self.binary), *map(str, arguments)], timeout=timeout,
@@ -58,6 +61,7 @@ class LocalHost:
         if self.directory.exists():
             shutil.rmtree(self.directory)
         (self.directory / "site").mkdir(parents=True)
+        self.get_log_path().touch()
         (self.directory / "site/node.key").touch(0o600)
         (self.directory / "site/node.key").write_bytes(key)
         self.write_configuration()
@@ -101,14 +105,15 @@ class BenchProcess:
 
     def __init__(self, local_host: LocalHost, name: str, *arguments: object) -> None:
         self._name = name
-        self._log_path = local_host.get_log_path()
+        self._local_host = local_host
         self._report_path = local_host.directory / f"{name}.json"
         self._report_path.unlink(missing_ok=True)
         command = [local_host.binary, "bench", *arguments, *local_host.get_config_arguments(),
                    "--no-metrics", "--quiet", "--report", self._report_path]
-        with self._log_path.open("a") as log:
-            self._process = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE,
-                                             stdout=subprocess.PIPE, stderr=log, bufsize=0)
+        with local_host.get_log_path().open("a") as log:
+            self._process = subprocess.Popen(
+                list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log,
+                bufsize=0, env=os.environ | {"SPDLOG_LEVEL": "warn"})
 
     def wait_until_ready(self, timeout: float) -> None:
         assert self._process.stdout
@@ -138,5 +143,5 @@ class BenchProcess:
         self._process.wait()
 
     def _make_error(self, description: str) -> FleetError:
-        last_line = get_last_line(self._log_path.read_text(errors="replace"))
+        last_line = get_last_line(self._local_host.read_log())
         return FleetError(f"bench {self._name} {description}: {last_line}")

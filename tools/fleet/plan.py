@@ -141,12 +141,8 @@ class Plan:
 
     def format_description(self) -> str:
         host_counts = ", ".join(f"{len(self.get_hosts(role))} {role}" for role in MIN_HOST_COUNTS)
-        lines = [f"Hosts: {host_counts}. {self.get_partition_count()} partitions. "
-                 f"Settings: {', '.join(self.settings) or 'default'}.",
-                 f"{self.get_client_count():,} clients, {self.get_rate():,.0f} writes/s, "
-                 f"{self.get_directory_count():,} directories, {self.get_delete_count():,} deletes "
-                 f"under {self.get_writer_count():,} writers."]
-        lines += [f"The {step} takes {self.get_phases(step)[-1].end_second} s and stores "
-                  f"{self.get_bytes_per_node(step) / 1e9:.2f} GB per storage node."
-                  for step in ("night", "ramp")]
-        return "\n".join(lines)
+        return (f"Hosts: {host_counts}. {self.get_partition_count()} partitions. "
+                f"Settings: {', '.join(self.settings) or 'default'}.\n"
+                f"{self.get_client_count():,} clients, {self.get_rate():,.0f} writes/s, "
+                f"{self.get_directory_count():,} directories, {self.get_delete_count():,} deletes "
+                f"under {self.get_writer_count():,} writers.")

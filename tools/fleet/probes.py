@@ -1,4 +1,4 @@
-"""Measurements of this machine, of its node and of its connections to the nodes."""
+"""Measurements of this machine, of its node, of its log and of its connections to the nodes."""
 
 import contextlib
 import http.client
@@ -16,6 +16,7 @@ from fleet.results import Sample
 SAMPLE_INTERVAL_SECONDS = 2
 PROBE_TIMEOUT_SECONDS = 5
 PROBE_CONCURRENCY = 128
+MAX_PATTERN_COUNT = 100
 SAMPLED_METRICS = (
     "process_cpu_seconds_total", "process_resident_memory_bytes", "process_open_fds",
     "rpc_expired_requests_total", "storage_used_bytes", "storage_shard_writes_total",
@@ -49,6 +50,16 @@ def take_sample(host: Host) -> Sample:
     sample["steal_seconds"] = steal / ticks_per_second
     metrics = fetch_metrics(host) if host.role in NODE_ROLES else {}
     return sample | {name: metrics[name] for name in SAMPLED_METRICS if name in metrics}
+
+
+def group_messages(log_text: str) -> dict[str, tuple[int, str]]:
+    """Return the count and the first line of each message, ignoring words that have a digit."""
+    groups: dict[str, tuple[int, str]] = {}
+    for line in log_text.splitlines():
+        pattern = re.sub(r"\S*\d\S*", "", line)
+        count, first_line = groups.get(pattern, (0, line))
+        groups[pattern] = count + 1, first_line
+    return dict(sorted(groups.items(), key=lambda item: item[1])[-MAX_PATTERN_COUNT:])
 
 
 def find_unreachable_nodes(hosts: list[Host]) -> list[str]:

@@ -1,6 +1,5 @@
 """The summary of one step, as Markdown."""
 
-import re
 from collections import Counter
 from statistics import fmean
 from typing import Iterable, Sequence
@@ -9,7 +8,7 @@ from fleet.plan import NODE_ROLES, Phase
 from fleet.results import READ_OPERATIONS, WRITE_OPERATIONS, StepResult
 
 MAX_LISTED_COUNT = 8
-MAX_WARNING_COUNT = 4
+MAX_WARNING_COUNT = 6
 
 
 def format_table(rows: Sequence[Sequence[str]]) -> list[str]:
@@ -117,15 +116,14 @@ def describe_hosts(result: StepResult) -> list[str]:
 
 
 def describe_warnings(result: StepResult) -> list[str]:
-    """Return one example of each of the most frequent messages in the log excerpts."""
+    """Return one example of each of the most frequent warnings and errors in the logs."""
     counts: Counter[str] = Counter()
     examples: dict[str, str] = {}
     for name, record in result.records.items():
-        for line in re.findall(r"^.*\b(?:warning|error|critical)\b.*", record.values.get("log", ""),
-                               re.M):
-            pattern = re.sub(r"\S*\d\S*", "", line)
-            counts[pattern] += 1
-            examples.setdefault(pattern, f"{name}: `{line[:200]}`")
+        for pattern, (count, line) in record.values.get("messages", {}).items():
+            if not pattern.startswith(" info "):
+                counts[pattern] += count
+                examples.setdefault(pattern, f"{name}: `{line[:250]}`")
     return [f"{count} log lines like {examples[pattern]}"
             for pattern, count in counts.most_common(MAX_WARNING_COUNT)]
 

@@ -91,7 +91,7 @@ def check_slow_latency(run: list[StepResult]) -> Outcome:
     slow_us, healthy_us = (night.get_latency(night.plan.get_night_phase(name), "write", "p99_us")
                            for name in ("slow", "healthy"))
     ratio = slow_us / max(1, healthy_us)
-    return Outcome(f"{ratio:.2f} times", 0 < ratio <= 1.1,
+    return Outcome(f"{ratio:.3f} times", 0 < ratio <= 1.1,
                    list_load_omissions(night) + list_slow_omissions(night))
 
 
