@@ -7,13 +7,9 @@
 namespace quorumfs {
 
 // Decides when a late request is duplicated, and limits the share of duplicates with a token
-// bucket. By default the margin adapts so that about 2% of requests get a hedge that does not win.
+// bucket. The margin adapts so that about 2% of requests get a hedge that does not win.
 class HedgePolicy {
  public:
-  HedgePolicy() = default;
-  // A hedge that does not win raises the margin by `margin_growth_percent`.
-  explicit HedgePolicy(int margin_growth_percent) : margin_growth_percent_(margin_growth_percent) {}
-
   // `peer_latency` is what the same work takes on nodes that are not slow.
   Duration get_delay(Duration peer_latency) const { return 2 * peer_latency + margin_; }
 
@@ -24,9 +20,7 @@ class HedgePolicy {
     margin_ = std::max(margin_ - margin_ / 200, kMinMargin);
   }
 
-  void record_redundant_hedge() {
-    margin_ = std::min(margin_ + margin_ * margin_growth_percent_ / 100, kMaxMargin);
-  }
+  void record_redundant_hedge() { margin_ = std::min(margin_ + margin_ / 4, kMaxMargin); }
 
  private:
   static constexpr double kTokensPerRequest = 0.1;
@@ -34,7 +28,6 @@ class HedgePolicy {
   static constexpr Duration kMinMargin = 200us;
   static constexpr Duration kMaxMargin = 100ms;
 
-  int margin_growth_percent_ = 25;
   TokenBucket tokens_{/*tokens_per_second=*/0, kMaxTokens};
   Duration margin_ = 2ms;
 };

@@ -275,7 +275,8 @@ void BatchRead::record_success(bool is_hedged, Duration latency) {
     if (!shard.is_late || shard.pending_request_count == 0 || !has_decoded_) continue;
     ++late_count;
     // The request is cancelled now, so a probe finds out whether the node is slow.
-    if (context_.options.use_avoidance) health_.start_probing(*shard.nodes.back(), lane_);
+    if (context_.options.use_avoidance)
+      health_.start_latency_probe(*shard.nodes.back(), lane_, statistics_.typical_latency);
   }
   if (late_count == 0) return statistics_.hedge_policy.record_redundant_hedge();
   statistics_.spare_source_end_time = context_.runtime.get_time() + kSpareSourcePeriod;

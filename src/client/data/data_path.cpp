@@ -9,12 +9,18 @@
 #include "io/batch_scheduler.h"
 
 namespace quorumfs {
+namespace {
+
+// Large stripes get connections of their own after this many bytes, which justify the handshakes.
+constexpr uint64_t kSharedLaneBytes = 8 << 20;
+
+}  // namespace
 
 struct DataPath::Components {
   explicit Components(const DataPathContext& initial_context) : context(initial_context) {}
 
-  WriteClass make_quorum_class(Lane lane) const {
-    return {lane, context.options.use_write_quorum ? kWriteQuorum : kShardCount};
+  WriteClass make_quorum_class() const {
+    return {Lane::kSmallData, context.options.use_write_quorum ? kWriteQuorum : kShardCount};
   }
 
   Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode,
@@ -29,10 +35,9 @@ struct DataPath::Components {
   BatchScheduler small_stripe_scheduler{context.runtime, context.options.max_batch_delay};
   ShardSender sender{context, health, admission};
   TokenFetcher token_fetcher{context};
-  StripeWriter small_writer{
-      context, health, layouts, sender, make_quorum_class(Lane::kSmallData), placement_seed};
-  StripeWriter large_writer{context,       health, layouts, sender, make_quorum_class(Lane::kBulk),
-                            placement_seed};
+  StripeWriter small_writer{context, health, layouts, sender, make_quorum_class(), placement_seed};
+  StripeWriter large_writer{context, health, layouts, sender, make_quorum_class(), placement_seed};
+  uint64_t large_stripe_bytes = 0;
   StripeWriter compaction_writer{
       context,       health, layouts, sender, {Lane::kBulk, kShardCount, /*may_use_reserve=*/true},
       placement_seed};
@@ -52,6 +57,10 @@ Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Dead
     co_return make_error(ErrorCode::kOverloaded,
                          "the deadline passed before a stripe of {} bytes could be sent",
                          data.size());
+  }
+  if (!is_small && mode == WriteMode::kQuorum) {
+    large_stripe_bytes += data.size();
+    if (large_stripe_bytes > kSharedLaneBytes) large_writer.get_pool().set_lane(Lane::kBulk);
   }
   StripeWriter& quorum_writer = is_small ? small_writer : large_writer;
   co_return co_await (mode == WriteMode::kCompaction ? compaction_writer : quorum_writer)

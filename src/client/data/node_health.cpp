@@ -8,25 +8,30 @@
 namespace quorumfs {
 namespace {
 
-constexpr Duration kMinSlowThreshold = 30ms;
-constexpr int kSlowLatencyFactor = 5;
-constexpr int kTypicalLatencyFactor = 15;
-// Slowness that ends within kTransientPeriod was only a queue, and adds a margin to the threshold.
-constexpr Duration kTransientPeriod = 1s;
-constexpr Duration kSlowMarginStep = 20ms;
-constexpr Duration kMaxSlowMargin = 300ms;
-// A margin lasts for this multiple of itself.
-constexpr int kSlowMarginLifetimeFactor = 100;
+constexpr Duration kMinCheckInterval = 10ms;
+// Leaves time to replace a segment within the deadline of a write, also in a busy cluster.
+constexpr Duration kMaxCheckInterval = 100ms;
+// A node is slow once its overdue duration exceeds this many check intervals.
+constexpr int kSlowIntervalCount = 3;
+// An interval with an overdue request counts against its node for this multiple of its length.
+constexpr int kPenaltyFactor = 10;
+constexpr Duration kMaxPenalty = 2min;
 // At most one node in this many is excluded as slow, but always up to kParityShardCount.
 constexpr size_t kSlowShareDivisor = 4;
 constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kMinProbeInterval = 50ms;
 constexpr Duration kMaxProbeInterval = 1s;
 constexpr Duration kProbingPeriod = 1min;
-// Consecutive timely probes that make a slow node healthy.
-constexpr int kRecoveryProbeCount = 2;
+
+bool needs_probe(const NodeHealth& node) {
+  return node.condition == NodeCondition::kUnreachable || node.condition == NodeCondition::kFull;
+}
 
 }  // namespace
+
+OverdueSchedule::OverdueSchedule(TimePoint start_time, Duration peer_latency)
+    : due_time(start_time + 2 * peer_latency),
+      check_interval(std::min(kMinCheckInterval + peer_latency, kMaxCheckInterval)) {}
 
 NodeHealthTable::NodeHealthTable(DataPathContext& context)
     : context_(context),
@@ -50,20 +55,6 @@ NodeHealth& NodeHealthTable::get_node(NodeId node_id) {
   return node;
 }
 
-Duration NodeHealthTable::get_slow_threshold(Duration peer_latency) const {
-  const Duration margin = std::max(margin_end_time_ - context_.runtime.get_time(), Duration(0)) /
-                          kSlowMarginLifetimeFactor;
-  return margin + std::max({kMinSlowThreshold, kSlowLatencyFactor * peer_latency,
-                            kTypicalLatencyFactor * typical_latency_});
-}
-
-bool NodeHealthTable::has_open_connection(const NodeHealth& node, Lane lane,
-                                          size_t shard_length) const {
-  return context_.rpc_client.can_send_datagram(node.peer, lane,
-                                               kMaxWriteShardMessageBytes + shard_length) ||
-         context_.rpc_client.is_connected(node.peer, lane);
-}
-
 void NodeHealthTable::record_response(NodeHealth& node, Lane lane) {
   node.last_response_times[static_cast<int>(lane)] = context_.runtime.get_time();
   // Only a probe ends kUnreachable for good: it also shows that the disk accepts writes.
@@ -83,28 +74,36 @@ void NodeHealthTable::record_failure(NodeHealth& node, const Error& error) {
     context_.cluster_view.request_refresh();
   }
   set_condition(node, condition);
+  node.last_use_time = context_.runtime.get_time();
+  if (!std::exchange(node.is_being_probed, true)) tasks_.spawn(probe_until_reachable(node));
 }
 
-void NodeHealthTable::record_slowness(NodeHealth& node) {
-  const size_t max_slow_count = std::max<size_t>(
-      kParityShardCount, context_.cluster_view.get_map()->nodes_size() / kSlowShareDivisor);
-  if (!context_.options.use_avoidance || node.condition != NodeCondition::kHealthy ||
-      slow_node_count_ >= max_slow_count) {
+void NodeHealthTable::record_overdue_request(NodeHealth& node, const OverdueSchedule& schedule) {
+  if (!context_.options.use_avoidance) return;
+  const TimePoint now = context_.runtime.get_time();
+  // Concurrent requests count once.
+  const Duration interval =
+      std::min(schedule.check_interval, now - std::exchange(node.last_overdue_time, now));
+  node.penalty_end_time =
+      std::min(std::max(node.penalty_end_time, now) + kPenaltyFactor * interval, now + kMaxPenalty);
+  if (node.condition != NodeCondition::kHealthy ||
+      get_overdue_duration(node) <= kSlowIntervalCount * schedule.check_interval) {
     return;
   }
   slow_mark_counter_.Increment();
+  limit_slow_node_count();
   set_condition(node, NodeCondition::kSlow);
+  tasks_.spawn(expire_slowness(node));
 }
 
-void NodeHealthTable::record_peer_latency(Duration latency) {
-  // The limit keeps one pause of this process from hiding slow nodes.
-  typical_latency_ += (std::min(latency, get_slow_threshold(0s)) - typical_latency_) / 8;
+Duration NodeHealthTable::get_overdue_duration(const NodeHealth& node) const {
+  return std::max(node.penalty_end_time - context_.runtime.get_time(), Duration(0)) /
+         kPenaltyFactor;
 }
 
-void NodeHealthTable::start_probing(NodeHealth& node, Lane lane) {
-  node.last_use_time = context_.runtime.get_time();
-  if (std::exchange(node.is_being_probed, true)) return;
-  tasks_.spawn(probe_until_healthy(node, lane));
+void NodeHealthTable::start_latency_probe(NodeHealth& node, Lane lane, Duration peer_latency) {
+  if (!needs_probe(node) && !std::exchange(node.has_latency_probe, true))
+    tasks_.spawn(run_latency_probe(node, lane, peer_latency));
 }
 
 void NodeHealthTable::add_exclusions(PlacementRequest& request) const {
@@ -127,18 +126,29 @@ std::vector<NodeId> NodeHealthTable::get_slow_nodes() const {
 
 void NodeHealthTable::set_condition(NodeHealth& node, NodeCondition condition) {
   if (node.condition == condition) return;
-  if (node.condition == NodeCondition::kSlow) --slow_node_count_;
-  if (condition == NodeCondition::kSlow) ++slow_node_count_;
   node.condition = condition;
   changed_.notify_all();
-  if (condition != NodeCondition::kHealthy) start_probing(node);
 }
 
-void NodeHealthTable::raise_slow_margin() {
-  const TimePoint now = context_.runtime.get_time();
-  margin_end_time_ =
-      std::min(std::max(margin_end_time_, now) + kSlowMarginLifetimeFactor * kSlowMarginStep,
-               now + kSlowMarginLifetimeFactor * kMaxSlowMargin);
+// Makes room for one more slow node, in place of the one with the oldest evidence.
+void NodeHealthTable::limit_slow_node_count() {
+  const size_t max_slow_count = std::max<size_t>(
+      kParityShardCount, context_.cluster_view.get_map()->nodes_size() / kSlowShareDivisor);
+  std::vector<NodeHealth*> slow_nodes;
+  for (auto& [node_id, node] : nodes_) {
+    if (node.condition == NodeCondition::kSlow) slow_nodes.push_back(&node);
+  }
+  if (slow_nodes.size() < max_slow_count) return;
+  set_condition(*std::ranges::min(slow_nodes, {}, &NodeHealth::last_overdue_time),
+                NodeCondition::kHealthy);
+}
+
+Task<void> NodeHealthTable::expire_slowness(NodeHealth& node) {
+  while (node.condition == NodeCondition::kSlow) {
+    if (context_.runtime.get_time() >= node.penalty_end_time)
+      co_return set_condition(node, NodeCondition::kHealthy);
+    co_await changed_.wait(node.penalty_end_time);
+  }
 }
 
 void NodeHealthTable::copy_map_record(NodeHealth& node) {
@@ -155,52 +165,45 @@ Task<void> NodeHealthTable::follow_cluster_map() {
   }
 }
 
-Task<void> NodeHealthTable::probe_until_healthy(NodeHealth& node, Lane lane) {
+Task<void> NodeHealthTable::run_latency_probe(NodeHealth& node, Lane lane, Duration peer_latency) {
   Runtime& runtime = context_.runtime;
-  Duration interval = kMinProbeInterval;
-  int successful_probe_count = 0;
-  const TimePoint start_time = runtime.get_time();
-  while (runtime.get_time() < node.last_use_time + kProbingPeriod) {
-    successful_probe_count = co_await probe_node(node, lane) ? successful_probe_count + 1 : 0;
-    if (node.condition == NodeCondition::kHealthy) break;
-    if (node.condition == NodeCondition::kSlow && successful_probe_count >= kRecoveryProbeCount)
-      break;
-    if (successful_probe_count > 0) interval = kMinProbeInterval;
-    co_await probe_requested_.wait(runtime.get_time() + runtime.add_jitter(interval));
-    interval = std::min(2 * interval, kMaxProbeInterval);
+  const OverdueSchedule schedule(runtime.get_time(), peer_latency);
+  TaskScope probe(runtime);
+  probe.spawn(probe_node(node, lane));
+  while (!co_await probe.join(schedule.get_next_check_time(runtime.get_time()))) {
+    record_overdue_request(node, schedule);
   }
-  if (node.condition == NodeCondition::kSlow &&
-      runtime.get_time() < start_time + kTransientPeriod) {
-    raise_slow_margin();
+  node.has_latency_probe = false;
+}
+
+Task<void> NodeHealthTable::probe_until_reachable(NodeHealth& node) {
+  Runtime& runtime = context_.runtime;
+  for (Duration interval = kMinProbeInterval; needs_probe(node);
+       interval = std::min(2 * interval, kMaxProbeInterval)) {
+    co_await probe_node(node, Lane::kSmallData);
+    if (runtime.get_time() >= node.last_use_time + kProbingPeriod) {
+      set_condition(node, NodeCondition::kHealthy);
+    } else if (needs_probe(node)) {
+      co_await probe_requested_.wait(runtime.get_time() + runtime.add_jitter(interval));
+    }
   }
-  set_condition(node, NodeCondition::kHealthy);
   node.is_being_probed = false;
 }
 
-Task<bool> NodeHealthTable::probe_node(NodeHealth& node, Lane lane) {
+Task<void> NodeHealthTable::probe_node(NodeHealth& node, Lane lane) {
   if (node.peer.address.empty()) {
-    record_failure(node, {ErrorCode::kNotSent, "the cluster map does not have the node"});
-    co_return false;
+    co_return record_failure(node, {ErrorCode::kNotSent, "the cluster map does not have the node"});
   }
   Runtime& runtime = context_.runtime;
   const TimePoint start_time = runtime.get_time();
-  const Duration threshold =
-      std::max(get_slow_threshold(typical_latency_),
-               has_open_connection(node, lane) ? Duration(0) : kConnectionAllowance);
-  Callback slowness_timer([&] { record_slowness(node); });
-  runtime.schedule_at(slowness_timer, start_time + threshold);
   // A shard without bytes passes through the node's journal and stores nothing.
   const Result<proto::FenceToken> result = co_await context_.rpc_client.call(
       node.peer, kWriteShard, proto::WriteShardRequest(), start_time + kProbeTimeout, lane);
   if (!result && !has_error(result, ErrorCode::kOverloaded)) {
-    record_failure(node, result.error());
-    co_return false;
+    co_return record_failure(node, result.error());
   }
   node.last_response_times[static_cast<int>(lane)] = runtime.get_time();
-  if (node.condition != NodeCondition::kSlow) set_condition(node, NodeCondition::kHealthy);
-  const bool is_timely = result && runtime.get_time() - start_time <= threshold;
-  if (!is_timely) record_slowness(node);
-  co_return is_timely;
+  if (needs_probe(node)) set_condition(node, NodeCondition::kHealthy);
 }
 
 }  // namespace quorumfs

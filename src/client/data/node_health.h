@@ -12,7 +12,7 @@ namespace quorumfs {
 
 enum class NodeCondition {
   kHealthy,
-  // Answers much later than its peers, or has not answered yet.
+  // Its requests have recently been overdue for long.
   kSlow,
   // A request failed, or was unanswered when a write reached its deadline.
   kUnreachable,
@@ -32,11 +32,29 @@ struct NodeHealth {
   std::array<TimePoint, kLaneCount> last_response_times{};
   Duration last_shard_latency{0};
   TimePoint last_use_time;
+  // Each interval with an overdue request postpones it, and kSlow ends with it.
+  TimePoint penalty_end_time;
+  TimePoint last_overdue_time;
   bool is_being_probed = false;
+  bool has_latency_probe = false;
 };
 
-// Collects evidence about nodes from reads and writes, and probes every node that is not healthy
-// until it recovers or the client has not needed it for a minute.
+// The times at which an unanswered request counts against its node.
+struct OverdueSchedule {
+  // `peer_latency` is what the same request takes on most nodes.
+  OverdueSchedule(TimePoint start_time, Duration peer_latency);
+
+  TimePoint get_next_check_time(TimePoint now) const {
+    return std::max(now, due_time) + check_interval;
+  }
+
+  TimePoint due_time;
+  // Between `due_time` and the first check, and between checks.
+  Duration check_interval;
+};
+
+// Collects evidence about nodes from reads and writes. Slowness expires. An unreachable or full
+// node is probed until it recovers or the client has not needed it for a minute.
 class NodeHealthTable {
  public:
   explicit NodeHealthTable(DataPathContext& context);
@@ -44,24 +62,16 @@ class NodeHealthTable {
   // The reference is valid for the table's lifetime.
   NodeHealth& get_node(NodeId node_id);
 
-  // Returns the latency above which a node is slow, if its peers answered in `peer_latency`. It
-  // rises with the load of the cluster, in which avoidance only moves the queues to other nodes.
-  Duration get_slow_threshold(Duration peer_latency) const;
-  // A node is slow after this time without a response even if its connection is new.
-  static constexpr Duration kConnectionAllowance = 300ms;
-  // A request on a new connection includes the handshake, and is not compared.
-  // Datagrams count as a connection for a shard of `shard_length` bytes that fits in one.
-  bool has_open_connection(const NodeHealth& node, Lane lane, size_t shard_length = 0) const;
-
   void record_response(NodeHealth& node, Lane lane);
   void record_failure(NodeHealth& node, const Error& error);
-  // Does nothing if avoidance is off or the share of slow nodes is at its limit.
-  void record_slowness(NodeHealth& node);
-  // Adds a stripe's median shard `latency` to the moving average that raises the slow threshold.
-  void record_peer_latency(Duration latency);
+  // Call at each check at which a request to `node` is unanswered. A pause of this process delays
+  // the checks, and so does not count. Does nothing if avoidance is off.
+  void record_overdue_request(NodeHealth& node, const OverdueSchedule& schedule);
+  // Returns the time with an overdue request, less a tenth of the time that has passed meanwhile.
+  Duration get_overdue_duration(const NodeHealth& node) const;
+  // Sends one probe in the background, to find out whether `node` is slower than `peer_latency`.
+  void start_latency_probe(NodeHealth& node, Lane lane, Duration peer_latency);
 
-  // Probes `node` in the background, which also opens its connection.
-  void start_probing(NodeHealth& node, Lane lane = Lane::kSmallData);
   // Ends the pause between probes, because a write needs the nodes now.
   void expedite_probes() { probe_requested_.notify_all(); }
 
@@ -73,20 +83,16 @@ class NodeHealthTable {
 
  private:
   void set_condition(NodeHealth& node, NodeCondition condition);
-  void raise_slow_margin();
+  void limit_slow_node_count();
+  Task<void> expire_slowness(NodeHealth& node);
   void copy_map_record(NodeHealth& node);
   Task<void> follow_cluster_map();
-  Task<void> probe_until_healthy(NodeHealth& node, Lane lane);
-  // Returns true if the node answered in time and without an error.
-  Task<bool> probe_node(NodeHealth& node, Lane lane);
+  Task<void> run_latency_probe(NodeHealth& node, Lane lane, Duration peer_latency);
+  Task<void> probe_until_reachable(NodeHealth& node);
+  Task<void> probe_node(NodeHealth& node, Lane lane);
 
   DataPathContext& context_;
   std::map<NodeId, NodeHealth> nodes_;
-  size_t slow_node_count_ = 0;
-  // The mean over the median shard latencies of recent small stripes.
-  Duration typical_latency_{0};
-  // The margin of the slow threshold falls linearly, and is 0 from this time.
-  TimePoint margin_end_time_;
   WaitQueue changed_;
   WaitQueue probe_requested_;
   prometheus::Counter& slow_mark_counter_;

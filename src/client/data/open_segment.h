@@ -39,6 +39,8 @@ struct OpenSegment {
   uint64_t next_fragment_offset = 0;
   // The transfer that ends at `next_fragment_offset`.
   std::weak_ptr<StripeTransfer> last_transfer;
+  // A quorum has waited for impaired members. The pool resets it.
+  bool has_overdue_quorum = false;
   // Set once nothing more may be appended.
   bool is_retired = false;
   // From each member's latest response.

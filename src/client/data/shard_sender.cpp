@@ -17,8 +17,6 @@ constexpr uint64_t kRequestOverheadBytes = 2048;
 constexpr uint64_t kNodeShareDivisor = 4;
 // Padding adds at most this fraction to a shard.
 constexpr uint32_t kMaxPaddingDivisor = 32;
-// Lets the loop read responses that arrived while this process was not running.
-constexpr Duration kSlownessConfirmationDelay = 1ms;
 
 uint64_t get_late_shard_cost(const StripeTransfer& transfer) {
   return transfer.shard_length + kRequestOverheadBytes;
@@ -161,28 +159,23 @@ void ShardSender::start_sending(StripeTransfer& transfer, int first_shard_index,
 }
 
 Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
-  const ShardSet connected_members = transfer.segment->select_members([&](const NodeHealth& node) {
-    return health_.has_open_connection(node, transfer.write_class.lane, transfer.shard_length);
-  });
   while (transfer.get_pending_shards().any() && !transfer.median_latency) {
     co_await transfer.sender_queue.wait();
   }
   if (!transfer.median_latency) co_return;
-  const Duration threshold = health_.get_slow_threshold(*transfer.median_latency);
-  for (const bool includes_new_connections : {false, true}) {
-    const Duration allowance =
-        includes_new_connections ? NodeHealthTable::kConnectionAllowance : Duration(0);
-    if (transfer.get_pending_shards().none() ||
-        co_await transfer.sender_queue.wait(transfer.start_time + threshold + allowance)) {
-      co_return;
-    }
-    co_await context_.runtime.sleep_for(kSlownessConfirmationDelay);
+  Runtime& runtime = context_.runtime;
+  OpenSegment& segment = *transfer.segment;
+  const OverdueSchedule schedule(transfer.start_time, *transfer.median_latency);
+  while (transfer.get_pending_shards().any() &&
+         !co_await transfer.sender_queue.wait(schedule.get_next_check_time(runtime.get_time()))) {
+    const ShardSet pending_shards = transfer.get_pending_shards();
     for (int i = 0; i < kShardCount; ++i) {
-      NodeHealth& node = *transfer.segment->members[i];
-      if (transfer.get_pending_shards()[i] && (includes_new_connections || connected_members[i])) {
-        health_.record_slowness(node);
-      }
+      if (pending_shards[i]) health_.record_overdue_request(*segment.members[i], schedule);
     }
+    if (!transfer.is_quorum_impaired()) continue;
+    segment.has_overdue_quorum = true;
+    health_.get_change_queue().notify_all();
+    for (WaitQueue* writer_queue : transfer.writer_queues) writer_queue->notify_all();
   }
 }
 
@@ -263,12 +256,9 @@ void ShardSender::finish_shard(StripeTransfer& transfer, int shard_index, Result
   }
   if (has_new_median) {
     transfer.median_latency = context_.runtime.get_time() - transfer.start_time;
-    if (transfer.write_class.lane == Lane::kSmallData) {
-      health_.record_peer_latency(*transfer.median_latency);
-    }
   }
   if (has_new_median || transfer.get_pending_shards().none()) transfer.sender_queue.notify_all();
-  if (has_new_median || transfer.has_succeeded() || transfer.has_failed()) {
+  if (transfer.has_succeeded() || transfer.has_failed()) {
     for (WaitQueue* writer_queue : transfer.writer_queues) writer_queue->notify_all();
   }
 }

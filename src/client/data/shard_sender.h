@@ -33,7 +33,7 @@ struct StripeTransfer {
   std::optional<Duration> median_latency;
   std::optional<Error> last_error;
 
-  // Notified when the median latency or the outcome becomes known. One per unreleased stripe.
+  // Notified while the quorum is impaired, and at the outcome. One per unreleased stripe.
   absl::InlinedVector<WaitQueue*, 1> writer_queues;
   // Notified when the median latency becomes known and when no shard is pending.
   WaitQueue sender_queue;
@@ -45,6 +45,13 @@ struct StripeTransfer {
     return std::cmp_greater(failed_shards.count(), write_class.get_tolerated_loss_count());
   }
   ShardSet get_pending_shards() const { return ~(durable_shards | failed_shards); }
+  // True if the transfer cannot succeed without a node that is impaired.
+  bool is_quorum_impaired() const {
+    const ShardSet impaired_shards = segment->select_members(
+        [this](const NodeHealth& node) { return write_class.is_node_impaired(node); });
+    return std::cmp_greater((failed_shards | (impaired_shards & ~durable_shards)).count(),
+                            write_class.get_tolerated_loss_count());
+  }
 };
 
 // One stripe of a transfer.

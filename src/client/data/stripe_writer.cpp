@@ -10,17 +10,10 @@ namespace {
 
 // Copies of one stripe: the first, hedges, and retries after a failed quorum.
 constexpr size_t kMaxTransferCount = 5;
-// Applies while fewer than half of the nodes have answered, so that there are no peers to compare.
-constexpr Duration kMinHedgeDelayWithoutPeers = 300ms;
-constexpr Duration kMinLatencyLimit = 10ms;
-// Aims at 1.2% of useless hedges, which is half of what the credit allows.
-constexpr int kHedgeMarginGrowthPercent = 50;
-// Hedges that do not win are limited to this many in a burst, and per kHedgeCreditStripeCount.
-constexpr double kSteadyHedgeCredit = 8;
-constexpr double kHedgeCreditStripeCount = 300;
 constexpr Duration kHedgeRecheckInterval = 5ms;
 // A deadline that passes sooner than this after a send says nothing about the nodes.
 constexpr Duration kMinUnreachableTimeout = 900ms;
+constexpr int kSilenceLatencyFactor = 5;
 
 proto::Extent make_extent(const StripeCopy& copy, uint32_t stripe_length) {
   proto::Extent extent;
@@ -36,13 +29,13 @@ proto::Extent make_extent(const StripeCopy& copy, uint32_t stripe_length) {
 // A node that still answers earlier shards, or is not much later than its peers or its own previous
 // shard, is only busy.
 ShardSet StripeWriter::find_silent_members(const StripeTransfer& transfer) const {
-  const Duration timeout = std::max(
-      kMinUnreachableTimeout, health_.get_slow_threshold(transfer.median_latency.value_or(0s)));
+  const Duration timeout = std::max(kMinUnreachableTimeout,
+                                    kSilenceLatencyFactor * transfer.median_latency.value_or(0s));
   const auto is_silent = [&](const NodeHealth& node) {
     const TimePoint last_response_time =
         node.last_response_times[static_cast<int>(transfer.write_class.lane)];
     return context_.runtime.get_time() - std::max(transfer.start_time, last_response_time) >=
-           std::max(timeout, 4 * node.last_shard_latency);
+           std::max(timeout, kSilenceLatencyFactor * node.last_shard_latency);
   };
   return transfer.get_pending_shards() & transfer.segment->select_members(is_silent);
 }
@@ -68,8 +61,6 @@ StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, La
     : context_(context),
       health_(health),
       sender_(sender),
-      hedge_policy_(kHedgeMarginGrowthPercent),
-      hedge_credit_(kSteadyHedgeCredit / 2),
       stripe_counter_(context.runtime.get_metrics().get_counter("client_stripes_total",
                                                                 "Stripes that became durable")),
       hedge_counter_(context.runtime.get_metrics().get_counter(
@@ -92,7 +83,10 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
   while (true) {
     const auto winner = std::ranges::find_if(copies, &StripeCopy::has_succeeded);
     if (winner != copies.end()) {
-      record_success(copies, *winner, is_hedged);
+      recent_segment_ = copies.front().transfer->segment;
+      stripe_counter_.Increment();
+      pool_.record_durable_stripe();
+      if (is_hedged && winner != copies.begin()) winning_hedge_counter_.Increment();
       if (leased != nullptr) leased->tokens = winner->transfer->tokens;
       co_return make_extent(*winner, data.size());
     }
@@ -122,12 +116,15 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
       if (segment == nullptr) {
         QFS_CO_ASSIGN_OR_RETURN(segment, co_await pool_.wait_for_segment(deadline));
       }
-    } else if (context_.options.use_hedged_writes && may_start_transfer) {
-      const TimePoint hedge_time = get_hedge_time(*copies.back().transfer);
-      if (now >= hedge_time) segment = choose_hedge_segment(copies);
-      is_hedged |= segment != nullptr;
-      wait_deadline =
-          std::min(deadline, now < hedge_time ? hedge_time : now + kHedgeRecheckInterval);
+    } else if (context_.options.use_hedged_writes && may_start_transfer &&
+               copies.back().transfer->is_quorum_impaired()) {
+      wait_deadline = std::min(deadline, now + kHedgeRecheckInterval);
+      segment = pool_.find_segment();
+      if (segment == copies.back().transfer->segment) segment = nullptr;
+      if (segment != nullptr) {
+        is_hedged = true;
+        hedge_counter_.Increment();
+      }
     }
     if (segment != nullptr) {
       copies.push_back(
@@ -136,57 +133,6 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
       co_await progress.wait(wait_deadline);
     }
   }
-}
-
-void StripeWriter::record_success(std::span<const StripeCopy> copies, const StripeCopy& winner,
-                                  bool is_hedged) {
-  stripe_counter_.Increment();
-  recent_segment_ = copies.front().transfer->segment;
-  // The limit keeps one pause of this process from delaying later hedges.
-  const Duration latency =
-      std::min(*winner.transfer->median_latency, std::max(kMinLatencyLimit, 4 * mean_latency_));
-  mean_latency_ += (latency - mean_latency_) / 4;
-  hedge_credit_ += (kSteadyHedgeCredit - hedge_credit_) / kHedgeCreditStripeCount;
-  if (!is_hedged) {
-    hedge_policy_.record_unhedged_request();
-  } else if (&winner == &copies.front()) {
-    hedge_policy_.record_redundant_hedge();
-  } else {
-    winning_hedge_counter_.Increment();
-    hedge_credit_ += static_cast<double>(copies.size());
-  }
-}
-
-TimePoint StripeWriter::get_hedge_time(const StripeTransfer& transfer) const {
-  return transfer.start_time +
-         (transfer.median_latency
-              ? hedge_policy_.get_delay(std::max(*transfer.median_latency, mean_latency_))
-              : std::max(kMinHedgeDelayWithoutPeers, hedge_policy_.get_delay(mean_latency_)));
-}
-
-std::shared_ptr<OpenSegment> StripeWriter::choose_hedge_segment(
-    std::span<const StripeCopy> copies) {
-  if (hedge_credit_ < 1) return nullptr;
-  absl::InlinedVector<const NodeHealth*, kShardCount> late_nodes;
-  for (const StripeCopy& copy : copies) {
-    for (int i = 0; i < kShardCount; ++i) {
-      if (!copy.transfer->durable_shards[i])
-        late_nodes.push_back(copy.transfer->segment->members[i]);
-    }
-  }
-  std::shared_ptr<OpenSegment> segment = pool_.find_alternative(late_nodes);
-  if (segment == nullptr) return nullptr;
-  const StripeTransfer& transfer = *copies.back().transfer;
-  const ShardSet late_shards = ~transfer.durable_shards;
-  // A quorum that depends on nodes known to be impaired is no matter of chance, and costs no token.
-  const ShardSet impaired_shards = transfer.segment->select_members(
-      [&](const NodeHealth& node) { return transfer.write_class.is_node_impaired(node); });
-  const bool is_quorum_impaired = std::cmp_greater((impaired_shards & late_shards).count(),
-                                                   transfer.write_class.get_tolerated_loss_count());
-  if (!is_quorum_impaired && !hedge_policy_.try_acquire_token()) return nullptr;
-  hedge_counter_.Increment();
-  --hedge_credit_;
-  return segment;
 }
 
 void StripeWriter::record_timeout(const StripeTransfer& transfer) {

@@ -41,69 +41,62 @@ TEST(StragglerTest, AvoidanceAloneDelaysOnlyTheFirstWrite) {
   EXPECT_THAT(cluster.data_path->get_slow_nodes(), testing::IsEmpty());
 }
 
-TEST(StragglerTest, HedgingAloneHelpsUntilItsTokensRunOut) {
-  FakeCluster cluster(40, {.use_avoidance = false});
+TEST(StragglerTest, WriteWithThreeSlowMembersWaitsOnlyForNewSegment) {
+  FakeCluster cluster(40);
   slow_down_members(cluster, 3);
-  int fast_write_count = 0;
-  while (fast_write_count < 100 && measure_write(cluster) < 5ms) ++fast_write_count;
-  EXPECT_EQ(fast_write_count, 32);
-  EXPECT_EQ(cluster.get_metric("client_hedged_write_wins_total"), 32);
-}
-
-TEST(StragglerTest, WriteWithBothSegmentsSlowWaitsOnlyForNewSegment) {
-  FakeCluster cluster(40);
-  cluster.warm_up();
-  for (const auto& [segment_id, layout] : cluster.directory.layouts) {
-    for (int i = 0; i < 3; ++i) cluster.get_holder(segment_id, i).disk_delay = kSlowDelay;
-  }
   EXPECT_LT(measure_write(cluster), 60ms);
-  EXPECT_EQ(cluster.get_metric("client_hedged_writes_total"), 2);
+  EXPECT_EQ(cluster.get_metric("client_hedged_writes_total"), 1);
+  EXPECT_EQ(cluster.get_metric("client_hedged_write_wins_total"), 1);
 }
 
-TEST(StragglerTest, OneSlowMemberIsReplacedLateAndTwoAreAvoidedAtOnce) {
+TEST(StragglerTest, SlowMembersThatDelayNoQuorumAreReplacedAfterSomeSeconds) {
+  for (const int slow_count : {1, 2}) {
+    FakeCluster cluster(40);
+    const SegmentId segment_id = slow_down_members(cluster, slow_count);
+    const TimePoint start_time = cluster.simulator.get_time();
+    while (cluster.warm_up().segment_id() == segment_id) {
+      ASSERT_LT(cluster.last_latency, 1ms);
+      ASSERT_LT(cluster.simulator.get_time() - start_time, 10s);
+    }
+    EXPECT_GT(cluster.simulator.get_time() - start_time, 2s);
+    const uint64_t request_count = cluster.get_holder(segment_id, 0).write_request_count;
+    for (int i = 0; i < 600; ++i) cluster.warm_up();
+    EXPECT_EQ(cluster.get_holder(segment_id, 0).write_request_count, request_count);
+    EXPECT_EQ(cluster.directory.open_count, 2);
+  }
+}
+
+// Each of its responses is only five times as late as those of its peers.
+TEST(StragglerTest, ModeratelySlowMemberOfABusyClusterIsReplaced) {
   FakeCluster cluster(40);
-  const SegmentId segment_id = slow_down_members(cluster, 1);
-  for (int i = 0; i < 200; ++i) ASSERT_EQ(cluster.warm_up().segment_id(), segment_id);
-  cluster.simulator.run_for(15s);
-  const SegmentId next_segment_id = slow_down_members(cluster, 2);
-  EXPECT_NE(next_segment_id, segment_id);
-  cluster.warm_up();
-  const uint32_t open_count = cluster.directory.open_count;
-  EXPECT_NE(cluster.warm_up().segment_id(), next_segment_id);
-  EXPECT_EQ(cluster.directory.open_count, open_count);
+  const SegmentId segment_id = cluster.warm_up().segment_id();
+  for (const auto& node : cluster.nodes) node->disk_delay = 30ms;
+  cluster.get_holder(segment_id, 0).disk_delay = 150ms;
+  for (int i = 0; i < 400; ++i) measure_write(cluster);
+  EXPECT_NE(cluster.warm_up().segment_id(), segment_id);
 }
 
 TEST(StragglerTest, UniformSlownessCausesNoHedgeOrExclusion) {
-  FakeCluster cluster(40);
-  cluster.warm_up();
-  for (const auto& node : cluster.nodes) node->disk_delay = 100ms;
-  for (int i = 0; i < 100; ++i) measure_write(cluster);
-  EXPECT_EQ(cluster.get_metric("client_hedged_writes_total"), 0);
-  EXPECT_EQ(cluster.get_metric("client_slow_nodes_total"), 0);
-}
-
-TEST(StragglerTest, HedgesStopWhenEveryNodeIsSlowerThanTheHedgeDelay) {
-  FakeCluster cluster(40, {.use_avoidance = false});
-  cluster.warm_up();
-  for (const auto& node : cluster.nodes) node->disk_delay = 400ms;
-  for (int i = 0; i < 10; ++i) measure_write(cluster);
-  const double initial_hedge_count = cluster.get_metric("client_hedged_writes_total");
-  EXPECT_LE(initial_hedge_count, 4);
-  // These writes earn the credit for five more hedges, so only a longer delay can prevent them.
-  for (int i = 0; i < 300; ++i) measure_write(cluster);
-  EXPECT_EQ(cluster.get_metric("client_hedged_writes_total"), initial_hedge_count);
-}
-
-TEST(StragglerTest, HedgesThatDoNotWinAreLimited) {
-  FakeCluster cluster(40, {.use_avoidance = false});
-  const SegmentId segment_id = slow_down_members(cluster, 3);
-  for (const auto& [other_id, layout] : cluster.directory.layouts) {
-    if (other_id == segment_id) continue;
-    for (int i = 0; i < kShardCount; ++i) cluster.get_holder(other_id, i).disk_delay = kSlowDelay;
+  for (const Duration delay : {100ms, 400ms}) {
+    FakeCluster cluster(40);
+    cluster.warm_up();
+    for (const auto& node : cluster.nodes) node->disk_delay = delay;
+    for (int i = 0; i < 100; ++i) measure_write(cluster);
+    EXPECT_EQ(cluster.get_metric("client_hedged_writes_total"), 0);
+    EXPECT_EQ(cluster.get_metric("client_slow_nodes_total"), 0);
   }
-  for (int i = 0; i < 300; ++i) measure_write(cluster);
-  EXPECT_THAT(cluster.get_metric("client_hedged_writes_total"),
-              testing::AllOf(testing::Gt(4), testing::Le(4 + 8)));
+}
+
+TEST(StragglerTest, BriefDelaysOfEachMemberInTurnCauseNoHedgeOrReplacement) {
+  FakeCluster cluster(40);
+  const SegmentId segment_id = cluster.warm_up().segment_id();
+  for (int i = 0; i < 300; ++i) {
+    FakeStorageNode& node = cluster.get_holder(segment_id, i % kShardCount);
+    const Duration usual_delay = std::exchange(node.disk_delay, 60ms);
+    ASSERT_EQ(cluster.warm_up().segment_id(), segment_id);
+    node.disk_delay = usual_delay;
+  }
+  EXPECT_EQ(cluster.get_metric("client_hedged_writes_total"), 0);
 }
 
 TEST(StragglerTest, ManyConcurrentWritesAreAllHedgedAroundSlowNodes) {
@@ -150,24 +143,6 @@ TEST(StragglerTest, TimeoutOfMostNodesMakesNoneUnreachable) {
   EXPECT_EQ(cluster.get_metric("client_unreachable_nodes_total"), 0);
 }
 
-TEST(StragglerTest, RepeatedTransientSlownessRaisesTheThresholdForAWhile) {
-  FakeCluster cluster(40, {.use_hedged_writes = false});
-  FakeStorageNode& node = cluster.get_holder(cluster.warm_up().segment_id(), 0);
-  const auto delay_one_write = [&] {
-    node.disk_delay = 60ms;
-    measure_write(cluster);
-    cluster.simulator.run_for(10ms);
-    node.disk_delay = 100us;
-    cluster.simulator.run_for(200ms);
-    return cluster.get_metric("client_slow_nodes_total");
-  };
-  for (int i = 0; i < 20; ++i) delay_one_write();
-  const double slow_count = cluster.get_metric("client_slow_nodes_total");
-  EXPECT_LE(slow_count, 4);
-  cluster.simulator.run_for(10s);
-  EXPECT_EQ(delay_one_write(), slow_count + 1);
-}
-
 TEST(StragglerTest, ReplacementsForSlownessAreLimitedButNotThoseForFailures) {
   FakeCluster cluster(100, {.use_hedged_writes = false});
   SegmentId segment_id = cluster.warm_up().segment_id();
@@ -180,8 +155,8 @@ TEST(StragglerTest, ReplacementsForSlownessAreLimitedButNotThoseForFailures) {
     cluster.warm_up();
     segment_id = cluster.warm_up().segment_id();
   }
-  // A burst of 8, and then one per 10 s.
-  EXPECT_EQ(cluster.directory.open_count - initial_open_count, 8 + 5);
+  // A burst of 2, and then one per 10 s.
+  EXPECT_EQ(cluster.directory.open_count - initial_open_count, 2 + 5);
 
   const uint32_t open_count = cluster.directory.open_count;
   for (const auto& [_, layout] : cluster.directory.layouts) {

@@ -197,7 +197,7 @@ TEST(WriteTest, OverloadedNodesGiveOverloadedWithoutMoreSegments) {
   cluster.warm_up();
   for (const auto& node : cluster.nodes) node->write_error = ErrorCode::kOverloaded;
   EXPECT_TRUE(is_error(cluster.write_data("data"), ErrorCode::kOverloaded));
-  EXPECT_EQ(cluster.directory.open_count, 2);
+  EXPECT_EQ(cluster.directory.open_count, 1);
 }
 
 TEST(WriteTest, CompactionNeedsAllFourteenShards) {
@@ -279,7 +279,7 @@ TEST(RotationTest, IdleClientOpensAndSendsNothing) {
   cluster.map.set_epoch(2);
   cluster.publish_map();
   cluster.simulator.run_for(30min);
-  EXPECT_EQ(cluster.directory.open_count, 2);
+  EXPECT_EQ(cluster.directory.open_count, 1);
   EXPECT_EQ(cluster.sum_over_nodes(&FakeStorageNode::probe_count), probe_count);
   EXPECT_EQ(get_segment_epoch(write_small_stripe(cluster)), 2);
 }
