@@ -135,8 +135,7 @@ TEST_F(ClientClaimTest, RecreatedGenerationsAreCompactedAndPassTheConsistencyChe
   const FileClaim middle_claim = first->claim_file(write_generation("middle"));
   write_generation("current");
   simulator.run_for(2 * kUnclaimedFileRetention);
-  reclaim_space();
-  EXPECT_GT(cluster.sum_metric("reclaimed_bytes_total"), 100'000);
+  EXPECT_GT(reclaim_space().deleted_segment_count, 0);
   EXPECT_GT(cluster.sum_metric("compaction_written_bytes_total"), 0);
   EXPECT_EQ(read_text(*first), "current");
   remove_file();

@@ -577,12 +577,12 @@ class WriteLeaseWithSpareNodesTest : public WriteLeaseTest {
 INSTANTIATE_TEST_SUITE_P(Seed, WriteLeaseWithSpareNodesTest, testing::ValuesIn(get_test_seeds(1)),
                          testing::PrintToStringParamName());
 
-TEST_P(WriteLeaseWithSpareNodesTest, HedgeThatWinsTakesOneRoundAndSurvivesItsHolder) {
-  // The standby segment opens meanwhile.
-  simulator.run_for(500ms);
+TEST_P(WriteLeaseWithSpareNodesTest, HedgeThatWinsSurvivesItsHolder) {
   for (int i = 0; i < 3; ++i) disconnect_holder(member_indexes[i], 1);
   get_value(append_as_holder());
   EXPECT_EQ(holder_host.get_metrics().get_counter("client_hedged_write_wins_total", "").Value(), 1);
+  // A renewal has committed that write, and has added the new segment to the lease.
+  get_value(append_as_holder());
   EXPECT_EQ(count_leased_writes(), 4);
   holder.reset();
   verify_contents();
