@@ -31,13 +31,13 @@ Client::Components::Components(Runtime& runtime, Network& network,
       segment_directory(runtime, group_client, cluster_view),
       data_path(runtime, rpc_client, cluster_view, segment_directory, options.data_path),
       session(runtime, group_client, cluster_view, options.waits_for_settlement),
-      directory_cache(runtime),
+      cache(rpc_client, group_client, session, options),
       lock_manager(runtime, session, options),
       claim_reporter(runtime, session),
       activity_reporter(rpc_client, cluster_view, session.get_client_id(), options.name),
       write_leases(rpc_client, group_client, data_path, claim_reporter, options.use_write_leases),
       writer(runtime, session, data_path, lock_manager, write_leases, options),
-      reader(runtime, session, data_path, write_leases, options) {}
+      reader(runtime, session, cache, data_path, write_leases, options) {}
 
 Client::Client(Runtime& runtime, Network& network, std::vector<std::string> seed_addresses,
                ClientOptions options)
@@ -83,6 +83,7 @@ void Client::close_file(FileHandle handle) {
 
 Task<bool> Client::shut_down(Deadline deadline) {
   co_await components_->write_leases.release_leases(deadline);
+  co_await components_->cache.release_leases(deadline);
   const bool is_released = co_await components_->claim_reporter.release_claims(deadline);
   const bool is_delivered = co_await wait_for_late_shards(deadline);
   co_await components_->activity_reporter.flush_report();

@@ -5,10 +5,10 @@
 #include "client/claim_reporter.h"
 #include "client/client.h"
 #include "client/data/remote_segment_directory.h"
-#include "client/directory_cache.h"
 #include "client/file_reader.h"
 #include "client/file_writer.h"
 #include "client/lock_manager.h"
+#include "client/metadata_cache.h"
 #include "client/metadata_session.h"
 #include "cluster/map_subscriber.h"
 
@@ -19,11 +19,7 @@ struct Client::Components {
              const ClientOptions& options);
 
   Deadline get_operation_deadline() const { return runtime.get_time() + options.operation_timeout; }
-  // 0 requests no lease.
-  uint64_t get_lease_client_id() const {
-    return options.use_directory_leases ? session.get_client_id() : 0;
-  }
-  // Sends `request`, and brings the directory cache and the ended generations up to date.
+  // Sends `request`, and brings the cached directories and the ended generations up to date.
   Task<Result<proto::MutationResponse>> apply_mutation(proto::MutationRequest request);
   // The same, for a mutation whose response has attributes.
   Task<Result<FileAttributes>> mutate_inode(proto::MutationRequest request);
@@ -40,7 +36,7 @@ struct Client::Components {
   RemoteSegmentDirectory segment_directory;
   DataPath data_path;
   MetadataSession session;
-  DirectoryCache directory_cache;
+  MetadataCache cache;
   LockManager lock_manager;
   ClaimReporter claim_reporter;
   ActivityReporter activity_reporter;

@@ -1,6 +1,4 @@
 // Client's operations that change the namespace or an inode's attributes.
-#include <absl/cleanup/cleanup.h>
-
 #include "client/attribute_conversion.h"
 #include "client/client_components.h"
 
@@ -9,69 +7,32 @@ namespace {
 
 constexpr uint32_t kPermissionMask = 07777;
 
-struct EntryName {
-  InodeId directory_id;
-  const std::string& name;
-};
-
-std::vector<EntryName> get_changed_entries(const proto::MutationRequest& request) {
+// Returns the directories whose entries `request` can change.
+std::vector<InodeId> list_parent_directories(const proto::MutationRequest& request) {
   switch (request.operation_case()) {
     case proto::MutationRequest::kCreateInode:
-      return {{request.create_inode().directory_id(), request.create_inode().name()}};
+      return {request.create_inode().directory_id()};
     case proto::MutationRequest::kRemoveEntry:
-      return {{request.remove_entry().directory_id(), request.remove_entry().name()}};
+      return {request.remove_entry().directory_id()};
     case proto::MutationRequest::kLinkInode:
-      return {{request.link_inode().directory_id(), request.link_inode().name()}};
-    case proto::MutationRequest::kRenameEntry: {
-      const proto::RenameEntry& rename = request.rename_entry();
-      return {{rename.source_directory_id(), rename.source_name()},
-              {rename.target_directory_id(), rename.target_name()}};
-    }
+      return {request.link_inode().directory_id()};
+    case proto::MutationRequest::kRenameEntry:
+      return {request.rename_entry().source_directory_id(),
+              request.rename_entry().target_directory_id()};
     default:
       return {};
   }
 }
 
-// Returns what `request` can change of the values that leases cover.
-std::vector<DirectoryCache::Key> get_leased_keys(const proto::MutationRequest& request) {
-  if (request.has_set_attributes()) return {{request.set_attributes().inode_id(), ""}};
-  std::vector<DirectoryCache::Key> keys;
-  if (request.has_rename_entry() || request.remove_entry().is_directory()) {
-    for (const EntryName& entry : get_changed_entries(request))
-      keys.emplace_back(entry.directory_id, entry.name);
-  }
-  return keys;
-}
-
-// Returns whether `request` is known to change a directory, which may wait for other leases.
-bool may_wait_for_leases(const DirectoryCache& cache, const proto::MutationRequest& request) {
-  if (request.has_rename_entry()) {
-    const proto::RenameEntry& rename = request.rename_entry();
-    return cache.find_entry(rename.source_directory_id(), rename.source_name()).has_value();
-  }
-  return request.remove_entry().is_directory() ||
-         cache.find_attributes(request.set_attributes().inode_id());
-}
-
-void update_directory_cache(DirectoryCache& cache, const proto::MutationRequest& request,
-                            const proto::MutationResponse& response) {
+void update_parent_directories(MetadataCache& cache, const proto::MutationRequest& request,
+                               const proto::MutationResponse& response) {
   if (request.has_create_inode() && !response.is_created()) return;
-  if (request.has_set_extended_attribute() &&
-      cache.find_attributes(request.set_extended_attribute().inode_id())) {
-    cache.invalidate_attributes(request.set_extended_attribute().inode_id());
-  }
-  const bool is_directory =
-      S_ISDIR(response.attributes().mode()) || request.remove_entry().is_directory();
-  if (is_directory) cache.invalidate_attributes(response.attributes().inode_id());
-  if (is_directory && response.has_replaced_attributes()) {
-    cache.invalidate_attributes(response.replaced_attributes().inode_id());
-  }
-  for (const EntryName& entry : get_changed_entries(request)) {
-    if (is_directory) {
-      cache.invalidate_entry(entry.directory_id, entry.name);
-      cache.invalidate_attributes(entry.directory_id);
+  for (const InodeId directory_id : list_parent_directories(request)) {
+    // A subdirectory also changes the link count.
+    if (S_ISDIR(response.attributes().mode())) {
+      cache.erase_directory_attributes(directory_id);
     } else {
-      cache.set_modification_time(entry.directory_id, response.attributes().ctime_ns());
+      cache.set_modification_time(directory_id, response.attributes().ctime_ns());
     }
   }
 }
@@ -130,20 +91,14 @@ Task<Result<void>> discard_response(Task<Result<proto::MutationResponse>> mutati
 
 Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
     proto::MutationRequest request) {
-  // A mutation that is cancelled or unanswered may have changed any directory.
-  absl::Cleanup invalidate_cache = [this] { directory_cache.invalidate_all(); };
-  const GroupCallOptions call_options{.is_long_running =
-                                          may_wait_for_leases(directory_cache, request)};
-  const DirectoryCache::PendingChange pending_change(directory_cache, get_leased_keys(request));
   const Deadline deadline = get_operation_deadline();
   const auto send_mutation = [&](proto::MutationRequest mutation) {
-    return lock_manager.send_mutation(std::move(mutation), deadline, call_options);
+    return lock_manager.send_mutation(std::move(mutation), deadline, {});
   };
   Result<proto::MutationResponse> response =
       co_await write_leases.send_mutation(request, deadline, send_mutation);
-  if (!has_error(response, ErrorCode::kOutcomeUnknown)) std::move(invalidate_cache).Cancel();
   if (response) {
-    update_directory_cache(directory_cache, request, *response);
+    update_parent_directories(cache, request, *response);
     record_ended_generations(writer.get_gone_files(), *response);
   }
   co_return response;

@@ -35,12 +35,10 @@ struct ClientOptions {
   // Defence: after a write missed its deadline, writes to the same target are refused at once
   // until a probe succeeds.
   bool refuse_unreachable_targets = true;
-  // Caches directories under leases, which keeps path resolution off the root's partition.
-  bool use_directory_leases = true;
-  // Spreads the validation of reads over a partition's replicas. Off, the leader serves it.
+  // Caches directories, and files that are not being written. Off, every use takes a request.
+  bool use_read_leases = true;
+  // Spreads the reads of unleased files over a partition's replicas. Off, the leader serves them.
   bool validate_on_followers = true;
-  // Lookups return a small file's extents, so that its data is fetched during the validation.
-  bool use_extent_hints = true;
   // Acknowledges the appends of a file's only writer after one round instead of two, which about
   // halves their latency. It is off because no independent check has covered it, and because it
   // weakens availability (docs/design/write-leases.md#limits). Turn it on to evaluate it with
@@ -49,6 +47,8 @@ struct ClientOptions {
   // A mutation whose outcome is unknown at its deadline waits, without a limit, until its partition
   // reports whether it was applied. Set by the mount option `hard`; not a configuration key.
   bool waits_for_settlement = false;
+  // Results have FileAttributes::lease_expiry. Set by the mount; not a configuration key.
+  bool pins_directories = false;
   DataPathOptions data_path;
   GroupClientOptions group_client;
 
@@ -64,9 +64,8 @@ struct ClientOptions {
     visit("use_threads_for_small_requests", use_threads_for_small_requests);
     visit("remember_file_gone", remember_file_gone);
     visit("refuse_unreachable_targets", refuse_unreachable_targets);
-    visit("use_directory_leases", use_directory_leases);
+    visit("use_read_leases", use_read_leases);
     visit("validate_on_followers", validate_on_followers);
-    visit("use_extent_hints", use_extent_hints);
     visit("use_write_leases", use_write_leases);
     data_path.visit_fields(visit);
     group_client.visit_fields(visit);

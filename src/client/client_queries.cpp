@@ -9,19 +9,14 @@ namespace {
 // Bounds the repetitions of a lookup whose entry keeps changing before its inode is read.
 constexpr int kMaxLookupAttemptCount = 100;
 
-FileAttributes limit_lease(FileAttributes attributes, TimePoint lease_expiry) {
-  attributes.lease_expiry = std::min(attributes.lease_expiry, lease_expiry);
-  return attributes;
-}
-
-// Like MetadataSession::send_query(). It recalls only the write leases of other clients.
+// Like MetadataCache::send_query(). It recalls only the write leases of other clients.
 template <typename Request, typename Response>
-Task<Result<Response>> query_attributes(MetadataSession& session, const WriteLeaseSet& leases,
+Task<Result<Response>> query_attributes(MetadataCache& cache, const WriteLeaseSet& leases,
                                         PartitionId partition_id,
                                         GroupMethod<Request, Response> method, Request request,
                                         Deadline deadline) {
   request.set_ignores_write_leases(leases.has_lease_in_partition(partition_id));
-  Result<Response> response = co_await session.send_query(partition_id, method, request, deadline);
+  Result<Response> response = co_await cache.send_query(partition_id, method, request, deadline);
   const auto complete_attributes = [&](proto::InodeAttributes* attributes) {
     return leases.complete_attributes(*attributes);
   };
@@ -30,79 +25,67 @@ Task<Result<Response>> query_attributes(MetadataSession& session, const WriteLea
     co_return response;
   }
   request.set_ignores_write_leases(false);
-  co_return co_await session.send_query(partition_id, method, std::move(request), deadline);
+  co_return co_await cache.send_query(partition_id, method, std::move(request), deadline);
 }
 
-}  // namespace
-
-Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::string name) {
-  DirectoryCache& cache = components_->directory_cache;
-  if (const auto entry = cache.find_entry(directory_id, name)) {
-    if (auto attributes = cache.find_attributes(entry->inode_id)) {
-      co_return limit_lease(std::move(*attributes), entry->lease_expiry);
-    }
+Task<Result<FileAttributes>> fetch_attributes(MetadataCache& cache, const WriteLeaseSet& leases,
+                                              FileHandle handle, Deadline deadline) {
+  if (auto attributes = cache.find_attributes(handle)) co_return std::move(*attributes);
+  proto::GetAttributesRequest request;
+  request.add_inode_ids(handle.inode_id);
+  request.set_generation(handle.generation);
+  QFS_CO_ASSIGN_OR_RETURN(
+      const proto::GetAttributesResponse response,
+      co_await query_attributes(cache, leases, get_inode_partition(handle.inode_id), kGetAttributes,
+                                std::move(request), deadline));
+  if (response.attributes().empty() || response.attributes(0).inode_id() == 0) {
+    co_return make_error(ErrorCode::kFileGone, "inode {} was deleted or recreated",
+                         handle.inode_id);
   }
-  proto::LookupRequest request;
-  request.set_directory_id(directory_id);
-  request.set_name(name);
-  request.set_lease_client_id(components_->get_lease_client_id());
-  ExtentHints& hints = components_->reader.get_extent_hints();
-  request.set_includes_extents(components_->options.use_extent_hints &&
-                               hints.should_request_extents());
-  const Deadline deadline = components_->get_operation_deadline();
-  for (int attempt = 0; attempt < kMaxLookupAttemptCount; ++attempt) {
-    const DirectoryCache::Ticket ticket = cache.get_ticket();
-    QFS_CO_ASSIGN_OR_RETURN(
-        const proto::LookupResponse response,
-        co_await query_attributes(components_->session, components_->write_leases,
-                                  get_inode_partition(directory_id), kLookup, request, deadline));
-    hints.record_lookup(response);
-    const proto::DirectoryEntry& entry = response.entry();
-    Result<FileAttributes> attributes;
-    if (entry.has_attributes()) {
-      attributes = to_file_attributes(entry.attributes());
-    } else {
-      attributes = co_await get_attributes({entry.inode_id(), 0});
-      if (has_error(attributes, ErrorCode::kFileGone)) continue;
-      if (attributes && attributes->link_count == 0) continue;
-    }
-    if (!attributes || !attributes->is_directory()) co_return attributes;
+  co_return to_file_attributes(response.attributes(0));
+}
 
-    const TimePoint lease_expiry = cache.get_lease_expiry(ticket, response.lease_duration_ms());
-    cache.insert_entry(directory_id, name, {entry.inode_id(), lease_expiry});
-    if (entry.has_attributes()) {
-      attributes->lease_expiry = lease_expiry;
-      cache.insert_attributes(*attributes);
+Task<Result<FileAttributes>> fetch_entry(MetadataCache& cache, const WriteLeaseSet& leases,
+                                         InodeId directory_id, const std::string& name,
+                                         Deadline deadline) {
+  for (int attempt = 0; attempt < kMaxLookupAttemptCount; ++attempt) {
+    std::optional<InodeId> inode_id = cache.find_entry(directory_id, name);
+    if (!inode_id) {
+      proto::LookupRequest request;
+      request.set_directory_id(directory_id);
+      request.set_name(name);
+      QFS_CO_ASSIGN_OR_RETURN(
+          const proto::LookupResponse response,
+          co_await query_attributes(cache, leases, get_inode_partition(directory_id), kLookup,
+                                    std::move(request), deadline));
+      if (response.entry().has_attributes())
+        co_return to_file_attributes(response.entry().attributes());
+      inode_id = response.entry().inode_id();
     }
-    co_return limit_lease(std::move(*attributes), lease_expiry);
+    Result<FileAttributes> attributes =
+        co_await fetch_attributes(cache, leases, {*inode_id, 0}, deadline);
+    if (attributes ? attributes->link_count > 0 : !has_error(attributes, ErrorCode::kFileGone))
+      co_return attributes;
   }
   co_return make_error(ErrorCode::kUnavailable, "an entry of directory {} changed in {} lookups",
                        directory_id, kMaxLookupAttemptCount);
 }
 
-Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
-  DirectoryCache& cache = components_->directory_cache;
-  if (auto attributes = cache.find_attributes(handle.inode_id)) co_return std::move(*attributes);
+}  // namespace
 
-  proto::GetAttributesRequest request;
-  request.add_inode_ids(handle.inode_id);
-  request.set_generation(handle.generation);
-  request.set_lease_client_id(components_->get_lease_client_id());
-  const DirectoryCache::Ticket ticket = cache.get_ticket();
-  QFS_CO_ASSIGN_OR_RETURN(
-      const proto::GetAttributesResponse response,
-      co_await query_attributes(components_->session, components_->write_leases,
-                                get_inode_partition(handle.inode_id), kGetAttributes,
-                                std::move(request), components_->get_operation_deadline()));
-  if (response.attributes().empty() || response.attributes(0).inode_id() == 0) {
-    co_return make_error(ErrorCode::kFileGone, "inode {} was deleted or recreated",
-                         handle.inode_id);
-  }
-  FileAttributes attributes = to_file_attributes(response.attributes(0));
-  if (attributes.is_directory()) {
-    attributes.lease_expiry = cache.get_lease_expiry(ticket, response.lease_duration_ms());
-    cache.insert_attributes(attributes);
-  }
+Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::string name) {
+  Components& client = *components_;
+  Result<FileAttributes> attributes = co_await fetch_entry(
+      client.cache, client.write_leases, directory_id, name, client.get_operation_deadline());
+  if (attributes) client.cache.pin_entry(directory_id, name, *attributes);
+  co_return attributes;
+}
+
+Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
+  Components& client = *components_;
+  Result<FileAttributes> attributes = co_await fetch_attributes(
+      client.cache, client.write_leases, handle, client.get_operation_deadline());
+  if (attributes) client.cache.pin_attributes(*attributes);
   co_return attributes;
 }
 
@@ -114,7 +97,7 @@ Task<Result<DirectoryPage>> Client::read_directory(InodeId directory_id, std::st
   request.set_includes_attributes(include_attributes);
   QFS_CO_ASSIGN_OR_RETURN(
       proto::ReadDirectoryResponse response,
-      co_await query_attributes(components_->session, components_->write_leases,
+      co_await query_attributes(components_->cache, components_->write_leases,
                                 get_inode_partition(directory_id), kReadDirectory,
                                 std::move(request), components_->get_operation_deadline()));
   DirectoryPage page{.has_more = response.has_more(), .parent_id = response.parent_id()};

@@ -1,5 +1,6 @@
 #include "client/extent_query_batcher.h"
 
+#include "metadata/read_lease_methods.h"
 #include "rpc/error_record.h"
 
 namespace quorumfs {
@@ -28,9 +29,11 @@ Result<proto::ExtentPage> take_page(Result<proto::ReadExtentsResponse>& response
 }  // namespace
 
 ExtentQueryBatcher::ExtentQueryBatcher(Runtime& runtime, MetadataSession& session,
-                                       const WriteLeaseSet& write_leases, bool prefers_any_replica)
+                                       MetadataCache& cache, const WriteLeaseSet& write_leases,
+                                       bool prefers_any_replica)
     : runtime_(runtime),
       session_(session),
+      cache_(cache),
       write_leases_(write_leases),
       prefers_any_replica_(prefers_any_replica),
       scope_(runtime) {}
@@ -57,15 +60,16 @@ Task<Result<proto::ExtentPage>> ExtentQueryBatcher::fetch_page(proto::ExtentQuer
 Task<Result<proto::ExtentPage>> ExtentQueryBatcher::fetch_committed_page(proto::ExtentQuery query,
                                                                          Deadline deadline) {
   const PartitionId partition_id = get_inode_partition(query.inode_id());
-  std::shared_ptr<Batch>& open_batch = open_batches_[partition_id];
+  const Destination destination{partition_id, should_request_read_lease(query.inode_id())};
+  std::shared_ptr<Batch>& open_batch = open_batches_[destination];
   if (!open_batch) open_batch = std::make_shared<Batch>();
   const std::shared_ptr<Batch> batch = open_batch;
   const int index = batch->request.queries_size();
   *batch->request.add_queries() = std::move(query);
   batch->deadline = std::max(batch->deadline, deadline);
   if (index + 1 == kMaxBatchLength) {
-    open_batches_.erase(partition_id);
-    scope_.spawn(send_batch(partition_id, batch));
+    open_batches_.erase(destination);
+    scope_.spawn(send_batch(destination, batch));
   } else {
     runtime_.schedule_when_idle(send_callback_);
   }
@@ -78,17 +82,36 @@ Task<Result<proto::ExtentPage>> ExtentQueryBatcher::fetch_committed_page(proto::
 }
 
 void ExtentQueryBatcher::send_open_batches() {
-  for (auto& [partition_id, batch] : std::exchange(open_batches_, {})) {
-    scope_.spawn(send_batch(partition_id, std::move(batch)));
+  for (auto& [destination, batch] : std::exchange(open_batches_, {})) {
+    scope_.spawn(send_batch(destination, std::move(batch)));
   }
 }
 
-Task<void> ExtentQueryBatcher::send_batch(PartitionId partition_id, std::shared_ptr<Batch> batch) {
+Task<void> ExtentQueryBatcher::send_batch(Destination destination, std::shared_ptr<Batch> batch) {
   batch->request.set_ignores_write_leases(true);
-  batch->response =
-      co_await session_.send_query(partition_id, kReadExtents, std::move(batch->request),
-                                   batch->deadline, {.prefers_any_replica = prefers_any_replica_});
+  if (destination.requests_read_leases) {
+    batch->response = co_await cache_.send_query(destination.partition_id, kReadExtents,
+                                                 batch->request, batch->deadline);
+    for (const proto::ExtentQuery& query : batch->request.queries()) {
+      if (batch->response && !is_lease_granted(batch->response->read_leases(), query.inode_id())) {
+        unleased_inode_ids_.insert(query.inode_id());
+      }
+    }
+  } else {
+    batch->response = co_await session_.send_query(destination.partition_id, kReadExtents,
+                                                   std::move(batch->request), batch->deadline,
+                                                   {.prefers_any_replica = prefers_any_replica_});
+  }
   batch->finished.set();
+}
+
+// The readers of a file that is being written ask its leader no more often than holders would.
+bool ExtentQueryBatcher::should_request_read_lease(InodeId inode_id) {
+  if (const TimePoint now = runtime_.get_time(); now >= lease_retry_time_) {
+    lease_retry_time_ = now + kFileLeaseDuration;
+    unleased_inode_ids_.clear();
+  }
+  return !unleased_inode_ids_.contains(inode_id);
 }
 
 }  // namespace quorumfs

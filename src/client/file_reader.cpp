@@ -14,16 +14,18 @@ uint64_t get_read_ahead_budget(const ClientOptions& options) {
 
 }  // namespace
 
-FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-                       const WriteLeaseSet& write_leases, const ClientOptions& options)
+FileReader::FileReader(Runtime& runtime, MetadataSession& session, MetadataCache& cache,
+                       DataPath& data_path, const WriteLeaseSet& write_leases,
+                       const ClientOptions& options)
     : runtime_(runtime),
+      cache_(cache),
       data_path_(data_path),
       options_(options),
       latency_histogram_(runtime.get_metrics().get_latency_histogram(
           "client_read_seconds", "Duration of successful reads")),
       read_bytes_counter_(
           runtime.get_metrics().get_counter("client_read_bytes_total", "Bytes returned by reads")),
-      batcher_(runtime, session, write_leases, options.validate_on_followers),
+      batcher_(runtime, session, cache, write_leases, options.validate_on_followers),
       planner_(options.max_read_ahead_bytes, get_read_ahead_budget(options)),
       read_ahead_bytes_(get_read_ahead_budget(options)),
       scope_(runtime) {}
@@ -37,13 +39,14 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
   const Range range{offset, std::min(offset + length, kMaxFileSize)};
   const TimePoint start_time = runtime_.get_time();
   const Deadline deadline = start_time + options_.operation_timeout;
-  start_hinted_fetch(handle, range, deadline);
+  if (offset == 0) cache_.record_first_read();
   for (int restart_count = 0;; ++restart_count) {
     Result<Buffer> data = co_await read_one_version(handle, range, deadline);
     if (data) {
       latency_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
       read_bytes_counter_.Increment(static_cast<double>(data->size()));
     }
+    if (!data) cache_.erase_extents(handle.inode_id);
     if (!has_error(data, ErrorCode::kSegmentReclaimed) && !has_error(data, ErrorCode::kConflict)) {
       co_return data;
     }
@@ -56,8 +59,8 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
   }
 }
 
-Task<Result<FileReader::MappedRange>> FileReader::map_range(FileHandle handle, Range range,
-                                                            Deadline deadline) {
+Task<Result<MappedRange>> FileReader::map_range(FileHandle handle, Range range, Deadline deadline) {
+  if (auto cached = cache_.find_extents(handle, range)) co_return std::move(*cached);
   MappedRange mapped{.range = range};
   std::optional<uint64_t> rewrite_version;
   uint64_t next_offset = range.begin;
@@ -94,17 +97,6 @@ Task<Result<Buffer>> FileReader::read_one_version(FileHandle handle, Range range
                                           mapped.range.get_length(), deadline);
 }
 
-// The read then finds the data in the cache, or waits for it, if its own extents are the same.
-void FileReader::start_hinted_fetch(FileHandle handle, Range range, Deadline deadline) {
-  std::vector<proto::Extent> extents = hints_.take_extents(handle);
-  if (extents.empty()) return;
-  range.end = std::min(range.end, extents.back().file_offset() + extents.back().length());
-  if (range.begin >= range.end) return;
-  if (std::optional<Semaphore::Permit> permit = read_ahead_bytes_.try_acquire(range.get_length())) {
-    scope_.spawn(fetch_extents_into_cache(std::move(extents), range, deadline, std::move(*permit)));
-  }
-}
-
 void FileReader::start_read_ahead(FileHandle handle, const MappedRange& mapped) {
   const Range planned = planner_.plan_read_ahead(handle, mapped.range, mapped.file_size);
   for (Range chunk{planned.begin, planned.begin}; chunk.end < planned.end;) {
@@ -116,19 +108,13 @@ void FileReader::start_read_ahead(FileHandle handle, const MappedRange& mapped) 
   }
 }
 
+// Errors are dropped: the read that needs the range fetches it again and reports them.
 Task<void> FileReader::fetch_into_cache(FileHandle handle, Range range, Semaphore::Permit permit) {
   const Deadline deadline = runtime_.get_time() + options_.operation_timeout;
   Result<MappedRange> mapped = co_await map_range(handle, range, deadline);
   if (!mapped || mapped->extents.empty()) co_return;
-  co_await fetch_extents_into_cache(std::move(mapped->extents), mapped->range, deadline,
-                                    std::move(permit));
-}
-
-// Errors are dropped: the read that needs the range fetches it again and reports them.
-Task<void> FileReader::fetch_extents_into_cache(std::vector<proto::Extent> extents, Range range,
-                                                Deadline deadline, Semaphore::Permit permit) {
-  (void)co_await data_path_.read_data(std::move(extents), range.begin, range.get_length(),
-                                      deadline);
+  (void)co_await data_path_.read_data(std::move(mapped->extents), mapped->range.begin,
+                                      mapped->range.get_length(), deadline);
 }
 
 }  // namespace quorumfs

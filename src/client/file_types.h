@@ -33,7 +33,8 @@ struct FileAttributes {
   std::string symlink_target;
   // Mounts may buffer appends. New regular files and directories inherit it from their directory.
   bool is_buffered = false;
-  // Until then a directory's entry, mode and owner cannot change. In the past for other types.
+  // Until then a directory's entry, mode and owner cannot change, so a kernel may cache them. In
+  // the past for other types, and without ClientOptions::pins_directories.
   TimePoint lease_expiry;
 
   bool is_directory() const { return S_ISDIR(mode); }

@@ -51,6 +51,11 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_mutation(proto::Muta
   }
 }
 
+bool MetadataSession::is_settled(PartitionId partition_id) const {
+  const auto found = partitions_.find(partition_id);
+  return found == partitions_.end() || found->second.unsettled_epochs.empty();
+}
+
 Task<Result<void>> MetadataSession::wait_until_settled(PartitionId partition_id,
                                                        Deadline deadline) {
   PartitionState& partition = partitions_[partition_id];

@@ -43,6 +43,7 @@ class MetadataSession {
                                           options);
   }
 
+  bool is_settled(PartitionId partition_id) const;
   // Errors: kUnavailable if an earlier mutation is still unsettled at `deadline`.
   Task<Result<void>> wait_until_settled(PartitionId partition_id, Deadline deadline);
   // Succeeds once the partition has replicated a mutation that changes nothing.

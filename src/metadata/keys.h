@@ -25,6 +25,7 @@ inline constexpr char kClaimTag = 'K';
 inline constexpr char kFileLocksTag = 'L';
 inline constexpr char kLockHolderTag = 'O';
 inline constexpr char kHeaderTag = 'P';
+inline constexpr char kReadLeaseTag = 'Q';
 inline constexpr char kReferenceTag = 'R';
 inline constexpr char kSessionTag = 'S';
 inline constexpr char kRetainedFileTag = 'T';

@@ -5,6 +5,7 @@
 #include "metadata/partition_leader.h"
 #include "metadata/proposal.h"
 #include "metadata/read_handlers.h"
+#include "metadata/read_lease_service.h"
 #include "metadata/request_validation.h"
 #include "metadata/transaction_methods.h"
 #include "metadata/write_lease_service.h"
@@ -20,22 +21,14 @@ Task<void> lead_partition(ServiceContext& context, Replica& replica) {
 }
 
 Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& context, Replica& replica,
+                                                          Partition& partition,
                                                           proto::PrepareBranchRequest request,
-                                                          Deadline deadline) {
-  const uint64_t client_id = request.transaction().request().session().client_id();
+                                                          RequestContext request_context) {
   proto::PartitionCommand command;
   *command.mutable_prepare_branch() = std::move(request);
-  QFS_CO_ASSIGN_OR_RETURN(
-      proto::BranchResponse response,
-      co_await propose_command<proto::BranchResponse>(replica, std::move(command), deadline));
-  // The steps are locked now, so no leader grants further leases on them.
-  PartitionLeader* leader = context.find_leader(replica.get_group_id());
-  if (leader == nullptr) co_return make_error(ErrorCode::kOutcomeUnknown, "leadership has moved");
-  const TimePoint now = context.runtime.get_time();
-  const TimePoint expiry_time =
-      leader->get_leases().get_expiry_time(response.steps(), client_id, now);
-  if (expiry_time > now) response.set_lease_wait_ns(Duration(expiry_time - now).count());
-  co_return response;
+  co_await recall_read_leases(context, partition, command, request_context.deadline);
+  co_return co_await propose_command<proto::BranchResponse>(replica, std::move(command),
+                                                            request_context.deadline);
 }
 
 Task<Result<proto::BranchResponse>> handle_finish_branch(Replica& replica, Partition& partition,
@@ -59,12 +52,15 @@ Task<Result<proto::PartitionStatistics>> handle_raise_commit_watermark(
                                                                  request_context.deadline);
 }
 
-Task<Result<proto::SwapExtentsResponse>> handle_swap_extents(Replica& replica, Partition& partition,
+Task<Result<proto::SwapExtentsResponse>> handle_swap_extents(ServiceContext& context,
+                                                             Replica& replica, Partition& partition,
                                                              proto::SwapExtentsRequest request,
                                                              RequestContext request_context) {
   QFS_CO_RETURN_IF_ERROR(validate_swap(request, replica.get_group_id()));
   proto::PartitionCommand command;
   *command.mutable_swap_extents() = std::move(request);
+  // Readers must drop the old extents before their segments are reclaimed.
+  co_await recall_read_leases(context, partition, command, request_context.deadline);
   co_return co_await propose_command<proto::SwapExtentsResponse>(
       replica, std::move(command), request_context.deadline, Priority::kBackground);
 }
@@ -126,6 +122,7 @@ void MetadataService::register_with(GroupHost& group_host) {
   group_host.add_leader_task(
       [&context](Replica& replica) { return lead_partition(context, replica); });
   register_read_handlers(group_host, context);
+  register_read_lease_service(group_host, context);
   register_write_lease_service(group_host, context);
   for (const auto& method : {kMutate, kCommit, kAbort}) {
     group_host.register_handler<Partition>(
@@ -139,14 +136,11 @@ void MetadataService::register_with(GroupHost& group_host) {
         });
   }
   group_host.register_handler<Partition>(
-      kPrepareBranch, [&context](Replica& replica, Partition&, proto::PrepareBranchRequest request,
-                                 const RequestContext& request_context) {
-        return handle_prepare_branch(context, replica, std::move(request),
-                                     request_context.deadline);
-      });
+      kPrepareBranch, std::bind_front(&handle_prepare_branch, std::ref(context)));
   group_host.register_handler<Partition>(kFinishBranch, &handle_finish_branch);
   group_host.register_handler<Partition>(kRaiseCommitWatermark, &handle_raise_commit_watermark);
-  group_host.register_handler<Partition>(kSwapExtents, &handle_swap_extents);
+  group_host.register_handler<Partition>(kSwapExtents,
+                                         std::bind_front(&handle_swap_extents, std::ref(context)));
   group_host.register_handler<Partition>(kUpdateClaims,
                                          std::bind_front(&handle_update_claims, std::ref(context)));
   group_host.register_handler<Partition>(kClearHints, &handle_clear_hints);

@@ -1,7 +1,5 @@
 #include "metadata/methods.h"
 
-#include <sys/stat.h>
-
 namespace quorumfs {
 namespace {
 
@@ -43,11 +41,6 @@ std::optional<FileHandle> find_mutated_handle(const proto::MutationRequest& requ
 
 PartitionId get_mutation_partition(const proto::MutationRequest& request) {
   return get_inode_partition(get_routing_inode(request));
-}
-
-bool has_lookup_extents(const proto::InodeAttributes& attributes) {
-  constexpr uint64_t kMaxFileBytes = 1 << 20;
-  return S_ISREG(attributes.mode()) && attributes.size() > 0 && attributes.size() <= kMaxFileBytes;
 }
 
 }  // namespace quorumfs

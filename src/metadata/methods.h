@@ -32,9 +32,6 @@ PartitionId get_mutation_partition(const proto::MutationRequest& request);
 // generation is 0 if the operation accepts any.
 std::optional<FileHandle> find_mutated_handle(const proto::MutationRequest& request);
 
-// Returns whether a lookup with `includes_extents` returns extents of this inode.
-bool has_lookup_extents(const proto::InodeAttributes& attributes);
-
 // Returns the length of a page for a request's `limit` field, in which 0 means `max_length`.
 inline int get_page_length(uint32_t limit, uint32_t max_length) {
   return limit == 0 ? max_length : std::min(limit, max_length);

@@ -6,6 +6,7 @@
 
 #include "metadata/methods.h"
 #include "metadata/partition_leader.h"
+#include "metadata/read_lease_service.h"
 #include "metadata/request_validation.h"
 
 namespace quorumfs {
@@ -67,6 +68,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
   }
 
   request.set_retains_ended_generation(!find_mutated_handle(request));
+  request.set_skips_lease_wait(request.retains_ended_generation() || request.has_set_attributes());
   if (request.has_commit_write()) get_removal_throttle(partition_id).record_commit();
   if (request.has_create_inode()) get_removal_throttle(partition_id).record_creation();
 
@@ -109,6 +111,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
   // Set while a transaction that this attempt started or joined may still commit.
   bool may_be_pending = false;
   for (Duration delay = kMinConflictDelay;; delay = std::min(2 * delay, kMaxConflictDelay)) {
+    co_await recall_read_leases(context_, partition, command, deadline);
     command.set_time_ns(runtime.get_wall_time_ns());
     if (mutation.has_create_inode()) {
       command.set_inode_partition_id(choose_inode_partition(partition_id, mutation));

@@ -8,8 +8,9 @@ namespace quorumfs {
 
 // The [metadata] section. docs/design/metadata.md explains each key.
 struct MetadataOptions {
-  // 0 grants no leases. A new leader waits this long, so it must be the same on all nodes.
-  Duration directory_lease = 1s;
+  // Of the read leases on directories; 0 grants none. A new leader waits this long, so it must be
+  // the same on all nodes. An rmdir can wait for it in two partitions.
+  Duration directory_lease = 900ms;
   // A client's flock and fcntl locks are released after this long without a renewal.
   Duration lock_timeout = 10s;
   // How long the sessions of an epoch are kept after it has ended.

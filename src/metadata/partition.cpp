@@ -31,6 +31,15 @@ void fence_earlier_epochs(proto::PartitionHeader& header, Epoch epoch) {
   statistics.set_commit_watermark(std::max(statistics.commit_watermark(), epoch));
 }
 
+// Errors: kConflict.
+Result<void> check_not_leased(PartitionTables& tables, const Request& request) {
+  const std::optional<FileHandle> handle = find_mutated_handle(request);
+  if (!handle) return {};
+  QFS_RETURN_IF_ERROR(tables.write_leases.check_not_leased(handle->inode_id));
+  if (request.has_set_file_lock()) return {};
+  return tables.read_leases.check_not_leased(handle->inode_id);
+}
+
 }  // namespace
 
 Partition::Partition(PartitionId partition_id, GroupStore& store)
@@ -57,7 +66,11 @@ std::string Partition::apply_command(std::string_view command, const ApplyContex
   tables.extents.set_log_index(context.log_index);
   tables.write_leases.set_log_index(context.log_index);
   const size_t contended_count = tables.write_leases.get_contended_inodes().size();
+  const size_t contended_read_count = tables.read_leases.get_contended_inodes().size();
   std::string result = apply_partition_command(parsed);
+  if (tables.read_leases.get_contended_inodes().size() > contended_read_count) {
+    read_leases_changed_.notify_all();
+  }
   if (tables.write_leases.get_contended_inodes().size() > contended_count) {
     write_leases_changed_.notify_all();
   }
@@ -92,6 +105,9 @@ std::string Partition::apply_partition_command(const Command& command) {
           commit_leased_writes(tables, command.commit_leased_writes(), command.time_ns()));
     case Command::kRevokeWriteLease:
       revoke_write_lease(tables, command.revoke_write_lease());
+      return encode_empty_success();
+    case Command::kUpdateReadLeases:
+      tables.read_leases.update_inodes(command.update_read_leases());
       return encode_empty_success();
     case Command::kExpireSessions:
       tables.write_leases.erase_final_sizes_below(command.expire_sessions().watermark());
@@ -170,12 +186,9 @@ std::string Partition::apply_mutation(const Command& command) {
   }
   if (!result.empty()) return result;
   if (needs_transaction(request)) return begin_transaction(command);
-  if (const std::optional<FileHandle> handle = find_mutated_handle(request)) {
-    if (const auto unleased = state_->tables.write_leases.check_not_leased(handle->inode_id);
-        !unleased) {
-      state_->tables.sessions.erase_result(request.session());
-      return encode_failure(unleased.error());
-    }
+  if (const Result<void> unleased = check_not_leased(state_->tables, request); !unleased) {
+    state_->tables.sessions.erase_result(request.session());
+    return encode_failure(unleased.error());
   }
   return result = encode_result(apply_inode_mutation(request, command.time_ns()));
 }
@@ -185,7 +198,8 @@ bool Partition::needs_transaction(const Request& request) {
     return request.has_create_inode() || request.has_remove_entry() || request.has_rename_entry() ||
            request.has_link_inode();
   }
-  // A change of a directory's attributes waits for leases. Its size cannot be changed.
+  // A change of a directory's attributes conflicts with its prepared move or removal. Its size
+  // cannot be changed.
   const proto::InodeRecord* inode =
       state_->tables.inodes.find_inode_for_update(request.set_attributes().inode_id());
   return inode != nullptr && is_directory(*inode) && !request.set_attributes().has_size() &&

@@ -23,10 +23,9 @@ PartitionLeader::PartitionLeader(ServiceContext& context, Replica& replica, Part
       replica_(replica),
       partition_(partition),
       partition_id_(replica.get_group_id()),
-      leases_(context.options.directory_lease, runtime_.get_time()),
       spill_policy_(runtime_, partition, context.group_client, context.cluster_view,
                     context.options.spill_commit_rate),
-      transaction_driver_(replica, partition, context.group_client, leases_) {
+      transaction_driver_(replica, partition, context.group_client) {
   context_.leaders[partition_id_] = this;
 }
 

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "metadata/lease_table.h"
 #include "metadata/partition.h"
 #include "metadata/service_context.h"
 #include "metadata/spill_policy.h"
@@ -21,7 +20,6 @@ class PartitionLeader {
   // Runs until it is cancelled.
   Task<void> run_background_work();
 
-  LeaseTable& get_leases() { return leases_; }
   SpillPolicy& get_spill_policy() { return spill_policy_; }
   // Postpones the release of the client's locks.
   void renew_file_locks(uint64_t client_id) {
@@ -51,7 +49,6 @@ class PartitionLeader {
   Replica& replica_;
   Partition& partition_;
   PartitionId partition_id_;
-  LeaseTable leases_;
   SpillPolicy spill_policy_;
   TransactionDriver transaction_driver_;
   RenewalTimes lock_renewal_times_;

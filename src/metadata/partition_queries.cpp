@@ -15,6 +15,11 @@ namespace {
 constexpr int kMinExtentPageLength = 256;
 constexpr int kMaxLookupExtentCount = 16;
 
+bool has_lookup_extents(const proto::InodeAttributes& attributes) {
+  constexpr uint64_t kMaxFileBytes = 1 << 20;
+  return S_ISREG(attributes.mode()) && attributes.size() > 0 && attributes.size() <= kMaxFileBytes;
+}
+
 Result<InodeId> find_parent_id(const PartitionTables& tables, InodeId directory_id) {
   QFS_RETURN_IF_ERROR(validate_partition(directory_id, tables.partition_id));
   proto::InodeRecord buffer;
@@ -72,7 +77,7 @@ Result<proto::LookupResponse> look_up_entry(const PartitionTables& tables,
   }
   entry.set_name(request.name());
   add_local_attributes(tables, entry);
-  if (request.includes_extents() && has_lookup_extents(entry.attributes())) {
+  if (request.read_leases().includes_files() && has_lookup_extents(entry.attributes())) {
     proto::InodeRecord buffer;
     tables.extent_map.scan_range(*tables.inodes.find_inode(entry.inode_id(), buffer),
                                  {0, entry.attributes().size()}, [&](const FileExtent& extent) {

@@ -5,6 +5,7 @@
 #include "metadata/file_lock_table.h"
 #include "metadata/inode_table.h"
 #include "metadata/key_lock_table.h"
+#include "metadata/read_lease_table.h"
 #include "metadata/session_table.h"
 #include "metadata/write_lease_table.h"
 
@@ -33,6 +34,7 @@ struct PartitionTables {
   KeyLockTable key_locks;
   RetainedFileTable retained_files;
   ClaimTable claims;
+  ReadLeaseTable read_leases{store};
   WriteLeaseTable write_leases{store};
 };
 

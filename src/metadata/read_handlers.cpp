@@ -4,13 +4,13 @@
 
 #include "metadata/consistency_queries.h"
 #include "metadata/extended_attributes.h"
+#include "metadata/leased_read.h"
 #include "metadata/methods.h"
 #include "metadata/partition_leader.h"
 #include "metadata/partition_queries.h"
 #include "metadata/reclamation_operations.h"
 #include "metadata/request_validation.h"
 #include "metadata/settled_read.h"
-#include "metadata/transaction_steps.h"
 
 namespace quorumfs {
 namespace {
@@ -50,18 +50,6 @@ Task<Result<Response>> read_page(Runtime& runtime, const Partition& partition,
   }
 }
 
-// Returns the duration of the lease in milliseconds, or 0.
-uint32_t try_grant_lease(ServiceContext& context, const PartitionTables& tables,
-                         InodeId directory_id, uint64_t client_id) {
-  PartitionLeader* leader = context.find_leader(tables.partition_id);
-  if (leader == nullptr || client_id == 0 ||
-      tables.key_locks.find_lock(make_inode_lock_key(directory_id)) != nullptr) {
-    return 0;
-  }
-  return leader->get_leases().grant_lease(directory_id, client_id, context.runtime.get_time()) /
-         1ms;
-}
-
 Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Partition& partition,
                                                   const proto::LookupRequest& request,
                                                   Deadline deadline) {
@@ -70,28 +58,13 @@ Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Parti
     QFS_CO_RETURN_IF_ERROR(
         co_await wait_for_locked_keys(context.runtime, partition, key, key + '\0', deadline));
   }
-  const PartitionTables& tables = partition.get_tables();
-  Result<proto::LookupResponse> response = look_up_entry(tables, request);
-  if (response && S_ISDIR(response->entry().file_type()) &&
-      tables.key_locks.find_lock(key) == nullptr) {
-    response->set_lease_duration_ms(
-        try_grant_lease(context, tables, response->entry().inode_id(), request.lease_client_id()));
-  }
-  co_return response;
+  co_return look_up_entry(partition.get_tables(), request);
 }
 
 Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
     ServiceContext& context, Partition& partition, const proto::GetAttributesRequest& request,
     Deadline) {
-  const PartitionTables& tables = partition.get_tables();
-  QFS_CO_ASSIGN_OR_RETURN(proto::GetAttributesResponse response, get_attributes(tables, request));
-  for (const proto::InodeAttributes& attributes : response.attributes()) {
-    if (!S_ISDIR(attributes.mode())) continue;
-    response.set_lease_duration_ms(
-        try_grant_lease(context, tables, attributes.inode_id(), request.lease_client_id()));
-    if (response.lease_duration_ms() == 0) break;
-  }
-  co_return response;
+  co_return get_attributes(partition.get_tables(), request);
 }
 
 Task<Result<proto::ReadExtentsResponse>> handle_read_extents(
@@ -174,16 +147,15 @@ void register_handler(GroupHost& group_host, ServiceContext& context,
       });
 }
 
-// Registers handler(context, partition, request, deadline), which runs after a read barrier, as in
-// run_settled_read().
+// Registers handler(context, partition, request, deadline), which runs as in run_leased_read().
 template <typename Request, typename Response, typename Handler>
-void register_read_handler(GroupHost& group_host, ServiceContext& context,
-                           GroupMethod<Request, Response> method, Handler handler) {
-  group_host.register_read_handler<Partition>(
+void register_leased_read(GroupHost& group_host, ServiceContext& context,
+                          GroupMethod<Request, Response> method, Handler handler) {
+  group_host.register_handler<Partition>(
       method, [&context, handler](Replica& replica, Partition& partition, Request request,
-                                  const RequestContext& request_context) {
-        return run_settled_read<Response>(context, replica, partition, std::move(request),
-                                          request_context.deadline, handler);
+                                  RequestContext request_context) {
+        return run_leased_read<Response>(context, replica, partition, std::move(request),
+                                         std::move(request_context), handler);
       });
 }
 
@@ -205,13 +177,13 @@ void register_query(GroupHost& group_host, GroupMethod<Request, Response> method
 }  // namespace
 
 void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
-  register_read_handler(group_host, context, kLookup, &handle_lookup);
-  register_read_handler(group_host, context, kGetAttributes, &handle_get_attributes);
+  register_leased_read(group_host, context, kLookup, &handle_lookup);
+  register_leased_read(group_host, context, kGetAttributes, &handle_get_attributes);
   register_handler(group_host, context, kReadDirectory, &handle_read_directory);
   register_handler(group_host, context, kScanInodes, &handle_scan_inodes);
   register_handler(group_host, context, kTestFileLock, &handle_test_file_lock);
   register_handler(group_host, context, kRenewLocks, &handle_renew_locks);
-  register_read_handler(group_host, context, kReadExtents, &handle_read_extents);
+  register_leased_read(group_host, context, kReadExtents, &handle_read_extents);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);
   register_query(group_host, kScanReferences, &scan_reverse_index);

@@ -9,6 +9,7 @@
 namespace quorumfs {
 
 class PartitionLeader;
+class ReadLeaseGrantor;
 class WriteLeaseRecaller;
 
 // What the handlers and leader tasks of a node's partitions share.
@@ -24,6 +25,7 @@ struct ServiceContext {
   ClusterView& cluster_view;
   MetadataOptions options;
   absl::flat_hash_map<PartitionId, PartitionLeader*> leaders;
+  absl::flat_hash_map<PartitionId, ReadLeaseGrantor*> read_lease_grantors;
   absl::flat_hash_map<PartitionId, WriteLeaseRecaller*> lease_recallers;
 
   // An epoch and when this node knew it at the latest. It outlasts changes of leadership.

@@ -14,6 +14,19 @@ using Step = proto::TransactionStep;
 
 bool is_remote(const Step& step) { return step.branch_id() != 0; }
 
+bool changes_directory(const Step& step) {
+  switch (step.kind()) {
+    case Step::ENTRY:
+      return S_ISDIR(step.old_entry().file_type());
+    case Step::DROP_LINK:
+    case Step::MOVE_INODE:
+    case Step::SET_ATTRIBUTES:
+      return S_ISDIR(step.attributes().mode());
+    default:
+      return false;
+  }
+}
+
 bool is_decided(const Record& record) {
   return record.state() == Record::COMMITTING || record.state() == Record::ABORTING;
 }
@@ -119,8 +132,8 @@ proto::BranchHeader TransactionCoordinator::make_branch_header(const proto::Bran
 std::string TransactionCoordinator::continue_preparing(Record& record) {
   const auto next_partition = prepare_steps(tables_, *record.mutable_transaction(), 0);
   if (!next_partition) return decide_abort(record, next_partition.error());
-  const bool awaits_leases = std::ranges::any_of(
-      record.transaction().steps(), [](const Step& step) { return get_leased_directory(step); });
+  const bool awaits_leases = !record.transaction().request().skips_lease_wait() &&
+                             std::ranges::any_of(record.transaction().steps(), changes_directory);
   if (!*next_partition && !awaits_leases) return decide_commit(record);
 
   if (record.transaction_id() == 0 && records_.size() >= kMaxTransactionCount) {

@@ -35,12 +35,11 @@ proto::FinishBranchRequest make_finish_request(const Record& record, proto::Bran
 }  // namespace
 
 TransactionDriver::TransactionDriver(Replica& replica, Partition& partition,
-                                     GroupClient& group_client, const LeaseTable& leases)
+                                     GroupClient& group_client)
     : replica_(replica),
       runtime_(replica.get_runtime()),
       partition_(partition),
-      group_client_(group_client),
-      leases_(leases) {}
+      group_client_(group_client) {}
 
 Task<void> TransactionDriver::drive_transactions() {
   TaskScope tasks(runtime_);
@@ -56,8 +55,6 @@ Task<void> TransactionDriver::drive_transactions() {
 }
 
 Task<void> TransactionDriver::drive_transaction(uint64_t transaction_id) {
-  // Leases at branches that an earlier leader prepared end before those that this leader inherited.
-  TimePoint lease_expiry_time;
   while (true) {
     const TransactionCoordinator::Records& records = partition_.get_coordinator().get_records();
     const auto found = records.find(transaction_id);
@@ -65,9 +62,9 @@ Task<void> TransactionDriver::drive_transaction(uint64_t transaction_id) {
     const Record& record = found->second;
     proto::PartitionCommand command;
     if (record.state() == Record::PREPARING) {
-      command = co_await prepare_last_branch(record, lease_expiry_time);
+      command = co_await prepare_last_branch(record);
     } else if (record.state() == Record::AWAITING_LEASES) {
-      command = co_await wait_for_leases(record, lease_expiry_time);
+      command.set_commit_transaction_id(transaction_id);
     } else {
       command = co_await finish_branches(record);
     }
@@ -77,8 +74,7 @@ Task<void> TransactionDriver::drive_transaction(uint64_t transaction_id) {
   }
 }
 
-Task<proto::PartitionCommand> TransactionDriver::prepare_last_branch(Record record,
-                                                                     TimePoint& lease_expiry_time) {
+Task<proto::PartitionCommand> TransactionDriver::prepare_last_branch(Record record) {
   const proto::Branch& branch = *record.branches().rbegin();
   proto::PrepareBranchRequest request;
   *request.mutable_header() = partition_.get_coordinator().make_branch_header(branch);
@@ -93,8 +89,6 @@ Task<proto::PartitionCommand> TransactionDriver::prepare_last_branch(Record reco
   advance.set_branch_id(branch.branch_id());
   if (response) {
     *advance.mutable_steps() = std::move(*response->mutable_steps());
-    lease_expiry_time =
-        std::max(lease_expiry_time, runtime_.get_time() + Duration(response->lease_wait_ns()));
     co_return command;
   }
   Error error = std::move(response.error());
@@ -104,18 +98,6 @@ Task<proto::PartitionCommand> TransactionDriver::prepare_last_branch(Record reco
              fmt::format("partition {}: {}", branch.partition_id(), format_error(error))};
   }
   *advance.mutable_error() = make_error_record(error);
-  co_return command;
-}
-
-Task<proto::PartitionCommand> TransactionDriver::wait_for_leases(const Record& record,
-                                                                 TimePoint lease_expiry_time) {
-  proto::PartitionCommand command;
-  command.set_commit_transaction_id(record.transaction_id());
-  const proto::Transaction& transaction = record.transaction();
-  const uint64_t client_id = transaction.request().session().client_id();
-  co_await runtime_.sleep_until(
-      std::max(lease_expiry_time,
-               leases_.get_expiry_time(transaction.steps(), client_id, runtime_.get_time())));
   co_return command;
 }
 

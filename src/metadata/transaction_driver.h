@@ -1,6 +1,5 @@
 #pragma once
 
-#include "metadata/lease_table.h"
 #include "metadata/partition.h"
 #include "replication/group_client.h"
 #include "replication/replica.h"
@@ -11,20 +10,15 @@ namespace quorumfs {
 // records, so a new leader continues wherever the previous one stopped.
 class TransactionDriver {
  public:
-  TransactionDriver(Replica& replica, Partition& partition, GroupClient& group_client,
-                    const LeaseTable& leases);
+  TransactionDriver(Replica& replica, Partition& partition, GroupClient& group_client);
 
   // Runs until it is cancelled.
   Task<void> drive_transactions();
 
  private:
   Task<void> drive_transaction(uint64_t transaction_id);
-  // Each returns the command that reports its outcome. `lease_expiry_time` is raised to the end of
-  // the participant's leases.
-  Task<proto::PartitionCommand> prepare_last_branch(proto::CoordinatorRecord record,
-                                                    TimePoint& lease_expiry_time);
-  Task<proto::PartitionCommand> wait_for_leases(const proto::CoordinatorRecord& record,
-                                                TimePoint lease_expiry_time);
+  // Each returns the command that reports its outcome.
+  Task<proto::PartitionCommand> prepare_last_branch(proto::CoordinatorRecord record);
   Task<proto::PartitionCommand> finish_branches(proto::CoordinatorRecord record);
   // Retries until the participant answers.
   Task<proto::BranchResponse> finish_branch(PartitionId partition_id,
@@ -34,7 +28,6 @@ class TransactionDriver {
   Runtime& runtime_;
   Partition& partition_;
   GroupClient& group_client_;
-  const LeaseTable& leases_;
 };
 
 }  // namespace quorumfs

@@ -211,17 +211,4 @@ proto::MutationResponse build_response(const proto::Transaction& transaction) {
   return response;
 }
 
-uint64_t get_leased_directory(const Step& step) {
-  switch (step.kind()) {
-    case Step::ENTRY:
-      return S_ISDIR(step.old_entry().file_type()) ? step.old_entry().inode_id() : 0;
-    case Step::DROP_LINK:
-    case Step::MOVE_INODE:
-    case Step::SET_ATTRIBUTES:
-      return S_ISDIR(step.attributes().mode()) ? step.inode_id() : 0;
-    default:
-      return 0;
-  }
-}
-
 }  // namespace quorumfs

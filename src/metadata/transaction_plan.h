@@ -19,9 +19,6 @@ void plan_entry_changes(proto::Transaction& transaction);
 // Builds the response from committed steps.
 proto::MutationResponse build_response(const proto::Transaction& transaction);
 
-// Returns the directory whose leases the prepared `step` must wait for, or 0.
-uint64_t get_leased_directory(const proto::TransactionStep& step);
-
 // The transaction takes effect when this step is committed, so it is committed first, while the
 // entries are locked. A transaction has at most one.
 inline bool changes_link_count(const proto::TransactionStep& step) {

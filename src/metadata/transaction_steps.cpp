@@ -99,6 +99,21 @@ Result<void> prepare_step(PartitionTables& tables, const proto::MutationRequest&
   return {};
 }
 
+// Returns the inode whose read leases a prepared step would break, or 0.
+InodeId get_changed_inode(const proto::MutationRequest& request, const Step& step) {
+  switch (step.kind()) {
+    case Step::ENTRY:
+      return request.has_remove_entry() || request.has_rename_entry() ? step.old_entry().inode_id()
+                                                                      : 0;
+    case Step::NEW_INODE:
+    case Step::READ_PARENT:
+    case Step::LOCK_DIRECTORY_MOVES:
+      return 0;
+    default:
+      return step.inode_id();
+  }
+}
+
 void add_to_entry_count(proto::InodeAttributes& directory, const proto::DirectoryEntry& entry,
                         int difference) {
   directory.set_size(directory.size() + difference);
@@ -189,6 +204,8 @@ Result<std::optional<PartitionId>> prepare_steps(PartitionTables& tables,
     if (!step) return std::nullopt;
     if (step->partition_id() != tables.partition_id) return step->partition_id();
     QFS_RETURN_IF_ERROR(prepare_step(tables, transaction.request(), *step));
+    QFS_RETURN_IF_ERROR(
+        tables.read_leases.check_not_leased(get_changed_inode(transaction.request(), *step)));
     step->set_branch_id(branch_id);
     *transaction.add_steps() = std::move(*step);
   }

@@ -137,7 +137,7 @@ inline proto::LookupRequest make_lookup(InodeId directory_id, const std::string&
   proto::LookupRequest request;
   request.set_directory_id(directory_id);
   request.set_name(name);
-  request.set_lease_client_id(lease_client_id);
+  if (lease_client_id != 0) request.mutable_read_leases()->set_client_id(lease_client_id);
   return request;
 }
 

@@ -78,6 +78,7 @@ class MountCommand final : public Command {
     }
     // After the fork, because the client's default name has the process id.
     QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path_));
+    config.options.pins_directories = true;
     config.options.waits_for_settlement = options.is_hard;
     QFS_RETURN_IF_ERROR(check_fuse_available());
     QFS_RETURN_IF_ERROR(prepare_mount_point(mount_point_));

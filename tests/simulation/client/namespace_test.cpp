@@ -63,7 +63,7 @@ class PendingChangeTest : public ClientNamespaceTest {
     for (int i = 0; i < 2; ++i) ASSERT_TRUE(is_ok(resolve(*second, "a/b/c")));
     block_responses_from_metadata("second");
     scope.spawn(detail::store_result(std::move(change), result));
-    simulator.run_for(100ms);
+    simulator.run_for(MetadataOptions().directory_lease + 100ms);
     ASSERT_FALSE(result.has_value());
   }
 };
@@ -94,17 +94,6 @@ TEST_F(PendingChangeTest, ClientDoesNotSeeADirectoryOnceOthersHaveSeenItsRemoval
   ASSERT_TRUE(is_error(run(*first, first->get_attributes(directory)), ErrorCode::kFileGone));
   simulator.unblock_all_links();
   EXPECT_TRUE(is_error(run(*second, second->get_attributes(directory)), ErrorCode::kFileGone));
-}
-
-// A kernel uses the entry until `lease_expiry`, unless its own rename has returned.
-TEST_F(ClientNamespaceTest, RenameOfASharedDirectoryWaitsForTheRenamingClientsLease) {
-  simulator.run_for(3s);
-  for (int i = 0; i < 2; ++i) ASSERT_TRUE(is_ok(resolve(*first, "a")));
-  simulator.run_for(700ms);
-  const TimePoint lease_expiry = get_value(resolve(*second, "a")).lease_expiry;
-  ASSERT_GT(lease_expiry, simulator.get_time() + 800ms);
-  ASSERT_TRUE(is_ok(run(*second, second->rename_entry(kRootInodeId, "a", kRootInodeId, "z"))));
-  EXPECT_GT(simulator.get_time(), lease_expiry);
 }
 
 TEST_F(ClientNamespaceTest, IsolatedClientDoesNotSeeADirectoryAfterItsRename) {

@@ -81,20 +81,5 @@ TEST_F(ClientReadTest, ExtentsFromALookupAreNotUsedAfterAnOverwrite) {
   EXPECT_EQ(read_text(*first), "onew");
 }
 
-TEST_F(ClientReadTest, FirstReadAfterALookupFetchesItsDataDuringTheValidation) {
-  ASSERT_TRUE(is_ok(append_text(*second, "fetches the layout")));
-  ASSERT_EQ(read_text(*first), "fetches the layout");
-  file = create_file("other");
-  ASSERT_TRUE(is_ok(append_text(*second, "12345")));
-  ASSERT_TRUE(is_ok(run(*first, first->look_up_entry(kRootInodeId, "other"))));
-  block_requests_to_metadata("first");
-  const auto get_fetched_bytes = [&] {
-    return first->get_runtime().get_metrics().get_values()["client_fetched_bytes_total"];
-  };
-  const double previous_bytes = get_fetched_bytes();
-  EXPECT_TRUE(is_error(run(*first, first->read_file(file, 0, 100)), ErrorCode::kUnavailable));
-  EXPECT_EQ(get_fetched_bytes() - previous_bytes, 5);
-}
-
 }  // namespace
 }  // namespace quorumfs

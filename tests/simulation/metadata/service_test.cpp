@@ -20,7 +20,8 @@ class ServiceTest : public testing::Test, public MetadataCluster {
       const TimePoint start_time = simulator.get_time();
       const auto request = make_lookup(directory_id, name, client.client_id);
       const auto response = get_value(run(client.read(directory_id, kLookup, request), 1));
-      if (response.lease_duration_ms() > 0) return start_time + response.lease_duration_ms() * 1ms;
+      if (response.read_leases().granted_inode_ids().empty()) continue;
+      return start_time + response.read_leases().directory_duration_ms() * 1ms;
     }
   }
 
@@ -188,11 +189,10 @@ TEST_F(ServiceTest, RenameOverThreePartitionsChangesNoEntryBeforeTheReplacedFile
   }
 }
 
-TEST_F(ServiceTest, DirectoryChangesWaitForTheLeasesOfOtherClientsOnly) {
+TEST_F(ServiceTest, DirectoryChangesWaitForUnreleasedLeases) {
   const InodeId parent_id = create_directory(kRootInodeId, "parent", 1);
-  const InodeId directory_id = create_directory(parent_id, "a", 1);
-  TimePoint expiry_time = acquire_lease(parent_id, "a");
-  get_value(mutate(make_rename(parent_id, "a", parent_id, "b"), 1));
+  const InodeId directory_id = create_directory(parent_id, "b", 1);
+  TimePoint expiry_time = acquire_lease(parent_id, "b");
   get_value(mutate(make_create(directory_id, "file")));
   get_value(mutate(make_remove(directory_id, "file")));
   EXPECT_LT(simulator.get_time(), expiry_time);

@@ -1,5 +1,4 @@
 // Delivers the messages of one transaction by hand, to test repeated and late ones.
-#include "metadata/lease_table.h"
 #include "test_partition.h"
 
 namespace quorumfs {
@@ -156,45 +155,6 @@ TEST_F(TransactionTest, DirectoryRemovalAndAnEntryInItExcludeEachOther) {
                ErrorCode::kOutcomeUnknown));
   const proto::PartitionCommand prepare = begin(make_remove(kRootInodeId, "remote", true));
   EXPECT_TRUE(is_error(participant.apply<proto::BranchResponse>(prepare), ErrorCode::kConflict));
-}
-
-TEST(LeaseTableTest, ChangeWaitsForOtherClientsAndForAnEarlierLeader) {
-  const TimePoint start_time{1h};
-  LeaseTable leases(1s, start_time);
-  LeaseTable::StepList steps;
-  proto::DirectoryEntry& entry = *steps.Add()->mutable_old_entry();
-  entry.set_inode_id(5);
-  EXPECT_LT(leases.get_expiry_time(steps, 1, start_time), start_time);
-  entry.set_file_type(S_IFDIR);
-  EXPECT_GT(leases.get_expiry_time(steps, 1, start_time), start_time + 1s);
-
-  EXPECT_EQ(leases.grant_lease(5, 1, start_time + 10s), 1s);
-  EXPECT_LT(leases.get_expiry_time(steps, 1, start_time + 10s), start_time + 10s);
-  EXPECT_GT(leases.get_expiry_time(steps, 2, start_time + 10s), start_time + 11s);
-
-  // The changing client's own lease counts while the directory is shared.
-  leases.grant_lease(5, 2, start_time + 10900ms);
-  leases.grant_lease(5, 1, start_time + 11100ms);
-  leases.grant_lease(5, 1, start_time + 11200ms);
-  for (const uint64_t client_id : {1, 2}) {
-    EXPECT_GT(leases.get_expiry_time(steps, client_id, start_time + 11200ms), start_time + 12200ms);
-  }
-  leases.grant_lease(5, 1, start_time + 13100ms);
-  EXPECT_LT(leases.get_expiry_time(steps, 1, start_time + 13100ms), start_time + 13100ms);
-}
-
-TEST(LeaseTableTest, DirectoryIsSharedForTwoLeaseDurationsAfterAnotherClientsUse) {
-  LeaseTable::StepList steps;
-  proto::DirectoryEntry& entry = *steps.Add()->mutable_old_entry();
-  entry.set_inode_id(5);
-  entry.set_file_type(S_IFDIR);
-  for (TimePoint use_time(110s); use_time < TimePoint(114s); use_time += 100ms) {
-    LeaseTable leases(1s, TimePoint(100s));
-    for (TimePoint now(105s); now <= use_time + 2s; now += 100ms) {
-      leases.grant_lease(5, now == use_time ? 2 : 1, now);
-    }
-    ASSERT_GT(leases.get_expiry_time(steps, 1, use_time + 2s), use_time + 3s);
-  }
 }
 
 }  // namespace

@@ -1,0 +1,223 @@
+#include "client/metadata_cache.h"
+
+#include "client/attribute_conversion.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kMaxCacheBytes = 32 << 20;
+constexpr int kMaxUnreadLeaseCredit = 64;
+// Programs examine a few files for each one that they read: Python a source for its bytecode.
+constexpr int kUnreadLeaseCreditPerRead = 4;
+
+}  // namespace
+
+MetadataCache::MetadataCache(RpcClient& rpc_client, GroupClient& group_client,
+                             MetadataSession& session, const ClientOptions& options)
+    : runtime_(rpc_client.get_runtime()),
+      session_(session),
+      options_(options),
+      unread_lease_credit_(kMaxUnreadLeaseCredit),
+      leases_(rpc_client, group_client, session.get_client_id(),
+              std::bind_front(&MetadataCache::invalidate_inodes, this)) {}
+
+MetadataCache::CachedInode* MetadataCache::find_inode(PartitionId partition_id,
+                                                      InodeId inode_id) const {
+  const auto partition = partitions_.find(partition_id);
+  if (partition == partitions_.end()) return nullptr;
+  const auto inode = partition->second.inodes.find(inode_id);
+  return inode == partition->second.inodes.end() ? nullptr : inode->second.get();
+}
+
+// A mutation with an unknown outcome must be settled before this client's next operation.
+bool MetadataCache::is_leased(PartitionId partition_id, const CachedInode& inode) const {
+  return runtime_.get_time() < leases_.get_expiry_time(partition_id, inode.is_directory) &&
+         session_.is_settled(partition_id);
+}
+
+const MetadataCache::CachedInode* MetadataCache::find_leased_inode(FileHandle handle) const {
+  const PartitionId partition_id = get_inode_partition(handle.inode_id);
+  const CachedInode* inode = find_inode(partition_id, handle.inode_id);
+  if (inode == nullptr || !inode->attributes || !is_leased(partition_id, *inode) ||
+      runtime_.get_time() >= inode->attribute_expiry_time) {
+    return nullptr;
+  }
+  return handle.generation == 0 || handle == inode->attributes->handle ? inode : nullptr;
+}
+
+std::optional<InodeId> MetadataCache::find_entry(InodeId directory_id,
+                                                 const std::string& name) const {
+  const auto partition = partitions_.find(get_inode_partition(directory_id));
+  if (partition == partitions_.end()) return std::nullopt;
+  const auto& [entries, inodes] = partition->second;
+  const auto entry = entries.find(EntryKey(directory_id, name));
+  if (entry == entries.end() || !is_leased(partition->first, *inodes.at(entry->second))) {
+    return std::nullopt;
+  }
+  return entry->second;
+}
+
+std::optional<FileAttributes> MetadataCache::find_attributes(FileHandle handle) const {
+  const CachedInode* inode = find_leased_inode(handle);
+  return inode != nullptr ? inode->attributes : std::nullopt;
+}
+
+std::optional<MappedRange> MetadataCache::find_extents(FileHandle handle, Range range) const {
+  const CachedInode* inode = find_leased_inode(handle);
+  if (inode == nullptr || !inode->attributes->is_regular_file()) return std::nullopt;
+  range.end = std::clamp(inode->attributes->size, range.begin, range.end);
+  MappedRange mapped{.range = range, .file_size = inode->attributes->size};
+  if (range.get_length() == 0) return mapped;
+  if (!inode->mapped_ranges.contains(range)) return std::nullopt;
+  for (auto extent = inode->extents.upper_bound(range.begin);
+       extent != inode->extents.end() && extent->second.file_offset < range.end; ++extent) {
+    extent->second.get_slice(range).copy_to_proto(mapped.extents.emplace_back());
+  }
+  return mapped;
+}
+
+void MetadataCache::erase_extents(InodeId inode_id) {
+  if (CachedInode* inode = find_inode(get_inode_partition(inode_id), inode_id)) {
+    inode->mapped_ranges = {};
+    inode->extents.clear();
+  }
+}
+
+void MetadataCache::pin_attributes(FileAttributes& attributes, TimePoint max_expiry_time) {
+  attributes.lease_expiry = {};
+  if (!options_.pins_directories || !attributes.is_directory()) return;
+  const CachedInode* inode = find_leased_inode(attributes.handle);
+  if (inode == nullptr) return;
+  // The argument may be from a response that is older than the lease.
+  attributes = *inode->attributes;
+  attributes.lease_expiry = leases_.pin_directory(
+      attributes.handle.inode_id, std::min(inode->attribute_expiry_time, max_expiry_time));
+}
+
+void MetadataCache::pin_entry(InodeId directory_id, const std::string& name,
+                              FileAttributes& attributes) {
+  if (!options_.pins_directories || !attributes.is_directory()) return;
+  const bool is_entry_leased = find_entry(directory_id, name) == attributes.handle.inode_id;
+  pin_attributes(attributes, is_entry_leased
+                                 ? leases_.get_expiry_time(get_inode_partition(directory_id), true)
+                                 : TimePoint());
+}
+
+void MetadataCache::set_modification_time(InodeId directory_id, int64_t time_ns) {
+  CachedInode* inode = find_inode(get_inode_partition(directory_id), directory_id);
+  if (inode == nullptr || !inode->attributes) return;
+  FileAttributes& attributes = *inode->attributes;
+  attributes.mtime_ns = attributes.ctime_ns = std::max(attributes.ctime_ns, time_ns);
+}
+
+void MetadataCache::erase_directory_attributes(InodeId directory_id) {
+  ++directory_change_count_;
+  if (CachedInode* inode = find_inode(get_inode_partition(directory_id), directory_id)) {
+    inode->attributes.reset();
+  }
+}
+
+void MetadataCache::record_first_read() {
+  unread_lease_credit_ =
+      std::min(unread_lease_credit_ + kUnreadLeaseCreditPerRead, kMaxUnreadLeaseCredit);
+}
+
+void MetadataCache::insert_response(const Ticket& ticket, const proto::LookupRequest& request,
+                                    const proto::LookupResponse& response) {
+  const proto::ReadLeaseStatus& status = response.read_leases();
+  const proto::DirectoryEntry& entry = response.entry();
+  CachedInode* inode = insert_inode(status, entry.inode_id(), entry.file_type());
+  if (inode == nullptr) return;
+  EntryKey key(request.directory_id(), request.name());
+  if (partitions_[status.partition_id()].entries.emplace(key, entry.inode_id()).second) {
+    inserted_bytes_ += 2 * (sizeof key + key.second.size());
+    inode->entry_keys.push_back(std::move(key));
+  }
+  if (entry.has_attributes()) insert_attributes(ticket, status, entry.attributes());
+  if (response.extents().empty()) return;
+  insert_extents(*inode, {0, FileExtent::from_proto(*response.extents().rbegin()).get_end()},
+                 response.extents());
+}
+
+void MetadataCache::insert_response(const Ticket& ticket, const proto::GetAttributesRequest&,
+                                    const proto::GetAttributesResponse& response) {
+  for (const proto::InodeAttributes& attributes : response.attributes()) {
+    insert_attributes(ticket, response.read_leases(), attributes);
+  }
+}
+
+void MetadataCache::insert_response(const Ticket& ticket, const proto::ReadExtentsRequest& request,
+                                    const proto::ReadExtentsResponse& response) {
+  for (int i = 0; i < std::min(request.queries_size(), response.pages_size()); ++i) {
+    const proto::ExtentPage& page = response.pages(i);
+    if (CachedInode* inode = insert_attributes(ticket, response.read_leases(), page.attributes())) {
+      insert_extents(*inode, {request.queries(i).offset(), page.end_offset()}, page.extents());
+    }
+  }
+}
+
+MetadataCache::CachedInode* MetadataCache::insert_inode(const proto::ReadLeaseStatus& status,
+                                                        InodeId inode_id, uint32_t mode) {
+  if (!is_lease_granted(status, inode_id)) return nullptr;
+  std::unique_ptr<CachedInode>& inode = partitions_[status.partition_id()].inodes[inode_id];
+  if (inode == nullptr) {
+    inode = std::make_unique<CachedInode>(CachedInode{.is_directory = S_ISDIR(mode)});
+    inserted_bytes_ += sizeof(CachedInode);
+    if (!inode->is_directory && unread_lease_credit_ > 0) --unread_lease_credit_;
+  }
+  return inode.get();
+}
+
+MetadataCache::CachedInode* MetadataCache::insert_attributes(
+    const Ticket& ticket, const proto::ReadLeaseStatus& status,
+    const proto::InodeAttributes& attributes) {
+  CachedInode* inode = insert_inode(status, attributes.inode_id(), attributes.mode());
+  if (inode == nullptr) return nullptr;
+  if (inode->is_directory && ticket.directory_change_count != directory_change_count_) return inode;
+  const auto previous = std::exchange(inode->attributes, to_file_attributes(attributes));
+  if (!previous) inserted_bytes_ += attributes.symlink_target().size();
+  if (!inode->is_directory) return inode;
+  inode->attribute_expiry_time =
+      std::min(leases_.get_expiry_time(status.partition_id(), true),
+               ticket.lease_ticket.time + status.directory_duration_ms() * 1ms);
+  // The response may be older than one of this client's own changes to the directory.
+  if (previous && previous->ctime_ns > attributes.ctime_ns()) {
+    set_modification_time(attributes.inode_id(), previous->ctime_ns);
+  }
+  return inode;
+}
+
+// Compaction can change extents under a lease, but not the contents that they map.
+void MetadataCache::insert_extents(
+    CachedInode& inode, Range range,
+    const google::protobuf::RepeatedPtrField<proto::Extent>& extents) {
+  if (range.begin >= range.end) return;
+  const RangeSet new_ranges =
+      RangeSet(range).get_difference(inode.mapped_ranges.get_intersection(range));
+  for (const proto::Extent& response_extent : extents) {
+    const FileExtent extent = FileExtent::from_proto(response_extent);
+    for (const Range part : new_ranges.get_intersection(extent.get_range())) {
+      inode.extents.emplace(part.end, extent.get_slice(part));
+      inserted_bytes_ += sizeof part.end + sizeof extent;
+    }
+  }
+  inode.mapped_ranges.add(range);
+  inserted_bytes_ += new_ranges.get_ranges().size() * sizeof range;
+}
+
+void MetadataCache::invalidate_inodes(PartitionId partition_id, std::optional<InodeId> inode_id) {
+  CachedPartition& partition = partitions_[partition_id];
+  if (!inode_id) {
+    partition = {};
+  } else if (const auto inode = partition.inodes.extract(*inode_id)) {
+    for (const EntryKey& key : inode.mapped()->entry_keys) partition.entries.erase(key);
+  }
+}
+
+void MetadataCache::evict_if_full() {
+  if (inserted_bytes_ < kMaxCacheBytes) return;
+  partitions_.clear();
+  inserted_bytes_ = 0;
+}
+
+}  // namespace quorumfs

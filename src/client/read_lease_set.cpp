@@ -1,0 +1,126 @@
+#include "client/read_lease_set.h"
+
+#include "metadata/read_lease_methods.h"
+
+namespace quorumfs {
+namespace {
+
+// The part of a lease that is not used. It covers clock rate drift.
+constexpr int kLeaseMarginDivisor = 10;
+// A kernel's entry cannot be invalidated without blocking, so a recall waits for its timeout.
+constexpr Duration kKernelTimeout = 20ms;
+// The kernel starts that timeout when the caller is next scheduled, and rounds it up to its ticks.
+constexpr Duration kKernelTimeoutMargin = 80ms;
+// After a recall has waited for the kernel, nothing is pinned for this long, so that the further
+// recalls of `rm -r` do not wait.
+constexpr Duration kPinBackoff = 2s;
+constexpr Duration kReleaseTimeout = 1s;
+
+Duration get_usable_duration(Duration duration) {
+  return duration - duration / kLeaseMarginDivisor;
+}
+
+}  // namespace
+
+ReadLeaseSet::ReadLeaseSet(RpcClient& rpc_client, GroupClient& group_client, uint64_t client_id,
+                           InvalidationHandler invalidate)
+    : runtime_(rpc_client.get_runtime()),
+      group_client_(group_client),
+      client_id_(client_id),
+      invalidate_(std::move(invalidate)),
+      recall_subscription_(rpc_client.subscribe_to_notifications(
+          kRecallReadLeases, std::bind_front(&ReadLeaseSet::handle_recalls, this))),
+      tasks_(runtime_) {}
+
+ReadLeaseSet::Ticket ReadLeaseSet::prepare_request(PartitionId partition_id,
+                                                   proto::ReadLeaseRequest& request) {
+  const Session& session = sessions_[partition_id];
+  request.set_client_id(client_id_);
+  request.set_session_id(session.session_id);
+  request.set_released_count(session.released_count);
+  return {runtime_.get_time(), session.session_id};
+}
+
+bool ReadLeaseSet::record_response(Ticket ticket, const proto::ReadLeaseStatus& status) {
+  if (status.session_id() == 0 || is_stopped_) return false;
+  Session& session = sessions_[status.partition_id()];
+  if (status.session_id() != session.session_id) {
+    // The response may be older than the one that started the current session.
+    if (ticket.session_id != session.session_id) return false;
+    session = {.session_id = status.session_id()};
+    invalidate_(status.partition_id(), std::nullopt);
+  }
+  handle_recalls(status);
+  session.file_expiry_time =
+      std::max(session.file_expiry_time, ticket.time + get_usable_duration(kFileLeaseDuration));
+  session.directory_expiry_time =
+      std::max(session.directory_expiry_time,
+               ticket.time + get_usable_duration(status.directory_duration_ms() * 1ms));
+  // Otherwise a recall has overtaken the response, and may be that of its grants.
+  return status.recall_count() == session.recall_count;
+}
+
+TimePoint ReadLeaseSet::get_expiry_time(PartitionId partition_id, bool is_directory) const {
+  const auto found = sessions_.find(partition_id);
+  if (found == sessions_.end()) return {};
+  return is_directory ? found->second.directory_expiry_time : found->second.file_expiry_time;
+}
+
+TimePoint ReadLeaseSet::pin_directory(InodeId directory_id, TimePoint expiry_time) {
+  const TimePoint now = runtime_.get_time();
+  if (now < pin_backoff_end_time_ || expiry_time <= now) return {};
+  if (now >= next_pin_sweep_time_) {
+    next_pin_sweep_time_ = now + kPinBackoff;
+    absl::erase_if(pin_end_times_, [now](const auto& entry) { return entry.second <= now; });
+  }
+  pin_end_times_[directory_id] = now + kKernelTimeout + kKernelTimeoutMargin;
+  return std::min(expiry_time, now + kKernelTimeout);
+}
+
+Task<bool> ReadLeaseSet::release_leases(Deadline deadline) {
+  is_stopped_ = true;
+  const TimePoint now = runtime_.get_time();
+  for (const auto& [partition_id, session] : std::exchange(sessions_, {})) {
+    if (std::max(session.file_expiry_time, session.directory_expiry_time) <= now) continue;
+    tasks_.spawn(send_release(partition_id, session.session_id, kAllRecalls, now));
+  }
+  return tasks_.join(deadline);
+}
+
+void ReadLeaseSet::handle_recalls(const proto::ReadLeaseStatus& status) {
+  Session& session = sessions_[status.partition_id()];
+  if (status.session_id() != session.session_id || status.recall_count() <= session.recall_count) {
+    return;
+  }
+  const TimePoint now = runtime_.get_time();
+  uint64_t recall_index = status.recall_count() - status.recalled_inode_ids_size();
+  for (const InodeId inode_id : status.recalled_inode_ids()) {
+    if (recall_index++ < session.recall_count) continue;
+    invalidate_(status.partition_id(), inode_id);
+    const auto pin = pin_end_times_.find(inode_id);
+    if (pin == pin_end_times_.end() || pin->second <= now) continue;
+    session.release_time = std::max(session.release_time, pin->second);
+    pin_backoff_end_time_ = now + kPinBackoff;
+  }
+  session.recall_count = status.recall_count();
+  tasks_.spawn(send_release(status.partition_id(), session.session_id, session.recall_count,
+                            session.release_time));
+}
+
+// If it fails, the leases expire, and the next request repeats the release.
+Task<void> ReadLeaseSet::send_release(PartitionId partition_id, uint64_t session_id,
+                                      uint64_t released_count, TimePoint release_time) {
+  if (release_time > runtime_.get_time()) co_await runtime_.sleep_until(release_time);
+  if (Session& session = sessions_[partition_id]; session.session_id == session_id) {
+    session.released_count = std::max(session.released_count, released_count);
+  }
+  proto::ReadLeaseRequest request;
+  request.set_client_id(client_id_);
+  request.set_session_id(session_id);
+  request.set_released_count(released_count);
+  std::ignore = co_await group_client_.call(partition_id, kReleaseReadLeases, std::move(request),
+                                            runtime_.get_time() + kReleaseTimeout,
+                                            {.is_read_only = true, .is_long_running = true});
+}
+
+}  // namespace quorumfs

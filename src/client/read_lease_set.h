@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "io/task_scope.h"
+#include "proto/read_lease.pb.h"
+#include "replication/group_client.h"
+
+namespace quorumfs {
+
+inline bool is_lease_granted(const proto::ReadLeaseStatus& status, InodeId inode_id) {
+  return std::ranges::count(status.granted_inode_ids(), inode_id) > 0;
+}
+
+// A client's lease session with each partition: when its read leases expire, and their recalls.
+class ReadLeaseSet {
+ public:
+  // Must discard what is cached of the inode under the partition's lease, or of all without an id.
+  using InvalidationHandler = std::function<void(PartitionId, std::optional<InodeId>)>;
+
+  // Identifies the moment before a request was sent.
+  struct Ticket {
+    TimePoint time;
+    uint64_t session_id = 0;
+  };
+
+  ReadLeaseSet(RpcClient& rpc_client, GroupClient& group_client, uint64_t client_id,
+               InvalidationHandler invalidate);
+
+  Ticket prepare_request(PartitionId partition_id, proto::ReadLeaseRequest& request);
+  // Returns whether the leases that `status` grants may be used.
+  bool record_response(Ticket ticket, const proto::ReadLeaseStatus& status);
+  // Returns until when the unrecalled leases of the partition may be used.
+  TimePoint get_expiry_time(PartitionId partition_id, bool is_directory) const;
+
+  // Returns until when a kernel may cache a directory that is leased until `expiry_time`. Until
+  // then a recall of it is not released. The result is in the past if it may not.
+  TimePoint pin_directory(InodeId directory_id, TimePoint expiry_time);
+  // Ends all present and future leases. Returns false if `deadline` passed first.
+  Task<bool> release_leases(Deadline deadline);
+
+ private:
+  struct Session {
+    uint64_t session_id = 0;
+    uint64_t recall_count = 0;
+    uint64_t released_count = 0;
+    TimePoint file_expiry_time;
+    TimePoint directory_expiry_time;
+    // When the pins of all recalled directories have ended.
+    TimePoint release_time;
+  };
+
+  void handle_recalls(const proto::ReadLeaseStatus& status);
+  Task<void> send_release(PartitionId partition_id, uint64_t session_id, uint64_t released_count,
+                          TimePoint release_time);
+
+  Runtime& runtime_;
+  GroupClient& group_client_;
+  const uint64_t client_id_;
+  InvalidationHandler invalidate_;
+  std::map<PartitionId, Session> sessions_;
+  absl::flat_hash_map<InodeId, TimePoint> pin_end_times_;
+  TimePoint next_pin_sweep_time_;
+  TimePoint pin_backoff_end_time_;
+  bool is_stopped_ = false;
+  std::shared_ptr<void> recall_subscription_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

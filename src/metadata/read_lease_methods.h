@@ -1,0 +1,26 @@
+// The methods and timing of read leases (docs/design/read-leases.md).
+#pragma once
+
+#include "common/time.h"
+#include "metadata/methods.h"
+#include "proto/read_lease.pb.h"
+
+namespace quorumfs {
+
+// A write can wait this long on two successive leaders. Both waits and the election between them
+// fit in ClientOptions::commit_reserve.
+inline constexpr Duration kFileLeaseDuration = 200ms;
+// A file gets no lease for this long after a change, and no inode after a conflict.
+inline constexpr Duration kReadLeaseBackoff = 1s;
+// As ReadLeaseRequest::released_count, it ends the session.
+inline constexpr uint64_t kAllRecalls = UINT64_MAX;
+
+// Renews and grants nothing.
+inline constexpr GroupMethod<proto::ReadLeaseRequest, proto::Empty> kReleaseReadLeases{
+    {440, "release_read_leases", Access::kClient, Queueing::kAfterReading, kCommitWeight},
+    Routing::kLeader};
+// A notification from the leader to a holder.
+inline constexpr Method<proto::ReadLeaseStatus, proto::Empty> kRecallReadLeases{
+    441, "recall_read_leases", Access::kNode};
+
+}  // namespace quorumfs

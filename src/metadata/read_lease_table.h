@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <set>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "proto/read_lease.pb.h"
+#include "replication/group_store.h"
+
+namespace quorumfs {
+
+// The replicated set of inodes on which clients may hold read leases at one partition. Only the
+// leader knows the holders. The whole set is also in memory.
+class ReadLeaseTable {
+ public:
+  explicit ReadLeaseTable(GroupStore& store);
+
+  // The value is true for a directory.
+  const absl::btree_map<InodeId, bool>& get_inodes() const { return inodes_; }
+  void update_inodes(const proto::UpdateReadLeases& command);
+
+  // Fails with kConflict, and marks the inode as contended, if it is in the set.
+  Result<void> check_not_leased(InodeId inode_id);
+  // The inodes whose leases the leader must recall. Not part of the replicated state.
+  const std::set<InodeId>& get_contended_inodes() const { return contended_inodes_; }
+
+ private:
+  void add_inode(InodeId inode_id, bool is_directory);
+
+  GroupStore& store_;
+  absl::btree_map<InodeId, bool> inodes_;
+  std::set<InodeId> contended_inodes_;
+};
+
+}  // namespace quorumfs
