@@ -1,6 +1,6 @@
 /* One leased write on the nodes of one segment: tokens, renewals, the fence and the decision in
- * recovery. journal/write-lease-model.md describes the protocol and the flawed variants, which
- * the #ifdef branches select.
+ * recovery. docs/design/write-leases.md describes the protocol. The #ifdef branches select flawed
+ * variants.
  *
  * The partition's log is assumed to be linearizable. Any step may be delayed for ever, which covers
  * crashes, pauses, silent nodes and lost messages. Renewals and leader changes are unbounded. */
@@ -17,7 +17,8 @@
 
 /* Flags of a node: its shard. */
 #define DURABLE 1
-#define DROPPED_BLOCK 2
+/* The lease stores no incarnation of it. */
+#define WITHOUT_INCARNATION 2
 /* Its incarnation is the one that the lease stores, or that the renewal in flight carries. */
 #define STORED_INCARNATION 4
 #define PROPOSED_INCARNATION 8
@@ -46,11 +47,9 @@
 
 #define HAS_VALID_RESPONSE \
   (HAS_FLAGS(RESPONDED) && !HAS_FLAGS(UNCONFIRMED) || HAS_FLAGS(RESPONDED_WITH_OLD_TOKEN))
-#define IS_CONTINUOUS (HAS_FLAGS(STORED_INCARNATION) && !HAS_FLAGS(DROPPED_BLOCK))
-#if defined(IGNORE_INCARNATION)
-#define REPORTS_CONTINUITY (!HAS_FLAGS(DROPPED_BLOCK))
-#elif defined(IGNORE_DROPPED_BLOCK)
-#define REPORTS_CONTINUITY HAS_FLAGS(STORED_INCARNATION)
+#define IS_CONTINUOUS HAS_FLAGS(STORED_INCARNATION)
+#ifdef IGNORE_INCARNATION
+#define REPORTS_CONTINUITY true
 #else
 #define REPORTS_CONTINUITY IS_CONTINUOUS
 #endif
@@ -116,8 +115,8 @@ inline finish_sync() {
 }
 
 inline restart_node() {
-  CLEAR_FLAGS(DROPPED_BLOCK | STORED_INCARNATION | PROPOSED_INCARNATION | LEASE_TOKEN |
-              TOKEN_READ_EARLY | LISTED_ABSENCE_EARLY);
+  CLEAR_FLAGS(STORED_INCARNATION | PROPOSED_INCARNATION | LEASE_TOKEN | TOKEN_READ_EARLY |
+              LISTED_ABSENCE_EARLY);
 #ifdef TOKEN_WITHOUT_INCARNATION
   /* The fence count returns to 0. */
   SET_FLAGS(LEASE_TOKEN)
@@ -151,6 +150,7 @@ inline propose_token() {
 inline apply_renewal() {
   FOR_EACH_NODE {
     SET_FLAGS_IF(HAS_FLAGS(PROPOSED_INCARNATION), STORED_INCARNATION);
+    CLEAR_FLAGS_IF(HAS_FLAGS(UNCONFIRMED), WITHOUT_INCARNATION);
     CLEAR_FLAGS(PROPOSED_INCARNATION)
   }
   renewal = APPLIED
@@ -174,7 +174,7 @@ inline normalize_nodes() {
   FOR_EACH_NODE {
     CLEAR_FLAGS_IF(is_acknowledged, RESPONDED | RESPONDED_WITH_OLD_TOKEN);
     CLEAR_FLAGS_IF(IS_SETTLED,
-                   REPORT_FLAGS | DROPPED_BLOCK | STORED_INCARNATION | PROPOSED_INCARNATION)
+                   REPORT_FLAGS | WITHOUT_INCARNATION | STORED_INCARNATION | PROPOSED_INCARNATION)
   }
   FOR_EACH_NODE {
     for (other_index : index + 1 .. SHARD_COUNT - 1) {
@@ -202,7 +202,8 @@ inline update_counts() {
   count_nodes(silent_count, !HAS_FLAGS(REPORTED));
   count_nodes(reported_shard_count, HAS_FLAGS(REPORTED_SHARD));
   count_nodes(readable_count, HAS_FLAGS(REPORTED_SHARD | DURABLE));
-  count_nodes(continuous_absence_count, HAS_FLAGS(REPORTED_CONTINUOUS_ABSENCE));
+  count_nodes(continuous_absence_count,
+              HAS_FLAGS(REPORTED_CONTINUOUS_ABSENCE) || HAS_FLAGS(WITHOUT_INCARNATION));
 #ifdef ONLY_SILENT_NODES_ARE_FAILED
   failed_count = silent_count
 #else
@@ -241,14 +242,16 @@ inline run_node_step() {
   :: !HAS_FLAGS(DURABLE) -> finish_sync()
   :: HAS_FLAGS(DURABLE | LEASE_TOKEN) -> SET_FLAGS(RESPONDED)
   :: token_change_count < TOKEN_CHANGE_LIMIT -> token_change_count++; restart_node()
-  /* A rollback of the disk, and a corrupt block on a running node. */
+  /* A rollback of the disk, a corrupt block, or the deletion of the fragment. */
   :: HAS_FLAGS(DURABLE) && loss_count < FAULT_LIMIT ->
      loss_count++;
-     CLEAR_FLAGS(DURABLE);
-     if
-     :: restart_node()
-     :: SET_FLAGS(DROPPED_BLOCK)
-     fi
+#ifndef LOSS_KEEPS_INCARNATION
+     restart_node();
+#endif
+     CLEAR_FLAGS(DURABLE)
+#ifdef COUNT_UNKNOWN_TOKEN
+  :: HAS_FLAGS(DURABLE | WITHOUT_INCARNATION) -> SET_FLAGS(RESPONDED)
+#endif
   /* The fence for another file's lease on the same segment. */
   :: token_change_count < TOKEN_CHANGE_LIMIT -> token_change_count++; CLEAR_FLAGS(LEASE_TOKEN)
   :: renewal == IDLE && MAY_RENEW && !IS_WRITE_IN_RENEWAL && !HAS_FLAGS(LEASE_TOKEN) ->
@@ -265,6 +268,10 @@ inline run_node_step() {
 }
 
 active proctype run_protocol() {
+  if
+  :: nodes[0] = WITHOUT_INCARNATION
+  :: skip
+  fi;
   do
   :: atomic {
        if

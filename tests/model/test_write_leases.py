@@ -5,14 +5,14 @@ import pytest
 from spin_runner import find_violation
 
 FENCE = "lease_fence.pml"
-SCAN = "lease_scan.pml"
 SETTLEMENT = "lease_settlement.pml"
+TWO_WRITES = "WRITE_COUNT=2 RENEWAL_COUNT=1"
 
 
 @pytest.mark.parametrize("model_name, definitions", [
     (FENCE, ""),
-    (SCAN, "FAULT_LIMIT=2 DATA_SHARD_COUNT=3"),
     (SETTLEMENT, ""),
+    (SETTLEMENT, TWO_WRITES),
 ])
 def test_protocol_has_no_counterexample(model_name, definitions, tmp_path):
     assert find_violation(model_name, definitions, tmp_path) is None
@@ -26,6 +26,12 @@ def test_protocol_has_no_counterexample(model_name, definitions, tmp_path):
     (FENCE, "VOID_AT_CONFIRMATION", "is_acknowledged_write_kept"),
     (FENCE, "RENEW_WITHOUT_COMMIT", "is_acknowledged_write_kept"),
     (FENCE, "RENEW_AFTER_REVOCATION", "is_later_write_fenced"),
+    (FENCE, "COUNT_UNKNOWN_TOKEN", "is_acknowledged_write_kept"),
+    (SETTLEMENT, "RENEW_WITHOUT_COMMIT", "is_acknowledged_write_kept"),
+    (SETTLEMENT, "START_OFFSET_PASSES_WRITE", "is_acknowledged_write_kept"),
+    (SETTLEMENT, "ADD_SEGMENT_AT_SEND", "is_acknowledged_write_kept"),
+    (SETTLEMENT, "REMOVE_SEGMENT_AT_CONFIRMATION", "is_acknowledged_write_kept"),
+    (SETTLEMENT, "IGNORE_RENEWAL_SEQUENCE", "is_acknowledged_write_kept"),
     # The fence.
     (FENCE, "FENCE_BEFORE_REVOCATION", "is_later_write_fenced"),
     (FENCE, "LIST_BEFORE_FENCE", "is_acknowledged_write_kept"),
@@ -41,24 +47,20 @@ def test_protocol_has_no_counterexample(model_name, definitions, tmp_path):
     # The recovery rule.
     (FENCE, "DROP_THRESHOLD=FAULT_LIMIT", "is_later_write_fenced"),
     (FENCE, "IGNORE_INCARNATION", "is_acknowledged_write_kept"),
-    (FENCE, "IGNORE_DROPPED_BLOCK", "is_acknowledged_write_kept"),
+    (FENCE, "LOSS_KEEPS_INCARNATION", "is_acknowledged_write_kept"),
     (FENCE, "SILENCE_MEANS_ABSENCE", "is_acknowledged_write_kept"),
     (FENCE, "COMMIT_ON_ANSWERING_NODES", "is_write_durable"),
-    (SCAN, "UNPARSED_MEANS_ABSENT", "is_acknowledged_write_kept"),
-    (SCAN, "WITHOUT_SHARD_HEADERS", "is_recovery_decidable"),
-    (SCAN, "WITHOUT_SHARED_BOUNDARIES", "is_recovery_decidable"),
-    (SETTLEMENT, "DISCARD_REACHABLE_TAIL", "is_acknowledged_write_kept"),
     # Hedged copies.
     (SETTLEMENT, "COUNT_ANY_SEGMENT", "is_acknowledged_write_kept"),
     (SETTLEMENT, "RECOVER_ONE_SEGMENT", "is_acknowledged_write_kept"),
     (SETTLEMENT, "COMMIT_EVERY_COPY", "is_write_applied_once"),
     # Fallbacks and refusals.
-    (SETTLEMENT, "FALLBACK_DURING_REVOCATION", "is_acknowledged_write_kept"),
-    (SETTLEMENT, "FALLBACK_AFTER_SETTLEMENT", "is_refused_write_invisible"),
-    (SETTLEMENT, "KEEP_SUCCESSOR_OFFSETS", "is_acknowledged_write_kept"),
+    (SETTLEMENT, f"{TWO_WRITES} RENEW_DURING_REVOCATION", "is_acknowledged_write_kept"),
+    (SETTLEMENT, "RENEW_AFTER_SETTLEMENT", "is_acknowledged_write_kept"),
+    (SETTLEMENT, f"{TWO_WRITES} KEEP_SUCCESSOR_OFFSETS", "is_acknowledged_write_kept"),
     (SETTLEMENT, "REFUSE_BEFORE_SETTLEMENT", "is_refused_write_invisible"),
     (SETTLEMENT, "SETTLE_TWICE", "is_refused_write_invisible"),
-    (SETTLEMENT, "WITHOUT_FINAL_SEQUENCE", "is_write_applied_once"),
+    (SETTLEMENT, "WITHOUT_FINAL_SIZE", "is_write_applied_once"),
 ])
 def test_flawed_variant_has_counterexample(model_name, definitions, expected_violation, tmp_path):
     assert find_violation(model_name, definitions, tmp_path) == expected_violation
