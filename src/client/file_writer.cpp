@@ -174,7 +174,7 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
 
 bool FileWriter::can_append_under_lease(const Write& write) const {
   return (write.commit_gate == nullptr || write.commit_gate->is_set()) &&
-         leases_.can_append(write.handle, write.offset, write.data.size());
+         leases_.can_append_in_one_round(write.handle, write.offset, write.data.size());
 }
 
 Task<Result<std::optional<WriteResult>>> FileWriter::finish_append(

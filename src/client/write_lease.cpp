@@ -12,6 +12,8 @@ constexpr size_t kBatchWriteCount = 256;
 constexpr uint64_t kMaxScanBytes = 4 << 20;
 // For new segments and tokens, a new leader, and the end of the claim.
 constexpr Duration kPollInterval = 100ms;
+// Per partition. A new segment makes the renewals of all of a client's leases due at once.
+constexpr uint64_t kMaxBackgroundRenewalCount = 2;
 constexpr Duration kCommitTimeout = 2s;
 constexpr Duration kRetryDelay = 20ms;
 // This long before a write's deadline, an unanswered release is also sent through other replicas.
@@ -229,10 +231,12 @@ void WriteLease::record_committed_size(uint64_t size, prometheus::Counter& fallb
   progress_.notify_all();
 }
 
+bool WriteLease::has_blocked_write() const {
+  return acknowledged_count_ < writes_.size() && writes_[acknowledged_count_]->extent;
+}
+
 bool WriteLease::is_commit_due() const {
-  const bool is_write_waiting =
-      acknowledged_count_ < writes_.size() && writes_[acknowledged_count_]->extent;
-  return is_write_waiting || requested_size_ > committed_size_ ||
+  return has_blocked_write() || requested_size_ > committed_size_ ||
          acknowledged_count_ >= kBatchWriteCount;
 }
 
@@ -262,14 +266,28 @@ Task<void> WriteLease::run_commits() {
 }
 
 Task<void> WriteLease::run_renewals() {
+  Semaphore& slots =
+      context_.renewal_slots.try_emplace(get_inode_partition(inode_id_), kMaxBackgroundRenewalCount)
+          .first->second;
+  std::optional<Semaphore::Permit> slot;
+  const auto acquire_slot = [&]() -> Task<void> {
+    slot = co_await slots.acquire();
+    renewal_wakeup_.notify_all();
+  };
+  TaskScope acquisition(runtime_);
   while (is_active()) {
     const TimePoint now = runtime_.get_time();
     if ((claim_ && claim_->expired()) || now - last_write_time_ >= kWriteLeaseTimeout) {
       request_release();
     }
-    if (is_active() && is_renewal_due()) {
+    const bool is_due = is_active() && is_renewal_due();
+    if (is_due && (slot || is_commit_due() || is_release_deferred_)) {
+      acquisition.cancel_all();
       co_await send_renewal();
+      slot.reset();
     } else {
+      slot.reset();
+      if (is_due && acquisition.get_task_count() == 0) acquisition.spawn(acquire_slot());
       // The tasks of all leases wake at the same time.
       co_await renewal_wakeup_.wait(now + kPollInterval - now.time_since_epoch() % kPollInterval);
     }

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -27,6 +28,8 @@ class WriteLease {
     Runtime& runtime;
     GroupClient& group_client;
     DataPath& data_path;
+    // Each limits the renewals in flight that no operation waits for.
+    std::map<PartitionId, Semaphore>& renewal_slots;
     // Of the writes that were acknowledged on their tokens, by a renewal, and by a release.
     prometheus::Counter& leased_write_counter;
     prometheus::Counter& renewal_fallback_counter;
@@ -77,6 +80,9 @@ class WriteLease {
   bool can_append(uint64_t offset, uint64_t length) const;
   // Whether the lease is granted, and no write that was not acknowledged has returned.
   bool is_active() const { return inode_id_ != 0 && !release_started_.is_set(); }
+  // Whether a durable write waits for a renewal, and so would the next one.
+  bool has_blocked_write() const;
+  Duration get_age() const { return runtime_.get_time() - request_time_; }
   bool has_ended() const { return has_ended_; }
   bool has_writes() const { return has_writes_; }
   // Adds the acknowledged writes to `attributes`, which the partition returned during this lease.
@@ -140,6 +146,7 @@ class WriteLease {
   const Context& context_;
   Runtime& runtime_ = context_.runtime;
   const uint64_t lease_id_ = runtime_.get_random() | 1;
+  const TimePoint request_time_ = runtime_.get_time();
   // 0 before the grant.
   InodeId inode_id_ = 0;
   std::optional<FileClaim::weak_type> claim_;

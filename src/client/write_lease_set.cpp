@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the work of recovery after this client has failed.
 constexpr size_t kMaxLeaseCount = 256;
+constexpr Duration kMaxRecallBackoff = 2min;
 
 prometheus::Counter& get_fallback_counter(Runtime& runtime, const std::string& reason) {
   return runtime.get_metrics().get_counter("client_write_lease_fallbacks_total",
@@ -26,6 +27,7 @@ WriteLeaseSet::WriteLeaseSet(RpcClient& rpc_client, GroupClient& group_client, D
       context_{runtime_,
                group_client,
                data_path,
+               renewal_slots_,
                runtime_.get_metrics().get_counter("client_leased_writes_total",
                                                   "Writes that were acknowledged in one round"),
                get_fallback_counter(runtime_, "renewal"),
@@ -39,6 +41,11 @@ bool WriteLeaseSet::can_append(FileHandle handle, uint64_t offset, uint64_t leng
   const std::shared_ptr<File> file = find_file(handle.inode_id);
   return file != nullptr && file->lease != nullptr && file->generation == handle.generation &&
          file->lease->can_append(offset, length);
+}
+
+bool WriteLeaseSet::can_append_in_one_round(FileHandle handle, uint64_t offset,
+                                            uint64_t length) const {
+  return can_append(handle, offset, length) && !find_lease(handle.inode_id)->has_blocked_write();
 }
 
 std::unique_ptr<WriteLease::Append> WriteLeaseSet::start_append(FileHandle handle, uint64_t offset,
@@ -207,9 +214,11 @@ void WriteLeaseSet::handle_recall(const proto::WriteLeaseId& id) {
   const auto found = leases_.find(id.lease_id());
   if (found == leases_.end()) return;
   found->second->request_release();
+  File& file = *add_file(id.inode_id());
+  if (found->second->get_age() > kWriteLeaseBackoff) file.recall_backoff = 0s;
+  file.recall_backoff = std::clamp(2 * file.recall_backoff, kWriteLeaseBackoff, kMaxRecallBackoff);
   // The leader's backoff begins at the end of the lease.
-  add_file(id.inode_id())->backoff_end_time =
-      runtime_.get_time() + kWriteLeaseRecallTimeout + kWriteLeaseBackoff;
+  file.backoff_end_time = runtime_.get_time() + kWriteLeaseRecallTimeout + file.recall_backoff;
 }
 
 std::shared_ptr<WriteLeaseSet::File> WriteLeaseSet::find_file(InodeId inode_id) const {

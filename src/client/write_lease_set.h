@@ -23,6 +23,8 @@ class WriteLeaseSet {
 
   // `offset` may be kAppendOffset.
   bool can_append(FileHandle handle, uint64_t offset, uint64_t length) const;
+  // The same, and the write is unlikely to wait for the partition.
+  bool can_append_in_one_round(FileHandle handle, uint64_t offset, uint64_t length) const;
   // Returns null unless can_append().
   std::unique_ptr<WriteLease::Append> start_append(FileHandle handle, uint64_t offset,
                                                    uint64_t length);
@@ -59,6 +61,8 @@ class WriteLeaseSet {
     bool is_sequential = false;
     TimePoint last_use_time;
     TimePoint backoff_end_time;
+    // It doubles while the file's leases are recalled soon after their grants.
+    Duration recall_backoff{0};
     // The commits in flight.
     size_t commit_count = 0;
     bool is_grant_pending = false;
@@ -82,6 +86,7 @@ class WriteLeaseSet {
   Runtime& runtime_;
   const ClaimReporter& claims_;
   const bool is_enabled_;
+  std::map<PartitionId, Semaphore> renewal_slots_;
   const WriteLease::Context context_;
   prometheus::Counter& unleased_write_counter_;
   std::map<InodeId, std::shared_ptr<File>> files_;

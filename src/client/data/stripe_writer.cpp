@@ -83,7 +83,6 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
   while (true) {
     const auto winner = std::ranges::find_if(copies, &StripeCopy::has_succeeded);
     if (winner != copies.end()) {
-      recent_segment_ = copies.front().transfer->segment;
       stripe_counter_.Increment();
       pool_.record_durable_stripe();
       if (is_hedged && winner != copies.begin()) winning_hedge_counter_.Increment();

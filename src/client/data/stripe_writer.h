@@ -17,8 +17,6 @@ class StripeWriter {
   Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, LeasedStripe* leased);
 
   SegmentPool& get_pool() { return pool_; }
-  // Returns the segment of the first copy of the latest durable stripe, or null.
-  std::shared_ptr<const OpenSegment> find_recent_segment() const { return recent_segment_.lock(); }
 
  private:
   ShardSet find_silent_members(const StripeTransfer& transfer) const;
@@ -29,7 +27,6 @@ class StripeWriter {
   DataPathContext& context_;
   NodeHealthTable& health_;
   ShardSender& sender_;
-  std::weak_ptr<const OpenSegment> recent_segment_;
   prometheus::Counter& stripe_counter_;
   prometheus::Counter& hedge_counter_;
   prometheus::Counter& winning_hedge_counter_;

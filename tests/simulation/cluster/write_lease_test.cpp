@@ -311,10 +311,21 @@ TEST_P(WriteLeaseTest, RecallsDuringWritesAndGrantsLoseNothing) {
     simulator.run_for(10ms);
     is_stopping = true;
     simulator.run_for(4s);
+    // Resets the backoff.
+    holder->close_file(handle);
   }
   verify_contents();
   EXPECT_GT(count_recalls(), 5);
   EXPECT_EQ(count_recoveries(), 0);
+}
+
+TEST_P(WriteLeaseTest, TailedLogIsRecalledEverMoreRarely) {
+  for (int i = 0; i < 500; ++i) {
+    get_value(append_as_holder(20));
+    EXPECT_EQ(get_value(run_other(other->get_attributes(handle))).size, expected_contents.size());
+    simulator.run_for(200ms);
+  }
+  EXPECT_LE(count_recalls(), 6);
 }
 
 TEST_P(WriteLeaseTest, ShutdownReleasesAndExpiryRecovers) {
