@@ -55,10 +55,13 @@ class FaultInjector:
             "slow_network": lambda: self._slow_nodes("--network-delay-ms"),
             "wipe_2": self._wipe_nodes_at_minimum_quorum,
             "wipe_4": self._wipe_nodes_after_backfill,
-            "rollback": self._roll_back_disks,
+            "rollback": lambda: self._roll_back_disks(contextlib.nullcontext()),
             "corrupt": self._corrupt_disks,
             "client_pause": self._pause_clients,
             "client_kill": self._kill_client,
+            "holders_wipe_2": self._fail_holders_and_wipe_nodes,
+            "holders_rollback": lambda: self._roll_back_disks(self._fail_holders()),
+            "kill_everything": self._kill_nodes_and_clients,
             "gc": self._run_reclamation,
             "backup": self._back_up_metadata,
             "drain": self._drain_node,
@@ -144,7 +147,8 @@ class FaultInjector:
             self._cluster.run_audit(AUDIT_AGE_SECONDS)
             self._replace_nodes(nodes)
 
-    def _roll_back_disks(self) -> None:
+    def _roll_back_disks(self, client_fault: _FaultScope) -> None:
+        """`client_fault` lasts from just before the rollback until the end of the audit."""
         nodes = self._choose_nodes(2)
         directories = [self._cluster.get_node_directory(node) for node in nodes]
         with self._record_fault("rollback", nodes):
@@ -154,13 +158,32 @@ class FaultInjector:
             self._cluster.start_nodes(nodes)
             self._cluster.wait_until_healthy()
             self._hold_fault()
-            self._cluster.kill_nodes(nodes)
-            for directory in directories:
-                shutil.rmtree(directory)
-                shutil.move(f"{directory}.old", directory)
-            self._cluster.start_nodes(nodes)
-            self._cluster.run_audit(AUDIT_AGE_SECONDS)
+            with client_fault:
+                self._cluster.kill_nodes(nodes)
+                for directory in directories:
+                    shutil.rmtree(directory)
+                    shutil.move(f"{directory}.old", directory)
+                self._cluster.start_nodes(nodes)
+                self._cluster.run_audit(AUDIT_AGE_SECONDS)
             self._wait_for_backfill()
+
+    def _fail_holders_and_wipe_nodes(self) -> None:
+        nodes = self._choose_nodes(2)
+        self._wait_for_backfill()
+        # `backfill wait` has recalled all leases.
+        self._hold_fault()
+        with self._record_fault("wipe", nodes):
+            with self._fail_holders():
+                self._cluster.kill_nodes(nodes)
+                self._cluster.run_audit(AUDIT_AGE_SECONDS)
+            self._replace_nodes(nodes)
+
+    def _kill_nodes_and_clients(self) -> None:
+        self._cluster.stop_load()
+        with self._record_fault("kill", self._nodes):
+            with self._stop_clients(self._clients), self._stop_nodes(self._nodes):
+                pass
+            self._cluster.run_audit(AUDIT_AGE_SECONDS)
 
     def _corrupt_disks(self) -> None:
         """Flips bits in fragments and storage journals, before and after a restart."""
@@ -371,14 +394,45 @@ class FaultInjector:
 
     @contextlib.contextmanager
     def _suspend_clients(self, clients: list[int]) -> Iterator[None]:
+        with self._record_client_fault("client_pause", clients):
+            for client in clients:
+                self._cluster.signal_client(client, signal.SIGSTOP)
+            yield
+            for client in clients:
+                self._cluster.signal_client(client, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def _stop_clients(self, clients: list[int]) -> Iterator[None]:
+        with self._record_client_fault("client_kill", clients):
+            for client in clients:
+                self._cluster.kill_client(client)
+            yield
+            for client in clients:
+                self._cluster.start_client(client)
+
+    @contextlib.contextmanager
+    def _fail_holders(self) -> Iterator[None]:
+        """Kills and pauses clients with uncommitted writes, and cuts one off from the leaders."""
+        writers = [client for client in self._clients if client not in self._cluster.serial_readers]
+        self._random.shuffle(writers)
+        with contextlib.ExitStack() as stack:
+            if self._network:
+                side = [*map(get_client_group, writers[2:3])]
+                leaders = [*map(get_node_group, self._cluster.get_leaders())]
+                stack.enter_context(self._record_client_fault("client_partition", writers[2:3]))
+                stack.callback(time.sleep, NETWORK_RECOVERY_SECONDS)
+                directions = [(side, leaders), (leaders, side)]
+                stack.enter_context(self._network.drop_packets(directions, 100))
+            stack.enter_context(self._suspend_clients(writers[1::4]))
+            stack.enter_context(self._stop_clients(writers[::4]))
+            yield
+
+    @contextlib.contextmanager
+    def _record_client_fault(self, kind: str, clients: list[int]) -> Iterator[None]:
         start = time.monotonic()
-        for client in clients:
-            self._cluster.signal_client(client, signal.SIGSTOP)
         yield
-        for client in clients:
-            self._cluster.signal_client(client, signal.SIGCONT)
         self._writer.write_record(
-            "fault", kind="client_pause", start=start, end=time.monotonic(), clients=clients
+            "fault", kind=kind, start=start, end=time.monotonic(), clients=clients
         )
 
     @contextlib.contextmanager
