@@ -120,11 +120,16 @@ void Timeline::print_progress(uint64_t second) const {
   const auto& operations = report_.intervals[second].operations;
   for (const auto& [name, statistics] : operations) {
     if (operations.contains("write") && name != "write" && name != "read") continue;
+    const auto file_gone =
+        statistics.errors.find(std::string(get_error_name(ErrorCode::kFileGone)));
+    const uint64_t file_gone_count = file_gone == statistics.errors.end() ? 0 : file_gone->second;
     line += fmt::format("  {} {:>6}/s  p50 {:>7.2f} ms  p99 {:>7.2f} ms  {} errors", name,
                         statistics.latency.get_count(),
                         static_cast<double>(statistics.latency.get_quantile_us(0.5)) / 1e3,
                         static_cast<double>(statistics.latency.get_quantile_us(0.99)) / 1e3,
-                        statistics.error_latency.get_count());
+                        statistics.error_latency.get_count() - file_gone_count);
+    if (file_gone_count > 0)
+      line += fmt::format("  {} file_gone (expected after a delete)", file_gone_count);
   }
   fmt::print(stderr, "{}\n", line);
 }

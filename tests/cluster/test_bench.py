@@ -48,9 +48,11 @@ def test_load_plot_is_proportional_to_offered_rate_and_goodput(tmp_path):
 
 
 def test_night_through_two_mounts_sees_deletes(shared_cluster):
-    report = shared_cluster.get_report(
+    result = shared_cluster.run_command(
         "bench", "night", "--mount", *shared_cluster.mounts, "--duration", 3,
-        "--scratch-fraction", 1, *SHORT_RUN)
+        "--scratch-fraction", 1, "--json", *SHORT_RUN)
+    report = json.loads(result.stdout)
+    assert result.stderr.count(" errors") == result.stderr.count(" 0 errors") > 0
     assert get_operation(report, "night", "write")["errors"]["file_gone"] > 0
     assert report["verification"]["bytes"] > 0
     assert report["summary"]["night"]["server_cpu_us_per_write"] > 0
