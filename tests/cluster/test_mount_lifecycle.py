@@ -2,11 +2,13 @@
 
 import errno
 import os
+import re
+import shlex
 import signal
 import subprocess
 import time
 
-from local_cluster import BINARY, kill_process, wait_until
+from local_cluster import BINARY, REPOSITORY_DIRECTORY, kill_process, wait_until
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, is_process_running, join_processes, open_descriptor,
     start_process,
@@ -65,11 +67,20 @@ def test_foreground_mount_exits_when_unmounted(shared_cluster, tmp_path):
         process.terminate()
 
 
+def is_mount_unit_ready(mount_point):
+    """Run the unit's ExecStartPost. Without MAINPID, it checks the mount point only once."""
+    unit = (REPOSITORY_DIRECTORY / "packaging/quorumfs-mount@.service").read_text()
+    command = re.search("^ExecStartPost=(.*) %f", unit, re.MULTILINE)[1].replace("$$", "$")
+    return subprocess.run([*shlex.split(command), mount_point], env={}).returncode == 0
+
+
 def test_dead_mount_is_replaced(shared_cluster, shared_directories):
     with add_mount(shared_cluster) as (mount_point, pid):
         kill_process(pid)
+        assert not is_mount_unit_ready(mount_point)
         shared_cluster.run_command(
             "mount", mount_point, "--pid-file", mount_point.with_suffix(".pid"))
+        assert is_mount_unit_ready(mount_point)
         assert (mount_point / shared_directories[0].name).is_dir()
 
 
