@@ -36,6 +36,11 @@ acknowledged ranges of the other; it now serves their union.
 disk's objects does not work for the disk of the replicas. The node replaces the other descriptors and then exits. My first version
 still failed its test, because the kernel had assigned `SIGTERM` to the thread that waited for the disk. One idle thread now takes the signals.
 
+**The start.** Opening and recovering a disk blocks the event loop, and a thread that hangs in a recovery would own RocksDB and journal objects
+that nothing can release. So a detached thread, which owns only an unnamed file, tests each disk first. The test precedes the lock, because the
+previous process keeps the lock of a hung disk, and that used to make every restart fail. The timeout is the running node's minute: a disk that is
+left out is rebuilt, which costs more than a minute without one node.
+
 ## Measurements
 
 `hung_disk_benchmark` sends 3,500 shard writes/s and 500 reads/s, open loop, for 20 s to one node with 12 disks. 2% of the writes
@@ -49,9 +54,10 @@ runs with and without `fsfreeze` of that disk. The machine had 32 cores and a lo
 | Real, other disks on one ext4 | 5 | 0.76 (0.33-0.95) | 1.16 (0.92-2.73) |
 | Real, on tmpfs | 7 | 1.58 (0.31-3.78) | 1.60 (0.33-3.57) |
 | Real, on tmpfs, at `nice -10` | 7 | 0.87 (0.28-1.69) | 0.87 (0.30-1.77) |
+| Real, other disks on one ext4, idle machine | 3 | 1.01 (0.93-1.39) | 1.11 (0.93-1.14) |
 | Real, on tmpfs, before | 3 | 0.97 (0.35-2.50) | 0.95 (0.30-2.37) |
 
-The simulator meets the target of 1.25. The real runs do not establish it. Their median over all 19 pairs is 0.90 for writes, but
+The simulator meets the target of 1.25. So does the median on the idle machine, where one of three pairs missed it. The loaded runs do not establish it. Their median over all 19 pairs is 0.90 for writes, but
 p99 without a frozen disk ranged from 0.8 to 13 ms on tmpfs, and one series missed the target. At `nice -10`, p50 was never higher with the frozen disk.
 
 I expected the old code to collapse in the real runs, and it did not: `fsfreeze` blocks no reads, so lookups succeeded. It differed
@@ -60,4 +66,4 @@ only in failed writes, which are new fragments on the frozen disk: 114 to 129 pe
 ## Left open
 
 - The replicas' store is read on the event loop, so a hung read of that disk stops the node.
-- Disks are opened one after another, without a timeout.
+- Disks that pass the test at the start are recovered one after another, without a timeout.

@@ -84,12 +84,20 @@ The other state that changes after a backup:
 The first tests drained 15 nodes in turn and sometimes hung, on 0.3.0 too. A shard never returns to a retired location,
 and a retained segment cannot be rewritten, so with one spare node a fragment can have no target. That limit remains.
 
-## Open: a restore just after a drain can fail
+## 6. Replicas move
 
-`test_restore_keeps_the_present_fragment_locations` failed in 2 of 12 concurrent runs of `f41e037`. The first `admin restore` exited with
-`partition 1: node_id=... runs no replica of group_id=1`. The probable cause, from the source alone: `choose_targets` picks one member of each partition
-once, and the controller then removes that replica because its node is draining. If that happens at the switch, the partitions stay suspended.
-Whether a repeated restore then succeeds was not tested.
+A restore just after a drain failed in 2 of 12 runs with `runs no replica of group_id=1`: the controller had removed the member on which the
+partition was staged. Blocking the command on a FIFO while all replicas move reproduces it. A backup failed in the same way when its source moved.
+
+| Option | Verdict |
+|---|---|
+| Avoid members that are leaving | Balancing starts further moves at any time |
+| Stop all moves for the whole command | A command that dies would stop the repair of replicas, unless that state had a lease |
+| Suspend before staging | The outage would last as long as the upload |
+| **No removal while suspended; then confirm each import, and stage the lost ones again** | Chosen. No new state, and only a lost import lengthens the outage |
+
+A backup repeats the whole attempt, which also covers the restart of a source. Reading the code showed a third case, which no test has
+produced: `admin recover` could make a leaving member a voter again just before that member deleted its replica. It now skips that member.
 
 ## Found on the way
 

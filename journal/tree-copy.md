@@ -44,3 +44,15 @@ to 49. The new binary also had other changes.
 
 A small file now takes a third log entry, which sets its times, and `get -r` asks for its attribute names. Times in the
 write's commit would save the first, but would change the record of the main job's path for the sake of a migration tool.
+
+The nodes' cost turned out to be mostly per batch of entries. With three steps per file, 128 files in progress give smaller batches than with two.
+These are four alternating runs of the same upload, at a load average of 35 to 50:
+
+| `put -r` | Files in progress | Seconds | Nodes' CPU seconds |
+|---|---|---|---|
+| 0.3.0 | 128 | 1.19, 1.29, 1.42, 1.51 | 4.3 to 5.3 |
+| With times | 128 | 1.87, 2.09, 3.04, 5.11 | 6.8 to 8.5 |
+| With times | 256 | 1.49, 1.60, 1.67, 1.86 | 4.8 to 6.1 |
+| **With times** | **512** | 1.12, 1.23, 1.39, 1.57 | 3.6 to 4.5 |
+
+512 is now the default of `put`. The third entry remains, and 0.3.0 would probably gain from 512 too.
