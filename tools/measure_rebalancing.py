@@ -21,6 +21,10 @@ def run_command(*arguments: object) -> str:
     return subprocess.check_output(list(map(str, arguments)), text=True)
 
 
+def write_random_file(path: Path) -> None:
+    path.write_bytes(os.urandom(FILE_BYTES))
+
+
 def measure_run(binary: Path, settings: list[str], is_rebalancing: bool) -> float:
     """Print the figures of one run on a new cluster, and return its write p99 in milliseconds."""
     with contextlib.ExitStack() as stack:
@@ -33,7 +37,7 @@ def measure_run(binary: Path, settings: list[str], is_rebalancing: bool) -> floa
                     *(f"--set={setting}" for setting in settings))
         paths = [cluster / "mnt0" / str(index) for index in range(FILE_COUNT)]
         with ThreadPoolExecutor(4) as executor:
-            list(executor.map(lambda path: path.write_bytes(os.urandom(FILE_BYTES)), paths))
+            list(executor.map(write_random_file, paths))
         # Seals the segments, so that they can move.
         run_command(binary, "gc", "run", config)
         run_command(binary, "cluster", "up", cluster, "--nodes", 24)
