@@ -13,6 +13,8 @@ constexpr char kFragmentsDirectory[] = "storage/fragments";
 // One write delays a journal write on the same device by at most this many pages.
 constexpr uint64_t kMaxWritePageCount = 256;
 constexpr uint64_t kMaxReadPageCount = 128;
+// Reading this many unneeded pages costs less than another request to the disk.
+constexpr uint64_t kMaxReadGapPageCount = 8;
 
 std::string get_directory_path(PartitionId owner) {
   return fmt::format("{}/{}", kFragmentsDirectory, owner);
@@ -175,16 +177,22 @@ Result<std::vector<FragmentKey>> list_fragment_files(Disk& disk, PartitionId own
   return keys;
 }
 
-Result<void> FragmentFileReader::read_blocks(Range blocks, const BlockVisitor& visitor,
+Result<void> FragmentFileReader::read_blocks(const RangeSet& blocks, const BlockVisitor& visitor,
                                              RangeSet& damaged_blocks) {
-  constexpr uint64_t kMaxLength = kMaxReadPageCount * kBlockLength;
-  const size_t buffer_size = get_page_offset(std::min(blocks.get_length(), kMaxLength));
-  if (pages_.size() < buffer_size) pages_ = Buffer::allocate_aligned(buffer_size);
-  for (uint64_t begin = blocks.begin; begin < blocks.end; begin += kMaxLength) {
-    const Range part{begin, std::min(blocks.end, begin + kMaxLength)};
-    const uint64_t read_length = read_pages(part, cache_mode_, 0).value_or(0);
-    for (size_t index = 0; index < part.get_length() / kBlockLength; ++index) {
-      const Range block = get_block_at(begin + index * kBlockLength);
+  const std::vector<Range> block_list = list_blocks(blocks);
+  for (auto next = block_list.begin(); next != block_list.end();) {
+    const auto first = next;
+    const uint64_t begin = first->begin;
+    uint64_t end = begin;
+    while (next != block_list.end() && next->begin - end <= kMaxReadGapPageCount * kBlockLength &&
+           next->end - begin <= kMaxReadPageCount * kBlockLength) {
+      end = next++->end;
+    }
+    const size_t buffer_size = get_page_offset(end - begin);
+    if (pages_.size() < buffer_size) pages_ = Buffer::allocate_aligned(buffer_size);
+    const uint64_t read_length = read_pages({begin, end}, cache_mode_, 0).value_or(0);
+    for (const Range& block : std::span(first, next)) {
+      const size_t index = (block.begin - begin) / kBlockLength;
       if (block.end > begin + read_length || !is_page_intact(block.begin, index)) {
         // The second read rules out a corrupt cached page, and a bad sector in the read-ahead.
         QFS_ASSIGN_OR_RETURN(const uint64_t block_length,

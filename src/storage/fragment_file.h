@@ -76,7 +76,9 @@ class FragmentFileReader {
 
   // Calls `visitor` for each intact block of `blocks`. A block that is absent or fails its
   // checksum is added to `damaged_blocks`. An I/O error proves neither, and is returned.
-  Result<void> read_blocks(Range blocks, const BlockVisitor& visitor, RangeSet& damaged_blocks);
+  // Blocks that lie close together share one read.
+  Result<void> read_blocks(const RangeSet& blocks, const BlockVisitor& visitor,
+                           RangeSet& damaged_blocks);
 
  private:
   // Returns the number of bytes of `blocks` whose pages were read into `pages_`.

@@ -117,9 +117,7 @@ Result<void> FragmentStore::replay_direct_write(const FragmentPointer& fragment,
   }
   RangeSet damaged_blocks;
   FragmentFileReader reader(disk_, fragment->get_key(), CacheMode::kBypassPageCache);
-  for (const Range& range : new_blocks) {
-    QFS_RETURN_IF_ERROR(reader.read_blocks(range, [](Range, const char*) {}, damaged_blocks));
-  }
+  QFS_RETURN_IF_ERROR(reader.read_blocks(new_blocks, [](Range, const char*) {}, damaged_blocks));
   const RangeSet intact_blocks = new_blocks.get_difference(damaged_blocks);
   if (intact_blocks.empty()) return {};
   space_.record_growth(intact_blocks.get_difference(fragment->get_ranges()).get_total_length(),

@@ -61,28 +61,29 @@ Result<RangeSet> store_fragment_snapshot(FragmentFileWriter& writer, const Fragm
 Result<RangeSet> read_stored_bytes(Disk& disk, const FragmentIndex& index, FragmentKey key,
                                    const RangeSet& file_blocks, std::span<const ReadTarget> targets,
                                    CacheMode cache_mode) {
-  FragmentFileReader reader(disk, key, cache_mode);
-  RangeSet damaged_blocks;
-  for (const ReadTarget& target : targets) {
-    const auto copy_block = [&](Range block, const char* bytes) {
-      const uint64_t begin = std::max(block.begin, target.range.begin);
-      const uint64_t end = std::min(block.end, target.range.end);
-      std::memcpy(target.output + (begin - target.range.begin), bytes + (begin - block.begin),
+  const auto copy_block = [&](Range block, const char* bytes) {
+    auto target = std::ranges::upper_bound(targets, block.begin, {},
+                                           [](const ReadTarget& other) { return other.range.end; });
+    for (; target != targets.end() && target->range.begin < block.end; ++target) {
+      const uint64_t begin = std::max(block.begin, target->range.begin);
+      const uint64_t end = std::min(block.end, target->range.end);
+      std::memcpy(target->output + (begin - target->range.begin), bytes + (begin - block.begin),
                   end - begin);
-    };
-    RangeSet blocks(get_overlapping_blocks(target.range));
-    for (const Range& block : list_blocks(blocks.get_difference(file_blocks))) {
-      QFS_ASSIGN_OR_RETURN(const std::optional<Buffer> bytes,
-                           index.get_partial_block(key, block.begin));
-      // Without a row, a checkpoint may have moved the block to the file since the read started.
-      if (!bytes) continue;
-      copy_block(block, bytes->data());
-      blocks.remove(block);
     }
-    for (const Range& range : blocks) {
-      QFS_RETURN_IF_ERROR(reader.read_blocks(range, copy_block, damaged_blocks));
-    }
+  };
+  RangeSet blocks;
+  for (const ReadTarget& target : targets) blocks.add(get_overlapping_blocks(target.range));
+  for (const Range& block : list_blocks(blocks.get_difference(file_blocks))) {
+    QFS_ASSIGN_OR_RETURN(const std::optional<Buffer> bytes,
+                         index.get_partial_block(key, block.begin));
+    // Without a row, a checkpoint may have moved the block to the file since the read started.
+    if (!bytes) continue;
+    copy_block(block, bytes->data());
+    blocks.remove(block);
   }
+  RangeSet damaged_blocks;
+  QFS_RETURN_IF_ERROR(
+      FragmentFileReader(disk, key, cache_mode).read_blocks(blocks, copy_block, damaged_blocks));
   return damaged_blocks;
 }
 

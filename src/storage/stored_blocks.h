@@ -23,8 +23,8 @@ struct ReadTarget {
   char* output = nullptr;
 };
 
-// Fills `targets` with verified bytes, and returns the blocks that are damaged. `file_blocks` are
-// the blocks that were known to be in the file when the read started.
+// Fills `targets`, which are sorted, with verified bytes, and returns the blocks that are damaged.
+// `file_blocks` are the blocks that were known to be in the file when the read started.
 Result<RangeSet> read_stored_bytes(Disk& disk, const FragmentIndex& index, FragmentKey key,
                                    const RangeSet& file_blocks, std::span<const ReadTarget> targets,
                                    CacheMode cache_mode);

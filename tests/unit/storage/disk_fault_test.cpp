@@ -56,6 +56,16 @@ TEST_F(DiskFaultTest, CorruptBlockIsDroppedReportedAndRewritable) {
   EXPECT_TRUE(is_ok(read(kTenBlocks)));
 }
 
+TEST_F(DiskFaultTest, DamageBetweenTheRangesOfAReadDoesNotFailIt) {
+  store_range(kTenBlocks);
+  const RangeSet ranges =
+      make_range_set({{10, 20}, {30, kBlockLength + 5}, {5 * kBlockLength, 5 * kBlockLength + 1}});
+  flip_bit(get_disk(), get_fragment_path(kKey), 2 * kPageLength);
+  EXPECT_TRUE(is_ok(run(get_client().read_and_verify(kKey, ranges))));
+  get_disk().fail_file_reads(get_fragment_path(kKey), 3 * kPageLength, 4 * kPageLength);
+  EXPECT_TRUE(is_ok(run(get_client().read_and_verify(kKey, ranges))));
+}
+
 TEST_F(DiskFaultTest, TransientReadErrorDropsAndReportsNothing) {
   store_range(kTenBlocks);
   get_disk().fail_file_reads(get_fragment_path(kKey), 0, UINT64_MAX);
