@@ -2,38 +2,34 @@
 
 #include <algorithm>
 
+#include "cluster/placement.h"
 #include "common/stripe_geometry.h"
 #include "io/concurrent_loop.h"
+#include "maintenance/methods.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/methods.h"
+#include "rpc/error_record.h"
 
 namespace quorumfs {
 
 namespace {
 
-constexpr size_t kMaxBatchExtentCount = 16384;
-// Planning and decoding a read blocks the event loop for about 1 us per extent.
-constexpr size_t kMaxExtentsPerRead = 1024;
-// Applying a swap blocks the partition's commits, so it stays well below kMaxSwapExtentCount.
-constexpr size_t kMaxExtentsPerSwap = 256;
+constexpr int kMaxExtentsPerSwap = RewriteState::kMaxExtentsPerSwap;
 constexpr size_t kConcurrentSwapCount = 8;
 // An extent's metadata costs the cluster about as much as this much data.
 constexpr uint64_t kExtentCostBytes = 1024;
-constexpr Duration kTransferTimeout = 15s;
+constexpr Duration kCopyTimeout = 45s;
+constexpr Duration kNodeCheckInterval = 1s;
+// Each copier writes a segment of its own, and smaller segments would be rewritten again.
+constexpr uint64_t kBytesPerAddedCopier = 8 << 20;
+constexpr size_t kMaxCopierCount = 8;
 
-// Returns the maximal runs of `elements` with equal `get_key(element)`.
-template <typename Element, typename KeyFunction>
-std::vector<std::span<Element>> split_into_groups(std::vector<Element>& elements,
-                                                  KeyFunction get_key) {
-  std::vector<std::span<Element>> groups;
-  for (auto begin = elements.begin(); begin != elements.end();) {
-    const auto end = std::find_if(begin, elements.end(), [&](const Element& element) {
-      return get_key(element) != get_key(*begin);
-    });
-    groups.emplace_back(begin, end);
-    begin = end;
+std::vector<NodeId> list_copier_nodes(const proto::ClusterMap& map) {
+  std::vector<NodeId> node_ids;
+  for (const proto::NodeRecord& node : map.nodes()) {
+    if (is_node_writable(node, /*may_use_reserve=*/true)) node_ids.push_back(node.node_id());
   }
-  return groups;
+  return node_ids;
 }
 
 // `extent` follows the last of `extents` in their common stripe.
@@ -49,138 +45,160 @@ void append_merged(const FileExtent& extent,
 
 }  // namespace
 
-ExtentRewriter::ExtentRewriter(const LeaderContext& context, DataPath& data_path,
+ExtentRewriter::ExtentRewriter(const LeaderContext& context, RewriteState& state,
                                uint64_t mixed_batch_bytes, Throttle throttle)
     : context_(context),
-      data_path_(data_path),
+      state_(state),
       mixed_batch_bytes_(mixed_batch_bytes),
       throttle_(std::move(throttle)),
-      written_bytes_counter_(context.runtime.get_metrics().get_counter(
-          "compaction_written_bytes_total", "File bytes that compaction and merging rewrote")) {}
+      batch_tasks_(context.runtime) {}
 
 Task<Result<void>> ExtentRewriter::add_extent(InodeId inode_id, FileExtent extent) {
   const bool is_consecutive = !batch_.empty() && batch_.back().inode_id == inode_id &&
                               batch_.back().extent.get_end() == extent.file_offset;
   if (batch_bytes_ + extent.length > (is_consecutive ? kMaxStripeLength : mixed_batch_bytes_) ||
-      batch_.size() == kMaxBatchExtentCount) {
-    QFS_CO_RETURN_IF_ERROR(co_await flush_batch());
+      batch_.size() == kMaxCopiedExtentCount) {
+    QFS_CO_RETURN_IF_ERROR(co_await start_batch());
   }
-  if (!unreadable_segments_.contains(extent.segment_id)) {
+  if (unreadable_segments_.contains(extent.segment_id)) {
+    skipped_inode_ids_.insert(inode_id);
+  } else {
     batch_bytes_ += extent.length;
     batch_.push_back({inode_id, extent});
   }
   co_return Result<void>();
 }
 
-Task<Result<void>> ExtentRewriter::flush_batch() {
-  std::vector<Item> items = std::exchange(batch_, {});
-  const uint64_t cost_bytes = std::exchange(batch_bytes_, 0) + items.size() * kExtentCostBytes;
-  co_await read_batch(items);
-  std::ranges::sort(items, {}, [](const Item& item) {
-    return std::pair(item.inode_id, item.extent.file_offset);
+Task<Result<void>> ExtentRewriter::finish_batches() {
+  QFS_CO_RETURN_IF_ERROR(co_await start_batch());
+  co_await batch_tasks_.join();
+  co_return batch_result_;
+}
+
+Task<Result<void>> ExtentRewriter::start_batch() {
+  if (batch_.empty()) co_return batch_result_;
+  const double urgency =
+      co_await throttle_(std::exchange(batch_bytes_, 0) + batch_.size() * kExtentCostBytes);
+  std::ranges::sort(batch_, {}, [](const Item& item) {
+    return std::tuple(item.inode_id, item.extent.file_offset, item.extent.segment_id);
   });
   // The reverse index also lists dead extents that await removal, which can overlap live ones. The
   // segment of whichever is dropped here stays a candidate.
-  std::vector<Item> kept_items;
-  size_t max_length = 0;
-  for (const Item& item : items) max_length += item.data.size();
-  Buffer data = Buffer::allocate(max_length);
-  size_t length = 0;
-  for (Item& item : items) {
-    const bool has_overlap = !kept_items.empty() && kept_items.back().inode_id == item.inode_id &&
-                             kept_items.back().extent.get_end() > item.extent.file_offset;
-    if (item.data.empty() || has_overlap) continue;
-    length += item.data.get_view().copy(data.get_mutable_data() + length, item.data.size());
-    kept_items.push_back({item.inode_id, item.extent});
+  std::vector<Item> items;
+  for (const Item& item : std::exchange(batch_, {})) {
+    const bool has_overlap = !items.empty() && items.back().inode_id == item.inode_id &&
+                             items.back().extent.get_end() > item.extent.file_offset;
+    if (!has_overlap) items.push_back(item);
   }
-  items.clear();
-  data = data.get_slice(0, length);
-  if (data.empty()) co_return Result<void>();
 
-  // Commits that arrived during the decoding run before the encoding.
-  co_await context_.runtime.yield();
-  Result<void> result = co_await write_and_swap(kept_items, data);
-  // The epoch ended between the write and the swap. Bytes that were swapped are not swapped again.
-  if (has_error(result, ErrorCode::kSegmentClosed))
-    result = co_await write_and_swap(kept_items, data);
-  if (result) rewritten_bytes_ += data.size();
-  co_await throttle_(cost_bytes);
-  co_return result;
-}
-
-Task<Result<void>> ExtentRewriter::write_and_swap(std::vector<Item>& items, Buffer data) {
-  QFS_CO_ASSIGN_OR_RETURN(
-      const std::vector<proto::Extent> stripes,
-      co_await data_path_.write_data(data, context_.runtime.get_time() + kTransferTimeout,
-                                     WriteMode::kCompaction));
-  QFS_CHECK(stripes.size() == 1);
-  written_bytes_counter_.Increment(static_cast<double>(data.size()));
-
-  const auto files = split_into_groups(items, [](const Item& item) { return item.inode_id; });
-  std::vector<FileExtent> replacements;
-  FileExtent next_replacement = FileExtent::from_proto(stripes.front());
-  for (const std::span<Item> file : files) {
-    replacements.push_back(next_replacement);
-    for (const Item& item : file) next_replacement.stripe_data_offset += item.extent.length;
-  }
-  const auto swap_extents = [&](size_t index) {
-    return swap_file(files[index], replacements[index]);
-  };
-  Result<void> result = co_await run_until_error(files.size(), kConcurrentSwapCount, swap_extents);
-  if (has_error(result, ErrorCode::kSegmentClosed)) {
-    data_path_.abandon_segments(next_replacement.segment_id);
-  }
-  co_return result;
-}
-
-Task<Result<void>> ExtentRewriter::read_items(std::span<Item> items) {
-  std::vector<proto::Extent> extents;
-  uint64_t length = 0;
-  for (const Item& item : items) {
-    item.extent.copy_to_proto(extents.emplace_back());
-    extents.back().set_file_offset(length);
-    length += item.extent.length;
-  }
-  QFS_CO_ASSIGN_OR_RETURN(const Buffer data,
-                          co_await data_path_.read_data(
-                              std::move(extents), 0, length,
-                              context_.runtime.get_time() + kTransferTimeout, ReadMode::kUncached));
-  uint64_t offset = 0;
-  for (Item& item : items) {
-    item.data = data.get_slice(offset, item.extent.length);
-    offset += item.extent.length;
-  }
+  const std::shared_ptr<const proto::ClusterMap> map = context_.view.get_map();
+  const size_t copier_count =
+      std::min({kMaxCopierCount, 1 + rewritten_bytes_ / kBytesPerAddedCopier,
+                std::max<size_t>(list_copier_nodes(*map).size() / map->partition_count(), 1)});
+  co_await batch_finished_.wait_until([&] { return busy_copier_indexes_.size() < copier_count; });
+  if (!batch_result_) co_return batch_result_;
+  size_t copier_index = 0;
+  while (!busy_copier_indexes_.insert(copier_index).second) ++copier_index;
+  batch_tasks_.spawn(run_batch(copier_index, std::move(items), urgency));
   co_return Result<void>();
 }
 
-Task<void> ExtentRewriter::read_batch(std::vector<Item>& items) {
-  std::ranges::sort(items, {}, [](const Item& item) {
-    return std::tuple(item.extent.segment_id, item.extent.fragment_offset,
-                      item.extent.stripe_data_offset);
-  });
-  const auto segments =
-      split_into_groups(items, [](const Item& item) { return item.extent.segment_id; });
-  const auto read_segment = [&](size_t index) -> Task<void> {
-    Result<void> result;
-    for (std::span<Item> unread = segments[index]; result && !unread.empty();) {
-      const size_t count = std::min(unread.size(), kMaxExtentsPerRead);
-      result = co_await read_items(unread.first(count));
-      unread = unread.subspan(count);
-    }
-    if (!result) unreadable_segments_.insert(segments[index].front().extent.segment_id);
-    // No file refers to a reclaimed segment any more, so nothing is left to move.
-    if (read_result_ && !has_error(result, ErrorCode::kSegmentReclaimed)) read_result_ = result;
+Task<void> ExtentRewriter::run_batch(size_t copier_index, std::vector<Item> items, double urgency) {
+  proto::CopyExtentsRequest request;
+  request.set_urgency(urgency);
+  const auto copy_and_swap = [&]() -> Task<Result<void>> {
+    QFS_CO_ASSIGN_OR_RETURN(const FileExtent stripe,
+                            co_await copy_items(copier_index, items, request));
+    request.set_closed_segment_id(stripe.segment_id);
+    QFS_CO_RETURN_IF_ERROR(co_await swap_items(items, stripe));
+    rewritten_bytes_ += stripe.length;
+    co_return Result<void>();
   };
-  co_await run_with_concurrency(segments.size(), kConcurrentSwapCount, read_segment);
+  Result<void> result = co_await copy_and_swap();
+  // The epoch ended between the copy and the swap. Bytes that were swapped are not swapped again.
+  if (has_error(result, ErrorCode::kSegmentClosed)) result = co_await copy_and_swap();
+  if (batch_result_) batch_result_ = std::move(result);
+  busy_copier_indexes_.erase(copier_index);
+  batch_finished_.notify_all();
+}
+
+Task<Result<FileExtent>> ExtentRewriter::copy_items(size_t copier_index, std::vector<Item>& items,
+                                                    proto::CopyExtentsRequest request) {
+  for (const Item& item : items) item.extent.copy_to_proto(*request.add_extents());
+  const Result<proto::CopyExtentsResponse> response =
+      co_await call_copier(copier_index, std::move(request));
+  if (!response || !response->read_errors().empty()) {
+    state_.copier_offset = context_.runtime.get_random_below(UINT32_MAX);
+  }
+  if (!response) co_return Failure(response.error());
+  for (const proto::CopyExtentsResponse::ReadError& read_error : response->read_errors()) {
+    unreadable_segments_.insert(read_error.segment_id());
+    const auto is_unread = [&](const Item& item) {
+      return item.extent.segment_id == read_error.segment_id();
+    };
+    for (const Item& item : items) {
+      if (is_unread(item)) skipped_inode_ids_.insert(item.inode_id);
+    }
+    std::erase_if(items, is_unread);
+    const Error error = parse_error_record(read_error.error());
+    // No file refers to a reclaimed segment any more, so nothing is left to move.
+    if (read_result_ && error.code != ErrorCode::kSegmentReclaimed) read_result_ = Failure(error);
+  }
+  uint64_t expected_length = 0;
+  for (const Item& item : items) expected_length += item.extent.length;
+  if (response->stripe().length() != expected_length) {
+    co_return make_error(ErrorCode::kProtocolError, "the copy has {} bytes, expected {}",
+                         response->stripe().length(), expected_length);
+  }
+  co_return FileExtent::from_proto(response->stripe());
+}
+
+Task<Result<proto::CopyExtentsResponse>> ExtentRewriter::call_copier(
+    size_t copier_index, proto::CopyExtentsRequest request) {
+  const std::vector<NodeId> node_ids = list_copier_nodes(*context_.view.get_map());
+  if (node_ids.empty())
+    co_return make_error(ErrorCode::kUnavailable, "no storage node accepts writes");
+  // Each partition keeps to its own nodes, which then reuse their connections and open segments.
+  const size_t first_index =
+      context_.get_partition_id() * node_ids.size() / context_.view.get_map()->partition_count();
+  const NodeId node_id =
+      node_ids[(first_index + state_.copier_offset + copier_index) % node_ids.size()];
+
+  Result<proto::CopyExtentsResponse> response =
+      make_error(ErrorCode::kNoResponse, "the node is down");
+  Event completion;
+  const auto send_request = [&](Peer peer) -> Task<void> {
+    response = co_await context_.rpc_client.call(
+        peer, kCopyExtents, request, context_.runtime.get_time() + kCopyTimeout, Lane::kBulk);
+    completion.set();
+  };
+  TaskScope scope(context_.runtime);
+  scope.spawn(send_request(*context_.view.find_peer(node_id)));
+  while (!completion.is_set() && context_.is_node_up(node_id)) {
+    co_await completion.wait(context_.runtime.get_time() + kNodeCheckInterval);
+  }
+  if (has_error(response, ErrorCode::kNotSent) || has_error(response, ErrorCode::kNoResponse)) {
+    co_return make_error(ErrorCode::kUnavailable, "node_id={:#x} did not finish a copy: {}",
+                         node_id, response.error().message);
+  }
+  co_return response;
+}
+
+Task<Result<void>> ExtentRewriter::swap_items(std::span<const Item> items, FileExtent replacement) {
+  std::vector<std::pair<std::span<const Item>, FileExtent>> files;
+  for (auto begin = items.begin(); begin != items.end();) {
+    const auto end = std::find_if(
+        begin, items.end(), [&](const Item& item) { return item.inode_id != begin->inode_id; });
+    files.emplace_back(std::span(begin, end), replacement);
+    for (; begin != end; ++begin) replacement.stripe_data_offset += begin->extent.length;
+  }
+  co_return co_await run_until_error(files.size(), kConcurrentSwapCount, [&](size_t index) {
+    return swap_file(files[index].first, files[index].second);
+  });
 }
 
 Task<Result<void>> ExtentRewriter::swap_file(std::span<const Item> items, FileExtent replacement) {
   const InodeId inode_id = items.front().inode_id;
-  const auto send_swap = [&](proto::SwapExtentsRequest request) {
-    request.set_inode_id(inode_id);
-    return call_partition(context_.group_client, get_inode_partition(inode_id), kSwapExtents,
-                          std::move(request));
-  };
   proto::SwapExtentsRequest request;
   proto::SwapExtentsRequest whole_file;
   for (const Item& item : items) {
@@ -191,15 +209,23 @@ Task<Result<void>> ExtentRewriter::swap_file(std::span<const Item> items, FileEx
     append_merged(replacement, *whole_file.mutable_replacement_extents());
     replacement.stripe_data_offset += item.extent.length;
     if (request.expected_extents_size() == kMaxExtentsPerSwap || &item == &items.back()) {
-      QFS_CO_RETURN_IF_ERROR(co_await send_swap(std::exchange(request, {})));
+      QFS_CO_RETURN_IF_ERROR(co_await send_swap(inode_id, std::exchange(request, {})));
     }
   }
   // Each swap left an extent of its own. Swapping the new mapping with itself joins them.
   if (items.size() > kMaxExtentsPerSwap &&
-      whole_file.replacement_extents_size() <= int{kMaxExtentsPerSwap}) {
+      whole_file.replacement_extents_size() <= kMaxExtentsPerSwap) {
     *whole_file.mutable_expected_extents() = whole_file.replacement_extents();
-    QFS_CO_RETURN_IF_ERROR(co_await send_swap(std::move(whole_file)));
+    QFS_CO_RETURN_IF_ERROR(co_await send_swap(inode_id, std::move(whole_file)));
   }
+  co_return Result<void>();
+}
+
+Task<Result<void>> ExtentRewriter::send_swap(InodeId inode_id, proto::SwapExtentsRequest request) {
+  const auto permit = co_await state_.swap_slots.acquire(request.expected_extents_size());
+  request.set_inode_id(inode_id);
+  QFS_CO_RETURN_IF_ERROR(co_await call_partition(
+      context_.group_client, get_inode_partition(inode_id), kSwapExtents, std::move(request)));
   co_return Result<void>();
 }
 

@@ -91,7 +91,9 @@ Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewrit
     QFS_CO_RETURN_IF_ERROR(co_await merge_file(context, rewriter, hint, is_hot));
     if (!is_hot) merged_counts[hint.inode_id()] = hint.small_extent_count();
   }
-  QFS_CO_RETURN_IF_ERROR(co_await rewriter.flush_batch());
+  QFS_CO_RETURN_IF_ERROR(co_await rewriter.finish_batches());
+  std::erase_if(merged_counts,
+                [&](const auto& entry) { return rewriter.has_skipped_extents(entry.first); });
   if (merged_counts.empty()) co_return Result<void>();
   co_return co_await clear_unchanged_hints(context, merged_counts);
 }

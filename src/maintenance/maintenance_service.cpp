@@ -1,6 +1,5 @@
 #include "maintenance/maintenance_service.h"
 
-#include "client/data/remote_segment_directory.h"
 #include "maintenance/methods.h"
 #include "maintenance/rebalancer.h"
 #include "maintenance/reclaimer.h"
@@ -16,11 +15,10 @@ namespace {
 struct PartitionMaintenance {
   using Registry = std::map<PartitionId, PartitionMaintenance*>;
 
-  PartitionMaintenance(const LeaderContext& leader_context, DataPath& data_path,
-                       Registry& registry_to_join)
+  PartitionMaintenance(const LeaderContext& leader_context, Registry& registry_to_join)
       : context(leader_context),
         registry(registry_to_join),
-        reclaimer(context, space, epochs, segments, sweeper, reporter, data_path) {
+        reclaimer(context, space, epochs, segments, sweeper, reporter) {
     registry[context.get_partition_id()] = this;
   }
   ~PartitionMaintenance() { registry.erase(context.get_partition_id()); }
@@ -49,7 +47,7 @@ struct MaintenanceService::State {
         partition->get_segment_table()};
     // Otherwise repair would rebuild fragments that have only moved.
     if (context.table.get_header().has_stale_locations()) co_await adopt_all_locations(context);
-    PartitionMaintenance maintenance(context, data_path, partitions);
+    PartitionMaintenance maintenance(context, partitions);
     co_await std::suspend_always();
   }
 
@@ -75,9 +73,6 @@ struct MaintenanceService::State {
   GroupClient& group_client;
   ClusterView& view;
   MaintenanceOptions options;
-  RemoteSegmentDirectory segment_directory{rpc_client.get_runtime(), group_client, view};
-  // The partitions that the node leads share the segments that compaction writes.
-  DataPath data_path{rpc_client.get_runtime(), rpc_client, view, segment_directory, {}};
   PartitionMaintenance::Registry partitions;
 };
 

@@ -2,6 +2,7 @@
 // is in metadata/segment_methods.h, because clients call it.
 #pragma once
 
+#include "proto/compaction.pb.h"
 #include "proto/segments.pb.h"
 #include "replication/group_method.h"
 
@@ -13,5 +14,12 @@ inline constexpr GroupMethod<proto::WaitForBackfillRequest, proto::WaitForBackfi
     kWaitForBackfill{{552, "wait_for_backfill", Access::kClient}, Routing::kLeader};
 inline constexpr GroupMethod<proto::RunReclamationRequest, proto::RunReclamationResponse>
     kRunReclamation{{553, "run_reclamation", Access::kNode}, Routing::kLeader};
+
+// Served by every storage node. The extents must fit one stripe.
+// Errors: kInvalidArgument; kBusy if the node's pacer has no time for it; those of
+// DataPath::write_data().
+inline constexpr Method<proto::CopyExtentsRequest, proto::CopyExtentsResponse> kCopyExtents{
+    554, "copy_extents", Access::kNode};
+inline constexpr int kMaxCopiedExtentCount = 16384;
 
 }  // namespace quorumfs

@@ -5,6 +5,7 @@
 #include "maintenance/file_merger.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/command_codec.h"
+#include "storage/background_pacer.h"
 
 namespace quorumfs {
 
@@ -26,21 +27,21 @@ constexpr uint64_t kMaterialOpenPercent = 1;
 
 Reclaimer::Reclaimer(const LeaderContext& context, SpaceMonitor& space, EpochTracker& epochs,
                      SegmentMonitor& monitor, FragmentSweeper& sweeper,
-                     const StatusReporter& reporter, DataPath& data_path)
+                     const StatusReporter& reporter)
     : context_(context),
       space_(space),
       epochs_(epochs),
       monitor_(monitor),
       sweeper_(sweeper),
       reporter_(reporter),
-      data_path_(data_path),
+      rewrite_limiter_(context.runtime, context.options.compaction_bytes_per_second),
       marker_(context, epochs, monitor, sweeper),
       compactor_(context, epochs, monitor, marker_, sweeper),
       rewrite_tasks_(context.runtime),
       tasks_(context.runtime) {
   tasks_.spawn(sweep_periodically());
   tasks_.spawn(mark_periodically());
-  rewrite_tasks_.spawn(rewrite_periodically());
+  start_rewrites();
 }
 
 Result<proto::RunReclamationResponse> Reclaimer::poll_step(const Request& request) {
@@ -98,41 +99,56 @@ void Reclaimer::close_open_segments() {
   }
 }
 
-Task<void> Reclaimer::rewrite_periodically() {
+// If merging waited for a long pass of compaction, its swaps would reach the replicas in a burst.
+void Reclaimer::start_rewrites() {
+  if (!context_.options.is_reclamation_enabled) return;
+  if (context_.options.is_compaction_enabled) rewrite_tasks_.spawn(merge_periodically());
+  rewrite_tasks_.spawn(compact_periodically());
+}
+
+Task<bool> Reclaimer::wait_for_rewrite_pass(bool may_use_reserve) {
+  co_await space_.sleep_for_scaled_delay(
+      context_.runtime.add_jitter(context_.options.reclamation_interval));
+  co_return has_enough_nodes(may_use_reserve);
+}
+
+Task<void> Reclaimer::merge_periodically() {
+  while (true) {
+    if (!co_await wait_for_rewrite_pass(/*may_use_reserve=*/false)) continue;
+    ExtentRewriter rewriter = create_throttled_rewriter();
+    // The time is limited, because the cluster can become full meanwhile.
+    const auto result = co_await run_with_deadline(
+        merge_fragmented_files(context_, rewriter, /*is_urgent=*/false),
+        context_.runtime.get_time() + space_.scale_delay(std::max<Duration>(
+                                          3 * context_.options.reclamation_interval, 1min)));
+    log_failure("merging", result.value_or(Result<void>()));
+  }
+}
+
+Task<void> Reclaimer::compact_periodically() {
   using Scope = SegmentCompactor::Scope;
   while (true) {
-    co_await space_.sleep_for_scaled_delay(
-        context_.runtime.add_jitter(context_.options.reclamation_interval));
-    if (!context_.options.is_reclamation_enabled || !has_enough_nodes(/*may_use_reserve=*/true))
-      continue;
-    const auto throttle = std::bind_front(&Reclaimer::throttle_rewrites, this);
-    // Merging goes first: it also empties the segments that compaction would copy unmerged. Its
-    // time is limited, so that a backlog of files does not stop the reclamation of space.
-    if (context_.options.is_compaction_enabled && has_enough_nodes(/*may_use_reserve=*/false)) {
-      ExtentRewriter rewriter(context_, data_path_, kBackgroundBatchBytes, throttle);
-      const auto result = co_await run_with_deadline(
-          merge_fragmented_files(context_, rewriter, /*is_urgent=*/false),
-          context_.runtime.get_time() + space_.scale_delay(std::max<Duration>(
-                                            3 * context_.options.reclamation_interval, 1min)));
-      log_failure("merging", result.value_or(Result<void>()));
-    }
+    if (!co_await wait_for_rewrite_pass(/*may_use_reserve=*/true)) continue;
     Scope scope = space_.is_space_low() ? Scope::kAllSegments : Scope::kIdleSegments;
     if (!context_.options.is_compaction_enabled) scope = Scope::kRequiredOnly;
-    ExtentRewriter rewriter(context_, data_path_, kBackgroundBatchBytes, throttle);
+    ExtentRewriter rewriter = create_throttled_rewriter();
     log_failure("compaction", co_await compactor_.compact_segments(
                                   scope, context_.partition.get_commit_watermark(), rewriter));
     log_failure("a read for compaction", rewriter.get_read_result());
   }
 }
 
-Task<void> Reclaimer::throttle_rewrites(uint64_t cost_bytes) {
-  if (const uint64_t rate = context_.options.compaction_bytes_per_second; rate > 0) {
-    co_await context_.runtime.sleep_for(
-        from_seconds(static_cast<double>(cost_bytes) / static_cast<double>(rate)));
-  }
+ExtentRewriter Reclaimer::create_throttled_rewriter() {
+  return {context_, rewrite_state_, kBackgroundBatchBytes,
+          std::bind_front(&Reclaimer::throttle_rewrites, this)};
+}
+
+Task<double> Reclaimer::throttle_rewrites(uint64_t cost_bytes) {
+  co_await rewrite_limiter_.acquire_bytes(cost_bytes);
   while (reporter_.get_payable_debt_age() > kPauseDebtAge) {
     co_await context_.runtime.sleep_for(context_.options.check_interval);
   }
+  co_return space_.is_space_low() ? kFullUrgency : 0;
 }
 
 void Reclaimer::log_failure(const char* activity, const Result<void>& result) const {
@@ -150,17 +166,19 @@ bool Reclaimer::has_enough_nodes(bool may_use_reserve) const {
 Task<void> Reclaimer::run_step(Request request, proto::RunReclamationResponse& response) {
   const auto permit = co_await step_mutex_.acquire();
   rewrite_tasks_.cancel_all();
-  ExtentRewriter rewriter(context_, data_path_, kUrgentBatchBytes, [&](uint64_t) -> Task<void> {
-    response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
-    co_return;
-  });
+  ExtentRewriter rewriter(context_, rewrite_state_, kUrgentBatchBytes,
+                          [&](uint64_t) -> Task<double> {
+                            response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
+                            co_return kFullUrgency;
+                          });
   const uint64_t earlier_deleted_count = marker_.get_deleted_count();
   Result<void> result = co_await execute_step(request, rewriter);
   if (result) result = rewriter.get_read_result();
   if (!result) *response.mutable_error() = make_error_record(result.error());
   response.set_deleted_segment_count(marker_.get_deleted_count() - earlier_deleted_count);
+  response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
   response.set_is_complete(true);
-  rewrite_tasks_.spawn(rewrite_periodically());
+  start_rewrites();
 }
 
 Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewriter& rewriter) {

@@ -5,6 +5,7 @@
 #include "maintenance/segment_compactor.h"
 #include "maintenance/segment_marker.h"
 #include "maintenance/status_reporter.h"
+#include "storage/rate_limiter.h"
 
 namespace quorumfs {
 
@@ -13,8 +14,7 @@ namespace quorumfs {
 class Reclaimer {
  public:
   Reclaimer(const LeaderContext& context, SpaceMonitor& space, EpochTracker& epochs,
-            SegmentMonitor& monitor, FragmentSweeper& sweeper, const StatusReporter& reporter,
-            DataPath& data_path);
+            SegmentMonitor& monitor, FragmentSweeper& sweeper, const StatusReporter& reporter);
 
   // Starts a step of `gc run` or returns its progress. Errors: kBusy.
   Result<proto::RunReclamationResponse> poll_step(const proto::RunReclamationRequest& request);
@@ -32,8 +32,13 @@ class Reclaimer {
   // Requests an epoch if the open segments hold a material share of the remaining space. Only
   // closed segments are reclaimed and rebalanced.
   void close_open_segments();
-  Task<void> rewrite_periodically();
-  Task<void> throttle_rewrites(uint64_t cost_bytes);
+  void start_rewrites();
+  // Returns false if the pass must be skipped.
+  Task<bool> wait_for_rewrite_pass(bool may_use_reserve);
+  Task<void> merge_periodically();
+  Task<void> compact_periodically();
+  ExtentRewriter create_throttled_rewriter();
+  Task<double> throttle_rewrites(uint64_t cost_bytes);
   void log_failure(const char* activity, const Result<void>& result) const;
 
   // Merging frees nothing at once, so it must not use the reserve that compaction needs.
@@ -50,7 +55,8 @@ class Reclaimer {
   SegmentMonitor& monitor_;
   FragmentSweeper& sweeper_;
   const StatusReporter& reporter_;
-  DataPath& data_path_;
+  RewriteState rewrite_state_;
+  RateLimiter rewrite_limiter_;
   SegmentMarker marker_;
   SegmentCompactor compactor_;
   // By run id and step.

@@ -128,7 +128,7 @@ Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<ReferenceQuery
       }
     }
   }
-  QFS_CO_RETURN_IF_ERROR(co_await rewriter.flush_batch());
+  QFS_CO_RETURN_IF_ERROR(co_await rewriter.finish_batches());
   std::vector<proto::SegmentUpdate> updates;
   for (const SegmentId segment_id : segment_ids) {
     updates.emplace_back(make_segment_update(segment_id)).mutable_request_mark();

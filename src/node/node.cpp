@@ -53,6 +53,8 @@ Task<Result<void>> Node::start_roles() {
         std::bind_front(&SegmentDamageReporter::report_damage, &damage_reporter_));
     storage_->set_parity_checker(
         std::bind_front(&ParityScrubber::check_segment, &parity_scrubber_));
+    extent_copier_.emplace(rpc_server_, rpc_client_, group_client_, view_,
+                           storage_->get_background_pacer());
   }
   if (options_.has_metadata_role) {
     metadata_.emplace(get_metadata_disk(), rpc_client_, rpc_server_, group_client_, view_,
@@ -87,6 +89,7 @@ void Node::stop_roles() {
   rpc_server_.stop();
   has_started_replicas_ = false;
   metadata_.reset();
+  extent_copier_.reset();
   storage_.reset();
 }
 

@@ -8,6 +8,7 @@
 #include "cluster/methods.h"
 #include "config/node_config.h"
 #include "io/stall_detector.h"
+#include "maintenance/extent_copier.h"
 #include "maintenance/parity_scrubber.h"
 #include "metadata/segment_damage_reporter.h"
 #include "node/activity_table.h"
@@ -89,6 +90,7 @@ class Node {
   SegmentDamageReporter damage_reporter_;
   ParityScrubber parity_scrubber_{rpc_client_, group_client_, view_, damage_reporter_};
   std::unique_ptr<StorageService> storage_;
+  std::optional<ExtentCopier> extent_copier_;
   std::optional<MetadataRole> metadata_;
   bool has_started_replicas_ = false;
   std::optional<MapSubscriber> map_subscriber_;

@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kWindowLength = 1s;
 // Per disk, with one client write in progress.
 constexpr double kBytesPerSecond = 64 << 20;
-// Per disk. On a saturated node, it still lets backfill and compaction keep up with the writes.
-constexpr double kMinBytesPerSecond = 8 << 20;
 constexpr Duration kBurstDuration = 100ms;
 constexpr double kMaxBurstBytes = 64 << 20;
 

@@ -18,6 +18,9 @@ inline constexpr double kFullUrgency = 1;
 // classes get equal shares of it. Without client writes, nothing is delayed.
 class BackgroundPacer {
  public:
+  // Per disk. On a saturated node, it still lets backfill and compaction keep up with the writes.
+  static constexpr double kMinBytesPerSecond = 8 << 20;
+
   BackgroundPacer(Runtime& runtime, size_t disk_count);
 
   // Call it when a client's shard write ends.

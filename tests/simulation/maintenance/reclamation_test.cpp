@@ -305,10 +305,10 @@ TEST_F(ReclamationTest, FourLossesDirectlyAfterASwapLoseNothing) {
   }
   scope.cancel_all();
   // A power loss ends the delivery of late shards. Four of the fast nodes do not return.
-  std::vector<int> nodes(first_node + 6);
+  std::vector<int> nodes(cluster_->get_node_count());
   std::iota(nodes.begin(), nodes.end(), 0);
   crash_nodes(nodes);
-  nodes.resize(first_node + 2);
+  nodes.resize(nodes.size() - kParityShardCount);
   for (const int index : nodes) cluster_->get_host(index).get_disk().set_injected_delay(0s);
   start_nodes(nodes);
   EXPECT_TRUE(are_files_intact());
