@@ -35,10 +35,10 @@ class LeasedBufferTest : public ClientFixture {
 };
 
 TEST_F(LeasedBufferTest, RecallWaitsForAFlushThatOutlastsTheRecallTimeout) {
-  buffer_mebibytes(8, 250e6);
-  EXPECT_EQ(get_size(), 8 << 20);
+  buffer_mebibytes(4, 130e6);
+  EXPECT_EQ(get_size(), 4 << 20);
   EXPECT_GT(elapsed, kWriteLeaseRecallTimeout * 3 / 2);
-  EXPECT_FALSE(add_write(8 << 20, "after the recall"));
+  EXPECT_FALSE(add_write(4 << 20, "after the recall"));
 }
 
 TEST_F(LeasedBufferTest, AppendOfAnotherClientFollowsTheBufferedWrites) {
@@ -70,6 +70,14 @@ TEST_F(LeasedBufferTest, SlowHolderDelaysAReaderByLessThanASecondAndLosesNothing
   EXPECT_LT(elapsed, 1s);
   EXPECT_TRUE(is_ok(run(*holder, buffer.flush_writes())));
   EXPECT_EQ(get_size(), 8 << 20);
+}
+
+TEST_F(LeasedBufferTest, HoldThatNeverEndsDelaysAReaderByLessThanASecond) {
+  const std::unique_ptr<WriteLeaseHold> hold = holder->hold_write_lease(file, 0);
+  ASSERT_NE(hold, nullptr);
+  EXPECT_EQ(get_size(), 0);
+  EXPECT_GE(elapsed, kMaxWriteLeaseRecallDuration);
+  EXPECT_LT(elapsed, 1s);
 }
 
 TEST_F(LeasedBufferTest, AppendsOfAPausedHolderApplyOnceAfterTheRevocation) {
