@@ -55,7 +55,7 @@ Task<uint64_t> ClaimReporter::deliver_update(PartitionId partition_id,
                                              proto::UpdateClaimsRequest request) {
   while (true) {
     const Result<proto::UpdateClaimsResponse> response = co_await session_.send_query(
-        partition_id, kUpdateClaims, request, runtime_.get_time() + kClaimInterval);
+        partition_id, kUpdateClaims, request, runtime_.get_time() + kClaimRenewalInterval);
     if (response) co_return response->sequence();
     co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
   }

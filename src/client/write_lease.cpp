@@ -75,7 +75,7 @@ Task<Result<std::optional<WriteResult>>> WriteLease::Append::wait_for_result(
     if (!co_await lease.progress_.wait_until(is_decided, deadline - kForwardingMargin) &&
         lease.runtime_.get_time() >= lease.next_forwarding_time_) {
       lease.next_forwarding_time_ = deadline;
-      forwarding.spawn(lease.send_release(kReleaseWriteLease, deadline));
+      forwarding.spawn(lease.send_release(kForwardLeaseRelease, deadline));
     }
     co_await lease.progress_.wait_until(is_decided, waits_for_settlement ? kNoDeadline : deadline);
   }
@@ -260,7 +260,7 @@ Task<void> WriteLease::run_commits() {
   // The release repeats the extents of a renewal in flight.
   renewals.cancel_all();
   while (!has_ended_) {
-    co_await send_release(kCommitLeasedWrites, runtime_.get_time() + kCommitTimeout);
+    co_await send_release(kReleaseWriteLease, runtime_.get_time() + kCommitTimeout);
     if (!has_ended_) co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
   }
 }

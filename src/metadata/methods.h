@@ -43,12 +43,14 @@ inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kM
     {400, "mutate", Access::kClient}, Routing::kLeader};
 // A commit ends work that the cluster has accepted, and a late one has an unknown outcome.
 inline constexpr int kCommitWeight = 16;
+// Of the requests that decide a write which can no longer be refused.
+inline constexpr int kSettlementWeight = 8 * kCommitWeight;
 // Like kMutate, with its own share of a busy leader.
 inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kCommit{
     {415, "commit", Access::kClient, Queueing::kAfterReading, kCommitWeight}, Routing::kLeader};
 // Like kMutate, for an AbortMutation only. It also serves a client that cannot reach the leader.
 inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kAbort{
-    {416, "abort", Access::kClient, Queueing::kAfterReading, kCommitWeight},
+    {416, "abort", Access::kClient, Queueing::kAfterReading, kSettlementWeight},
     Routing::kForwardedToLeader};
 
 // Reads go to the partition of the directory or inode that they name. Any replica serves them.

@@ -25,11 +25,15 @@ inline constexpr GroupMethod<proto::CommitLeasedWritesRequest, proto::CommitLeas
     kCommitLeasedWrites{
         {430, "commit_leased_writes", Access::kClient, Queueing::kAfterReading, kCommitWeight},
         Routing::kLeader};
-// Like kCommitLeasedWrites, with `ends_lease`. It also serves a holder that cannot reach the
-// leader.
+// Like kCommitLeasedWrites, with `ends_lease`.
 inline constexpr GroupMethod<proto::CommitLeasedWritesRequest, proto::CommitLeasedWritesResponse>
     kReleaseWriteLease{
-        {433, "release_write_lease", Access::kClient, Queueing::kAfterReading, kCommitWeight},
+        {433, "release_write_lease", Access::kClient, Queueing::kAfterReading, kSettlementWeight},
+        Routing::kLeader};
+// The same for a holder that cannot reach the leader.
+inline constexpr GroupMethod<proto::CommitLeasedWritesRequest, proto::CommitLeasedWritesResponse>
+    kForwardLeaseRelease{
+        {436, "forward_lease_release", Access::kClient, Queueing::kAfterReading, kSettlementWeight},
         Routing::kForwardedToLeader};
 inline constexpr GroupMethod<proto::SettleWriteLeasesRequest, proto::Empty> kSettleWriteLeases{
     {431, "settle_write_leases", Access::kClient}, Routing::kLeader};

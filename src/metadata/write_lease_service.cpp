@@ -143,7 +143,7 @@ void register_write_lease_service(GroupHost& group_host, ServiceContext& context
       std::bind_front(&run_recaller, std::ref(context), std::ref(group_host)));
   group_host.register_handler<Partition>(kSettleWriteLeases,
                                          std::bind_front(&handle_settle, std::ref(context)));
-  for (const auto& method : {kCommitLeasedWrites, kReleaseWriteLease}) {
+  for (const auto& method : {kCommitLeasedWrites, kReleaseWriteLease, kForwardLeaseRelease}) {
     group_host.register_handler<Partition>(method,
                                            std::bind_front(&handle_commit, std::ref(context)));
   }
