@@ -5,8 +5,6 @@
 namespace quorumfs {
 namespace {
 
-// The part of a lease that is not used. It covers clock rate drift.
-constexpr int kLeaseMarginDivisor = 10;
 // A kernel's entry cannot be invalidated without blocking, so a recall waits for its timeout.
 constexpr Duration kKernelTimeout = 20ms;
 // The kernel starts that timeout when the caller is next scheduled, and rounds it up to its ticks.

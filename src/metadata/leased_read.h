@@ -29,6 +29,14 @@ class LeaseCandidateSelector {
   int64_t wall_time_ns_;
 };
 
+inline int count_requested_inodes(const proto::LookupRequest&) { return 1; }
+inline int count_requested_inodes(const proto::GetAttributesRequest& request) {
+  return request.inode_ids_size();
+}
+inline int count_requested_inodes(const proto::ReadExtentsRequest& request) {
+  return request.queries_size();
+}
+
 // Like a read barrier followed by run_settled_read(). On the leader, it also answers
 // `request.read_leases()`.
 template <typename Response, typename Request, typename Query>
@@ -44,12 +52,25 @@ Task<Result<Response>> run_leased_read(ServiceContext& context, Replica& replica
     return LeaseCandidateSelector(partition.get_tables(), context.runtime.get_wall_time_ns())
         .list_candidates(request, response);
   };
+  const auto grant_leases = [&](ReadLeaseGrantor& grantor, Response& response) {
+    if (auto status = grantor.grant_leases(request.read_leases(), list_candidates(response),
+                                           request_context.connection_id)) {
+      *response.mutable_read_leases() = std::move(*status);
+    }
+  };
 
+  const TimePoint start_time = context.runtime.get_time();
   bool has_passed_barrier = false;
   if (find_grantor() != nullptr) {
-    const Result<Response> preview = co_await run_query(context, partition, request, deadline);
+    Result<Response> preview = co_await run_query(context, partition, request, deadline);
     if (ReadLeaseGrantor* grantor = find_grantor(); grantor != nullptr && preview) {
-      has_passed_barrier = co_await grantor->add_to_table(list_candidates(*preview), deadline);
+      const std::vector<LeaseCandidate> candidates = list_candidates(*preview);
+      if (std::ssize(candidates) == count_requested_inodes(request) &&
+          grantor->are_current(candidates)) {
+        grant_leases(*grantor, *preview);
+        co_return preview;
+      }
+      has_passed_barrier = co_await grantor->add_to_table(candidates);
     }
   }
   if (!has_passed_barrier) QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
@@ -57,10 +78,8 @@ Task<Result<Response>> run_leased_read(ServiceContext& context, Replica& replica
   Result<Response> response = co_await run_settled_read<Response>(context, replica, partition,
                                                                   request, deadline, run_query);
   if (ReadLeaseGrantor* grantor = find_grantor(); grantor != nullptr && response) {
-    if (auto status = grantor->grant_leases(request.read_leases(), list_candidates(*response),
-                                            request_context.connection_id)) {
-      *response->mutable_read_leases() = std::move(*status);
-    }
+    grantor->record_barrier(start_time);
+    grant_leases(*grantor, *response);
   }
   co_return response;
 }

@@ -17,6 +17,8 @@ constexpr Duration kMaxIdleTime = 5min;
 constexpr Duration kExpiryInterval = 1s;
 // Inodes and leases that are visited per interval.
 constexpr int64_t kExpiryBatchLength = 2048;
+// After it, a read is answered without a lease, before its client would ask another replica.
+constexpr Duration kMaxAdditionWait = 7ms;
 constexpr Duration kProposalTimeout = 1s;
 constexpr Duration kRetryDelay = 10ms;
 
@@ -68,13 +70,16 @@ bool ReadLeaseGrantor::may_grant(const LeaseCandidate& candidate) const {
          get_lease_duration(candidate.is_directory) > 0s && lease_count_ < kMaxLeaseCount;
 }
 
+bool ReadLeaseGrantor::is_grantable(const LeaseCandidate& candidate) const {
+  return get_table().get_inodes().contains(candidate.inode_id) && may_grant(candidate);
+}
+
 ReadLeaseGrantor::LeasedInode& ReadLeaseGrantor::get_leased_inode(InodeId inode_id) {
   return inodes_.try_emplace(inode_id, LeasedInode{.grant_time = runtime_.get_time()})
       .first->second;
 }
 
-Task<bool> ReadLeaseGrantor::add_to_table(const std::vector<LeaseCandidate>& candidates,
-                                          Deadline deadline) {
+Task<bool> ReadLeaseGrantor::add_to_table(const std::vector<LeaseCandidate>& candidates) {
   std::shared_ptr<Addition> addition;
   for (const LeaseCandidate& candidate : candidates) {
     if (get_table().get_inodes().contains(candidate.inode_id) || !may_grant(candidate) ||
@@ -91,7 +96,7 @@ Task<bool> ReadLeaseGrantor::add_to_table(const std::vector<LeaseCandidate>& can
                             : update.mutable_added_file_ids())
         ->Add(candidate.inode_id);
   }
-  return wait_for_addition(std::move(addition), deadline);
+  return wait_for_addition(std::move(addition), runtime_.get_time() + kMaxAdditionWait);
 }
 
 Task<bool> ReadLeaseGrantor::wait_for_addition(std::shared_ptr<Addition> addition,
@@ -110,16 +115,27 @@ Task<void> ReadLeaseGrantor::propose_additions() {
   }
 }
 
+void ReadLeaseGrantor::record_barrier(TimePoint start_time) {
+  barrier_time_ = std::max(barrier_time_, start_time);
+}
+
+bool ReadLeaseGrantor::are_current(const std::vector<LeaseCandidate>& candidates) const {
+  // A renewal this long after a barrier still ends before a successor removes an inode. It uses
+  // half of the part of a lease that clients leave unused.
+  const Duration max_barrier_age =
+      std::min(kFileLeaseDuration, directory_lease_duration_) / kLeaseMarginDivisor / 2;
+  return replica_.get_term() == term_ && runtime_.get_time() < barrier_time_ + max_barrier_age &&
+         std::ranges::all_of(candidates, std::bind_front(&ReadLeaseGrantor::is_grantable, this));
+}
+
 std::optional<proto::ReadLeaseStatus> ReadLeaseGrantor::grant_leases(
     const proto::ReadLeaseRequest& request, const std::vector<LeaseCandidate>& candidates,
     uint64_t connection_id) {
   // The barrier may have been confirmed by a successor.
   if (replica_.get_term() != term_) return std::nullopt;
   record_release(request);
-  const auto is_grantable = [&](const LeaseCandidate& candidate) {
-    return get_table().get_inodes().contains(candidate.inode_id) && may_grant(candidate);
-  };
-  if (!holders_.contains(request.client_id()) && std::ranges::none_of(candidates, is_grantable)) {
+  if (!holders_.contains(request.client_id()) &&
+      std::ranges::none_of(candidates, std::bind_front(&ReadLeaseGrantor::is_grantable, this))) {
     return std::nullopt;
   }
   std::shared_ptr<ReadLeaseHolder>& holder = holders_[request.client_id()];

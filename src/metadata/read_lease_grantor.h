@@ -31,11 +31,18 @@ class ReadLeaseGrantor {
   // Recalls the leases of contended and unused inodes, until it is cancelled.
   Task<void> run_background_work();
 
-  // Adds those of `candidates` to the table that it lacks. Returns true if it has replicated a new
-  // log entry for that, which is equivalent to a read barrier. The task may outlive the grantor.
-  Task<bool> add_to_table(const std::vector<LeaseCandidate>& candidates, Deadline deadline);
-  // Renews the client's leases, and grants those of `candidates` that are in the table. Requires a
-  // read barrier since the arrival of `request`. Returns nullopt if the client has no session.
+  // Adds those of `candidates` to the table that it lacks. Returns true if it has quickly
+  // replicated a new log entry for that, which is equivalent to a read barrier. The task may
+  // outlive the grantor.
+  Task<bool> add_to_table(const std::vector<LeaseCandidate>& candidates);
+  // Call it after a read barrier that started at `start_time`.
+  void record_barrier(TimePoint start_time);
+  // Returns whether no leader can have changed any of `candidates`, because they are in the table
+  // and a barrier has just passed.
+  bool are_current(const std::vector<LeaseCandidate>& candidates) const;
+  // Renews the client's leases, and grants those of `candidates` that are in the table. Requires
+  // are_current() or a read barrier since the arrival of `request`. Returns nullopt if the client
+  // has no session.
   std::optional<proto::ReadLeaseStatus> grant_leases(const proto::ReadLeaseRequest& request,
                                                      const std::vector<LeaseCandidate>& candidates,
                                                      uint64_t connection_id);
@@ -67,6 +74,7 @@ class ReadLeaseGrantor {
   // Returns the fraction of the memory limits that is in use.
   double get_utilization() const;
   bool may_grant(const LeaseCandidate& candidate) const;
+  bool is_grantable(const LeaseCandidate& candidate) const;
   // The inode must be in the table.
   LeasedInode& get_leased_inode(InodeId inode_id);
   void add_lease(const LeaseCandidate& candidate, uint64_t client_id);
@@ -85,6 +93,8 @@ class ReadLeaseGrantor {
   const uint64_t term_;
   // Every renewal by an earlier leader counts from before this time.
   const TimePoint start_time_;
+  // No later leader had started by then.
+  TimePoint barrier_time_;
   prometheus::Counter& grant_counter_;
   prometheus::Counter& recall_counter_;
   prometheus::Counter& timeout_counter_;

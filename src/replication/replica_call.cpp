@@ -99,8 +99,14 @@ class ReplicaCall {
     } else if (is_hedged_early() && member.node_id == targets_.front().node_id) {
       context_.follower_read_policy.record_redundant_hedge();
     }
-    for (auto target = targets_.begin(); target->node_id != member.node_id; ++target) {
-      if (target->is_outstanding) context_.selector.suspect_node(target->node_id);
+    const NodeId leader_id = call_.locator.get_leadership().leader_id;
+    for (const Target& target : targets_) {
+      if (target.node_id == leader_id) {
+        context_.selector.record_leader_read(leader_id, /*is_late=*/target.is_outstanding);
+      } else if (target.is_outstanding) {
+        context_.selector.suspect_node(target.node_id);
+      }
+      if (target.node_id == member.node_id) break;
     }
   }
 

@@ -3,7 +3,8 @@
 namespace quorumfs {
 namespace {
 constexpr Duration kSuspicionPeriod = 2s;
-}
+constexpr int kMaxLateReadCount = 3;
+}  // namespace
 
 ReplicaSelector::ReplicaSelector(Runtime& runtime, ClusterView& cluster_view)
     : runtime_(runtime), cluster_view_(cluster_view), member_offset_(runtime.get_random() >> 1) {}
@@ -32,6 +33,14 @@ std::optional<Peer> ReplicaSelector::select_member(GroupId group_id, RankFunctio
 
 void ReplicaSelector::suspect_node(NodeId node_id) {
   suspicion_end_times_[node_id] = runtime_.get_time() + kSuspicionPeriod;
+}
+
+void ReplicaSelector::record_leader_read(NodeId node_id, bool is_late) {
+  if (!is_late) {
+    late_read_counts_.erase(node_id);
+  } else if (++late_read_counts_[node_id] > kMaxLateReadCount) {
+    suspect_node(node_id);
+  }
 }
 
 bool ReplicaSelector::is_suspected(NodeId node_id) const {

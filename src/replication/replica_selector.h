@@ -22,6 +22,9 @@ class ReplicaSelector {
 
   // For a node that failed a request or left it unanswered. The suspicion ends after a short time.
   void suspect_node(NodeId node_id);
+  // For each read that went to a leader. Only a leader grants leases, so it is suspected only
+  // after several late responses in a row.
+  void record_leader_read(NodeId node_id, bool is_late);
   bool is_suspected(NodeId node_id) const;
 
  private:
@@ -29,6 +32,7 @@ class ReplicaSelector {
   ClusterView& cluster_view_;
   const uint64_t member_offset_;
   absl::flat_hash_map<NodeId, TimePoint> suspicion_end_times_;
+  absl::flat_hash_map<NodeId, int> late_read_counts_;
 };
 
 }  // namespace quorumfs

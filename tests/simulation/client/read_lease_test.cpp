@@ -222,6 +222,24 @@ TEST_F(ReadLeaseTest, SessionWithANewLeaderDropsTheOldLeases) {
   EXPECT_EQ(read_text(*first), "old+new");
 }
 
+TEST_F(ReadLeaseTest, SlowLogDelaysTheLeaseButNotTheRead) {
+  for (int index = 0; index < kMetadataNodeCount; ++index) {
+    cluster.get_host(index).get_disk().set_injected_delay(40ms);
+  }
+  get_value(resolve(*first, "file"));
+  EXPECT_LT(elapsed, 15ms);
+  simulator.run_for(100ms);
+  acquire_file_lease(*first);
+}
+
+TEST_F(ReadLeaseTest, OneLateResponseDoesNotKeepAClientFromTheLeader) {
+  simulator.block_link(cluster.get_host(find_root_leader()).get_name(), "first");
+  get_value(resolve(*first, "file"));
+  simulator.unblock_all_links();
+  simulator.run_for(500ms);
+  acquire_file_lease(*first);
+}
+
 TEST_F(ReadLeaseTest, FileThatIsBeingWrittenGetsNoLease) {
   for (int i = 0; i < 20; ++i) {
     get_value(append_text(*second, "x"));

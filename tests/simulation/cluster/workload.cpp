@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kDirectoryCount = 6;
 constexpr size_t kActiveFileCount = 8;
+constexpr size_t kIdleFileCount = 3;
 constexpr int kTasksPerClient = 2;
 constexpr Duration kMeanOperationInterval = 120ms;
 constexpr Duration kWriteDeadline = 2s;
@@ -99,7 +100,10 @@ Task<void> Workload::create_files(Client& client) {
         co_await client.create_file(directory_ids_[0], get_token_name(i), CreateMode::kExclusive);
     tokens_.push_back({get_value(token).handle, {directory_ids_[0]}});
   }
-  while (files_.size() < kActiveFileCount) get_value(co_await add_file(client));
+  while (files_.size() < kIdleFileCount + kActiveFileCount) {
+    get_value(co_await add_file(client));
+    if (idle_files_.size() < kIdleFileCount) idle_files_.push_back(&files_.back());
+  }
 }
 
 Task<Result<void>> Workload::add_file(Client& client, bool is_private) {
@@ -126,6 +130,7 @@ Task<void> Workload::run_client(int index) {
   while (!is_stopping_ && !co_await process.client->connect(runtime.get_time() + 1s)) {
   }
   for (int i = 0; i < kTasksPerClient; ++i) process.tasks->spawn(run_operations(index));
+  process.tasks->spawn(run_idle_file_reads(index));
   if (client_options_.use_write_leases) process.tasks->spawn(run_private_appends(index));
   while (!is_stopping_) {
     co_await move_token(*process.client, index);
@@ -190,6 +195,20 @@ Task<void> Workload::run_private_appends(int index) {
       co_await runtime.sleep_for(kMeanOperationInterval -
                                  runtime.get_time().time_since_epoch() % kMeanOperationInterval);
     }
+  }
+}
+
+Task<void> Workload::run_idle_file_reads(int index) {
+  ClientProcess& process = processes_[index];
+  Runtime& runtime = process.client->get_runtime();
+  while (!is_stopping_) {
+    File& file = *idle_files_[runtime.get_random_below(kIdleFileCount)];
+    if (runtime.get_random_below(100) == 0) {
+      co_await write_file(process, file);
+    } else {
+      std::ignore = co_await read_file(*process.client, file);
+    }
+    co_await runtime.sleep_for(runtime.add_jitter(kMeanOperationInterval / 4));
   }
 }
 

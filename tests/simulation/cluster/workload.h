@@ -74,6 +74,8 @@ class Workload {
   Task<void> run_operations(int index);
   // Appends to logs that other clients use rarely, so that they get write leases.
   Task<void> run_private_appends(int index);
+  // Keeps reading `idle_files_`, which are written rarely enough to get read leases.
+  Task<void> run_idle_file_reads(int index);
   Task<void> write_file(ClientProcess& process, File& file);
   Task<Result<void>> read_file(Client& client, File& file);
   Task<void> write_concurrently(ClientProcess& process, File& file);
@@ -88,6 +90,8 @@ class Workload {
   std::vector<InodeId> directory_ids_;
   // The newest private log is first, and the newest shared file last.
   std::deque<File> files_;
+  // Elements of `files_`.
+  std::vector<File*> idle_files_;
   std::vector<Token> tokens_;
   uint64_t last_id_ = 0;
   bool is_stopping_ = false;
