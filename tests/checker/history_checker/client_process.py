@@ -16,6 +16,7 @@ from .file_workload import (
     audit_files, get_client_directory, run_file_thread, run_private_log_thread, run_stream_thread,
 )
 from .history import HistoryWriter
+from .idle_file_workload import run_idle_file_thread
 from .interfaces import FileSystem, Library, Mount, WritebackMount
 from .lease_workload import run_neighbour_thread, run_owner_thread
 from .lock_workload import run_lock_thread
@@ -72,6 +73,9 @@ def run_workload(options: ClientOptions, interval: float, stream_interval: float
         ),
         "stream": lambda: run_stream_thread(
             file_system, recorder, root, client, stream_interval, stop_event
+        ),
+        "idle_file": lambda: run_idle_file_thread(
+            file_system, recorder, root, client, options.client_count, interval, stop_event
         ),
         "lease_owner": lambda: run_owner_thread(
             file_system, recorder, root, client, interval, stop_event

@@ -28,6 +28,7 @@ MAX_ATOMIC_BYTES = 1_044_480
 MAX_WRITE_CELLS = 7
 AUDIT_TIMEOUT_SECONDS = 40
 LEASED_SUFFIX = ".leased"
+IDLE_SUFFIX = ".idle"
 _MAX_READ_CELLS = 128
 _PRIVATE_SUFFIX = ".private"
 _PRIVATE_LOG_WRITE_COUNT = 200
@@ -297,7 +298,7 @@ def audit_files(
         RecordedFile(file_system, recorder, root, get_file_path(root, owner, round_index, suffix))
         for round_index in range(int((now - age) / ROUND_SECONDS), int(now / ROUND_SECONDS) + 1)
         for owner in range(client_count)
-        for suffix in ("", _PRIVATE_SUFFIX, _STREAM_SUFFIX, LEASED_SUFFIX)
+        for suffix in ("", _PRIVATE_SUFFIX, _STREAM_SUFFIX, LEASED_SUFFIX, IDLE_SUFFIX)
     ]
     with ThreadPoolExecutor(16) as executor:
         results = executor.map(RecordedFile.audit_contents, files[::-1], itertools.repeat(deadline))
