@@ -11,7 +11,6 @@ namespace {
 
 // Bounds the time that fsync and close wait, and one file's share of the memory.
 constexpr size_t kMaxRunCount = 9;
-constexpr size_t kMaxConcurrentRunCount = 4;
 // Memory is reserved in steps of at least this, so that tiny writes need few permits.
 constexpr uint64_t kMinReservationBytes = 16 << 10;
 
@@ -97,11 +96,9 @@ WriteBuffer::Run* WriteBuffer::find_extensible_run(uint64_t offset, size_t size,
 void WriteBuffer::start_pipelined_attempts() {
   // Otherwise a stripe that is stored ahead could reach its deadline before its predecessor ends.
   if (!sizer_.is_link_fast()) return;
-  size_t index = 0;
   for (Run& run : runs_) {
-    if (index == kMaxConcurrentRunCount) return;
     const bool may_grow = &run == &runs_.back() && run.length < kMaxStripeLength;
-    if (index++ == 0 || run.is_sealed || may_grow) continue;
+    if (&run == &runs_.front() || run.is_sealed || may_grow) continue;
     run.pipelined_attempt.spawn(
         detail::store_result(write_run(run, &run.predecessor_committed), run.pipelined_result));
   }

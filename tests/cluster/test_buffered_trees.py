@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import random
 import subprocess
 from pathlib import Path
 
@@ -142,6 +143,32 @@ def test_other_mount_sees_buffered_appends_and_its_delete_fences_them(buffered_c
         (second / "deleted").unlink()
         with expect_errno(errno.ESTALE):
             os.write(descriptor, b"late")
+
+
+def test_random_calls_on_two_mounts_match_a_local_file(buffered_cluster):
+    generator = random.Random(1)
+    for index in range(25):
+        path, other_path = (mount / str(index % 20) for mount in buffered_cluster.mounts)
+        model = bytearray()
+        with open_descriptor(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC) as descriptor:
+            for _ in range(30):
+                data = generator.randbytes(generator.choices([7, 8191, 5 << 20], [20, 20, 1])[0])
+                offset = generator.randint(0, len(model))
+                match generator.randrange(20):
+                    case 0:
+                        assert other_path.read_bytes() == model
+                    case 1:
+                        assert os.pread(descriptor, 9000, offset) == model[offset:offset + 9000]
+                    case 2:
+                        os.pwrite(descriptor, data, offset)
+                        model[offset:offset + len(data)] = data
+                    case 3:
+                        os.truncate(generator.choice([path, other_path]), offset)
+                        del model[offset:]
+                    case choice:
+                        os.pwritev(descriptor, [data], len(model), os.RWF_APPEND * (choice == 4))
+                        model += data
+            assert other_path.read_bytes() == model
 
 
 def test_kill_of_the_mount_leaves_a_prefix_with_all_synced_writes(buffered_cluster):
