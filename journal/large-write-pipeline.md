@@ -124,4 +124,41 @@ writer by 14 to 24%, but takes the bytes written per MiB from about 1.6 to 3.0 M
 - **Acknowledging the earlier parts of a split `write(2)` before they are durable** would overlap them. The mount cannot know that
   another part follows, and if one fails, the kernel returns a count that includes the earlier parts. That breaks the durability promise.
 
-The only large gain for one writer remains [`fs.fuse.max_pages_limit`](../docs/mount.md#large-requests).
+## Requests of 4 MiB, and the copies
+
+The package now sets `fs.fuse.max_pages_limit` to 1025. That also removes the fifth request. On the idle VM, in one run of 512 MiB without write leases, one writer went
+from 220 to 477 MB/s and eight from 592 to 1,025.
+
+A stripe of 4 MiB needs 6 MB/s per concurrent writer to meet its deadline, so the setting alone would have turned writes on slow or busy links into errors. The mount therefore splits a
+request into the kernel's former parts until one of them has been fast. Splitting only after a refusal was not enough: the refused shards still occupy the link.
+
+I expected the copies to be next. One write of 4 MiB, as medians of traced system calls without leases, in ms from the start of the kernel's copy:
+
+| Event | First shard | Twelfth shard |
+|---|---|---|
+| The kernel's copy ends | 1.0 | |
+| Sent | 1.9 | 4.6 |
+| Written | 3.1 | 6.4 |
+| Synced | 6.4 | 8.0 |
+| Committed and answered | | 9.6 |
+
+Each of these variants ran with write leases, one writer and 256 MiB, in three alternating runs. None was kept.
+
+| Variant | Disk, MB/s |
+|---|---|
+| Unchanged | 492 (463-537) |
+| Each shard is encoded and checksummed on one of 4 workers, and the loop reads no data. The later rows include this | 506 (500-515) |
+| TLS output is sent in pieces of 64 KiB, which stay in the cache | 498 (492-542) |
+| No frame checksum over large payloads, on client and nodes | 526 (493-536) |
+| 7 network threads | 521 (495-544) |
+| `memcpy` without `rep movsb` | 510 (506-519) |
+
+On tmpfs their ranges overlapped too, for 1 and 8 writers. The upper bound for removing the four copies into and out of OpenSSL is `encrypt=false`, which also removes the cipher: it gave 465 and
+515 MB/s against 477, and 1,040 and 1,121 against 1,025, although the mount's CPU fell by a third. In a profile of the mount and all nodes, every copy in user space together had
+8% of the samples, checksums 9%, the cipher 21% and the kernel 44%. Single runs with transparent huge pages (450 to 495 MB/s) and with four stripes of 1 MiB (410) gained nothing either.
+Only the [buffer's copies](writeback.md#storing-ahead) were removed.
+
+Not built, for kernels without the setting: reading the rest of the caller's buffer through `/proc` at the first request. Committing it at once could apply bytes that the call then reports as
+unwritten. Only storing it ahead leaves five commits in sequence, which by the table above takes as long as five leased requests.
+
+After about 8 GB in 15 s, the VM's disk fell to a third of its rate for some 25 s, for every variant. Such intervals widen the ranges of longer runs.

@@ -86,6 +86,13 @@ One writer, 14 local nodes on tmpfs, a shared 32-core VM; three alternating runs
 Keeping `/proc/ID/syscall` open then gave 625 us against 590, and 6,153 writes/s against 6,641, in the one pair of runs on a quiet machine. The two pairs under other load
 gave 752 against 614 and 766 against 678. The loss for mappings is not split between inspection and synchronous read-ahead.
 
+In profiles with write leases, reading that file is 1.4% of the mount's thread for one writer, and 8 to 9% for 64. On an idle VM, a build without any inspection took 692, 753 and 798 us per write
+against 701, 772 and 774 for one writer. For 64 it took 105 and 111 us against 110 and 121, at 11,384 and 10,439 writes/s against 10,810 and 9,473; a third pair was disturbed.
+
+- **Keep 512 files open instead of 64.** Chosen, because a 65th thread made most writes open one. With 128 writers the gain was within the noise: 104, 121 and 136 us against 115, 118 and 139.
+- **Skip the inspection of a leased append**, for which both meanings of the offset agree. Not built. A write that loses its lease needs the answer in the middle of its commit, and the parts of an
+  asynchronous append need it for their order. The figures above bound the gain.
+
 ## Calls by path during renames
 
 The kernel repeats a call once after `ESTALE`. If the file is replaced between the lookup and the change, the call now counts as made just before the replacement, as
