@@ -76,10 +76,7 @@ Task<Result<proto::MutationResponse>> WriteLeaseSet::send_mutation(proto::Mutati
       files_.at(inode_id)->backoff_end_time = runtime_.get_time() + kWriteLeaseBackoff;
     }
     lease->start_release();
-    if (!request.has_commit_write()) {
-      // It follows the release without a round trip. The partition repeats it if it arrives first.
-      co_await runtime_.yield();
-    } else if (!co_await lease->wait_until_ended(send_deadline)) {
+    if (!co_await lease->wait_until_ended(send_deadline)) {
       co_return make_error(ErrorCode::kUnavailable,
                            "partition {} has not ended the write lease of inode_id={}",
                            get_inode_partition(inode_id), inode_id);
