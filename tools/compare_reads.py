@@ -14,10 +14,12 @@ import multiprocessing
 import os
 import shutil
 import statistics
+import subprocess
 import tempfile
+import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from compare_peers import Metrics, SampleTable, print_samples, run_command, start_cluster
@@ -25,6 +27,7 @@ from compare_peers import Metrics, SampleTable, print_samples, run_command, star
 SMALL_FILE_BYTES = 13_312
 PROCESS_COUNT = 32
 FILES_PER_PROCESS = 100
+TREE_DIRECTORY_COUNT = 8
 LATENCY_SAMPLE_COUNT = 500
 # A storage node serves small shards from memory until a checkpoint, at most this much later.
 CHECKPOINT_SECONDS = 16
@@ -141,7 +144,44 @@ def measure_small_files(writer_root: Path, reader_root: Path) -> Metrics:
     return metrics
 
 
-WORKLOADS = {"transfers": measure_transfers, "small_files": measure_small_files}
+@contextlib.contextmanager
+def repeat_find(root: Path) -> Iterator[None]:
+    stop_event = threading.Event()
+
+    def run_until_stopped() -> None:
+        while not stop_event.is_set():
+            # It fails where a directory disappears during its walk.
+            subprocess.run(["find", root], capture_output=True, check=False)
+
+    thread = threading.Thread(target=run_until_stopped)
+    thread.start()
+    try:
+        time.sleep(0.5)
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+def measure_tree_changes(writer_root: Path, reader_root: Path) -> Metrics:
+    metrics = {}
+    tree = writer_root / "tree"
+    for case, other_client in [("alone", contextlib.nullcontext()),
+                               ("beside find", repeat_find(reader_root / "tree"))]:
+        directories = [tree / str(index) for index in range(TREE_DIRECTORY_COUNT)]
+        for directory in directories:
+            directory.mkdir(parents=True)
+        measure_rate(create_file, directories)
+        with other_client:
+            for command in (["chmod", "-R", "g+w"], ["rm", "-rf"]):
+                start_time = time.monotonic()
+                run_command(*command, tree)
+                metrics[f"{command[0]} {case} s"] = time.monotonic() - start_time
+    return metrics
+
+
+WORKLOADS = {"transfers": measure_transfers, "small_files": measure_small_files,
+             "tree_changes": measure_tree_changes}
 
 
 def measure_round(cluster_directories: dict[str, Path], workload_names: list[str],

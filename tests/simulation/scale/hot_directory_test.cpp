@@ -1,5 +1,6 @@
-// Every client uses 30 directories of one parent once a second. QUORUMFS_SCALE multiplies the
-// cluster's size: 8 gives 72 metadata nodes, 256 partitions and 3,000 clients.
+// Every client uses 30 directories of one parent once a second, and creates files in them.
+// QUORUMFS_SCALE multiplies the cluster's size: 8 gives 72 metadata nodes, 256 partitions and 3,000
+// clients.
 #include <deque>
 #include <numeric>
 
@@ -17,6 +18,8 @@ constexpr int kClientsPerUnit = 375;
 constexpr int kPartitionsPerUnit = 32;
 constexpr int kDirectoriesPerPartition = 4;
 constexpr int kDirectoriesPerClient = 30;
+// 3,000 clients then create 9,000 files per second.
+constexpr int kUsesPerCreation = 10;
 constexpr Duration kMeasuredTime = 1s;
 
 std::string get_directory_path(uint64_t index) { return fmt::format("jobs/{}", index); }
@@ -25,15 +28,23 @@ double get_mean(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
 
+Task<void> create_file(Client& client, InodeId directory_id) {
+  const std::string name = std::to_string(client.get_runtime().get_random());
+  get_value(co_await client.create_file(directory_id, name, CreateMode::kExclusive));
+}
+
 Task<void> resolve_directories(Client& client, int directory_count) {
   Runtime& runtime = client.get_runtime();
   get_value(co_await client.connect(kNoDeadline));
   const uint64_t first_index = runtime.get_random_below(directory_count);
   TimePoint start_time = runtime.get_time() + 1ms * runtime.get_random_below(1000);
+  TaskScope creations(runtime);
   for (int i = 0;; i = (i + 1) % kDirectoriesPerClient) {
     co_await runtime.sleep_until(start_time += Duration(1s) / kDirectoriesPerClient);
-    get_value(
+    const FileAttributes directory = get_value(
         co_await resolve_path(client, get_directory_path((first_index + i) % directory_count)));
+    if (runtime.get_random_below(kUsesPerCreation) == 0)
+      creations.spawn(create_file(client, directory.handle.inode_id));
   }
 }
 
