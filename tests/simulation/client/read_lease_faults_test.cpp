@@ -90,6 +90,12 @@ class ReadLeaseFaultsTest : public testing::TestWithParam<uint64_t> {
     return simulator.get_host(fmt::format("reader.{}", index));
   }
 
+  void set_disk_delay(Duration delay) {
+    for (int index = 0; index < kVoterCount; ++index) {
+      cluster.get_host(index).get_disk().set_injected_delay(delay);
+    }
+  }
+
   void inject_reader_fault() {
     SimulatedHost& host = get_reader_host(draw_below(kReaderCount));
     const uint64_t fault = draw_below(5);
@@ -112,7 +118,8 @@ class ReadLeaseFaultsTest : public testing::TestWithParam<uint64_t> {
     }
     if (fault <= 1) cluster.crash_node(leader_index);
     if (fault == 2) host.set_paused(true);
-    // Clients still reach this leader.
+    // Only the readers still reach this leader.
+    if (fault == 3) simulator.block_link("writer", host.get_name());
     for (int index = 0; fault == 3 && index < kVoterCount; ++index) {
       if (index == leader_index) continue;
       simulator.block_both_directions(host.get_name(), cluster.get_host(index).get_name());
@@ -157,6 +164,8 @@ TEST_P(ReadLeaseFaultsTest, NoReadIsStaleAndNoChangeFails) {
   }
   for (uint32_t value = 1; value <= kRoundCount && !HasFailure(); ++value) {
     simulator.run_for(2 * kReadLeaseBackoff + 1ms * draw_below(500));
+    // Slow disks keep transactions prepared while readers ask for leases.
+    set_disk_delay(draw_below(3) == 0 ? 20ms : 0ms);
     inject_reader_fault();
     simulator.run_for(1ms * draw_below(100));
     const bool is_leader_fault_first = draw_below(2) == 0;

@@ -15,9 +15,13 @@ class ReadLeaseTest : public ClientFixture {
  protected:
   ReadLeaseTest() {
     get_value(append_text(*second, "old"));
-    // A client's first request to a partition goes to any replica, which names the leader.
-    get_value(run(*first, first->read_directory(kRootInodeId, "")));
+    locate_leader(*first, kRootInodeId);
     simulator.run_for(3s);
+  }
+
+  // A client's first request to a partition goes to any replica, which names the leader.
+  void locate_leader(Client& client, InodeId directory_id) {
+    get_value(run(client, client.read_directory(directory_id, "")));
   }
 
   Result<FileAttributes> resolve(Client& client, const std::string& path) {
@@ -222,6 +226,65 @@ TEST_F(ReadLeaseTest, SessionWithANewLeaderDropsTheOldLeases) {
   EXPECT_EQ(read_text(*first), "old+new");
 }
 
+TEST_F(ReadLeaseTest, DeposedLeaderRenewsNoLease) {
+  const FileHandle busy_file = create_file("busy");
+  acquire_file_lease(*first);
+  // A busy group elects a successor before its leader steps down.
+  for (const TimePoint end_time = simulator.get_time() + 1s; simulator.get_time() < end_time;) {
+    get_value(run(*second, second->set_attributes(busy_file, {.uid = 1})));
+  }
+  const std::string leader_name = cluster.get_host(find_root_leader()).get_name();
+  block_requests_to_metadata(leader_name);
+  block_responses_from_metadata(leader_name);
+  simulator.block_link("second", leader_name);
+  std::optional<Result<FileAttributes>> truncation;
+  TaskScope scope(second->get_runtime());
+  scope.spawn(detail::store_result(second->set_attributes(file, {.size = 1}), truncation));
+  simulator.run_for(kFileLeaseDuration);
+  read_text(*first);
+  ASSERT_TRUE(simulator.run_until([&] { return truncation.has_value(); }, kFileLeaseDuration));
+  EXPECT_EQ(read_text(*first), "o");
+}
+
+TEST_F(ReadLeaseTest, GrantThatArrivesTogetherWithItsRecallIsNotUsed) {
+  acquire_file_lease(*first);
+  simulator.run_for(kFileLeaseDuration);
+  std::optional<Result<FileAttributes>> attributes;
+  TaskScope reader_scope(first->get_runtime());
+  reader_scope.spawn(detail::store_result(first->get_attributes(file), attributes));
+  simulator.run_for(10us);
+  simulator.get_host("first").set_paused(true);
+  simulator.run_for(5ms);
+  std::optional<Result<FileAttributes>> truncation;
+  TaskScope writer_scope(second->get_runtime());
+  writer_scope.spawn(detail::store_result(second->set_attributes(file, {.size = 1}), truncation));
+  simulator.run_for(5ms);
+  simulator.get_host("first").set_paused(false);
+  ASSERT_TRUE(simulator.run_until([&] { return truncation.has_value(); }, kUndelayedDuration));
+  EXPECT_EQ(get_value(run(*first, first->get_attributes(file))).size, 1);
+}
+
+TEST_F(ReadLeaseTest, CancelledChangeIsSettledBeforeItsClientReadsALeasedFile) {
+  acquire_file_lease(*first);
+  block_requests_to_metadata("first");
+  std::optional<Result<FileAttributes>> truncation;
+  TaskScope scope(first->get_runtime());
+  scope.spawn(detail::store_result(first->set_attributes(file, {.size = 1}), truncation));
+  simulator.run_for(1ms);
+  scope.cancel_all();
+  EXPECT_TRUE(is_error(run(*first, first->read_file(file, 0, 100)), ErrorCode::kUnavailable));
+}
+
+TEST_F(ReadLeaseTest, FileWithAnIdleWriteLeaseGetsNoReadLease) {
+  const std::unique_ptr<Client> writer =
+      cluster.connect_client("writer", {.use_write_leases = true});
+  for (int i = 0; i < 3; ++i) get_value(append_text(*writer, "x"));
+  simulator.run_for(kReadLeaseBackoff + 200ms);
+  get_value(run(*first, first->read_file(file, 0, 1)));
+  get_value(append_text(*writer, "y"));
+  EXPECT_EQ(read_text(*first), "oldxxxy");
+}
+
 TEST_F(ReadLeaseTest, SlowLogDelaysTheLeaseButNotTheRead) {
   for (int index = 0; index < kMetadataNodeCount; ++index) {
     cluster.get_host(index).get_disk().set_injected_delay(40ms);
@@ -309,8 +372,10 @@ TEST_F(ReadLeaseTest, RemovalOfADirectoryMeetsItsDeadlineBesideAPausedReader) {
 }
 
 TEST_F(ReadLeaseTest, OnlyTheFirstRenameWaitsUntilAKernelHasDroppedItsEntry) {
-  get_value(run(*second, create_directories(*second, "a")));
+  const FileHandle directory = get_value(run(*second, create_directories(*second, "a"))).handle;
   const std::unique_ptr<Client> mount = cluster.connect_client("mount", {.pins_directories = true});
+  locate_leader(*mount, kRootInodeId);
+  locate_leader(*mount, directory.inode_id);
   for (Client* changing_client : {second.get(), mount.get()}) {
     simulator.run_for(3s);
     const TimePoint kernel_expiry_time = get_value(resolve(*mount, "a")).lease_expiry;
