@@ -6,6 +6,9 @@ namespace quorumfs {
 namespace {
 
 constexpr uint64_t kMaxPieceLength = 1 << 20;
+// A copy occupies the event loops of its source and its target for one piece at a time, which
+// delays their Raft replicas. See journal/rebalancing.md.
+constexpr uint64_t kMaxCopiedPieceLength = 256 << 10;
 constexpr size_t kMaxRangesPerPiece = 1024;
 // Limits on the total length of a disk's pieces in progress. Their sources use ten times as much
 // memory.
@@ -55,7 +58,9 @@ Task<Result<void>> Rebuilder::rebuild_fragment(FragmentKey key, RangeSet ranges,
   // The other half is left for the last piece.
   const Deadline start_deadline = deadline - (deadline - runtime_.get_time()) / 2;
   const uint64_t source_count = sources.get_required_source_count();
-  const uint64_t piece_length = std::min(kMaxPieceLength, pacer_.get_burst_bytes() / source_count);
+  const uint64_t piece_length =
+      std::min(source_count == 1 ? kMaxCopiedPieceLength : kMaxPieceLength,
+               pacer_.get_burst_bytes() / source_count);
   Result<void> first_result;
   for (const RangeSet& piece :
        split_ranges(ranges.get_difference(present_ranges), piece_length, kMaxRangesPerPiece)) {
