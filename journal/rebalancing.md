@@ -57,5 +57,18 @@ segments in partitions whose leader it knows.
 | Disk | 27.3, 6.8, 170.0 | 25.0, 21.6, 93.2 | 0.92 |
 | Memory | 11.9, 12.3, 11.8, and 23.3 without a partner | 8.4, 8.8, 13.0 | 0.74 |
 
-The noise is larger than the target of 1.15, so these runs do not establish it. That needs an idle machine, and data
-in all partitions.
+The noise is larger than the target of 1.15, so these runs do not establish it.
+
+On an idle machine, with data in all partitions, the target was missed. These runs moved 620 to 710 MB in 10 s:
+
+| Storage | Copies | p99 without, ms | p99 with, ms | Ratio of medians |
+|---|---|---|---|---|
+| One disk for 24 nodes | 1 MiB pieces | 8.64, 5.50, 6.37 | 9.47, 11.58, 12.48 | 1.82 |
+| The same | An eighth of the rate (100 MB) | The same | 7.30, 9.47, 8.16 | 1.28 |
+| Memory | 1 MiB pieces | 3.97, 3.09, 3.60 | 5.06, 3.74, 4.19 | 1.16 |
+| Memory, with the background pacer | 1 MiB pieces | 3.76, 3.34, 3.14 | 4.26, 4.74, 4.19 | 1.27 |
+| The same | **256 KiB pieces** | The same | 3.57, 3.46, 3.28 | 1.03 |
+
+A lower rate did not suffice, and would make the rebalancing of large nodes take months. My guess was that a piece occupies an event loop
+that also leads a partition, which no quorum hides. Shorter pieces meet the target at the same rate. They cost four times as many syncs,
+whose effect on a real disk I have not measured. On the shared disk every copy delays all 24 nodes, which separate machines would not see.
