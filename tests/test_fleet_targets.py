@@ -1,5 +1,7 @@
 """The verdicts of the fleet report, on synthetic results with one defect each."""
 
+import dataclasses
+
 import pytest
 
 from fleet.plan import Host, Plan
@@ -89,6 +91,12 @@ def run():
 def test_design_size_has_the_design_load():
     assert PLAN.format_description().splitlines()[1] == (
         "3,000 clients, 150,000 writes/s, 1,500 directories, 50,000 deletes under 2,000 writers.")
+
+
+def test_ramp_holds_twice_the_rate_longer_than_its_other_steps():
+    phases = dataclasses.replace(PLAN, step_percent=50, peak_percent=250).get_phases("ramp")
+    assert [(phase.rate, phase.get_duration()) for phase in phases[1:]] == [
+        (150_000, 8), (225_000, 8), (300_000, 20), (375_000, 8)]
 
 
 def test_run_without_defects_meets_every_target(run):

@@ -17,7 +17,7 @@ from fleet.results import StepResult
 # Of a barrier without long work before it.
 BARRIER_TIMEOUT_SECONDS = 60
 # Placement is uneven, and nodes keep a reserve.
-FREE_SPACE_FACTOR = 3
+FREE_SPACE_FACTOR = 2
 INSPECTION_TIMEOUT_SECONDS = 15
 
 

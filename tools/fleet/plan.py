@@ -12,7 +12,7 @@ MIN_HOST_COUNTS = {"storage": 15, "metadata": 10, "generator": 1, "coordinator":
 NODE_ROLES = ("storage", "metadata")
 DESIGN_STORAGE_COUNT, DESIGN_DELETE_COUNT, DESIGN_WRITER_COUNT = 600, 50_000, 2_000
 STORED_BYTES_PER_WRITE = 13_100 * 1.4
-TARGET_PEAK_PERCENT, RAMP_STEP_PERCENT = 200, 20
+TARGET_PEAK_PERCENT = 200
 
 
 class FleetError(Exception):
@@ -88,6 +88,8 @@ class Plan:
     phase_seconds: int
     partition_count: int | None
     settings: tuple[str, ...]
+    # A divisor of 100, so that the ramp has a step at TARGET_PEAK_PERCENT.
+    step_percent: int = 20
 
     def get_hosts(self, *roles: str) -> list[Host]:
         return [host for host in self.hosts if host.role in roles]
@@ -124,7 +126,7 @@ class Plan:
         else:
             entries = [("start", 0.5, 100)] + [
                 (f"{percent}%", 1 if percent == TARGET_PEAK_PERCENT else 0.4, percent)
-                for percent in range(100, self.peak_percent + 1, RAMP_STEP_PERCENT)]
+                for percent in range(100, self.peak_percent + 1, self.step_percent)]
         phases: list[Phase] = []
         for name, relative_duration, percent in entries:
             begin_second = phases[-1].end_second if phases else 0
