@@ -5,6 +5,7 @@
 #include <set>
 
 #include "config/config_reader.h"
+#include "io/memory_limit.h"
 
 namespace quorumfs {
 namespace {
@@ -51,6 +52,14 @@ void read_directories(ConfigReader& reader, std::vector<std::string>& directorie
   }
 }
 
+void read_memory_size(ConfigReader& reader, NodeConfig& config) {
+  config.memory_bytes = get_memory_limit_bytes();
+  reader("memory_bytes", config.memory_bytes);
+  reader.require(config.memory_bytes >= kMinNodeMemoryBytes, "memory_bytes",
+                 fmt::format("must be at least {}", kMinNodeMemoryBytes));
+  config.options.replication.max_catch_up_log_bytes = config.memory_bytes / 8;
+}
+
 void read_controller_section(ConfigReader& reader, ControllerOptions& options) {
   reader.read_section("controller", options);
   reader.require(options.heartbeat_interval >= 10ms, "controller.heartbeat_interval_ms",
@@ -79,6 +88,7 @@ Result<NodeConfig> read_node_config(ConfigReader& reader) {
   read_label(reader, "cluster_name", options.cluster_name);
   read_label(reader, "rack", options.rack);
   read_roles(reader, options);
+  read_memory_size(reader, config);
   reader("allow_fault_injection", options.allow_fault_injection);
   reader.read_section("storage", options.storage);
   reader.read_section("replication", options.replication);

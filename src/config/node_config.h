@@ -35,10 +35,17 @@ struct NodeOptions {
   ControllerOptions controller;
 };
 
+inline constexpr uint64_t kMinNodeMemoryBytes = 16 << 20;
+
 struct NodeConfig : ConnectionConfig {
   // One per disk.
   std::vector<std::string> directories;
+  // The node's part of the machine's memory, from which it sizes its caches.
+  uint64_t memory_bytes = 0;
   NodeOptions options;
+
+  // The rest is left to the page cache, which holds the same blocks compressed.
+  uint64_t get_block_cache_bytes() const { return memory_bytes / 4; }
 };
 
 // Errors: kInvalidArgument, with the file, line and key; system errors.

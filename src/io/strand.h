@@ -25,6 +25,7 @@ class Strand final : public Runtime {
   // Starts `task` at once, unless the strand is busy. Cancellation calls finish_blocked_item().
   template <typename T>
   Task<T> run_task(Task<T> task) {
+    if (is_current()) co_return co_await task;
     std::optional<T> result;
     TaskScope scope(*this);
     absl::Cleanup prepare_cancellation = [this] { finish_blocked_item(); };
@@ -43,6 +44,8 @@ class Strand final : public Runtime {
 
   // True if an item is suspended in block_on_task(), so that the strand's state is inconsistent.
   bool is_blocked() const { return block_start_time_.has_value(); }
+  // True if items have queued while the strand was blocked, and have not run yet.
+  bool has_waiting_items() const { return !waiting_items_.empty(); }
   Duration get_blocked_duration() const {
     return is_blocked() ? get_time() - *block_start_time_ : 0s;
   }

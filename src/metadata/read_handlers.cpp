@@ -39,10 +39,10 @@ bool is_empty(const proto::ScanInodesResponse& page) { return page.inodes().empt
 
 // Runs `query` for one time slice after another, until its page has an element or is the last.
 template <typename Request, typename Response>
-Task<Result<Response>> read_page(Runtime& runtime, const Partition& partition,
-                                 const Request& request,
+Task<Result<Response>> read_page(const Partition& partition, const Request& request,
                                  Result<Response> query(const PartitionTables&, const Request&,
                                                         TimeSlice&)) {
+  Runtime& runtime = Runtime::get_current();
   for (TimeSlice time_slice(runtime);; time_slice.renew()) {
     Result<Response> page = query(partition.get_tables(), request, time_slice);
     if (!page || !page->has_more() || !is_empty(*page)) co_return page;
@@ -70,7 +70,7 @@ Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
 Task<Result<proto::ReadExtentsResponse>> handle_read_extents(
     ServiceContext& context, Partition& partition, const proto::ReadExtentsRequest& request,
     Deadline) {
-  co_return read_extents(partition.get_tables(), request, TimeSlice(context.runtime));
+  co_return read_extents(partition.get_tables(), request, TimeSlice(Runtime::get_current()));
 }
 
 Task<Result<proto::ReadDirectoryResponse>> read_unlocked_entries(
@@ -80,7 +80,7 @@ Task<Result<proto::ReadDirectoryResponse>> read_unlocked_entries(
       context.runtime, partition,
       keys::make_entry_key(request.directory_id(), request.start_after_name()),
       get_prefix_end(keys::make_entry_key(request.directory_id())), deadline));
-  co_return co_await read_page(context.runtime, partition, request, &read_directory);
+  co_return co_await read_page(partition, request, &read_directory);
 }
 
 Task<Result<proto::ReadDirectoryResponse>> handle_read_directory(
@@ -96,7 +96,7 @@ Task<Result<proto::ScanInodesResponse>> handle_scan_inodes(ServiceContext& conte
                                                            proto::ScanInodesRequest request,
                                                            Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
-  co_return co_await read_page(context.runtime, partition, request, &scan_inodes);
+  co_return co_await read_page(partition, request, &scan_inodes);
 }
 
 Task<Result<proto::TestFileLockResponse>> handle_test_file_lock(ServiceContext& context,

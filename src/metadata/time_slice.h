@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "io/runtime.h"
+#include "io/strand.h"
 #include "replication/group_store.h"
 
 namespace quorumfs {
@@ -15,10 +15,16 @@ class TimeSlice {
 
   // Never ends.
   TimeSlice() = default;
+  // If `runtime` is a Strand, the slice also ends after a cache miss that has delayed other work.
   explicit TimeSlice(const Runtime& runtime, Duration duration = kDefaultDuration)
-      : runtime_(&runtime), end_time_(runtime.get_time() + duration) {}
+      : runtime_(&runtime),
+        strand_(dynamic_cast<const Strand*>(&runtime)),
+        end_time_(runtime.get_time() + duration) {}
 
-  bool has_ended() const { return runtime_ != nullptr && runtime_->get_time() >= end_time_; }
+  bool has_ended() const {
+    return (strand_ != nullptr && strand_->has_waiting_items()) ||
+           (runtime_ != nullptr && runtime_->get_time() >= end_time_);
+  }
 
   // Scans until the slice ends, but always makes progress. After an interrupted scan of an earlier
   // slice, it starts where that one stopped instead of at `begin`.
@@ -44,6 +50,7 @@ class TimeSlice {
 
  private:
   const Runtime* runtime_ = nullptr;
+  const Strand* strand_ = nullptr;
   TimePoint end_time_;
   std::string resume_key_;
 };

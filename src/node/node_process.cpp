@@ -10,6 +10,7 @@
 #include "common/log.h"
 #include "io/delayed_network.h"
 #include "io/event_loop.h"
+#include "io/rocksdb_store.h"
 #include "io/threaded_network.h"
 #include "node/directory_check.h"
 #include "node/hung_disk_exit.h"
@@ -117,6 +118,7 @@ Result<void> run_node_process(const NodeConfig& config) {
   loop.handle_termination_signals(
       [&] { (signals.first.is_set() ? signals.second : signals.first).set(); });
   dedicate_thread_to_termination_signals();
+  set_max_block_cache_bytes(config.get_block_cache_bytes());
 
   QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_node_key(config));
   const std::unique_ptr<Network> network =

@@ -34,6 +34,8 @@ class Consensus {
   void set_time(TimePoint now) { context_.now = now; }
   // Tells the leader that this node has more input than it can handle.
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  // While paused, a follower responds without reporting further entries, so the leader sends few.
+  void set_acknowledgements_paused(bool is_paused) { are_acknowledgements_paused_ = is_paused; }
   void handle_message(NodeId sender_id, const Message& message);
   // Reports that the oldest outstanding result of take_write() is durable.
   void complete_write() { context_.state.complete_write(); }
@@ -72,6 +74,11 @@ class Consensus {
   ConfirmedRead get_confirmed_read() const { return confirmed_read_; }
   // Every member has the entries up to this index.
   uint64_t get_replicated_index() const;
+  // The same for the members that respond or are catching up. Every member keeps the later entries,
+  // because it may become the leader.
+  uint64_t get_catch_up_index() const {
+    return leader_ ? leader_->get_catch_up_index() : follower_.catch_up_index;
+  }
 
  private:
   // What a follower knows about the current term's leader.
@@ -81,6 +88,7 @@ class Consensus {
     uint64_t acknowledged_index = 0;
     uint64_t leader_commit_index = 0;
     uint64_t replicated_index = 0;
+    uint64_t catch_up_index = 0;
     uint64_t sequence = 0;
     bool needs_response = false;
   };
@@ -128,6 +136,7 @@ class Consensus {
   uint64_t conflict_index_ = 0;
   bool needs_snapshot_ = false;
   bool is_saturated_ = false;
+  bool are_acknowledgements_paused_ = false;
 
   TimePoint election_time_;
   // Until then the leader counts as live, and pre-votes and recovery polls are ignored.

@@ -27,6 +27,7 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
   follower_.sequence = std::max(follower_.sequence, request.sequence());
   follower_.leader_commit_index = std::max(follower_.leader_commit_index, request.commit_index());
   follower_.replicated_index = request.replicated_index();
+  follower_.catch_up_index = request.catch_up_index();
   if (is_recovering_ && request.recovery_index() != 0 && request.incarnation() == incarnation_) {
     // A quorum without this replica holds an entry that is newer than the restart. It refuses every
     // candidate that this replica may have voted for, and the entry follows all it acknowledged.
@@ -90,7 +91,9 @@ void Consensus::advance_follower() {
   if (leader_id_ == 0) return;
   DurableState& state = context_.state;
   state.advance_commit_index(std::min(follower_.leader_commit_index, follower_.match_index));
-  const uint64_t durable_index = std::min(follower_.match_index, state.get_durable_index());
+  const uint64_t durable_index = are_acknowledgements_paused_
+                                     ? follower_.acknowledged_index
+                                     : std::min(follower_.match_index, state.get_durable_index());
   if (follower_.needs_response || durable_index > follower_.acknowledged_index) {
     add_append_response(leader_id_, follower_.sequence, durable_index);
     follower_.acknowledged_index = durable_index;

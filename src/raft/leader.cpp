@@ -119,6 +119,7 @@ void Leader::handle_append_response(NodeId sender_id, const Message& response) {
     follower->rejection_sequence = sequence_;
     follower->next_index = std::max(follower->match_index, response.log_index()) + 1;
     follower->needs_message |= !was_offered_snapshot;
+    follower->is_catching_up |= was_offered_snapshot;
     batches.clear();
   }
 }
@@ -168,8 +169,8 @@ void Leader::handle_heartbeat_timer() {
         was_active != is_active_ || context_.now - follower.last_send_time >= interval / 2;
     follower.silent_time += interval;
     follower.lagging_time += interval;
-    if (follower.match_index >= follower.catch_up_index) {
-      follower.catch_up_index = context_.state.get_commit_index();
+    if (follower.match_index >= follower.expected_index) {
+      follower.expected_index = context_.state.get_commit_index();
       follower.lagging_time = 0s;
     }
     responsive_count += follower.is_in_quorums() && follower.node_id != pending_voter_id &&
@@ -199,9 +200,14 @@ void Leader::advance_commit_index() {
   // Entries of earlier terms are never committed by counting replicas.
   if (quorum_index >= first_index_) state.advance_commit_index(quorum_index);
 
-  replicated_index_ = state.get_commit_index();
+  replicated_index_ = catch_up_index_ = state.get_commit_index();
+  const Duration election_timeout = context_.timeouts.get_election_timeout();
   for (Follower& follower : followers_) {
     replicated_index_ = std::min(replicated_index_, follower.match_index);
+    if (follower.silent_time <=
+        (follower.is_catching_up ? kMaxCatchUpInterruption : election_timeout)) {
+      catch_up_index_ = std::min(catch_up_index_, follower.match_index);
+    }
     follower.needs_message |= follower.recovery_index > old_commit_index &&
                               follower.recovery_index <= state.get_commit_index();
   }
@@ -314,6 +320,7 @@ void Leader::send_append(Follower& follower, bool includes_entries, bool needs_r
   message.set_sequence(sequence_ + 1);
   message.set_commit_index(commit_index);
   message.set_replicated_index(replicated_index_);
+  message.set_catch_up_index(catch_up_index_);
   message.set_needs_response(needs_response);
   message.set_is_active(is_active_);
   message.set_typical_round_trip_us(context_.timeouts.get_typical_round_trip() / 1us);
@@ -324,6 +331,7 @@ void Leader::send_append(Follower& follower, bool includes_entries, bool needs_r
         follower.next_index, context_.options.max_batch_bytes, *message.mutable_entries());
     follower.batches_in_flight.push_back(last_index);
     follower.next_index = last_index + 1;
+    follower.is_catching_up &= last_index < log_.get_last_index();
   }
   if (follower.is_recovering && follower.recovery_index != 0 &&
       follower.recovery_index <= commit_index) {
@@ -346,13 +354,6 @@ bool Leader::is_group_slow() const {
   return std::ranges::count_if(followers_, [&](const Follower& follower) {
            return (follower.is_demoted || follower.is_saturated) && is_healthy(follower);
          }) >= kSlowVoterLimit;
-}
-
-bool Leader::has_follower_catching_up() const {
-  return std::ranges::any_of(followers_, [&](const Follower& follower) {
-    return !is_healthy(follower) &&
-           follower.silent_time <= context_.timeouts.get_election_timeout();
-  });
 }
 
 bool Leader::is_slow() const {

@@ -45,8 +45,9 @@ class Leader {
   uint64_t get_first_index() const { return first_index_; }
   // Every member has the entries up to this index.
   uint64_t get_replicated_index() const { return replicated_index_; }
+  // The same for the members that respond or are catching up.
+  uint64_t get_catch_up_index() const { return catch_up_index_; }
   bool is_transferring() const { return transfer_target_id_ != 0; }
-  bool has_follower_catching_up() const;
   // False once a quorum has been silent for an election timeout.
   bool has_quorum() const { return has_quorum_; }
   // True if this replica's network or disk is slow and another one is likely to do better.
@@ -73,6 +74,8 @@ class Leader {
     bool is_saturated = false;
     bool is_recovering = false;
     bool needs_message = false;
+    // It has needed a snapshot, and has not been sent the end of the log since.
+    bool is_catching_up = false;
     uint64_t incarnation = 0;
     uint64_t match_index = 0;
     uint64_t next_index = 0;
@@ -84,7 +87,8 @@ class Leader {
     uint64_t rejection_sequence = 0;
     // The entry whose commitment ends the follower's recovery, or 0.
     uint64_t recovery_index = 0;
-    uint64_t catch_up_index = 0;
+    // The commit index when `lagging_time` was last reset.
+    uint64_t expected_index = 0;
     TimePoint last_send_time;
     // Counted in heartbeat intervals, so that a pause of the leader does not add to them.
     Duration silent_time{0};
@@ -122,6 +126,7 @@ class Leader {
   std::vector<Follower> followers_;
   uint64_t first_index_ = 0;
   uint64_t replicated_index_ = 0;
+  uint64_t catch_up_index_ = 0;
   // Carried by appends; incremented for each set of them.
   uint64_t sequence_ = 0;
   bool has_quorum_ = true;

@@ -6,6 +6,9 @@
 
 namespace quorumfs::raft {
 
+// A member that catches up from a snapshot continues after a silence of up to this duration.
+inline constexpr Duration kMaxCatchUpInterruption = 30s;
+
 // docs/design/replication.md explains each key.
 struct Options {
   Duration heartbeat_interval = 50ms;

@@ -37,10 +37,18 @@ class BufferedGroupStore::ChangeCursor {
   Changes::const_iterator older_end_;
 };
 
-BufferedGroupStore::BufferedGroupStore(ReplicaStorage& storage, uint64_t data_id)
-    : storage_(storage), prefix_(get_data_prefix(data_id)) {}
+BufferedGroupStore::BufferedGroupStore(ReplicaStorage& storage, uint64_t data_id,
+                                       KeyValueStore::DiskReadRunner runner)
+    : storage_(storage),
+      reader_(storage.get_store().create_reader([this, runner = std::move(runner)](auto read) {
+        is_reading_disk_ = true;
+        runner(read);
+        is_reading_disk_ = false;
+      })),
+      prefix_(get_data_prefix(data_id)) {}
 
 BufferedGroupStore::SearchKey BufferedGroupStore::make_search_key(std::string_view key) const {
+  QFS_CHECK(!is_reading_disk_);
   KeyHead head{};
   key.copy(reinterpret_cast<char*>(head.data()), sizeof head);
   for (uint64_t& word : head) boost::endian::big_to_native_inplace(word);
@@ -53,7 +61,7 @@ std::optional<std::string_view> BufferedGroupStore::get_view(std::string_view ke
     const auto found = changes->find(search_key);
     if (found != changes->end()) return found->change->value;
   }
-  Result<std::optional<std::string>> value = storage_.get_store().get(search_key.key);
+  Result<std::optional<std::string>> value = reader_->get(search_key.key);
   if (!value) {
     std::ignore = storage_.check_result(Failure(std::move(value.error())));
     return std::nullopt;
@@ -95,7 +103,7 @@ void BufferedGroupStore::scan_interruptibly(std::string_view begin, std::string_
     visit_changes_before(resume_key);
     return is_running = is_running && gap_handler(resume_key.substr(prefix_.size()));
   };
-  std::ignore = storage_.check_result(storage_.get_store().scan_interruptibly(
+  std::ignore = storage_.check_result(reader_->scan_interruptibly(
       stored_begin, stored_end, std::cref(visit_stored_record), std::cref(handle_gap)));
   visit_changes_before(stored_end);
 }
@@ -121,7 +129,7 @@ void BufferedGroupStore::set_value(std::string_view key, std::optional<std::stri
 }
 
 std::vector<KeyValueUpdate> BufferedGroupStore::begin_flush() {
-  QFS_CHECK(flushing_changes_.empty());
+  QFS_CHECK(flushing_changes_.empty() && !is_reading_disk_);
   flushing_changes_.swap(changes_);
   buffered_bytes_ = 0;
   std::vector<KeyValueUpdate> updates;
@@ -134,8 +142,13 @@ std::vector<KeyValueUpdate> BufferedGroupStore::begin_flush() {
   return updates;
 }
 
+void BufferedGroupStore::end_flush() {
+  QFS_CHECK(!is_reading_disk_);
+  flushing_changes_.clear();
+}
+
 void BufferedGroupStore::reset(uint64_t data_id) {
-  QFS_CHECK(flushing_changes_.empty());
+  QFS_CHECK(flushing_changes_.empty() && !is_reading_disk_);
   prefix_ = get_data_prefix(data_id);
   changes_.clear();
   buffered_bytes_ = 0;

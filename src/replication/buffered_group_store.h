@@ -14,7 +14,10 @@ namespace quorumfs {
 // A replica's records in the shared key-value store, under a write-back buffer.
 class BufferedGroupStore final : public GroupStore {
  public:
-  BufferedGroupStore(ReplicaStorage& storage, uint64_t data_id);
+  // No other method may be called while `runner` runs. By default, cache misses block the thread.
+  BufferedGroupStore(
+      ReplicaStorage& storage, uint64_t data_id,
+      KeyValueStore::DiskReadRunner runner = [](auto read) { read(); });
 
   std::optional<std::string_view> get_view(std::string_view key) const override;
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
@@ -29,7 +32,7 @@ class BufferedGroupStore final : public GroupStore {
   // Returns the buffered changes. Their views stay valid, on any thread, until end_flush().
   std::vector<KeyValueUpdate> begin_flush();
   // Reports that the key-value store has the result of begin_flush().
-  void end_flush() { flushing_changes_.clear(); }
+  void end_flush();
   // Drops the buffered changes and switches to other records. Not during a flush.
   void reset(uint64_t data_id);
 
@@ -70,6 +73,8 @@ class BufferedGroupStore final : public GroupStore {
   void set_value(std::string_view key, std::optional<std::string> value);
 
   ReplicaStorage& storage_;
+  std::unique_ptr<KeyValueReader> reader_;
+  bool is_reading_disk_ = false;
   std::string prefix_;
   Changes changes_;
   Changes flushing_changes_;

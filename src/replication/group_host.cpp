@@ -269,6 +269,12 @@ Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& co
   co_return route;
 }
 
+Result<void> GroupHost::check_not_stalled(Replica& replica) {
+  if (!static_cast<RaftReplica&>(replica).is_stalled()) return {};
+  return make_error(ErrorCode::kUnavailable, "a disk read of group_id={} has taken {} ms",
+                    replica.get_group_id(), replica.get_runtime().get_blocked_duration() / 1ms);
+}
+
 Task<void> GroupHost::run_until_leader_changes(Replica& replica, Task<void> call) {
   return static_cast<RaftReplica&>(replica).run_until_leader_changes(std::move(call));
 }

@@ -61,10 +61,14 @@ class GroupHost {
             }
             co_return std::move(*forwarded);
           }
-          QFS_CO_ASSIGN_OR_RETURN(Machine * machine,
-                                  get_machine<Machine>(*route.replica, method.name));
-          Result<Response> response =
-              co_await handler(*route.replica, *machine, std::move(request), std::move(context));
+          QFS_CO_RETURN_IF_ERROR(check_not_stalled(*route.replica));
+          const auto run_handler = [&]() -> Task<Result<Response>> {
+            QFS_CO_ASSIGN_OR_RETURN(Machine * machine,
+                                    get_machine<Machine>(*route.replica, method.name));
+            co_return co_await handler(*route.replica, *machine, std::move(request),
+                                       std::move(context));
+          };
+          Result<Response> response = co_await route.replica->get_runtime().run_task(run_handler());
           QFS_CO_ASSIGN_OR_RETURN(Buffer leader_hint,
                                   finish_request(*route.replica, route.client_term));
           // kNotLeader makes the client wait for a later term, so only route_request() may send it.
@@ -130,6 +134,8 @@ class GroupHost {
   }
 
   Task<Result<Route>> route_request(const RequestContext& context, Routing routing);
+  // Errors: kUnavailable.
+  static Result<void> check_not_stalled(Replica& replica);
   static Task<void> run_until_leader_changes(Replica& replica, Task<void> call);
   // Returns the leader hint, or kOutcomeUnknown if `replica` stopped while the handler ran.
   static Result<Buffer> finish_request(Replica& replica, uint64_t client_term);

@@ -11,7 +11,7 @@
 namespace quorumfs {
 
 // The ordered key-value state of one replica. Only the StateMachine's apply_command() and
-// flush_to_store() modify it; any code on the event loop may read it. Changes are buffered, so a
+// flush_to_store() modify it; any code in its strand may read it. Changes are buffered, so a
 // key that is overwritten often reaches the disk rarely. A scan costs several times as much as a
 // get.
 //

@@ -17,6 +17,9 @@ struct ReplicationOptions : raft::Options {
   uint64_t write_buffer_bytes = 1 << 20;
   // Per replica: entries that are kept for a member that lags. Beyond that it needs a snapshot.
   uint64_t retained_log_bytes = 16 << 20;
+  // Per node: further entries that are kept for members that are catching up. It has no key, but
+  // follows NodeConfig::memory_bytes.
+  uint64_t max_catch_up_log_bytes = 256 << 20;
   // Per replica: proposals beyond this many unapplied entries wait.
   uint32_t max_pending_proposals = 8192;
   // Per replica: background proposals beyond this many unapplied ones wait.

@@ -17,8 +17,11 @@ constexpr uint64_t kLazyApplyEntryCount = 64;
 constexpr Duration kLazyApplyDelay = 20ms;
 // Applying pauses at this multiple of write_buffer_bytes, until the store has caught up.
 constexpr uint64_t kWriteBufferLimitFactor = 16;
-// Multiplies retained_log_bytes while a follower is catching up, which may need a snapshot first.
-constexpr uint64_t kCatchUpRetentionFactor = 16;
+// With more unapplied committed entries, a follower acknowledges no further ones. That bounds its
+// log, which every descriptor contains.
+constexpr uint64_t kMaxApplyBacklog = 2 * kApplySliceBacklogDivisor * kMaxApplySliceLength;
+// Bounds the time for which freeing entries blocks the event loop.
+constexpr uint64_t kMaxDiscardedEntryCount = 16384;
 // Saturated voters keep their leader, because an election under load only adds to it.
 constexpr Duration kSaturationPeriod = 2s;
 
@@ -45,51 +48,75 @@ RaftReplica::RaftReplica(ReplicaEnvironment& environment, StoredReplica stored,
       descriptor_(std::move(stored.descriptor)),
       consensus_(environment.node_id, get_raft_options(environment.options, descriptor_.group_id()),
                  std::move(stored.raft_state), mode, runtime_.get_random(), runtime_.get_time()),
-      store_(environment.storage, descriptor_.data_id()),
+      store_(environment.storage, descriptor_.data_id(),
+             std::bind_front(&RaftReplica::run_disk_read, this)),
       applied_index_(descriptor_.applied().last_index()),
       write_number_(descriptor_.write_number()),
       background_slots_(environment.options.max_background_proposals),
       proposal_counter_(runtime_.get_metrics().get_counter(
           "raft_proposals_total", "Commands that this node appended as a leader")),
       leadership_counter_(runtime_.get_metrics().get_counter(
-          "raft_leaderships_total", "Terms in which a replica of this node became leader")),
-      leader_tasks_(runtime_),
-      tasks_(runtime_) {
+          "raft_leaderships_total", "Terms in which a replica of this node became leader")) {
   // Replayed journal records are not in the stored descriptor yet.
   descriptor_.clear_write_number();
+  strand_.bind_work_item(apply_callback_);
+  journal_task_.spawn(complete_journal_writes());
 }
 
 RaftReplica::~RaftReplica() {
   stop();
+  strand_.finish_blocked_item();
+  environment_.catch_up_log_bytes -= catch_up_log_bytes_;
   state_machine_.reset();
   if (erases_records_) environment_.storage.erase_data(descriptor_.data_id());
 }
 
 void RaftReplica::resume() {
   state_machine_ = environment_.state_machine_factory(*this);
-  tasks_.spawn(complete_journal_writes());
   update_consensus();
 }
 
 void RaftReplica::initialize(std::string_view initial_command) {
   is_descriptor_durable_ = false;
-  resume();
-  if (!initial_command.empty()) {
-    state_machine_->apply_command(initial_command, {applied_index_, false});
-  }
-  tasks_.spawn(persist_initial_state());
+  state_tasks_.spawn_immediately(create_initial_state(std::string(initial_command)));
 }
 
 void RaftReplica::stop() {
   is_stopped_ = true;
-  leader_tasks_.cancel_all();
-  tasks_.cancel_all();
+  if (!strand_.is_blocked()) cancel_tasks();
   if (is_leader()) environment_.batcher.adjust_leader_count(-1);
   leadership_term_ = 0;
   abandon_proposals("the replica stopped");
   leader_changed_.notify_all();
   read_progressed_.notify_all();
   descriptor_persisted_.notify_all();
+}
+
+void RaftReplica::cancel_tasks() {
+  leader_tasks_.cancel_all();
+  state_tasks_.cancel_all();
+  journal_task_.cancel_all();
+}
+
+void RaftReplica::run_disk_read(absl::FunctionRef<void()> read) {
+  runtime_.get_metrics()
+      .get_counter("raft_disk_reads_total", "Cache misses that blocked a replica")
+      .Increment();
+  const auto& map = environment_.cluster_view.get_map();
+  if (pinned_maps_.empty() || pinned_maps_.back() != map) pinned_maps_.push_back(map);
+  if (!strand_.block_on_task(environment_.storage.get_disk().run_urgent_read(read))) read();
+}
+
+// No other item of the strand may see a leadership that has ended.
+void RaftReplica::handle_strand_unblocked() {
+  pinned_maps_.clear();
+  if (!is_stopped_) return update_leadership();
+  cancel_tasks();
+  read_progressed_.notify_all();
+}
+
+Task<void> RaftReplica::wait_until_unblocked() {
+  while (strand_.is_blocked()) co_await read_progressed_.wait();
 }
 
 raft::Consensus& RaftReplica::update_consensus() {
@@ -108,6 +135,11 @@ void RaftReplica::advance() {
   const TimePoint backlog_time = std::max(runtime_.get_request_queue().get_last_long_backlog_time(),
                                           runtime_.get_input_queue().get_last_long_backlog_time());
   consensus_.set_saturated(runtime_.get_time() < backlog_time + kSaturationPeriod);
+  consensus_.set_acknowledgements_paused(consensus_.get_commit_index() - applied_index_ >
+                                         kMaxApplyBacklog);
+  if (is_stalled()) {
+    consensus_.demote_until(runtime_.get_time() + environment_.options.demotion_period);
+  }
   consensus_.advance();
   write_journal();
   send_messages();
@@ -118,7 +150,7 @@ void RaftReplica::advance() {
   update_leadership();
   if (consensus_.needs_snapshot() && !is_fetching_snapshot_ && is_descriptor_durable_) {
     is_fetching_snapshot_ = true;
-    tasks_.spawn(replace_state_from_leader());
+    state_tasks_.spawn(replace_state_from_leader());
   }
   const TimePoint deadline = consensus_.get_next_deadline();
   if (!timer_.is_scheduled() || deadline != timer_.get_due_time()) {
@@ -145,7 +177,7 @@ void RaftReplica::schedule_apply() {
   const TimePoint now = runtime_.get_time();
   if (consensus_.get_leader() != nullptr || !pending_proposals_.empty() ||
       applied_index_ < consensus_.get_confirmed_read().index) {
-    apply_entries();
+    strand_.run_work_item(apply_callback_);
   } else if (backlog >= kLazyApplyEntryCount || now - last_apply_time_ >= kLazyApplyDelay) {
     // A timer, so that acknowledgements and journal writes leave first.
     runtime_.schedule_at(apply_callback_, now);
@@ -167,7 +199,8 @@ void RaftReplica::apply_entries() {
   const uint64_t last_index = get_apply_limit();
   while (applied_index_ < last_index && !is_stopped() &&
          store_.get_buffered_bytes() < kWriteBufferLimitFactor * write_buffer_bytes) {
-    apply_entry(++applied_index_);
+    apply_entry(applied_index_ + 1);
+    ++applied_index_;
   }
   if (is_stopped()) return;
   last_apply_time_ = runtime_.get_time();
@@ -177,7 +210,7 @@ void RaftReplica::apply_entries() {
   }
   if (store_.get_buffered_bytes() >= write_buffer_bytes && !is_flushing_write_buffer_) {
     is_flushing_write_buffer_ = true;
-    tasks_.spawn(flush_write_buffer());
+    state_tasks_.spawn(flush_write_buffer());
   }
   if (consensus_.get_leader() != nullptr && !is_leader()) update_consensus();
 }
@@ -192,24 +225,31 @@ void RaftReplica::apply_entry(uint64_t index) {
                                  get_group_id()));
   }
   if (entry.kind != raft::EntryKind::kCommand) return;
-  const bool is_result_needed =
-      !pending_proposals_.empty() && pending_proposals_.front().position == position;
+  const auto is_result_needed = [&] {
+    return !pending_proposals_.empty() && pending_proposals_.front().position == position;
+  };
   std::string result =
-      state_machine_->apply_command(entry.data.get_view(), {index, is_result_needed});
-  if (is_result_needed && !is_stopped()) complete_proposal(std::move(result));
+      state_machine_->apply_command(entry.data.get_view(), {index, is_result_needed()});
+  if (is_result_needed() && !is_stopped()) complete_proposal(std::move(result));
 }
 
 void RaftReplica::discard_applied_entries() {
   const raft::Log& log = consensus_.get_log();
-  const raft::Leader* leader = consensus_.get_leader();
-  uint64_t retained_bytes = environment_.options.retained_log_bytes;
-  if (leader != nullptr && log.get_bytes_after(log.get_base().index) > retained_bytes &&
-      leader->has_follower_catching_up()) {
-    retained_bytes *= kCatchUpRetentionFactor;
-  }
-  const uint64_t index =
-      std::max(consensus_.get_replicated_index(), log.find_suffix_start(retained_bytes));
-  consensus_.discard_log_prefix(std::min(index, applied_index_));
+  const ReplicationOptions& options = environment_.options;
+  environment_.catch_up_log_bytes -= catch_up_log_bytes_;
+  const uint64_t available_bytes =
+      options.max_catch_up_log_bytes -
+      std::min(options.max_catch_up_log_bytes, environment_.catch_up_log_bytes);
+  const uint64_t unneeded_index =
+      std::clamp(consensus_.get_catch_up_index(),
+                 log.find_suffix_start(options.retained_log_bytes + available_bytes),
+                 log.find_suffix_start(options.retained_log_bytes));
+  consensus_.discard_log_prefix(
+      std::min({std::max(consensus_.get_replicated_index(), unneeded_index), applied_index_,
+                log.get_base().index + kMaxDiscardedEntryCount}));
+  const uint64_t log_bytes = log.get_bytes_after(log.get_base().index);
+  catch_up_log_bytes_ = log_bytes - std::min(log_bytes, options.retained_log_bytes);
+  environment_.catch_up_log_bytes += catch_up_log_bytes_;
 }
 
 void RaftReplica::update_leadership() {
@@ -220,6 +260,7 @@ void RaftReplica::update_leadership() {
     announced_leader_ = current_leader;
     leader_changed_.notify_all();
   }
+  if (strand_.is_blocked()) return;
   if (is_leader() && (leader == nullptr || leadership_term_ != get_term() || is_suspended())) {
     QFS_LOG_INFO("group_id={}: no longer the leader of term={}", get_group_id(), leadership_term_);
     leadership_term_ = 0;

@@ -20,6 +20,8 @@ struct ReplicaEnvironment {
   ReplicationOptions options;
   GroupHost::StateMachineFactory state_machine_factory;
   std::deque<GroupHost::LeaderTask> leader_tasks;
+  // The size of the replicas' logs beyond `options.retained_log_bytes` each.
+  uint64_t catch_up_log_bytes = 0;
 };
 
 // Connects one group's raft::Consensus to the journal, the network and the state machine.
@@ -32,14 +34,16 @@ class RaftReplica final : public Replica {
   void resume();
   // Starts a replica that is not on the disk yet. It acknowledges nothing until it is.
   void initialize(std::string_view initial_command);
-  // Ends all activity and fails all waiting calls.
+  // Ends all activity, except for a work item that waits for the disk, and fails all waiting calls.
   void stop();
+  // Destruction of a stopped replica blocks the event loop until this would return.
+  Task<void> wait_until_unblocked();
   // Running handlers may read the records until then. No stored descriptor may refer to them.
   void erase_records_on_destruction() { erases_records_ = true; }
   bool is_stopped() const { return is_stopped_ || environment_.storage.get_failure(); }
 
   GroupId get_group_id() const override { return descriptor_.group_id(); }
-  Runtime& get_runtime() override { return runtime_; }
+  Strand& get_runtime() override { return strand_; }
   GroupStore& get_store() override { return store_; }
   StateMachine& get_state_machine() override { return *state_machine_; }
   Task<Result<std::string>> propose(std::string command, Deadline deadline,
@@ -67,6 +71,10 @@ class RaftReplica final : public Replica {
   Task<Result<proto::PauseProposalsResponse>> pause_proposals(Duration duration, Deadline deadline);
   // Errors: kUnavailable if the cluster map suspends this group.
   Result<void> check_not_suspended() const;
+  // True if one read of the disk has taken so long that other replicas should serve the group.
+  bool is_stalled() const {
+    return strand_.get_blocked_duration() >= environment_.options.election_timeout;
+  }
   // True if this replica does not lead, and has answered the proposals that it appended.
   bool has_handed_over() const {
     return consensus_.get_leader() == nullptr && pending_proposals_.empty();
@@ -80,7 +88,7 @@ class RaftReplica final : public Replica {
   // durable after the store's next flush.
   Task<Result<void>> save_state();
   // Does so unconditionally. Requires ReplicaStorage::lock_descriptors().
-  Task<Result<void>> write_descriptor();
+  Task<Result<void>> write_descriptor() { return strand_.run_task(write_descriptor_in_strand()); }
   // Returns once the state from initialize() is durable.
   Task<Result<void>> wait_until_initialized();
 
@@ -92,6 +100,9 @@ class RaftReplica final : public Replica {
   };
 
   // raft_replica.cpp
+  void run_disk_read(absl::FunctionRef<void()> read);
+  void handle_strand_unblocked();
+  void cancel_tasks();
   void advance();
   void send_messages();
   void schedule_apply();
@@ -113,8 +124,9 @@ class RaftReplica final : public Replica {
   // raft_replica_persistence.cpp
   void write_journal();
   Task<void> complete_journal_writes();
+  Task<Result<void>> write_descriptor_in_strand();
   Task<void> flush_write_buffer();
-  Task<void> persist_initial_state();
+  Task<void> create_initial_state(std::string initial_command);
   Task<void> replace_state_from_leader();
   Task<Result<void>> fetch_and_install_snapshot();
 
@@ -123,9 +135,14 @@ class RaftReplica final : public Replica {
   // Without raft_state. `applied` and `write_number` are those of the last save.
   proto::ReplicaDescriptor descriptor_;
   raft::Consensus consensus_;
+  Strand strand_{runtime_, [this] { handle_strand_unblocked(); }};
+  // The versions that a blocked work item may still refer to.
+  std::vector<std::shared_ptr<const proto::ClusterMap>> pinned_maps_;
   BufferedGroupStore store_;
   uint64_t applied_index_;
   uint64_t write_number_;
+  // This replica's part of ReplicaEnvironment::catch_up_log_bytes.
+  uint64_t catch_up_log_bytes_ = 0;
   bool is_stopped_ = false;
   bool erases_records_ = false;
   // Journal records are held back until the descriptor that they continue is durable.
@@ -159,8 +176,9 @@ class RaftReplica final : public Replica {
   Callback timer_{[this] { update_consensus(); }};
   Callback apply_callback_{[this] { apply_entries(); }};
   std::unique_ptr<StateMachine> state_machine_;
-  TaskScope leader_tasks_;
-  TaskScope tasks_;
+  TaskScope leader_tasks_{strand_};
+  TaskScope state_tasks_{strand_};
+  TaskScope journal_task_{runtime_};
 };
 
 }  // namespace quorumfs

@@ -2,8 +2,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/log.h"
-#include "replication/methods.h"
 #include "replication/raft_replica.h"
+#include "replication/snapshot_copy.h"
 
 namespace quorumfs {
 namespace {
@@ -13,7 +13,6 @@ constexpr size_t kMaxOutstandingWrites = 16;
 // Applied entries that a descriptor keeps, so that after a restart of the whole group a replica
 // that is slightly behind needs no snapshot.
 constexpr uint64_t kSavedLogBytes = 256 << 10;
-constexpr Duration kSnapshotPageTimeout = 10s;
 constexpr Duration kSnapshotRetryDelay = 200ms;
 
 }  // namespace
@@ -46,7 +45,7 @@ Task<Result<void>> RaftReplica::save_state() {
   co_return co_await write_descriptor();
 }
 
-Task<Result<void>> RaftReplica::write_descriptor() {
+Task<Result<void>> RaftReplica::write_descriptor_in_strand() {
   state_machine_->flush_to_store();
   const raft::Log& log = consensus_.get_log();
   descriptor_.set_write_number(write_number_);
@@ -75,7 +74,11 @@ Task<void> RaftReplica::flush_write_buffer() {
   runtime_.schedule(apply_callback_);
 }
 
-Task<void> RaftReplica::persist_initial_state() {
+Task<void> RaftReplica::create_initial_state(std::string initial_command) {
+  resume();
+  if (!initial_command.empty()) {
+    state_machine_->apply_command(initial_command, {applied_index_, false});
+  }
   if (!co_await save_state() || !co_await environment_.storage.flush_store()) co_return;
   is_descriptor_durable_ = true;
   descriptor_persisted_.notify_all();
@@ -102,34 +105,19 @@ Task<void> RaftReplica::replace_state_from_leader() {
 // The records are staged under a new data id, so that one descriptor write switches to them.
 Task<Result<void>> RaftReplica::fetch_and_install_snapshot() {
   ReplicaStorage& storage = environment_.storage;
-  const std::optional<Peer> leader = environment_.cluster_view.find_peer(get_leader_id());
-  if (!leader) co_return make_unavailable_error();
   const uint64_t data_id = runtime_.get_random();
   absl::Cleanup erase_staged_records = [&] { storage.erase_data(data_id); };
-  proto::ReadSnapshotRequest request;
-  request.set_group_id(get_group_id());
-  proto::ReadSnapshotResponse page;
-  do {
-    QFS_CO_ASSIGN_OR_RETURN(page, co_await environment_.rpc_client.call(
-                                      *leader, kReadSnapshot, request,
-                                      runtime_.get_time() + kSnapshotPageTimeout, Lane::kBulk));
-    if (page.lineage() != descriptor_.lineage()) {
-      co_return make_error(ErrorCode::kConflict, "expected lineage={}, actual {}",
-                           descriptor_.lineage(), page.lineage());
-    }
-    QFS_CO_RETURN_IF_ERROR(co_await storage.write_records(data_id, page.records()));
-    request.set_snapshot_id(page.snapshot_id());
-    request.set_start_key(page.next_key());
-  } while (!page.next_key().empty());
+  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotMetadata snapshot,
+                          co_await copy_snapshot(environment_, *this, data_id));
 
   auto lock = co_await storage.lock_descriptors();
-  if (!update_consensus().install_snapshot(page.metadata())) co_return Result<void>();
+  if (!update_consensus().install_snapshot(snapshot)) co_return Result<void>();
   std::move(erase_staged_records).Cancel();
   is_descriptor_durable_ = false;
   const uint64_t old_data_id = descriptor_.data_id();
   descriptor_.set_data_id(data_id);
   store_.reset(data_id);
-  applied_index_ = page.metadata().last_index();
+  applied_index_ = snapshot.last_index();
   abandon_proposals("a snapshot replaced the log");
   state_machine_->handle_snapshot_installed();
   read_progressed_.notify_all();
@@ -141,7 +129,7 @@ Task<Result<void>> RaftReplica::fetch_and_install_snapshot() {
   descriptor_persisted_.notify_all();
   update_consensus();
   QFS_LOG_INFO("group_id={}: installed a snapshot with last_index={}", get_group_id(),
-               page.metadata().last_index());
+               snapshot.last_index());
   runtime_.get_metrics()
       .get_counter("raft_installed_snapshots_total", "Snapshots that replaced a replica's state")
       .Increment();

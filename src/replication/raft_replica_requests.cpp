@@ -182,7 +182,13 @@ Task<Result<proto::PauseProposalsResponse>> RaftReplica::pause_proposals(Duratio
 
 Task<Result<void>> RaftReplica::wait_for_read_barrier(Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(check_not_suspended());
-  co_return co_await wait_for_read_index(deadline);
+  QFS_CO_RETURN_IF_ERROR(co_await wait_for_read_index(deadline));
+  // A write then waits for the cache misses of at most one query.
+  while (&Runtime::get_current() == &strand_ && strand_.has_waiting_items()) {
+    if (runtime_.get_time() >= deadline) co_return make_unavailable_error();
+    co_await runtime_.yield();
+  }
+  co_return Result<void>();
 }
 
 Task<Result<void>> RaftReplica::wait_for_read_index(Deadline deadline) {

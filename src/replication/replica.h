@@ -4,8 +4,7 @@
 
 #include "common/ids.h"
 #include "common/result.h"
-#include "io/runtime.h"
-#include "io/task.h"
+#include "io/strand.h"
 #include "proto/replication.pb.h"
 #include "replication/group_store.h"
 #include "replication/state_machine.h"
@@ -24,7 +23,9 @@ class Replica {
   virtual ~Replica() = default;
 
   virtual GroupId get_group_id() const = 0;
-  virtual Runtime& get_runtime() = 0;
+  // Commands, handlers and leader tasks run in this strand, which a read of the store blocks on a
+  // cache miss. Any other task that uses the store or the state machine must also run in it.
+  virtual Strand& get_runtime() = 0;
   // Holds a prefix of the committed commands, which may be old until wait_for_read_barrier().
   virtual GroupStore& get_store() = 0;
   virtual StateMachine& get_state_machine() = 0;

@@ -148,17 +148,22 @@ void ReplicaSet::start_empty_replica(GroupId group_id, uint64_t lineage) {
 Task<void> ReplicaSet::erase_replaced_replica(std::shared_ptr<RaftReplica> old_replica,
                                               std::shared_ptr<RaftReplica> new_replica) {
   if (co_await new_replica->wait_until_initialized()) old_replica->erase_records_on_destruction();
+  co_await old_replica->wait_until_unblocked();
 }
 
 Task<Result<void>> ReplicaSet::delete_replica(GroupId group_id) {
   QFS_LOG_INFO("group_id={}: deleting the replica", group_id);
   const std::shared_ptr<RaftReplica> replica = std::move(replicas_.extract(group_id).mapped());
   replica->stop();
-  const auto lock = co_await storage_.lock_descriptors();
+  auto lock = co_await storage_.lock_descriptors();
   const std::string key = get_descriptor_key(group_id);
   std::vector<KeyValueUpdate> updates{{KeyValueUpdate::Kind::kErase, key}};
   QFS_CO_RETURN_IF_ERROR(co_await storage_.write_updates(std::move(updates)));
   replica->erase_records_on_destruction();
+  if (const uint64_t import_id = std::exchange(import_ids_[group_id], 0))
+    storage_.erase_data(import_id);
+  lock.reset();
+  co_await replica->wait_until_unblocked();
   co_return Result<void>();
 }
 
@@ -250,7 +255,10 @@ Task<Result<proto::ImportGroupResponse>> ReplicaSet::import_records(
   }
   proto::ImportGroupResponse response;
   response.set_import_id(current_id);
-  QFS_CO_RETURN_IF_ERROR(co_await storage_.write_records(current_id, request.records()));
+  proto::KeyValueRecordList list;
+  list.mutable_records()->Swap(request.mutable_records());
+  QFS_CO_RETURN_IF_ERROR(
+      co_await storage_.write_encoded_records(current_id, list.SerializeAsString()));
   if (!request.is_last()) co_return response;
 
   QFS_CO_ASSIGN_OR_RETURN(const auto old_replica, get_replica(group_id));

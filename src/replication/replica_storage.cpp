@@ -25,6 +25,22 @@ constexpr size_t kRecordHeaderBytes = 17;
 constexpr uint8_t kFirstPartFlag = 1;
 constexpr uint8_t kLastPartFlag = 2;
 
+Result<void> write_records(KeyValueStore& store, uint64_t data_id,
+                           const std::string& encoded_records) {
+  proto::KeyValueRecordList list;
+  if (!list.ParseFromString(encoded_records)) {
+    return make_error(ErrorCode::kProtocolError, "encoded_records of {} bytes is malformed",
+                      encoded_records.size());
+  }
+  const std::string prefix = get_data_prefix(data_id);
+  std::vector<KeyValueUpdate> updates;
+  updates.reserve(list.records_size());
+  for (proto::KeyValueRecord& record : *list.mutable_records()) {
+    updates.push_back({.key = record.mutable_key()->insert(0, prefix), .value = record.value()});
+  }
+  return store.write(updates);
+}
+
 }  // namespace
 
 std::string get_descriptor_key(GroupId group_id) { return encode_key(kDescriptorTag, group_id); }
@@ -165,16 +181,12 @@ Task<Result<void>> ReplicaStorage::write_updates(std::vector<KeyValueUpdate> upd
   co_return check_result(co_await disk_.run([&] { return store_->write(updates); }));
 }
 
-Task<Result<void>> ReplicaStorage::write_records(
-    uint64_t data_id, const google::protobuf::RepeatedPtrField<proto::KeyValueRecord>& records) {
-  const std::string prefix = get_data_prefix(data_id);
-  std::vector<std::string> keys;
-  std::vector<KeyValueUpdate> updates;
-  keys.reserve(records.size());
-  for (const proto::KeyValueRecord& record : records) {
-    updates.push_back({.key = keys.emplace_back(prefix + record.key()), .value = record.value()});
-  }
-  co_return co_await write_updates(std::move(updates));
+Task<Result<void>> ReplicaStorage::write_encoded_records(uint64_t data_id,
+                                                         std::string encoded_records) {
+  QFS_CO_RETURN_IF_ERROR(check_result({}));
+  Result<void> result =
+      co_await disk_.run([&] { return write_records(*store_, data_id, encoded_records); });
+  co_return has_error(result, ErrorCode::kProtocolError) ? result : check_result(result);
 }
 
 Task<Result<void>> ReplicaStorage::flush_store() {

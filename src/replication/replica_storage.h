@@ -48,8 +48,8 @@ class ReplicaStorage {
   Task<std::optional<Semaphore::Permit>> lock_descriptors() { return descriptor_mutex_.acquire(); }
   // These three run on a worker thread.
   Task<Result<void>> write_updates(std::vector<KeyValueUpdate> updates);
-  Task<Result<void>> write_records(
-      uint64_t data_id, const google::protobuf::RepeatedPtrField<proto::KeyValueRecord>& records);
+  // `encoded_records` is a proto::KeyValueRecordList.
+  Task<Result<void>> write_encoded_records(uint64_t data_id, std::string encoded_records);
   Task<Result<void>> flush_store();
   // Starts to erase records that no descriptor refers to. It is not durable; open() repeats it.
   void erase_data(uint64_t data_id);

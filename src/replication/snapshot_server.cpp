@@ -6,7 +6,6 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxSnapshotCount = 64;
-constexpr Duration kSnapshotLifetime = 30s;
 constexpr size_t kPageBytes = 256 << 10;
 constexpr size_t kRecordOverheadBytes = 16;
 
@@ -14,32 +13,41 @@ Result<void> fill_page(const KeyValueReader& reader, uint64_t data_id, std::stri
                        proto::ReadSnapshotResponse& page) {
   const std::string prefix = get_data_prefix(data_id);
   size_t byte_count = 0;
-  return reader.scan(encode_key(prefix, start_key), get_prefix_end(prefix),
-                     [&](std::string_view key, std::string_view value) {
-                       key.remove_prefix(prefix.size());
-                       if (byte_count >= kPageBytes) {
-                         page.set_next_key(std::string(key));
-                         return false;
-                       }
-                       proto::KeyValueRecord& record = *page.add_records();
-                       record.set_key(std::string(key));
-                       record.set_value(std::string(value));
-                       byte_count += key.size() + value.size() + kRecordOverheadBytes;
-                       return true;
-                     });
+  proto::KeyValueRecordList list;
+  const auto add_record = [&](std::string_view key, std::string_view value) {
+    key.remove_prefix(prefix.size());
+    if (byte_count >= kPageBytes) {
+      page.set_next_key(std::string(key));
+      return false;
+    }
+    proto::KeyValueRecord& record = *list.add_records();
+    record.set_key(std::string(key));
+    record.set_value(std::string(value));
+    byte_count += key.size() + value.size() + kRecordOverheadBytes;
+    return true;
+  };
+  QFS_RETURN_IF_ERROR(
+      reader.scan(encode_key(prefix, start_key), get_prefix_end(prefix), add_record));
+  page.set_encoded_records(list.SerializeAsString());
+  return {};
 }
 
 }  // namespace
 
 Task<Result<uint64_t>> SnapshotServer::create_snapshot(RaftReplica& replica) {
   QFS_CO_RETURN_IF_ERROR(co_await replica.save_state());
+  auto snapshot = std::make_shared<Snapshot>();
+  QFS_CO_ASSIGN_OR_RETURN(const std::optional<std::string> value,
+                          co_await storage_.get_disk().run([&, group_id = replica.get_group_id()] {
+                            snapshot->reader = storage_.get_store().create_snapshot();
+                            return snapshot->reader->get(get_descriptor_key(group_id));
+                          }));
+  if (snapshots_.size() >= kMaxSnapshotCount) {
+    std::erase_if(snapshots_, [](const auto& item) { return item.second->is_complete; });
+  }
   if (snapshots_.size() >= kMaxSnapshotCount) {
     co_return make_error(ErrorCode::kOverloaded, "{} snapshots are open", snapshots_.size());
   }
-  auto snapshot = std::make_shared<Snapshot>();
-  snapshot->reader = storage_.get_store().create_snapshot();
-  QFS_CO_ASSIGN_OR_RETURN(const std::optional<std::string> value,
-                          snapshot->reader->get(get_descriptor_key(replica.get_group_id())));
   if (!value || !snapshot->descriptor.ParseFromString(*value) || replica.is_stopped()) {
     co_return make_error(ErrorCode::kUnavailable, "the replica of group_id={} has stopped",
                          replica.get_group_id());
@@ -65,7 +73,7 @@ Task<Result<proto::ReadSnapshotResponse>> SnapshotServer::read_page(
                          snapshot_id, request.group_id());
   }
   const std::shared_ptr<Snapshot> snapshot = found->second;
-  snapshot->expiry_time = runtime_.get_time() + kSnapshotLifetime;
+  snapshot->expiry_time = runtime_.get_time() + raft::kMaxCatchUpInterruption;
   proto::ReadSnapshotResponse page;
   page.set_snapshot_id(snapshot_id);
   page.set_lineage(snapshot->descriptor.lineage());
@@ -73,7 +81,8 @@ Task<Result<proto::ReadSnapshotResponse>> SnapshotServer::read_page(
   QFS_CO_RETURN_IF_ERROR(storage_.check_result(co_await storage_.get_disk().run([&] {
     return fill_page(*snapshot->reader, snapshot->descriptor.data_id(), request.start_key(), page);
   })));
-  if (page.next_key().empty()) snapshots_.erase(snapshot_id);
+  snapshot->is_complete = page.next_key().empty();
+  if (snapshot->is_complete && request.snapshot_id() == 0) snapshots_.erase(snapshot_id);
   co_return page;
 }
 

@@ -24,6 +24,8 @@ class SnapshotServer {
     std::unique_ptr<KeyValueReader> reader;
     proto::ReplicaDescriptor descriptor;
     TimePoint expiry_time;
+    // It is kept only in case the last page was lost.
+    bool is_complete = false;
   };
 
   Task<Result<uint64_t>> create_snapshot(RaftReplica& replica);

@@ -262,6 +262,11 @@ Task<void> SimulatedDisk::run_on_worker(std::function<void()> function) {
   co_await wait_for_latency();
 }
 
+Task<void> SimulatedDisk::run_on_urgent_worker(std::function<void()> function) {
+  while (are_urgent_reads_hung_) co_await hang_ended_.wait();
+  co_await run_on_worker(std::move(function));
+}
+
 Task<void> SimulatedDisk::wait_for_latency() {
   co_await runtime_.sleep_for(runtime_.add_jitter(kHalfOperationLatency) +
                               get_injected_delay() / 2 +

@@ -55,6 +55,11 @@ class SimulatedDisk final : public Disk {
     is_hung_ = is_hung;
     hang_ended_.notify_all();
   }
+  // The same for run_urgent_read() alone.
+  void set_urgent_reads_hung(bool are_hung) {
+    are_urgent_reads_hung_ = are_hung;
+    hang_ended_.notify_all();
+  }
   // Until `end_time`, a run() that removes a file neither returns nor frees the file's space.
   void stall_removals(TimePoint end_time) { removal_stall_end_time_ = end_time; }
 
@@ -71,6 +76,7 @@ class SimulatedDisk final : public Disk {
   class SimulatedFile;
 
   Task<void> run_on_worker(std::function<void()> function) override;
+  Task<void> run_on_urgent_worker(std::function<void()> function) override;
   Task<void> wait_for_latency();
   Result<void> count_operation();
 
@@ -83,6 +89,7 @@ class SimulatedDisk final : public Disk {
   uint64_t capacity_bytes_ = uint64_t{64} << 30;
   std::function<bool(std::string_view key)> is_key_uncached_;
   bool is_hung_ = false;
+  bool are_urgent_reads_hung_ = false;
   WaitQueue hang_ended_;
   TimePoint removal_stall_end_time_;
   // The size of the files that were removed during a stall.

@@ -18,3 +18,11 @@ add_executable(hung_disk_benchmark hung_disk_benchmark.cpp)
 target_include_directories(hung_disk_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_compile_options(hung_disk_benchmark PRIVATE ${quorumfs_warnings})
 target_link_libraries(hung_disk_benchmark PRIVATE quorumfs_test_support CLI11::CLI11 GTest::gtest)
+
+add_executable(populate_namespace populate_namespace.cpp)
+target_compile_options(populate_namespace PRIVATE ${quorumfs_warnings})
+target_link_libraries(populate_namespace PRIVATE quorumfs_metadata CLI11::CLI11)
+
+add_library(slow_table_reads MODULE slow_table_reads.cpp)
+target_compile_options(slow_table_reads PRIVATE ${quorumfs_warnings})
+set_target_properties(slow_table_reads PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -33,7 +33,6 @@ class PartitionBenchmark {
       : directory_(directory),
         disk_(get_value(loop_.open_disk(directory))),
         storage_(loop_, *disk_, [] {}) {
-    get_value(storage_.open(options_));
     partition_.emplace(0, store_);
   }
 
@@ -186,6 +185,7 @@ class PartitionBenchmark {
   EventLoop loop_;
   std::unique_ptr<Disk> disk_;
   ReplicaStorage storage_;
+  std::vector<StoredReplica> stored_replicas_ = get_value(storage_.open(options_));
   BufferedGroupStore store_{storage_, 1};
   std::optional<Partition> partition_;
   std::vector<Client> clients_{kClientCount};

@@ -10,6 +10,7 @@
 #include "config/node_config.h"
 #include "config/text_file.h"
 #include "io/address.h"
+#include "io/memory_limit.h"
 
 namespace quorumfs {
 namespace {
@@ -59,7 +60,8 @@ class PortAllocator {
   int next_port_ = kFirstPort;
 };
 
-// The nodes share one file system, so each gets its part of the free space and small journals.
+// The nodes share one machine, so each gets its part of the memory and free space, and small
+// journals.
 toml::table create_node_template(const LocalClusterLayout& layout,
                                  const LocalClusterSettings& settings, const std::string& host) {
   std::error_code error;
@@ -67,9 +69,12 @@ toml::table create_node_template(const LocalClusterLayout& layout,
       static_cast<int64_t>(std::filesystem::space(layout.get_root(), error).available);
   const int64_t capacity_bytes = error ? 0 : free_bytes / settings.node_count / settings.disk_count;
   const int64_t journal_bytes = settings.node_count > kLargeClusterNodeCount ? 4 << 20 : 16 << 20;
+  const int64_t memory_bytes =
+      std::max(get_memory_limit_bytes() / settings.node_count, kMinNodeMemoryBytes);
   return toml::table{{"cluster_name", "local-" + host},
                      {"key_file", "../node.key"},
                      {"allow_fault_injection", true},
+                     {"memory_bytes", memory_bytes},
                      {"storage", toml::table{{"journal_bytes", journal_bytes},
                                              {"capacity_bytes", capacity_bytes}}},
                      {"replication", toml::table{{"journal_bytes", journal_bytes}}}};

@@ -111,7 +111,12 @@ class BackupCreation {
       proto::BackupPage page;
       page.set_partition_id(id);
       page.set_page_index(page_index);
-      page.mutable_records()->Swap(response.mutable_records());
+      proto::KeyValueRecordList list;
+      if (!list.ParseFromString(response.encoded_records())) {
+        co_return make_error(ErrorCode::kProtocolError,
+                             "page_index={} of partition {} is malformed", page_index, id);
+      }
+      page.mutable_records()->Swap(list.mutable_records());
       page.set_is_last(response.next_key().empty());
       page.set_last_index(response.metadata().last_index());
       QFS_CO_RETURN_IF_ERROR(writer_.write_record(page));

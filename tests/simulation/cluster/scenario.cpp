@@ -37,6 +37,10 @@ Scenario::Scenario(uint64_t seed, SimulatedCluster::Options options, bool use_wr
       cluster(simulator, std::move(options)),
       workload(simulator, cluster, {.use_write_leases = use_write_leases}) {
   simulator.get_network_options().latency = seed % 3 == 0 ? 700us : 100us;
+  for (int i = 0; seed % 5 < 2 && i < cluster.get_node_count(); ++i) {
+    SimulatedHost& host = cluster.get_host(i);
+    host.get_disk().set_uncached_keys([&host](auto) { return host.get_random_below(16) == 0; });
+  }
 }
 
 template <typename Operation>

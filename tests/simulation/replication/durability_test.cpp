@@ -228,7 +228,9 @@ TEST_F(DurabilityTest, ImportRestoresExportedSnapshot) {
   proto::ImportGroupRequest import_request;
   import_request.set_first_command(first_record.SerializeAsString());
   for (const proto::ReadSnapshotResponse& page : pages) {
-    *import_request.mutable_records() = page.records();
+    proto::KeyValueRecordList list;
+    ASSERT_TRUE(list.ParseFromString(page.encoded_records()));
+    *import_request.mutable_records() = list.records();
     import_request.set_is_last(page.next_key().empty());
     import_request.set_import_id(
         get_value(cluster_.call_node(4, kImportGroup, import_request)).import_id());

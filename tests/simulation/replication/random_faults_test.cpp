@@ -11,6 +11,13 @@ class RandomFaultRun {
  public:
   explicit RandomFaultRun(uint64_t seed) : cluster_(seed, kGroupCount) {}
 
+  void enable_cache_misses() {
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+      cluster_.get_host(node_id).get_disk().set_uncached_keys(
+          [this](auto) { return draw_below(4) == 0; });
+    }
+  }
+
   void run() {
     TaskScope clients(cluster_.client_host);
     for (int index = 0; index < 4; ++index) clients.spawn(run_client(index % kGroupCount));
@@ -178,6 +185,16 @@ TEST(RandomFaultsTest, AcknowledgedWritesPersistAndRefusedWritesNeverAppear) {
   for (const uint64_t seed : get_test_seeds(10)) {
     SCOPED_TRACE(fmt::format("QUORUMFS_FIRST_SEED={}", seed));
     RandomFaultRun(seed).run();
+    if (HasFailure()) return;
+  }
+}
+
+TEST(RandomFaultsTest, CacheMissesChangeNoResult) {
+  for (const uint64_t seed : get_test_seeds(10)) {
+    SCOPED_TRACE(fmt::format("QUORUMFS_FIRST_SEED={}", seed));
+    RandomFaultRun fault_run(seed);
+    fault_run.enable_cache_misses();
+    fault_run.run();
     if (HasFailure()) return;
   }
 }

@@ -1,0 +1,81 @@
+// An empty replica copies a snapshot of many pages while the group is busy.
+#include "replicated_cluster.h"
+
+namespace quorumfs {
+namespace {
+
+class CatchUpTest : public testing::Test {
+ protected:
+  static constexpr double kSnapshotBytes = 5e6;
+
+  void SetUp() override {
+    // The state machine keeps half of the values.
+    for (int i = 0; i < 1000; ++i) get_value(cluster_.insert(std::to_string(i), 0, 10'000));
+    cluster_.crash_node(node_id_);
+    host_.get_disk().erase_contents();
+    host_.get_disk().set_injected_delay(5ms);
+    get_value(cluster_.start_node(node_id_));
+    load_.spawn(repeat_insertion());
+    ASSERT_TRUE(cluster_.simulator.run_until(
+        [&] { return get_received_bytes() > kSnapshotBytes * 0.6; }, 10s));
+  }
+
+  // Extends the log by `retained_log_bytes` every 20 ms, without adding records.
+  Task<void> repeat_insertion() {
+    while (true) {
+      std::ignore = co_await cluster_.insert_async("0", 0, 4000);
+      co_await cluster_.client_host.sleep_for(2ms);
+    }
+  }
+
+  double get_received_bytes() {
+    return cluster_.get_metric(node_id_, "raft_snapshot_received_bytes_total");
+  }
+
+  void expect_catch_up_from_one_copy() {
+    cluster_.simulator.run_for(5s);
+    const uint64_t commit_index = cluster_.get_status(cluster_.find_leader()).commit_index();
+    cluster_.simulator.run_for(200ms);
+    EXPECT_GE(cluster_.get_status(node_id_).applied_index(), commit_index);
+    EXPECT_LT(get_received_bytes(), kSnapshotBytes * 1.1);
+    EXPECT_TRUE(cluster_.read_records(node_id_) == cluster_.read_records(cluster_.find_leader()));
+  }
+
+  ReplicatedCluster cluster_;
+  const NodeId node_id_ = cluster_.get_followers()[0];
+  SimulatedHost& host_ = cluster_.get_host(node_id_);
+  TaskScope load_{cluster_.client_host};
+};
+
+TEST_F(CatchUpTest, CopyResumesAfterAPageTimesOut) {
+  cluster_.simulator.isolate_host(host_.get_name());
+  cluster_.simulator.run_for(12s);
+  cluster_.simulator.unblock_all_links();
+  expect_catch_up_from_one_copy();
+}
+
+TEST_F(CatchUpTest, CopySurvivesAChangeOfLeader) {
+  const NodeId leader_id = cluster_.find_leader();
+  GroupHost& group_host = cluster_.get_process(leader_id).group_host;
+  ASSERT_TRUE(cluster_.simulator.run_task(
+      cluster_.get_host(leader_id), group_host.hand_over_leaderships(cluster_.get_deadline())));
+  expect_catch_up_from_one_copy();
+}
+
+TEST_F(CatchUpTest, CopySurvivesAnInstallationLongerThanTheElectionTimeout) {
+  host_.get_disk().set_injected_delay(500ms);
+  ASSERT_TRUE(cluster_.simulator.run_until(
+      [&] { return cluster_.get_metric(node_id_, "raft_installed_snapshots_total") > 0; }, 20s));
+  host_.get_disk().set_injected_delay(0s);
+  expect_catch_up_from_one_copy();
+}
+
+TEST_F(CatchUpTest, CopyRestartsFromTheNewLeaderAfterItsSourceIsLost) {
+  cluster_.crash_node(cluster_.find_leader());
+  cluster_.simulator.run_for(12s);
+  load_.cancel_all();
+  EXPECT_TRUE(cluster_.wait_until_converged(1s));
+}
+
+}  // namespace
+}  // namespace quorumfs
