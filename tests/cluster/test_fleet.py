@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -79,6 +80,7 @@ def fleet(tmp_path):
     fleet = Fleet(tmp_path)
     yield fleet
     fleet.stop_processes()
+    shutil.rmtree(tmp_path)
 
 
 def get_row(text, first_cell):
@@ -138,6 +140,17 @@ def test_setup_is_repeatable_without_a_host_and_an_oversized_load_is_refused(fle
     assert "GB free" in fleet.run_steps("night", "--phase-seconds", 10 ** 10, expected_status=1)
     assert sorted(path.name for path in (fleet.directory / "fleet-results").iterdir()) == [
         "001-setup.json.gz", "002-setup.json.gz", "003-night.json.gz"]
+
+
+def test_terminated_step_is_stored_and_makes_the_read_back_incomplete(fleet):
+    fleet.start_tool("prepare").communicate()
+    fleet.start_steps("setup", "night", "--phase-seconds", 200)
+    fleet.wait_for_line("The night starts")
+    for process in fleet.processes.values():
+        process.terminate()
+    assert "**Failed:** interrupted" in fleet.wait_for_steps(expected_status=1)
+    _, _, verdict = get_row(fleet.run_steps("ramp", "verify"), "Nothing lost")
+    assert "3 load reports of the night are missing" in verdict
 
 
 def test_failed_writes_are_counted_with_their_messages(fleet):
