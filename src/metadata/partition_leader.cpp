@@ -25,7 +25,7 @@ PartitionLeader::PartitionLeader(ServiceContext& context, Replica& replica, Part
       partition_id_(replica.get_group_id()),
       spill_policy_(runtime_, partition, context.group_client, context.cluster_view,
                     context.options.spill_commit_rate),
-      transaction_driver_(replica, partition, context.group_client) {
+      transaction_driver_(context, replica, partition) {
   context_.leaders[partition_id_] = this;
 }
 

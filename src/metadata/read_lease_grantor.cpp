@@ -91,6 +91,7 @@ Task<bool> ReadLeaseGrantor::add_to_table(const std::vector<LeaseCandidate>& can
       if (!proposed_addition_) tasks_.spawn(propose_additions());
     }
     addition = next_addition_;
+    if (!addition->inode_ids.insert(candidate.inode_id).second) continue;
     proto::UpdateReadLeases& update = *addition->command.mutable_update_read_leases();
     (candidate.is_directory ? update.mutable_added_directory_ids()
                             : update.mutable_added_file_ids())
@@ -112,6 +113,7 @@ Task<void> ReadLeaseGrantor::propose_additions() {
         replica_, std::move(proposed_addition_->command), runtime_.get_time() + kProposalTimeout);
     proposed_addition_->is_applied = result.has_value();
     proposed_addition_->finished.set();
+    partition_.get_read_lease_queue().notify_all();
   }
 }
 
@@ -179,6 +181,9 @@ InodeId ReadLeaseGrantor::find_entry_inode(InodeId directory_id, std::string_vie
 }
 
 bool ReadLeaseGrantor::recall_leases(InodeId inode_id) {
+  for (const Addition* addition : {proposed_addition_.get(), next_addition_.get()}) {
+    if (addition != nullptr && addition->inode_ids.contains(inode_id)) return false;
+  }
   const auto record = get_table().get_inodes().find(inode_id);
   if (record == get_table().get_inodes().end()) return true;
   LeasedInode& inode = get_leased_inode(inode_id);

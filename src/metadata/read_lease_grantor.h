@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "io/task_scope.h"
 #include "metadata/partition.h"
@@ -64,6 +65,7 @@ class ReadLeaseGrantor {
     absl::btree_set<uint64_t> client_ids;
   };
   struct Addition {
+    absl::flat_hash_set<InodeId> inode_ids;
     proto::PartitionCommand command;
     bool is_applied = false;
     Event finished;

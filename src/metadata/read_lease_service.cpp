@@ -46,14 +46,23 @@ InodeIds predict_changed_inodes(const ReadLeaseGrantor& grantor,
   }
 }
 
-InodeIds predict_changed_inodes(const ReadLeaseGrantor& grantor,
+InodeIds predict_changed_inodes(const ReadLeaseGrantor& grantor, const Partition& partition,
                                 const proto::PartitionCommand& command) {
   if (command.has_mutation()) return predict_changed_inodes(grantor, command.mutation());
   if (command.has_swap_extents()) return {command.swap_extents().inode_id()};
-  const proto::Transaction& transaction = command.prepare_branch().transaction();
-  InodeIds inode_ids = predict_changed_inodes(grantor, transaction.request());
-  for (const proto::TransactionStep& step : transaction.steps()) {
-    if (step.has_old_entry()) inode_ids.push_back(step.old_entry().inode_id());
+  const proto::Transaction* transaction = &command.prepare_branch().transaction();
+  const proto::AdvanceTransaction& advance = command.advance_transaction();
+  if (command.has_advance_transaction()) {
+    const TransactionCoordinator::Records& records = partition.get_coordinator().get_records();
+    const auto record = records.find(advance.transaction_id());
+    if (record == records.end() || advance.has_error()) return {};
+    transaction = &record->second.transaction();
+  }
+  InodeIds inode_ids = predict_changed_inodes(grantor, transaction->request());
+  for (const auto* steps : {&transaction->steps(), &advance.steps()}) {
+    for (const proto::TransactionStep& step : *steps) {
+      if (step.has_old_entry()) inode_ids.push_back(step.old_entry().inode_id());
+    }
   }
   return inode_ids;
 }
@@ -83,7 +92,7 @@ Task<void> recall_read_leases(ServiceContext& context, Partition& partition,
                               const proto::PartitionCommand& command, Deadline deadline) {
   while (auto* grantor = find_read_lease_grantor(context, partition.get_tables().partition_id)) {
     bool has_leases = false;
-    for (const InodeId inode_id : predict_changed_inodes(*grantor, command)) {
+    for (const InodeId inode_id : predict_changed_inodes(*grantor, partition, command)) {
       has_leases |= !grantor->recall_leases(inode_id);
     }
     if (!has_leases) co_return;

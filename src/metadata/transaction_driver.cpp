@@ -4,6 +4,7 @@
 
 #include "io/task_scope.h"
 #include "metadata/proposal.h"
+#include "metadata/read_lease_service.h"
 #include "metadata/transaction_methods.h"
 #include "metadata/transaction_plan.h"
 
@@ -34,12 +35,12 @@ proto::FinishBranchRequest make_finish_request(const Record& record, proto::Bran
 
 }  // namespace
 
-TransactionDriver::TransactionDriver(Replica& replica, Partition& partition,
-                                     GroupClient& group_client)
+TransactionDriver::TransactionDriver(ServiceContext& context, Replica& replica,
+                                     Partition& partition)
     : replica_(replica),
       runtime_(replica.get_runtime()),
       partition_(partition),
-      group_client_(group_client) {}
+      context_(context) {}
 
 Task<void> TransactionDriver::drive_transactions() {
   TaskScope tasks(runtime_);
@@ -63,6 +64,7 @@ Task<void> TransactionDriver::drive_transaction(uint64_t transaction_id) {
     proto::PartitionCommand command;
     if (record.state() == Record::PREPARING) {
       command = co_await prepare_last_branch(record);
+      co_await recall_read_leases(context_, partition_, command, kNoDeadline);
     } else if (record.state() == Record::AWAITING_LEASES) {
       command.set_commit_transaction_id(transaction_id);
     } else {
@@ -80,8 +82,8 @@ Task<proto::PartitionCommand> TransactionDriver::prepare_last_branch(Record reco
   *request.mutable_header() = partition_.get_coordinator().make_branch_header(branch);
   *request.mutable_transaction() = std::move(*record.mutable_transaction());
   Result<proto::BranchResponse> response =
-      co_await group_client_.call(branch.partition_id(), kPrepareBranch, std::move(request),
-                                  runtime_.get_time() + kPrepareTimeout);
+      co_await context_.group_client.call(branch.partition_id(), kPrepareBranch, std::move(request),
+                                          runtime_.get_time() + kPrepareTimeout);
 
   proto::PartitionCommand command;
   proto::AdvanceTransaction& advance = *command.mutable_advance_transaction();
@@ -135,7 +137,7 @@ Task<proto::PartitionCommand> TransactionDriver::finish_branches(Record record) 
 Task<proto::BranchResponse> TransactionDriver::finish_branch(PartitionId partition_id,
                                                              proto::FinishBranchRequest request) {
   for (Duration delay = kRetryDelay;; delay = std::min(2 * delay, kAttemptTimeout)) {
-    Result<proto::BranchResponse> response = co_await group_client_.call(
+    Result<proto::BranchResponse> response = co_await context_.group_client.call(
         partition_id, kFinishBranch, request, runtime_.get_time() + kAttemptTimeout);
     if (response) co_return std::move(*response);
     co_await runtime_.sleep_for(runtime_.add_jitter(delay));

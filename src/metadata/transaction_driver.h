@@ -1,7 +1,7 @@
 #pragma once
 
 #include "metadata/partition.h"
-#include "replication/group_client.h"
+#include "metadata/service_context.h"
 #include "replication/replica.h"
 
 namespace quorumfs {
@@ -10,7 +10,7 @@ namespace quorumfs {
 // records, so a new leader continues wherever the previous one stopped.
 class TransactionDriver {
  public:
-  TransactionDriver(Replica& replica, Partition& partition, GroupClient& group_client);
+  TransactionDriver(ServiceContext& context, Replica& replica, Partition& partition);
 
   // Runs until it is cancelled.
   Task<void> drive_transactions();
@@ -27,7 +27,7 @@ class TransactionDriver {
   Replica& replica_;
   Runtime& runtime_;
   Partition& partition_;
-  GroupClient& group_client_;
+  ServiceContext& context_;
 };
 
 }  // namespace quorumfs

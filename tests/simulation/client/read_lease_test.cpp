@@ -15,8 +15,9 @@ class ReadLeaseTest : public ClientFixture {
  protected:
   ReadLeaseTest() {
     get_value(append_text(*second, "old"));
-    locate_leader(*first, kRootInodeId);
+    // The file ages, and the nodes balance their leaderships.
     simulator.run_for(3s);
+    locate_leader(*first, kRootInodeId);
   }
 
   // A client's first request to a partition goes to any replica, which names the leader.
@@ -71,6 +72,12 @@ class ReadLeaseTest : public ClientFixture {
       if (get_root_replica(index)->is_leader()) return index;
     }
     return -1;
+  }
+
+  void set_log_delay(Duration delay) {
+    for (int index = 0; index < kMetadataNodeCount; ++index) {
+      cluster.get_host(index).get_disk().set_injected_delay(delay);
+    }
   }
 
   size_t count_leased_inodes() {
@@ -286,9 +293,7 @@ TEST_F(ReadLeaseTest, FileWithAnIdleWriteLeaseGetsNoReadLease) {
 }
 
 TEST_F(ReadLeaseTest, SlowLogDelaysTheLeaseButNotTheRead) {
-  for (int index = 0; index < kMetadataNodeCount; ++index) {
-    cluster.get_host(index).get_disk().set_injected_delay(40ms);
-  }
+  set_log_delay(40ms);
   get_value(resolve(*first, "file"));
   EXPECT_LT(elapsed, 15ms);
   simulator.run_for(100ms);
@@ -361,6 +366,29 @@ TEST_F(ReadLeaseTest, DirectoryChangesRecallTheLeasesOfAClientThatWalksTheTree) 
   apply_change("z/b", second->remove_directory(parent_id, "b"));
   EXPECT_TRUE(is_error(resolve(*first, "z/b"), ErrorCode::kNotFound));
   EXPECT_TRUE(is_error(run(*first, first->get_attributes(directory)), ErrorCode::kFileGone));
+}
+
+TEST_F(ReadLeaseTest, MoveOfADirectoryIsNotAbortedByLeasesThatAreGrantedDuringIt) {
+  // Both partitions have two of them.
+  std::vector<FileHandle> directories;
+  for (const char* name : {"0", "1", "2", "3"}) {
+    directories.push_back(get_value(run(*second, create_directories(*second, name))).handle);
+    get_value(resolve(*first, name));
+  }
+  const auto poll_directories = [&]() -> Task<void> {
+    while (true) {
+      for (const FileHandle directory : directories)
+        get_value(co_await first->get_attributes(directory));
+      co_await first->get_runtime().sleep_for(1ms);
+    }
+  };
+  TaskScope scope(first->get_runtime());
+  scope.spawn(poll_directories());
+  set_log_delay(20ms);
+  simulator.run_for(200ms);
+  get_value(run(*second, second->rename_entry(kRootInodeId, "0", directories[3].inode_id, "0")));
+  get_value(run(*second, second->rename_entry(kRootInodeId, "1", directories[2].inode_id, "1")));
+  EXPECT_EQ(cluster.sum_metric("metadata_transaction_conflicts_total"), 0);
 }
 
 TEST_F(ReadLeaseTest, RemovalOfADirectoryMeetsItsDeadlineBesideAPausedReader) {
