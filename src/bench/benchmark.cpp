@@ -247,7 +247,6 @@ Task<void> Benchmark::remove_files() {
   // Other processes may still use a directory that was named explicitly.
   if (!options_.root_directory.empty()) co_return;
   const std::vector<std::string>& paths = directories_.get_paths();
-  // All at once, because each removal waits for the expiry of directory leases.
   co_await workers.process_items(paths.size(), std::min<size_t>(paths.size(), 256),
                                  [&](Worker&, Target& client, size_t index) -> Task<void> {
                                    log_failure(co_await client.remove_directory(paths[index]));

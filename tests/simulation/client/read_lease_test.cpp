@@ -219,7 +219,8 @@ TEST_F(ReadLeaseTest, NewLeaderDelaysOnlyWritesToLeasedFiles) {
   get_value(run(*second, second->write_file(unread_file, 0, Buffer::copy_from("x"))));
   EXPECT_LT(elapsed, kUndelayedDuration);
   get_value(append_text(*second, "+new"));
-  EXPECT_LT(elapsed, kFileLeaseDuration + kUndelayedDuration);
+  // The new leader may pass the partition on, to balance its leaderships.
+  EXPECT_LT(elapsed, 2 * kFileLeaseDuration);
   EXPECT_EQ(read_text(*first), "old+new");
 }
 
