@@ -171,6 +171,8 @@ MetadataCache::CachedInode* MetadataCache::insert_inode(const proto::ReadLeaseSt
 MetadataCache::CachedInode* MetadataCache::insert_attributes(
     const Ticket& ticket, const proto::ReadLeaseStatus& status,
     const proto::InodeAttributes& attributes) {
+  // A retained generation has the inode id of the current one, which alone is leased.
+  if (attributes.link_count() == 0) return nullptr;
   CachedInode* inode = insert_inode(status, attributes.inode_id(), attributes.mode());
   if (inode == nullptr) return nullptr;
   if (inode->is_directory && ticket.directory_change_count != directory_change_count_) return inode;

@@ -152,6 +152,23 @@ TEST_F(ReadLeaseTest, EveryChangeRecallsTheLeasesOfOtherClientsAndOfItsOwn) {
   EXPECT_EQ(cluster.sum_metric("metadata_read_lease_timeouts_total"), 0);
 }
 
+TEST_F(ReadLeaseTest, RetainedGenerationInTheSameBatchIsNotCachedAsTheCurrentOne) {
+  const FileClaim old_file = first->claim_file(file);
+  file = create_file("file", CreateMode::kRecreate);
+  get_value(append_text(*second, "new"));
+  second->close_file(file);
+  simulator.run_for(3s);
+  std::vector<Task<Result<Buffer>>> reads;
+  for (const FileHandle handle : {*old_file, file}) reads.push_back(first->read_file(handle, 0, 9));
+  const auto results = run(*first, run_all(std::move(reads)));
+  EXPECT_EQ(get_value(results[0]).get_view(), "old");
+  EXPECT_EQ(get_value(results[1]).get_view(), "new");
+
+  EXPECT_EQ(read_text(*first), "new");
+  EXPECT_EQ(elapsed, 0s);
+  EXPECT_EQ(get_value(run(*first, first->read_file(*old_file, 0, 9))).get_view(), "old");
+}
+
 TEST_F(ReadLeaseTest, CutOffReaderDelaysAWriteByOneLeaseAndThenReturnsNothing) {
   acquire_file_lease(*first);
   simulator.isolate_host("first");
