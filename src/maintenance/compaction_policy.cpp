@@ -14,6 +14,8 @@ constexpr uint64_t kSmallSegmentBytes = 8 << 20;
 constexpr size_t kMinSmallSegmentCount = 4;
 constexpr size_t kMaxGroupLength = 64;
 constexpr uint64_t kMaxGroupBytes = 64 << 20;
+// A third of such a segment is garbage.
+constexpr double kMaxCopyCostWhileBusy = 2;
 
 constexpr uint32_t kLargeExtentBytes = 512 << 10;
 constexpr size_t kMinRunLength = 4;
@@ -32,6 +34,11 @@ double get_copy_cost(const proto::SegmentRecord& record) {
   if (record.needs_rewrite()) return 0;
   return static_cast<double>(record.live_bytes()) /
          std::max<uint64_t>(get_garbage_bytes(record, record.live_bytes()), 1);
+}
+
+// A timestamp from a clock that was ahead must not postpone the segment for ever.
+Duration get_idle_time(const proto::SegmentRecord& record, int64_t wall_time_ns) {
+  return Duration(std::abs(wall_time_ns - record.live_bytes_changed_ns()));
 }
 
 // Keeps segments only if the result is at least twice the largest of them, so that a byte is
@@ -78,8 +85,7 @@ std::vector<std::vector<SegmentId>> CompactionPolicy::select_groups(
   std::vector<const proto::SegmentRecord*> selected;
   std::vector<const proto::SegmentRecord*> small_segments;
   for (const proto::SegmentRecord& record : candidates) {
-    // A timestamp from a clock that was ahead must not postpone the segment for ever.
-    const Duration idle_time(std::abs(wall_time_ns - record.live_bytes_changed_ns()));
+    const Duration idle_time = get_idle_time(record, wall_time_ns);
     const auto has_been_idle = [&](double delay_factor) {
       return is_urgent ||
              to_seconds(idle_time) >= to_seconds(options_.compaction_delay) * delay_factor;
@@ -110,6 +116,12 @@ std::vector<std::vector<SegmentId>> CompactionPolicy::select_groups(
     groups.back().push_back(record->layout().segment_id());
   }
   return groups;
+}
+
+bool CompactionPolicy::is_deferrable(const proto::SegmentRecord& record,
+                                     int64_t wall_time_ns) const {
+  return get_copy_cost(record) > kMaxCopyCostWhileBusy &&
+         get_idle_time(record, wall_time_ns) < options_.sweep_period;
 }
 
 std::vector<FileExtent> MergePlanner::add_extent(const FileExtent& extent) {

@@ -26,6 +26,9 @@ class CompactionPolicy {
   // losing data are not spared.
   std::vector<std::vector<SegmentId>> select_groups(
       std::span<const proto::SegmentRecord> candidates, int64_t wall_time_ns, bool is_urgent) const;
+  // True if the rewrite frees so little that it waits while the cluster is busy, for at most one
+  // sweep period.
+  bool is_deferrable(const proto::SegmentRecord& record, int64_t wall_time_ns) const;
 
  private:
   bool is_sparse(const proto::SegmentRecord& record, uint64_t live_bytes) const;

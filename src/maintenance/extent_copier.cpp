@@ -52,6 +52,9 @@ ExtentCopier::ExtentCopier(RpcServer& rpc_server, RpcClient& rpc_client, GroupCl
 Task<Result<proto::CopyExtentsResponse>> ExtentCopier::copy_extents(
     proto::CopyExtentsRequest request, RequestContext context) {
   QFS_CO_ASSIGN_OR_RETURN(const uint64_t length, get_total_length(request));
+  proto::CopyExtentsResponse response;
+  response.set_is_node_busy(pacer_.is_node_busy());
+  if (length == 0) co_return response;
   // The pacer, the reads and the write each have a third of the timeout.
   const Duration phase_timeout = (context.deadline - runtime_.get_time()) / 3;
   const uint64_t transferred_bytes = length * (kDataShardCount + kShardCount) / kDataShardCount;
@@ -64,7 +67,6 @@ Task<Result<proto::CopyExtentsResponse>> ExtentCopier::copy_extents(
   std::map<SegmentId, std::vector<int>> indexes_by_segment;
   for (int i = 0; i < request.extents_size(); ++i)
     indexes_by_segment[request.extents(i).segment_id()].push_back(i);
-  proto::CopyExtentsResponse response;
   std::vector<Buffer> contents(request.extents_size());
   const Deadline read_deadline = runtime_.get_time() + phase_timeout;
   auto next_segment = indexes_by_segment.begin();

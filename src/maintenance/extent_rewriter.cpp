@@ -15,6 +15,9 @@ namespace quorumfs {
 namespace {
 
 constexpr int kMaxExtentsPerSwap = RewriteState::kMaxExtentsPerSwap;
+// A batch grows beyond this only with consecutive bytes of one file, which read faster from a
+// larger stripe.
+constexpr uint64_t kMixedBatchBytes = 1 << 20;
 constexpr size_t kConcurrentSwapCount = 8;
 // An extent's metadata costs the cluster about as much as this much data.
 constexpr uint64_t kExtentCostBytes = 1024;
@@ -45,18 +48,16 @@ void append_merged(const FileExtent& extent,
 
 }  // namespace
 
-ExtentRewriter::ExtentRewriter(const LeaderContext& context, RewriteState& state,
-                               uint64_t mixed_batch_bytes, Throttle throttle)
+ExtentRewriter::ExtentRewriter(const LeaderContext& context, RewriteState& state, Throttle throttle)
     : context_(context),
       state_(state),
-      mixed_batch_bytes_(mixed_batch_bytes),
       throttle_(std::move(throttle)),
       batch_tasks_(context.runtime) {}
 
 Task<Result<void>> ExtentRewriter::add_extent(InodeId inode_id, FileExtent extent) {
   const bool is_consecutive = !batch_.empty() && batch_.back().inode_id == inode_id &&
                               batch_.back().extent.get_end() == extent.file_offset;
-  if (batch_bytes_ + extent.length > (is_consecutive ? kMaxStripeLength : mixed_batch_bytes_) ||
+  if (batch_bytes_ + extent.length > (is_consecutive ? kMaxStripeLength : kMixedBatchBytes) ||
       batch_.size() == kMaxCopiedExtentCount) {
     QFS_CO_RETURN_IF_ERROR(co_await start_batch());
   }
@@ -73,6 +74,11 @@ Task<Result<void>> ExtentRewriter::finish_batches() {
   QFS_CO_RETURN_IF_ERROR(co_await start_batch());
   co_await batch_tasks_.join();
   co_return batch_result_;
+}
+
+Task<bool> ExtentRewriter::is_cluster_busy() {
+  const Result<proto::CopyExtentsResponse> response = co_await call_copier(/*copier_index=*/0, {});
+  co_return !response || response->is_node_busy();
 }
 
 Task<Result<void>> ExtentRewriter::start_batch() {
@@ -125,13 +131,9 @@ Task<void> ExtentRewriter::run_batch(size_t copier_index, std::vector<Item> item
 Task<Result<FileExtent>> ExtentRewriter::copy_items(size_t copier_index, std::vector<Item>& items,
                                                     proto::CopyExtentsRequest request) {
   for (const Item& item : items) item.extent.copy_to_proto(*request.add_extents());
-  const Result<proto::CopyExtentsResponse> response =
-      co_await call_copier(copier_index, std::move(request));
-  if (!response || !response->read_errors().empty()) {
-    state_.copier_offset = context_.runtime.get_random_below(UINT32_MAX);
-  }
-  if (!response) co_return Failure(response.error());
-  for (const proto::CopyExtentsResponse::ReadError& read_error : response->read_errors()) {
+  QFS_CO_ASSIGN_OR_RETURN(const proto::CopyExtentsResponse response,
+                          co_await call_copier(copier_index, std::move(request)));
+  for (const proto::CopyExtentsResponse::ReadError& read_error : response.read_errors()) {
     unreadable_segments_.insert(read_error.segment_id());
     const auto is_unread = [&](const Item& item) {
       return item.extent.segment_id == read_error.segment_id();
@@ -146,11 +148,11 @@ Task<Result<FileExtent>> ExtentRewriter::copy_items(size_t copier_index, std::ve
   }
   uint64_t expected_length = 0;
   for (const Item& item : items) expected_length += item.extent.length;
-  if (response->stripe().length() != expected_length) {
+  if (response.stripe().length() != expected_length) {
     co_return make_error(ErrorCode::kProtocolError, "the copy has {} bytes, expected {}",
-                         response->stripe().length(), expected_length);
+                         response.stripe().length(), expected_length);
   }
-  co_return FileExtent::from_proto(response->stripe());
+  co_return FileExtent::from_proto(response.stripe());
 }
 
 Task<Result<proto::CopyExtentsResponse>> ExtentRewriter::call_copier(
@@ -176,6 +178,9 @@ Task<Result<proto::CopyExtentsResponse>> ExtentRewriter::call_copier(
   scope.spawn(send_request(*context_.view.find_peer(node_id)));
   while (!completion.is_set() && context_.is_node_up(node_id)) {
     co_await completion.wait(context_.runtime.get_time() + kNodeCheckInterval);
+  }
+  if (!response || !response->read_errors().empty()) {
+    state_.copier_offset = context_.runtime.get_random_below(UINT32_MAX);
   }
   if (has_error(response, ErrorCode::kNotSent) || has_error(response, ErrorCode::kNoResponse)) {
     co_return make_error(ErrorCode::kUnavailable, "node_id={:#x} did not finish a copy: {}",

@@ -31,16 +31,16 @@ class ExtentRewriter {
   // Awaited before each batch with the batch's cost in bytes. Returns the urgency of its copy.
   using Throttle = std::function<Task<double>(uint64_t cost_bytes)>;
 
-  // A batch grows beyond `mixed_batch_bytes` only with consecutive bytes of one file, which read
-  // faster from a larger stripe.
-  ExtentRewriter(const LeaderContext& context, RewriteState& state, uint64_t mixed_batch_bytes,
-                 Throttle throttle);
+  ExtentRewriter(const LeaderContext& context, RewriteState& state, Throttle throttle);
 
   // Adds `extent` to the batch, and first starts the batch if it has no room. Add extents in
   // fragment order where possible. Errors: the first of any earlier copy or swap.
   Task<Result<void>> add_extent(InodeId inode_id, FileExtent extent);
   // Starts the last batch and waits for all.
   Task<Result<void>> finish_batches();
+  // Asks one storage node whether its clients keep it busy. One that does not answer counts as
+  // busy.
+  Task<bool> is_cluster_busy();
 
   // Of the batches whose swaps all succeeded.
   uint64_t get_rewritten_bytes() const { return rewritten_bytes_; }
@@ -68,7 +68,6 @@ class ExtentRewriter {
 
   const LeaderContext& context_;
   RewriteState& state_;
-  uint64_t mixed_batch_bytes_;
   Throttle throttle_;
   std::vector<Item> batch_;
   uint64_t batch_bytes_ = 0;

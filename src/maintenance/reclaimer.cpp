@@ -18,8 +18,6 @@ constexpr Duration kSealTimeout = 30s;
 constexpr Duration kPollInterval = 50ms;
 // Automatic rewrites pause while backfill is this far behind.
 constexpr Duration kPauseDebtAge = 45s;
-constexpr uint64_t kBackgroundBatchBytes = 256 << 10;
-constexpr uint64_t kUrgentBatchBytes = 1 << 20;
 // An epoch makes every client open new segments, which less than this share of the writable space
 // does not justify.
 constexpr uint64_t kMaterialOpenPercent = 1;
@@ -139,8 +137,7 @@ Task<void> Reclaimer::compact_periodically() {
 }
 
 ExtentRewriter Reclaimer::create_throttled_rewriter() {
-  return {context_, rewrite_state_, kBackgroundBatchBytes,
-          std::bind_front(&Reclaimer::throttle_rewrites, this)};
+  return {context_, rewrite_state_, std::bind_front(&Reclaimer::throttle_rewrites, this)};
 }
 
 Task<double> Reclaimer::throttle_rewrites(uint64_t cost_bytes) {
@@ -166,11 +163,10 @@ bool Reclaimer::has_enough_nodes(bool may_use_reserve) const {
 Task<void> Reclaimer::run_step(Request request, proto::RunReclamationResponse& response) {
   const auto permit = co_await step_mutex_.acquire();
   rewrite_tasks_.cancel_all();
-  ExtentRewriter rewriter(context_, rewrite_state_, kUrgentBatchBytes,
-                          [&](uint64_t) -> Task<double> {
-                            response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
-                            co_return kFullUrgency;
-                          });
+  ExtentRewriter rewriter(context_, rewrite_state_, [&](uint64_t) -> Task<double> {
+    response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
+    co_return kFullUrgency;
+  });
   const uint64_t earlier_deleted_count = marker_.get_deleted_count();
   Result<void> result = co_await execute_step(request, rewriter);
   if (result) result = rewriter.get_read_result();

@@ -21,13 +21,22 @@ Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epo
     std::erase_if(segment_ids, [&](SegmentId segment_id) { return segment_id >= end_id; });
     if (segment_ids.empty()) co_return get_first_error(errors);
     start_id = segment_ids.back() + 1;
-    const auto candidates = co_await load_candidates(std::move(segment_ids), scope);
-    for (const std::vector<SegmentId>& group : context_.get_compaction_policy().select_groups(
-             candidates, context_.runtime.get_wall_time_ns(), scope == Scope::kAllSegments)) {
+    const bool is_busy = scope == Scope::kIdleSegments && co_await rewriter.is_cluster_busy();
+    auto candidates = co_await load_candidates(std::move(segment_ids), scope);
+    const CompactionPolicy policy = context_.get_compaction_policy();
+    const int64_t wall_time_ns = context_.runtime.get_wall_time_ns();
+    std::erase_if(candidates, [&](const auto& record) {
+      return is_busy && policy.is_deferrable(record, wall_time_ns);
+    });
+    for (const std::vector<SegmentId>& group :
+         policy.select_groups(candidates, wall_time_ns, scope == Scope::kAllSegments)) {
       std::vector<ReferenceQuery> segments = co_await select_reachable_segments(group, errors);
       if (segments.empty()) continue;
       QFS_CO_RETURN_IF_ERROR(co_await wait_for_space());
       QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::move(segments), rewriter));
+      // The next pass selects again.
+      if (scope == Scope::kIdleSegments && !is_busy && co_await rewriter.is_cluster_busy())
+        co_return get_first_error(errors);
     }
     co_await context_.runtime.yield();
   }

@@ -11,6 +11,7 @@ class SegmentCompactor {
   enum class Scope {
     // Only segments that repair or a checksum mismatch needs rewritten.
     kRequiredOnly,
+    // While the cluster is busy, without those that are deferrable.
     kIdleSegments,
     kAllSegments,
   };

@@ -54,8 +54,14 @@ uint64_t BackgroundPacer::get_burst_bytes() {
                                std::max(get_seconds_per_byte(), burst_seconds / kMaxBurstBytes));
 }
 
+bool BackgroundPacer::is_node_busy() {
+  update_concurrency(runtime_.get_time());
+  return concurrency_ >= 1;
+}
+
 void BackgroundPacer::update_concurrency(TimePoint now) {
   if (now < window_start_time_ + kWindowLength) return;
+  write_seconds_counter_.Increment(to_seconds(window_write_time_));
   concurrency_ = to_seconds(std::exchange(window_write_time_, 0s)) /
                  to_seconds(now - std::exchange(window_start_time_, now)) / disk_count_;
 }

@@ -32,6 +32,8 @@ class BackgroundPacer {
                            Deadline deadline = kNoDeadline);
   // Returns the `byte_count` that divisible work should not exceed at the present load.
   uint64_t get_burst_bytes();
+  // True if each disk has a client write in progress on average. Optional work should then wait.
+  bool is_node_busy();
 
  private:
   struct ClassState {

@@ -30,10 +30,10 @@ class BackgroundPriorityTest : public MaintenanceFixture {
     simulator_.run_for(3s);
   }
 
-  void write_sparse_segment_and_start_load() {
+  void write_sparse_segment_and_start_load(size_t removed_bytes = 2 * kChunkBytes) {
     start_cluster(14);
     append_to_file("kept", kChunkBytes, 2);
-    append_to_file("removed", kChunkBytes);
+    append_to_file("removed", removed_bytes);
     remove_file("removed");
     start_client_load();
   }
@@ -86,6 +86,18 @@ TEST_F(BackgroundPriorityTest, AutomaticCompactionIsDelayed) {
   EXPECT_TRUE(wait_until(
       [&] { return get_metric("compaction_written_bytes_total") >= 2 * kChunkBytes; }, 1min));
   EXPECT_GT(get_metric(kDelayMetric), 0.1);
+}
+
+TEST_F(BackgroundPriorityTest, CompactionThatFreesLittleWaitsUntilTheLoadEnds) {
+  shorten_reclamation_delays();
+  options_.node.maintenance.compaction_delay = 100ms;
+  write_sparse_segment_and_start_load(/*removed_bytes=*/kChunkBytes / 2);
+  const auto has_compacted = [&] {
+    return get_metric("compaction_written_bytes_total") >= kChunkBytes;
+  };
+  EXPECT_FALSE(wait_until(has_compacted, 30s));
+  load_tasks_.clear();
+  EXPECT_TRUE(wait_until(has_compacted, 10s));
 }
 
 TEST_F(BackgroundPriorityTest, CompactionOfAReclamationRunIsNotDelayed) {

@@ -143,14 +143,14 @@ TEST_F(ReclamationTest, BatchOfMoreExtentsThanOneReadHasIsMerged) {
   EXPECT_TRUE(are_files_intact());
 }
 
-TEST_F(ReclamationTest, BackgroundCompactionOfSmallFilesWritesSmallStripes) {
+TEST_F(ReclamationTest, BackgroundCompactionOfSmallFilesWritesStripesOfAtMostOneMebibyte) {
   shorten_reclamation_delays();
   start_cluster(14);
-  for (int i = 0; i < 16; ++i) append_to_file(i % 2 == 0 ? std::to_string(i) : "removed", 100'000);
+  for (int i = 0; i < 40; ++i) append_to_file(i % 2 == 0 ? std::to_string(i) : "removed", 100'000);
   remove_file("removed");
   ASSERT_TRUE(wait_until([&] { return bool(is_usage_near_live_bytes()); }, 2min));
   for (const auto& [name, file] : files_) {
-    EXPECT_EQ(get_inspection(name).extents.at(0).stripe_length(), 200'000);
+    EXPECT_EQ(get_inspection(name).extents.at(0).stripe_length(), 1'000'000);
   }
   EXPECT_TRUE(are_files_intact());
 }

@@ -33,6 +33,17 @@ std::vector<SegmentId> select_segments(const std::vector<proto::SegmentRecord>& 
   return segment_ids;
 }
 
+TEST(CompactionPolicyTest, OnlyRewritesThatFreeLittleAreDeferredAndForAtMostOneSweepPeriod) {
+  const MaintenanceOptions options;
+  const CompactionPolicy policy(options, 1024 * kMebibyte);
+  proto::SegmentRecord record = make_record(1, 100 * kMebibyte, 70 * kMebibyte);
+  EXPECT_TRUE(policy.is_deferrable(record, (options.sweep_period - 1s).count()));
+  EXPECT_FALSE(policy.is_deferrable(record, options.sweep_period.count()));
+  EXPECT_FALSE(policy.is_deferrable(make_record(1, 100 * kMebibyte, 60 * kMebibyte), 0));
+  record.set_needs_rewrite(true);
+  EXPECT_FALSE(policy.is_deferrable(record, 0));
+}
+
 // Returns the number of extents that are rewritten in a file of consecutive extents of `lengths`.
 size_t count_merged_extents(const std::vector<uint32_t>& lengths, bool is_hot = false) {
   MergePlanner planner(is_hot);
