@@ -80,6 +80,12 @@ Task<Result<std::optional<WriteResult>>> WriteLease::Append::wait_for_result(
     co_await lease.progress_.wait_until(is_decided, waits_for_settlement ? kNoDeadline : deadline);
   }
   const FileState& state = write_->file_state;
+  if (is_acknowledged() && state.size > lease.incomplete_offset_) {
+    co_return make_error(
+        ErrorCode::kOutcomeUnknown,
+        "recovery has committed the write to inode_id={}, possibly with fewer than {} shards",
+        lease.inode_id_, kWriteQuorum);
+  }
   if (is_acknowledged())
     co_return WriteResult{write_->stripe.file_offset, state.size, state.version};
   if (lease.has_final_size_) co_return std::nullopt;
@@ -335,6 +341,7 @@ Task<void> WriteLease::send_release(CommitMethod method, Deadline deadline) {
                                                             std::move(request), deadline);
   if (!response || std::exchange(has_ended_, true)) co_return;
   has_final_size_ = response->has_final_size();
+  if (response->has_incomplete_offset()) incomplete_offset_ = response->incomplete_offset();
   record_committed_size(response->final_size(), context_.release_fallback_counter);
 }
 

@@ -64,8 +64,10 @@ proto::CommitLeasedWritesResponse commit_leased_writes(
   const proto::WriteLeaseRecord* current =
       leases.find_lease(request.inode_id(), request.lease_id());
   if (current == nullptr) {
-    if (const auto final_size = leases.find_final_size(request.inode_id(), request.lease_id())) {
-      response.set_final_size(*final_size);
+    if (const auto* ended = leases.find_ended_lease(request.inode_id(), request.lease_id())) {
+      response.set_final_size(ended->final_size());
+      if (ended->has_incomplete_offset())
+        response.set_incomplete_offset(ended->incomplete_offset());
     }
     return response;
   }
@@ -88,6 +90,7 @@ proto::CommitLeasedWritesResponse commit_leased_writes(
     if (!request.keeps_final_size()) return response;
     record.mutable_lease()->clear_segments();
     record.set_final_size(size);
+    if (request.has_incomplete_offset()) record.set_incomplete_offset(request.incomplete_offset());
   } else {
     *record.mutable_lease()->mutable_segments() = request.segments();
     record.set_renewal_sequence(request.renewal_sequence());

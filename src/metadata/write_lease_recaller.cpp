@@ -1,6 +1,7 @@
 #include "metadata/write_lease_recaller.h"
 
 #include "common/log.h"
+#include "common/stripe_geometry.h"
 #include "metadata/proposal.h"
 #include "metadata/write_lease_methods.h"
 #include "metadata/write_lease_recovery.h"
@@ -11,6 +12,9 @@ namespace {
 constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kMinRecoveryTimeout = 250ms;
 constexpr Duration kMaxRecoveryTimeout = 4s;
+// A write with 10 or 11 shards is committed only after its deadline. A connected holder has
+// released the lease by then, and so can refuse it.
+constexpr Duration kIncompleteWriteDelay = 2s;
 constexpr Duration kProposalTimeout = 5s;
 
 }  // namespace
@@ -92,9 +96,10 @@ Task<void> WriteLeaseRecaller::end_lease(proto::WriteLeaseId id) {
           std::min(last_deadline, holders_[id.lease_id()].request_time + kWriteLeaseRecallTimeout);
     }
   }
+  std::map<uint64_t, TimePoint> discovery_times;
   for (Duration timeout = kMinRecoveryTimeout; !has_ended();
        timeout = std::min(2 * timeout, kMaxRecoveryTimeout)) {
-    const Result<void> result = co_await revoke_and_recover(id, timeout);
+    const Result<void> result = co_await revoke_and_recover(id, timeout, discovery_times);
     if (result) break;
     QFS_LOG_WARNING("the write lease of inode_id={} is not recovered yet: {}", id.inode_id(),
                     format_error(result.error()));
@@ -104,8 +109,8 @@ Task<void> WriteLeaseRecaller::end_lease(proto::WriteLeaseId id) {
   backoff_end_times_[id.inode_id()] = runtime_.get_time() + kWriteLeaseBackoff;
 }
 
-Task<Result<void>> WriteLeaseRecaller::revoke_and_recover(proto::WriteLeaseId id,
-                                                          Duration timeout) {
+Task<Result<void>> WriteLeaseRecaller::revoke_and_recover(
+    proto::WriteLeaseId id, Duration timeout, std::map<uint64_t, TimePoint>& discovery_times) {
   proto::PartitionCommand command;
   *command.mutable_revoke_write_lease() = id;
   QFS_CO_RETURN_IF_ERROR(
@@ -118,7 +123,7 @@ Task<Result<void>> WriteLeaseRecaller::revoke_and_recover(proto::WriteLeaseId id
       partition_.get_tables().inodes.find_inode(id.inode_id(), buffer);
   QFS_CO_RETURN_IF_ERROR(check_readable(inode, id.inode_id(), 0));
   QFS_CO_ASSIGN_OR_RETURN(
-      const std::vector<proto::Extent> extents,
+      const LeaseRecoveryPlan plan,
       co_await recover_leased_writes(group_host_.get_rpc_client(), context_.group_client,
                                      context_.cluster_view, record->lease(),
                                      inode->attributes().size(), timeout));
@@ -127,13 +132,23 @@ Task<Result<void>> WriteLeaseRecaller::revoke_and_recover(proto::WriteLeaseId id
   proto::CommitLeasedWritesRequest& commit = *command.mutable_commit_leased_writes();
   commit.set_inode_id(id.inode_id());
   commit.set_lease_id(id.lease_id());
-  commit.mutable_extents()->Add(extents.begin(), extents.end());
+  commit.mutable_extents()->Add(plan.extents.begin(), plan.extents.end());
   commit.set_ends_lease(true);
   commit.set_keeps_final_size(true);
+  if (!plan.incomplete_extents.empty()) {
+    const TimePoint now = runtime_.get_time();
+    const auto discovery =
+        discovery_times.try_emplace(plan.incomplete_extents.back().file_offset(), now).first;
+    if (now < discovery->second + kIncompleteWriteDelay) {
+      co_return make_error(ErrorCode::kUnavailable, "{} of {} writes have fewer than {} shards",
+                           plan.incomplete_extents.size(), plan.extents.size(), kWriteQuorum);
+    }
+    commit.set_incomplete_offset(plan.incomplete_extents.front().file_offset());
+  }
   QFS_CO_RETURN_IF_ERROR(
       co_await propose_command(replica_, command, runtime_.get_time() + kProposalTimeout));
   recovery_counter_.Increment();
-  recovered_write_counter_.Increment(static_cast<double>(extents.size()));
+  recovered_write_counter_.Increment(static_cast<double>(plan.extents.size()));
   co_return {};
 }
 

@@ -35,7 +35,9 @@ class WriteLeaseRecaller {
   const WriteLeaseTable& get_table() const { return partition_.get_tables().write_leases; }
   Task<void> expire_leases();
   Task<void> end_lease(proto::WriteLeaseId id);
-  Task<Result<void>> revoke_and_recover(proto::WriteLeaseId id, Duration timeout);
+  // `discovery_times` has, by file offset, when an attempt first found a write with few shards.
+  Task<Result<void>> revoke_and_recover(proto::WriteLeaseId id, Duration timeout,
+                                        std::map<uint64_t, TimePoint>& discovery_times);
 
   ServiceContext& context_;
   Runtime& runtime_;

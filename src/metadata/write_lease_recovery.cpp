@@ -5,7 +5,6 @@
 #include "metadata/file_extent.h"
 #include "metadata/segment_layout.h"
 #include "metadata/segment_methods.h"
-#include "metadata/write_lease_recovery_plan.h"
 #include "storage/methods.h"
 
 namespace quorumfs {
@@ -24,7 +23,7 @@ class LeaseRecovery {
         timeout_(timeout),
         segments_(lease.segments_size()) {}
 
-  Task<Result<std::vector<proto::Extent>>> recover_writes(uint64_t committed_size) {
+  Task<Result<LeaseRecoveryPlan>> recover_writes(uint64_t committed_size) {
     TaskScope tasks(runtime_);
     for (int i = 0; i < lease_.segments_size(); ++i) {
       tasks.spawn(fence_segment(lease_.segments(i), segments_[i]));
@@ -36,16 +35,17 @@ class LeaseRecovery {
     co_await tasks.join();
 
     LeaseRecoveryPlan plan = plan_lease_recovery(segments_, committed_size);
-    if (!plan.may_commit()) {
-      co_return make_error(ErrorCode::kUnavailable,
-                           "too few storage nodes answer; {} of {} known writes lack {} shards",
-                           plan.incomplete_extents.size(), plan.extents.size(), kWriteQuorum);
+    if (!plan.is_end_decided) {
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "too few storage nodes answer to tell whether a write follows the {} known ones",
+          plan.extents.size());
     }
     if (plan.is_undecodable_write_dropped) {
       QFS_LOG_WARNING("write lease {:x}: dropping a write with fewer than {} shards",
                       lease_.lease_id(), kDataShardCount);
     }
-    co_return std::move(plan.extents);
+    co_return plan;
   }
 
  private:
@@ -168,9 +168,11 @@ class LeaseRecovery {
 
 }  // namespace
 
-Task<Result<std::vector<proto::Extent>>> recover_leased_writes(
-    RpcClient& rpc_client, GroupClient& group_client, const ClusterView& view,
-    proto::WriteLease lease, uint64_t committed_size, Duration timeout) {
+Task<Result<LeaseRecoveryPlan>> recover_leased_writes(RpcClient& rpc_client,
+                                                      GroupClient& group_client,
+                                                      const ClusterView& view,
+                                                      proto::WriteLease lease,
+                                                      uint64_t committed_size, Duration timeout) {
   LeaseRecovery recovery(rpc_client, group_client, view, lease, timeout);
   co_return co_await recovery.recover_writes(committed_size);
 }

@@ -1,18 +1,19 @@
 #pragma once
 
-#include <vector>
-
+#include "metadata/write_lease_recovery_plan.h"
 #include "proto/write_lease.pb.h"
 #include "replication/group_client.h"
 
 namespace quorumfs {
 
 // One attempt to recover a lease whose revocation is committed. Fences its segments, and returns
-// the writes from `committed_size` on that must be committed, each with twelve durable shards.
-// `timeout` applies to each round of requests.
-// Errors: kUnavailable if too few nodes have answered.
-Task<Result<std::vector<proto::Extent>>> recover_leased_writes(
-    RpcClient& rpc_client, GroupClient& group_client, const ClusterView& view,
-    proto::WriteLease lease, uint64_t committed_size, Duration timeout);
+// the writes from `committed_size` on that must be committed. It rebuilds those with fewer than
+// twelve shards on the nodes that answer. `timeout` applies to each round of requests. Errors:
+// kUnavailable if too few nodes have answered.
+Task<Result<LeaseRecoveryPlan>> recover_leased_writes(RpcClient& rpc_client,
+                                                      GroupClient& group_client,
+                                                      const ClusterView& view,
+                                                      proto::WriteLease lease,
+                                                      uint64_t committed_size, Duration timeout);
 
 }  // namespace quorumfs

@@ -46,8 +46,6 @@ struct LeaseRecoveryPlan {
   bool is_end_decided = false;
   // That write may have been acknowledged, but more nodes have lost it than the code tolerates.
   bool is_undecodable_write_dropped = false;
-
-  bool may_commit() const { return is_end_decided && incomplete_extents.empty(); }
 };
 
 LeaseRecoveryPlan plan_lease_recovery(const std::vector<FencedSegment>& segments,

@@ -42,11 +42,10 @@ const proto::WriteLeaseRecord* WriteLeaseTable::find_lease(InodeId inode_id,
   return record != nullptr && record->lease().lease_id() == lease_id ? record : nullptr;
 }
 
-std::optional<uint64_t> WriteLeaseTable::find_final_size(InodeId inode_id,
-                                                         uint64_t lease_id) const {
+const proto::WriteLeaseRecord* WriteLeaseTable::find_ended_lease(InodeId inode_id,
+                                                                 uint64_t lease_id) const {
   const auto found = ended_leases_.find({inode_id, lease_id});
-  if (found == ended_leases_.end()) return std::nullopt;
-  return found->second.final_size();
+  return found == ended_leases_.end() ? nullptr : &found->second;
 }
 
 void WriteLeaseTable::put_record(proto::WriteLeaseRecord record) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 
 #include "common/ids.h"
@@ -21,7 +20,8 @@ class WriteLeaseTable {
   // These return null if there is no such lease, or it has ended.
   const proto::WriteLeaseRecord* find_lease(InodeId inode_id) const;
   const proto::WriteLeaseRecord* find_lease(InodeId inode_id, uint64_t lease_id) const;
-  std::optional<uint64_t> find_final_size(InodeId inode_id, uint64_t lease_id) const;
+  // Returns null unless the lease has ended and its final size was kept.
+  const proto::WriteLeaseRecord* find_ended_lease(InodeId inode_id, uint64_t lease_id) const;
   // At least the `grant_log_index` of every lease, and below that of every later one.
   uint64_t get_last_grant_index() const { return last_grant_index_; }
 

@@ -54,7 +54,7 @@
 #define REPORTS_CONTINUITY IS_CONTINUOUS
 #endif
 
-mtype = { ACTIVE, REVOKED, WRITE_COMMITTED, WRITE_DROPPED, IDLE, SENT, APPLIED };
+mtype = { ACTIVE, REVOKED, WRITE_COMMITTED, WRITE_INCOMPLETE, WRITE_DROPPED, IDLE, SENT, APPLIED };
 mtype lease = ACTIVE;
 mtype renewal = IDLE;
 short nodes[SHARD_COUNT] = STORED_INCARNATION + LEASE_TOKEN;
@@ -83,13 +83,15 @@ hidden short swapped_node;
 #else
 #define IS_UNDECODABLE (reported_shard_count + silent_count < DATA_SHARD_COUNT)
 #endif
-#define IS_SETTLED (lease == WRITE_COMMITTED || lease == WRITE_DROPPED)
+#define IS_SETTLED (lease != ACTIVE && lease != REVOKED)
 #define MAY_DROP (continuous_absence_count >= DROP_THRESHOLD || IS_UNDECODABLE)
 #define MAY_REBUILD (readable_count >= DATA_SHARD_COUNT)
-#ifdef COMMIT_ON_ANSWERING_NODES
-#define MAY_COMMIT (MAY_REBUILD && reported_shard_count + silent_count == SHARD_COUNT)
+#define MAY_COMMIT (reported_shard_count >= DATA_SHARD_COUNT)
+/* The partition then reports no `incomplete_offset`. */
+#ifdef ACKNOWLEDGE_INCOMPLETE_WRITE
+#define IS_COMPLETE true
 #else
-#define MAY_COMMIT (reported_shard_count >= WRITE_QUORUM)
+#define IS_COMPLETE (reported_shard_count >= WRITE_QUORUM)
 #endif
 #ifdef FENCE_BEFORE_REVOCATION
 #define MAY_FENCE (lease == ACTIVE)
@@ -277,7 +279,8 @@ active proctype run_protocol() {
        if
        :: !is_acknowledged && valid_response_count >= WRITE_QUORUM -> is_acknowledged = true
        :: lease == REVOKED && MAY_DROP -> lease = WRITE_DROPPED
-       :: lease == REVOKED && MAY_COMMIT -> lease = WRITE_COMMITTED
+       :: lease == REVOKED && MAY_COMMIT ->
+          lease = (IS_COMPLETE -> WRITE_COMMITTED : WRITE_INCOMPLETE)
        :: lease == ACTIVE -> lease = REVOKED
        :: renewal == IDLE && unconfirmed_count > 0 -> renewal = SENT
        :: d_step { renewal == SENT && MAY_RENEW -> apply_renewal() }

@@ -49,7 +49,7 @@ def test_protocol_has_no_counterexample(model_name, definitions, tmp_path):
     (FENCE, "IGNORE_INCARNATION", "is_acknowledged_write_kept"),
     (FENCE, "LOSS_KEEPS_INCARNATION", "is_acknowledged_write_kept"),
     (FENCE, "SILENCE_MEANS_ABSENCE", "is_acknowledged_write_kept"),
-    (FENCE, "COMMIT_ON_ANSWERING_NODES", "is_write_durable"),
+    (FENCE, "ACKNOWLEDGE_INCOMPLETE_WRITE", "is_write_durable"),
     # Hedged copies.
     (SETTLEMENT, "COUNT_ANY_SEGMENT", "is_acknowledged_write_kept"),
     (SETTLEMENT, "RECOVER_ONE_SEGMENT", "is_acknowledged_write_kept"),

@@ -401,10 +401,51 @@ TEST_P(WriteLeaseTest, WritesSurviveAPowerLossOfEverything) {
   EXPECT_EQ(count_recoveries(), 1);
 }
 
-TEST_P(WriteLeaseTest, RecoveryWaitsForTwelveShardsAcrossLeaderChanges) {
+TEST_P(WriteLeaseTest, WritesOnTwelveNodesAreReadableWithoutTheirHolderAndTwoOfThem) {
+  write_under_lease();
+  for (int i = 0; i < 2; ++i) cluster.crash_node(kVoterCount + i);
   write_under_lease();
   holder.reset();
-  for (int i = 0; i < 4; ++i) cluster.crash_node(kVoterCount + i);
+  for (int i = 2; i < 4; ++i) cluster.get_host(kVoterCount + i).set_paused(true);
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, WriteThatRecoveryCommitsWithElevenShardsIsNotAcknowledged) {
+  holder =
+      cluster.connect_client("holder", {.use_write_leases = true, .waits_for_settlement = true});
+  write_under_lease();
+  for (int i = 0; i < 3; ++i) cluster.get_host(kVoterCount + i).set_paused(true);
+  std::optional<Result<WriteResult>> result;
+  TaskScope scope(holder_host);
+  scope.spawn(detail::store_result(append_record(*holder, make_record()), result));
+  simulator.run_for(10ms);
+  holder_host.set_paused(true);
+  EXPECT_EQ(get_value(run_other(other->get_attributes(handle))).size,
+            expected_contents.size() + 1000);
+  holder_host.set_paused(false);
+  simulator.run_for(2s);
+  EXPECT_TRUE(result && is_error(*result, ErrorCode::kOutcomeUnknown));
+}
+
+TEST_P(WriteLeaseTest, ConnectedHolderRefusesAWriteWithElevenShardsDuringRecovery) {
+  write_under_lease();
+  // The next leader cannot notify the holder, and revokes at once.
+  restart_nodes(find_leader_index(), 1);
+  simulator.run_for(2s);
+  for (int i = 0; i < 3; ++i) cluster.get_host(kVoterCount + i).set_paused(true);
+  std::optional<Result<WriteResult>> result;
+  TaskScope scope(holder_host);
+  scope.spawn(detail::store_result(append_record(*holder, make_record()), result));
+  simulator.run_for(10ms);
+  verify_contents();
+  simulator.run_for(2s);
+  EXPECT_TRUE(result && !*result && is_definite_refusal(result->error()));
+}
+
+TEST_P(WriteLeaseTest, RecoveryWaitsForTenShardsAcrossLeaderChanges) {
+  write_under_lease();
+  holder.reset();
+  for (int i = 0; i < 5; ++i) cluster.crash_node(kVoterCount + i);
   EXPECT_TRUE(is_error(run_other(other->get_attributes(handle)), ErrorCode::kUnavailable));
   EXPECT_TRUE(
       is_error(run_other(other->remove_file(kRootInodeId, "file")), ErrorCode::kUnavailable));
@@ -530,13 +571,13 @@ TEST_P(WriteLeaseTest, UnsettledLeaseKeepsOnlyItsOwnSegmentsFromReclamation) {
   ASSERT_EQ(count_leased_writes(), 4);
 
   holder.reset();
-  for (int i = 0; i < 3; ++i) cluster.crash_node(kVoterCount + i);
+  for (int i = 0; i < 5; ++i) cluster.crash_node(kVoterCount + i);
   simulator.run_for(10s);
   std::ignore = run_other(run_reclamation(group_client, other->get_cluster_view()));
   EXPECT_EQ(count_recoveries(), 0);
   EXPECT_GT(cluster.sum_metric("reclaimed_segments_total"), 0);
   simulator.run_for(10s);
-  for (int i = 0; i < 3; ++i) get_value(cluster.start_node(kVoterCount + i));
+  for (int i = 0; i < 5; ++i) get_value(cluster.start_node(kVoterCount + i));
   verify_contents();
 
   get_value(run_other(other->remove_file(kRootInodeId, "file")));
@@ -599,13 +640,12 @@ TEST_P(WriteLeaseWithSpareNodesTest, HedgeThatWinsSurvivesItsHolder) {
   verify_contents();
 }
 
-TEST_P(WriteLeaseWithSpareNodesTest, RelocatedFragmentsEndTheWaitForFourNodes) {
+TEST_P(WriteLeaseWithSpareNodesTest, WritesThatAreRecoveredWithTenShardsAreBackfilled) {
   holder.reset();
   for (int i = 0; i < 4; ++i) cluster.crash_node(member_indexes[i]);
-  simulator.run_for(kWriteLeaseTimeout + 10s);
-  EXPECT_EQ(count_recalls(), 1);
-  EXPECT_EQ(count_recoveries(), 0);
-  simulator.run_for(2min);
+  get_value(run_other(
+      wait_for_backfill(group_client, other->get_cluster_view(), simulator.get_time() + 10min)));
+  for (int i = 4; i < 8; ++i) cluster.crash_node(member_indexes[i]);
   verify_contents();
 }
 

@@ -29,7 +29,7 @@ FencedSegment make_segment(std::string_view nodes, uint64_t file_offset = 0) {
 
 std::string decide_write(const std::vector<FencedSegment>& segments) {
   const LeaseRecoveryPlan plan = plan_lease_recovery(segments, 0);
-  if (plan.may_commit())
+  if (plan.is_end_decided && plan.incomplete_extents.empty())
     return plan.extents.empty() ? "drop" : fmt::format("commit {}", plan.extents.size());
   return plan.incomplete_extents.empty() ? "wait" : "rebuild";
 }
