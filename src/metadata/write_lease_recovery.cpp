@@ -5,6 +5,7 @@
 #include "metadata/file_extent.h"
 #include "metadata/segment_layout.h"
 #include "metadata/segment_methods.h"
+#include "storage/background_pacer.h"
 #include "storage/methods.h"
 
 namespace quorumfs {
@@ -98,6 +99,7 @@ class LeaseRecovery {
 
     FencedFragment& fragment = segment.fragments[fragment_index];
     fragment.durable_ranges = std::move(*ranges);
+    fragment.has_unavailable_disk = response->has_unavailable_disk();
     fragment.state = response->incarnation() == fragment.leased_incarnation ? State::kContinuous
                                                                             : State::kDiscontinuous;
     for (const proto::Extent& extent : response->extents()) {
@@ -128,6 +130,8 @@ class LeaseRecovery {
     for (const auto& [holders, ranges] : ranges_by_holders) {
       proto::RebuildFragmentRequest request;
       request.set_segment_id(segment.segment_id);
+      // Clients wait for the recovery.
+      request.set_urgency(kFullUrgency);
       for (const auto& [shard_index, node_id] : holders) {
         *request.add_sources() = make_location(shard_index, node_id);
       }

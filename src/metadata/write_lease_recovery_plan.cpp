@@ -17,12 +17,12 @@ enum class Verdict { kUnacknowledged, kUndecodable, kUndecided, kDecodable, kDur
 // Without `range`, it judges a copy whose header no answering node has.
 Verdict judge_copy(const FencedSegment& segment, std::optional<Range> range) {
   std::bitset<kShardCount> present_shards;
-  std::bitset<kShardCount> silent_shards;
+  std::bitset<kShardCount> unknown_shards;
   int possible_acknowledgement_count = 0;
   for (const FencedFragment& fragment : segment.fragments) {
     const bool is_present = range && fragment.durable_ranges.contains(*range);
     if (is_present) present_shards.set(fragment.location.shard_index());
-    if (fragment.state == State::kSilent) silent_shards.set(fragment.location.shard_index());
+    if (fragment.may_hold_unlisted_ranges()) unknown_shards.set(fragment.location.shard_index());
     if (fragment.leased_incarnation != 0 && (is_present || fragment.state != State::kContinuous)) {
       ++possible_acknowledgement_count;
     }
@@ -30,7 +30,7 @@ Verdict judge_copy(const FencedSegment& segment, std::optional<Range> range) {
   if (possible_acknowledgement_count < kWriteQuorum) return Verdict::kUnacknowledged;
   if (present_shards.count() >= kWriteQuorum) return Verdict::kDurable;
   if (present_shards.count() >= kDataShardCount) return Verdict::kDecodable;
-  return segment.has_all_locations && (present_shards | silent_shards).count() < kDataShardCount
+  return segment.has_all_locations && (present_shards | unknown_shards).count() < kDataShardCount
              ? Verdict::kUndecodable
              : Verdict::kUndecided;
 }

@@ -26,6 +26,12 @@ struct FencedFragment {
   uint64_t leased_incarnation = 0;
   State state = State::kSilent;
   RangeSet durable_ranges;
+  // See proto::FenceFragmentResponse.
+  bool has_unavailable_disk = false;
+
+  bool may_hold_unlisted_ranges() const {
+    return state == State::kSilent || (state == State::kDiscontinuous && has_unavailable_disk);
+  }
 };
 
 struct FencedSegment {

@@ -40,6 +40,7 @@ Task<Result<proto::FenceFragmentResponse>> SegmentFence::fence_fragment(Fragment
                                                                         uint64_t start_offset,
                                                                         Deadline deadline) {
   ++fence_counts_[key.segment_id % kCounterCount];
+  const uint64_t initial_incarnation = get_incarnation(key.segment_id);
   const std::vector<FragmentKey> keys{key};
   QFS_CO_ASSIGN_OR_RETURN(const auto answers,
                           co_await disks_.get_durable_ranges(keys, SIZE_MAX, deadline));
@@ -63,8 +64,15 @@ Task<Result<proto::FenceFragmentResponse>> SegmentFence::fence_fragment(Fragment
     }
   }
   *response.mutable_durable_ranges() = ranges.to_proto();
-  // Last, because the calls above can find damage.
-  response.set_incarnation(get_incarnation(key.segment_id));
+  // The calls above can find damage, and a disk can fail or return during them.
+  if (get_incarnation(key.segment_id) != initial_incarnation) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the incarnation changed during the fence of fragment {}",
+                         format_fragment_key(key));
+  }
+  response.set_incarnation(initial_incarnation);
+  response.set_has_unavailable_disk(std::ranges::any_of(
+      disks_.get_disks(), [](const auto& disk) { return !disk || !disk->is_working(); }));
   co_return response;
 }
 

@@ -12,12 +12,14 @@ using State = FencedFragment::State;
 
 // One character per node, for one write of 100 bytes. H: holds it. L: continuous, and lacks it.
 // R: restarted, and lacks it. S: silent. U: silent, and the holder had no token of it.
+// D: like R, with an unavailable disk. E: like L, with an unavailable disk.
 FencedSegment make_segment(std::string_view nodes, uint64_t file_offset = 0) {
   FencedSegment segment{.segment_id = kTestSegmentId, .has_all_locations = true};
   for (const char node : nodes) {
     FencedFragment fragment{make_location(segment.fragments.size(), 1), node == 'U' ? 0U : 1U};
-    if (node == 'H' || node == 'L') fragment.state = State::kContinuous;
-    if (node == 'R') fragment.state = State::kDiscontinuous;
+    if (node == 'H' || node == 'L' || node == 'E') fragment.state = State::kContinuous;
+    if (node == 'R' || node == 'D') fragment.state = State::kDiscontinuous;
+    fragment.has_unavailable_disk = node == 'D' || node == 'E';
     if (node == 'H') {
       fragment.durable_ranges.add({0, 1000});
       segment.copies[file_offset][0] = make_extent(100, 0, kTestSegmentId, file_offset);
@@ -39,7 +41,8 @@ TEST(LeaseRecoveryPlanTest, DecisionFollowsTheThresholds) {
       {"HHHHHHHHHHHHSS", "commit 1"}, {"HHHHHHHHHHHLLL", "drop"},    {"HHHHHHHHHHHLLR", "rebuild"},
       {"HHHHHHHHHHLLRR", "rebuild"},  {"HHHHHHHHHHSSSS", "rebuild"}, {"HHHHHHHHHLLLSS", "drop"},
       {"HHHHHHHHHLLRRS", "wait"},     {"HHHHHHHHHRRRRR", "drop"},    {"HHHHHHHHHLLUSS", "drop"},
-      {"LLSSSSSSSSSSSS", "wait"},     {"LLLSSSSSSSSSSS", "drop"},    {"RRRRSSSSSSSSSS", "wait"}};
+      {"LLSSSSSSSSSSSS", "wait"},     {"LLLSSSSSSSSSSS", "drop"},    {"RRRRSSSSSSSSSS", "wait"},
+      {"HHHHHHHHHRRRRD", "wait"},     {"HHHHHHHHHRRRRE", "drop"},    {"DDDDDDDDDDDDDD", "wait"}};
   for (const auto& [nodes, expected] : expected_decisions) {
     EXPECT_EQ(decide_write({make_segment(nodes)}), expected) << nodes;
   }

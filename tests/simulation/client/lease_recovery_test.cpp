@@ -1,0 +1,100 @@
+// Recovery of a write lease whose nodes answer, but have unavailable or busy disks.
+#include "client_fixture.h"
+#include "io/stall_detector.h"
+#include "metadata/write_lease_methods.h"
+
+namespace quorumfs {
+namespace {
+
+class LeaseRecoveryTest : public ClientFixture {
+ protected:
+  static SimulatedCluster::Options get_options() {
+    SimulatedCluster::Options options = get_default_options();
+    options.disks_per_node = 2;
+    options.node.storage.journal_bytes = 8 << 20;
+    return options;
+  }
+
+  LeaseRecoveryTest() : ClientFixture(get_options()) {
+    // A node draws the disk of a new fragment by available space.
+    for (int i = 0; i < kStorageNodeCount; ++i) {
+      get_fragment_disk(i).set_capacity(uint64_t{1} << 55);
+      restart_storage_node(i);
+    }
+    simulator.run_for(5s);
+    first = cluster.connect_client("first", {.use_write_leases = true});
+    for (int i = 0; i < 8 && count_leased_writes() < 3; ++i) {
+      expected_text += std::to_string(i);
+      get_value(append_text(*first, std::to_string(i)));
+      simulator.run_for(10ms);
+    }
+    EXPECT_EQ(count_leased_writes(), 3);
+  }
+
+  double count_leased_writes() {
+    return first->get_runtime().get_metrics().get_counter("client_leased_writes_total", "").Value();
+  }
+
+  SimulatedDisk& get_fragment_disk(int storage_index) {
+    return cluster.get_host(kMetadataNodeCount + storage_index).get_disk(1);
+  }
+
+  void restart_storage_node(int storage_index, bool has_disk_error = false) {
+    cluster.crash_node(kMetadataNodeCount + storage_index);
+    if (has_disk_error) get_fragment_disk(storage_index).fail_after(0);
+    get_value(cluster.start_node(kMetadataNodeCount + storage_index));
+  }
+
+  std::string expected_text;
+};
+
+TEST_F(LeaseRecoveryTest, WritesSurviveDisksThatTimeOutAndRespondAgain) {
+  // After a checkpoint, a fence must read this write from the disk.
+  const std::string record(60'000, 'r');
+  expected_text += record;
+  get_value(append_text(*first, record));
+  first.reset();
+  simulator.run_for(kWriteLeaseTimeout / 2);
+  for (int i = 0; i < 5; ++i) get_fragment_disk(i).set_hung(true);
+  simulator.run_for(2 * StallDetector::kTimeout);
+  for (int i = 0; i < 5; ++i) get_fragment_disk(i).set_hung(false);
+  simulator.run_for(5s);
+  EXPECT_EQ(get_value(run(*second, second->get_attributes(file))).size, expected_text.size());
+  EXPECT_TRUE(read_text(*second) == expected_text);
+}
+
+TEST_F(LeaseRecoveryTest, WritesSurviveDisksThatFailToOpenAtOneStart) {
+  first.reset();
+  for (int i = 0; i < 5; ++i) restart_storage_node(i, /*has_disk_error=*/true);
+  EXPECT_TRUE(is_error(run(*second, second->get_attributes(file)), ErrorCode::kUnavailable));
+  for (int i = 0; i < 5; ++i) restart_storage_node(i);
+  EXPECT_EQ(read_text(*second), expected_text);
+}
+
+TEST_F(LeaseRecoveryTest, RebuildsOnBusyNodesDelayOthersByLessThanOneSecond) {
+  const std::string record(1'000'000, 'r');
+  get_value(append_text(*first, record));
+  simulator.run_for(1s);
+  for (int i = 0; i < 2; ++i) {
+    simulator.block_both_directions("first", cluster.get_host(kMetadataNodeCount + i).get_name());
+  }
+  uint64_t expected_size = 0;
+  for (int i = 0; i < 35; ++i) expected_size = get_value(append_text(*first, record)).file_size;
+  first.reset();
+
+  const FileHandle busy_file = create_file("busy");
+  const auto write_continuously = [&]() -> Task<void> {
+    while (true) std::ignore = co_await second->write_file(busy_file, 0, Buffer::copy_from("b"));
+  };
+  TaskScope writers(second->get_runtime());
+  for (int i = 0; i < 2; ++i) get_fragment_disk(i).set_injected_delay(5ms);
+  for (int i = 0; i < 4; ++i) writers.spawn(write_continuously());
+  simulator.run_for(2s);
+  for (int i = 2; i < 4; ++i) cluster.crash_node(kMetadataNodeCount + i);
+  EXPECT_EQ(get_value(run(*second, second->get_attributes(file))).size, expected_size);
+  EXPECT_LT(elapsed, 1s);
+  EXPECT_EQ(cluster.sum_metric("metadata_recovered_writes_total"), 35);
+}
+
+}  // namespace
+}  // namespace quorumfs
