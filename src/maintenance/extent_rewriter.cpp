@@ -55,10 +55,13 @@ ExtentRewriter::ExtentRewriter(const LeaderContext& context, RewriteState& state
       batch_tasks_(context.runtime) {}
 
 Task<Result<void>> ExtentRewriter::add_extent(InodeId inode_id, FileExtent extent) {
-  const bool is_consecutive = !batch_.empty() && batch_.back().inode_id == inode_id &&
-                              batch_.back().extent.get_end() == extent.file_offset;
-  if (batch_bytes_ + extent.length > (is_consecutive ? kMaxStripeLength : kMixedBatchBytes) ||
-      batch_.size() == kMaxCopiedExtentCount) {
+  const auto is_batch_full = [&] {
+    const bool is_consecutive =
+        batch_.back().inode_id == inode_id && batch_.back().extent.get_end() == extent.file_offset;
+    return batch_bytes_ + extent.length > (is_consecutive ? kMaxStripeLength : kMixedBatchBytes) ||
+           batch_.size() == kMaxCopiedExtentCount;
+  };
+  while (!batch_.empty() && is_batch_full()) {
     QFS_CO_RETURN_IF_ERROR(co_await start_batch());
   }
   if (unreadable_segments_.contains(extent.segment_id)) {
@@ -71,7 +74,7 @@ Task<Result<void>> ExtentRewriter::add_extent(InodeId inode_id, FileExtent exten
 }
 
 Task<Result<void>> ExtentRewriter::finish_batches() {
-  QFS_CO_RETURN_IF_ERROR(co_await start_batch());
+  while (!batch_.empty()) QFS_CO_RETURN_IF_ERROR(co_await start_batch());
   co_await batch_tasks_.join();
   co_return batch_result_;
 }
@@ -88,13 +91,14 @@ Task<Result<void>> ExtentRewriter::start_batch() {
   std::ranges::sort(batch_, {}, [](const Item& item) {
     return std::tuple(item.inode_id, item.extent.file_offset, item.extent.segment_id);
   });
-  // The reverse index also lists dead extents that await removal, which can overlap live ones. The
-  // segment of whichever is dropped here stays a candidate.
+  // The extents of retained generations, and dead extents that await removal, can overlap a file's
+  // live extents. A swap has no overlaps, so they move to the next batch.
   std::vector<Item> items;
   for (const Item& item : std::exchange(batch_, {})) {
     const bool has_overlap = !items.empty() && items.back().inode_id == item.inode_id &&
                              items.back().extent.get_end() > item.extent.file_offset;
-    if (!has_overlap) items.push_back(item);
+    if (has_overlap) batch_bytes_ += item.extent.length;
+    (has_overlap ? batch_ : items).push_back(item);
   }
 
   const std::shared_ptr<const proto::ClusterMap> map = context_.view.get_map();
