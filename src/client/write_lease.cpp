@@ -30,8 +30,8 @@ WriteLease::Append::Append(std::shared_ptr<WriteLease> lease, uint64_t length)
   write_->file_state = {previous.size + length, previous.version + 1,
                         (now.time_since_epoch() + lease_->wall_time_offset_) / 1ns};
   for (const Segment& leased : lease_->segments_) {
-    write_->start_offsets.emplace_back(leased.segment->segment_id,
-                                       leased.segment->next_fragment_offset);
+    write_->stripe.start_offsets.emplace_back(leased.segment->segment_id,
+                                              leased.segment->next_fragment_offset);
   }
   lease_->writes_.push_back(write_);
   lease_->last_write_time_ = now;
@@ -162,13 +162,10 @@ std::vector<WriteLease::Segment> WriteLease::list_current_segments(size_t commit
   // A log's lease would otherwise be renewed for the bytes of other files' large writes.
   for (auto& segment : context_.data_path.list_leasable_segments(
            /*includes_large=*/has_large_writes_ || !has_writes_)) {
-    uint64_t start_offset = segment->next_fragment_offset;
-    if (committed_count < writes_.size()) {
-      start_offset = 0;
-      for (const auto& [segment_id, offset] : writes_[committed_count]->start_offsets) {
-        if (segment_id == segment->segment_id) start_offset = offset;
-      }
-    }
+    const uint64_t start_offset =
+        committed_count < writes_.size()
+            ? writes_[committed_count]->stripe.find_start_offset(segment->segment_id).value_or(0)
+            : segment->next_fragment_offset;
     segments.push_back({segment, segment->latest_tokens, start_offset});
   }
   return segments;
@@ -238,11 +235,14 @@ void WriteLease::record_committed_size(uint64_t size, prometheus::Counter& fallb
 }
 
 bool WriteLease::has_blocked_write() const {
-  return acknowledged_count_ < writes_.size() && writes_[acknowledged_count_]->extent;
+  return acknowledged_count_ < writes_.size() && writes_[acknowledged_count_]->extent &&
+         writes_[acknowledged_count_]->stripe.was_sent;
 }
 
 bool WriteLease::is_commit_due() const {
-  return has_blocked_write() || requested_size_ > committed_size_ ||
+  const bool is_write_waiting =
+      acknowledged_count_ < writes_.size() && writes_[acknowledged_count_]->extent;
+  return is_write_waiting || requested_size_ > committed_size_ ||
          acknowledged_count_ >= kBatchWriteCount;
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <deque>
 #include <map>
 #include <memory>
@@ -80,7 +78,7 @@ class WriteLease {
   bool can_append(uint64_t offset, uint64_t length) const;
   // Whether the lease is granted, and no write that was not acknowledged has returned.
   bool is_active() const { return inode_id_ != 0 && !release_started_.is_set(); }
-  // Whether a durable write waits for a renewal, and so would the next one.
+  // Whether a durable write with a header waits for a renewal, and so would the next one.
   bool has_blocked_write() const;
   Duration get_age() const { return runtime_.get_time() - request_time_; }
   bool has_ended() const { return has_ended_; }
@@ -112,8 +110,6 @@ class WriteLease {
   struct Write {
     LeasedStripe stripe;
     FileState file_state;
-    // The ends of the lease's segments when the write started.
-    absl::InlinedVector<std::pair<SegmentId, uint64_t>, kMaxLeasedSegmentCount> start_offsets;
     // Present once the stripe is durable.
     std::optional<proto::Extent> extent;
   };

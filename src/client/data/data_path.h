@@ -44,8 +44,8 @@ class DataPath {
   Task<Result<std::vector<proto::Extent>>> write_data(Buffer data, Deadline deadline,
                                                       WriteMode mode = WriteMode::kQuorum,
                                                       LeasedStripe* leased = nullptr);
-  // Returns the active and standby segments of small quorum writes, and optionally of large ones,
-  // that have a quorum of known tokens. It fetches the tokens of new segments in the background.
+  // Returns the segments of small quorum writes, and optionally of large ones, that have a quorum
+  // of known tokens. It fetches the tokens of new segments in the background.
   std::vector<std::shared_ptr<const OpenSegment>> list_leasable_segments(bool includes_large);
 
   // Call after kSegmentClosed for a commit into `segment_id`. Later writes use only segments of

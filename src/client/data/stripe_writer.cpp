@@ -111,7 +111,7 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
         // More copies would only take the reserve of the other nodes.
         co_return describe_failure(*copies.back().transfer);
       }
-      segment = pool_.find_segment();
+      segment = pool_.find_segment(copies.empty() ? leased : nullptr);
       if (segment == nullptr) {
         QFS_CO_ASSIGN_OR_RETURN(segment, co_await pool_.wait_for_segment(deadline));
       }

@@ -640,6 +640,19 @@ TEST_P(WriteLeaseWithSpareNodesTest, HedgeThatWinsSurvivesItsHolder) {
   verify_contents();
 }
 
+TEST_P(WriteLeaseWithSpareNodesTest, FailureOfAMemberAndTheLeaderCostsNoWriteASecondRound) {
+  cluster.get_host(find_leader_index()).set_paused(true);
+  cluster.crash_node(member_indexes[0]);
+  for (int i = 0; i < 400; ++i) {
+    get_value(append_as_holder());
+    simulator.run_for(20ms);
+  }
+  EXPECT_EQ(count_leased_writes(), 3 + 400);
+  EXPECT_EQ(holder_host.get_metrics().get_counter("client_segments_opened_total", "").Value(), 2);
+  holder.reset();
+  verify_contents();
+}
+
 TEST_P(WriteLeaseWithSpareNodesTest, WritesThatAreRecoveredWithTenShardsAreBackfilled) {
   holder.reset();
   for (int i = 0; i < 4; ++i) cluster.crash_node(member_indexes[i]);
