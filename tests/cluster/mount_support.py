@@ -16,10 +16,10 @@ FORK_CONTEXT = multiprocessing.get_context("fork")
 
 
 @contextlib.contextmanager
-def expect_errno(expected):
+def expect_errno(*expected):
     with pytest.raises(OSError) as caught:
         yield
-    assert errno.errorcode[caught.value.errno] == errno.errorcode[expected]
+    assert errno.errorcode[caught.value.errno] in [errno.errorcode[code] for code in expected]
 
 
 @contextlib.contextmanager

@@ -37,7 +37,10 @@ class ClientFixture : public testing::Test {
   }
 
   FileHandle create_file(const std::string& name, CreateMode mode = CreateMode::kExclusive) {
-    return get_value(run(*second, second->create_file(kRootInodeId, name, mode))).handle;
+    const FileHandle handle =
+        get_value(run(*second, second->create_file(kRootInodeId, name, mode))).handle;
+    second->close_file(handle);
+    return handle;
   }
 
   // Returns a new file that is not in the partition of `file`.

@@ -68,6 +68,8 @@ TEST_F(ClientLockTest, NewLockDoesNotHideTheLossOfAnOldOne) {
 }
 
 TEST_F(ClientLockTest, LockRequestThatSpansTheExpiryDoesNotHideIt) {
+  // A new leader restarts the timeout, so the nodes first balance their leaderships.
+  simulator.run_for(3s);
   const FileHandle other_file = create_file("other");
   ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
   simulator.run_for(100ms);

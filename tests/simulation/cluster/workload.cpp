@@ -26,7 +26,7 @@ std::string get_token_name(int index) { return fmt::format("token-{}", index); }
 
 Workload::Workload(Simulator& simulator, SimulatedCluster& cluster, ClientOptions client_options)
     : simulator_(simulator), cluster_(cluster), client_options_(client_options) {
-  const std::unique_ptr<Client> client = cluster_.connect_client("administrator");
+  const std::unique_ptr<Client> client = cluster_.connect_client("administrator", client_options_);
   simulator_.run_task(simulator_.get_host("administrator"), create_files(*client));
   for (int i = 0; i < kClientCount; ++i) restart_client(i);
 }
