@@ -82,6 +82,8 @@ class WriteLease {
   bool has_blocked_write() const;
   Duration get_age() const { return runtime_.get_time() - request_time_; }
   bool has_ended() const { return has_ended_; }
+  // Whether recovery has dropped acknowledged writes, because too many nodes had lost them.
+  bool has_lost_writes() const { return has_final_size_ && committed_size_ < acknowledged_.size; }
   bool has_writes() const { return has_writes_; }
   // Adds the acknowledged writes to `attributes`, which the partition returned during this lease.
   void add_acknowledged_writes(proto::InodeAttributes& attributes) const;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/log.h"
 #include "metadata/methods.h"
 
 namespace quorumfs {
@@ -15,6 +16,12 @@ prometheus::Counter& get_fallback_counter(Runtime& runtime, const std::string& r
   return runtime.get_metrics().get_counter("client_write_lease_fallbacks_total",
                                            "Writes that waited for a log entry",
                                            {{"reason", reason}});
+}
+
+Error make_loss_error(const WriteLease& lease) {
+  return {ErrorCode::kCorruption,
+          fmt::format("storage nodes have lost the last writes to inode_id={}, up to offset {}",
+                      lease.get_inode_id(), lease.get_acknowledged_size())};
 }
 
 }  // namespace
@@ -80,6 +87,11 @@ Task<Result<proto::MutationResponse>> WriteLeaseSet::send_mutation(proto::Mutati
       co_return make_error(ErrorCode::kUnavailable,
                            "partition {} has not ended the write lease of inode_id={}",
                            get_inode_partition(inode_id), inode_id);
+    }
+    // This write could turn the lost bytes into a hole.
+    if (request.has_commit_write() && lease->has_lost_writes()) {
+      files_.erase(inode_id);
+      co_return Failure(make_loss_error(*lease));
     }
   }
   if (is_enabled_ && request.has_commit_write()) {
@@ -166,6 +178,10 @@ Task<void> WriteLeaseSet::run_lease(std::shared_ptr<File> file, std::shared_ptr<
   co_await lease->run_commits();
   leases_.erase(lease->get_lease_id());
   expects_writes_to_new_files_ = lease->get_acknowledged_size() > 0;
+  if (lease->has_lost_writes()) {
+    QFS_LOG_ERROR("{}", make_loss_error(*lease).message);
+    co_return;
+  }
   if (file->lease != lease) co_return;
   file->lease.reset();
   file->size = lease->get_acknowledged_size();
@@ -198,7 +214,7 @@ void WriteLeaseSet::record_claim(const FileClaim& claim) {
 }
 
 void WriteLeaseSet::close_file(InodeId inode_id) {
-  if (const auto lease = find_lease(inode_id)) {
+  if (const auto lease = find_lease(inode_id); lease != nullptr && !lease->has_ended()) {
     lease->request_release();
   } else {
     files_.erase(inode_id);

@@ -35,7 +35,8 @@ class WriteLeaseSet {
 
   // Calls `send` once this client's lease on the inode that `request` changes has ended. A creation
   // or a commit may request a lease.
-  // Errors: those of `send`; kUnavailable if the lease has not ended at `send_deadline`.
+  // Errors: those of `send`; kUnavailable if the lease has not ended at `send_deadline`;
+  // kCorruption for the first commit after a lease that has lost writes.
   Task<Result<proto::MutationResponse>> send_mutation(proto::MutationRequest request,
                                                       Deadline send_deadline, MutationSender send);
 
@@ -67,7 +68,7 @@ class WriteLeaseSet {
     size_t commit_count = 0;
     bool is_grant_pending = false;
     WaitQueue grant_finished;
-    // Granted, and not known to have ended.
+    // Granted, and not known to have ended. One that has lost writes stays until the next commit.
     std::shared_ptr<WriteLease> lease;
   };
 

@@ -71,6 +71,23 @@ TEST_F(LeaseRecoveryTest, WritesSurviveDisksThatFailToOpenAtOneStart) {
   EXPECT_EQ(read_text(*second), expected_text);
 }
 
+TEST_F(LeaseRecoveryTest, HolderReportsLostWritesInsteadOfReplacingThemByAHole) {
+  simulator.get_host("first").set_paused(true);
+  for (int i = 0; i < 5; ++i) {
+    cluster.crash_node(kMetadataNodeCount + i);
+    get_fragment_disk(i).erase_contents();
+    get_value(cluster.start_node(kMetadataNodeCount + i));
+  }
+  const std::string recovered_text = expected_text.substr(0, expected_text.size() - 3);
+  ASSERT_EQ(get_value(run(*second, second->get_attributes(file))).size, recovered_text.size());
+  simulator.get_host("first").set_paused(false);
+  EXPECT_TRUE(
+      is_error(run(*first, first->write_file(file, expected_text.size(), Buffer::copy_from("x"))),
+               ErrorCode::kCorruption));
+  EXPECT_EQ(get_value(run(*second, second->read_file(file, recovered_text.size(), 9))).get_view(),
+            "");
+}
+
 TEST_F(LeaseRecoveryTest, RebuildsOnBusyNodesDelayOthersByLessThanOneSecond) {
   const std::string record(1'000'000, 'r');
   get_value(append_text(*first, record));
