@@ -246,9 +246,10 @@ ReadingClient::ReadingClient(ReplicatedCluster& cluster, const std::string& host
 }
 
 Task<Result<std::string>> ReadingClient::look_up_async(std::string key, GroupId group_id) {
-  QFS_CO_ASSIGN_OR_RETURN(const Record response,
-                          co_await group_client.call(group_id, kLookUp, make_record(key),
-                                                     host.get_time() + 2s, {.is_read_only = true}));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const Record response,
+      co_await group_client.call(group_id, kLookUp, make_record(key), host.get_time() + 2s,
+                                 {.is_read_only = true, .prefers_any_replica = true}));
   co_return response.value();
 }
 
