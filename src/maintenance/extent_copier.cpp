@@ -43,7 +43,8 @@ ExtentCopier::ExtentCopier(RpcServer& rpc_server, RpcClient& rpc_client, GroupCl
     : runtime_(rpc_client.get_runtime()),
       pacer_(pacer),
       segment_directory_(runtime_, group_client, view),
-      data_path_(runtime_, rpc_client, view, segment_directory_, {}),
+      // Hedging adds requests, and the latency of a copy does not matter.
+      data_path_(runtime_, rpc_client, view, segment_directory_, {.use_hedged_reads = false}),
       written_bytes_counter_(runtime_.get_metrics().get_counter(
           "compaction_written_bytes_total", "File bytes that compaction and merging rewrote")) {
   rpc_server.register_handler(kCopyExtents, std::bind_front(&ExtentCopier::copy_extents, this));

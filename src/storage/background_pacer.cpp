@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kWindowLength = 1s;
 // Per disk, with one client write in progress.
 constexpr double kBytesPerSecond = 64 << 20;
-constexpr Duration kBurstDuration = 100ms;
+constexpr Duration kBurstDuration = 300ms;
 constexpr double kMaxBurstBytes = 64 << 20;
 
 }  // namespace
