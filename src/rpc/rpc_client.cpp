@@ -37,8 +37,9 @@ class RpcClient::Channel {
 
   Task<Result<Envelope<Buffer>>> exchange(OutgoingRequest request) {
     DatagramChannel::Call call;
-    // Without a node id, a datagram could be redirected to another node.
-    if (datagrams_ && request.allows_datagrams && request.node_id != 0) {
+    // Without a node id, a datagram could be redirected to another node. A connection that is in
+    // use needs no packets for acknowledgements alone, and its responses can share packets.
+    if (datagrams_ && request.allows_datagrams && request.node_id != 0 && pending_calls_.empty()) {
       last_use_time_ = runtime_.get_time();
       const FrameHeader header{.method_id = request.method_id, .node_id = request.node_id};
       co_await datagrams_->try_exchange(call, header, request.body, request.deadline);
