@@ -4,9 +4,12 @@
 #include <cstddef>
 #include <string_view>
 
+#include "common/time.h"
+
 namespace quorumfs {
 
-inline constexpr size_t kMaxDatagramBytes = 32 << 10;
+// The limit of UDP over IPv4.
+inline constexpr size_t kMaxDatagramBytes = 65'507;
 // Fits in the minimum MTU of IPv6.
 inline constexpr size_t kMaxReplyDatagramBytes = 1232;
 
@@ -34,6 +37,8 @@ class DatagramSocket {
   virtual size_t get_max_length() const = 0;
   // A connected socket ignores `return_path`. Returns false if the datagram was dropped at once.
   virtual bool send(std::string_view bytes, const ReturnPath& return_path) = 0;
+  // Until `resume_time`, arriving datagrams do not wake the event loop of a listening socket.
+  virtual void defer_receiving(TimePoint resume_time) {}
 };
 
 }  // namespace quorumfs

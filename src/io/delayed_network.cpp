@@ -59,6 +59,7 @@ class DelayedNetwork::DelayedDatagramSocket final : public DatagramSocket {
       : network_(network), transport_(std::move(transport)), delayed_sends_(network.runtime_) {}
 
   size_t get_max_length() const override { return transport_->get_max_length(); }
+  void defer_receiving(TimePoint resume_time) override { transport_->defer_receiving(resume_time); }
 
   bool send(std::string_view bytes, const ReturnPath& return_path) override {
     if (network_.delay_ == 0ns) return transport_->send(bytes, return_path);

@@ -13,6 +13,7 @@
 #include "io/journal_format.h"
 #include "io/sync.h"
 #include "io/task_scope.h"
+#include "io/write_pacer.h"
 
 namespace quorumfs {
 
@@ -31,6 +32,8 @@ namespace quorumfs {
 // tasks that it returns.
 class Journal {
  public:
+  using PacingHandler = std::function<void(TimePoint)>;
+
   // Opens the file `path`, or creates and prewrites it with `size_bytes` (at least
   // kMinJournalBytes); an existing file keeps its size. Passes each durable record that was not
   // released to `handler`, in order, and returns the handler's first error. Blocks.
@@ -38,6 +41,10 @@ class Journal {
   static Result<std::unique_ptr<Journal>> open(Runtime& runtime, Disk& disk,
                                                const std::string& path, uint64_t size_bytes,
                                                const JournalReplayHandler& handler);
+
+  // Delays writes as WritePacer decides. `handler` receives each time before which no further write
+  // starts, so records that are appended only then become durable no later.
+  void enable_pacing(PacingHandler handler) { pacing_handler_ = std::move(handler); }
 
   // Copies the concatenation of `parts`, at most get_max_record_bytes(), into a new record and
   // returns its sequence number. These start at 1 and increase. While the ring is full, records
@@ -97,6 +104,8 @@ class Journal {
   uint64_t queued_bytes_ = 0;
   uint64_t checkpoint_threshold_bytes_ = 0;
   std::optional<Error> failure_;
+  PacingHandler pacing_handler_;
+  WritePacer pacer_;
   WaitQueue writer_wakeup_;
   WaitQueue space_freed_;
   WaitQueue checkpoint_needed_;

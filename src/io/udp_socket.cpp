@@ -106,7 +106,15 @@ class ListeningUdpSocket final : public DatagramSocket, private WorkItem {
     return ::sendmsg(socket_.get_number(), &message, 0) >= 0;
   }
 
+  void defer_receiving(TimePoint resume_time) override {
+    watch_.set_events(0);
+    loop_.schedule_at(resume_receiving_, resume_time);
+  }
+
  private:
+  // Edge-triggered, so the socket costs nothing while it waits for its turn.
+  static constexpr uint32_t kEvents = EPOLLIN | EPOLLET;
+
   // The members also have room for their IPv4 counterparts. On a machine with several addresses, a
   // reply must come from the one to which the peer's socket is connected.
   struct Addresses {
@@ -157,9 +165,12 @@ class ListeningUdpSocket final : public DatagramSocket, private WorkItem {
   Receiver& receiver_;
   Buffer input_ = Buffer::allocate(kMaxDatagramsPerReceive * kMaxDatagramBytes);
   std::array<Slot, kMaxDatagramsPerReceive> slots_;
-  // Edge-triggered, so the socket costs nothing while it waits for its turn.
-  DescriptorWatch watch_{loop_, socket_.get_number(), EPOLLIN | EPOLLET,
+  DescriptorWatch watch_{loop_, socket_.get_number(), kEvents,
                          [this](uint32_t) { schedule_read(); }};
+  Callback resume_receiving_{[this] {
+    watch_.set_events(kEvents);
+    schedule_read();
+  }};
 };
 
 }  // namespace

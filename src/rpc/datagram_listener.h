@@ -26,6 +26,7 @@ class DatagramListener final : private DatagramSocket::Receiver {
       : runtime_(runtime), handler_(std::move(handler)) {}
 
   Result<void> start_listening(Network& network, const std::string& address);
+  void defer_receiving(TimePoint resume_time) { socket_->defer_receiving(resume_time); }
   // Drops a frame that does not fit in a datagram. The peer then repeats its request on a
   // connection.
   void send_frame(const ReturnPath& return_path, const FrameHeader& header,

@@ -198,11 +198,17 @@ Result<std::string> RpcServer::listen(const std::string& address) {
 }
 
 Result<void> RpcServer::listen_for_datagrams(const std::string& address) {
-  state_->datagram_listener = std::make_unique<DatagramListener>(
+  auto listener = std::make_unique<DatagramListener>(
       state_->runtime, [this](Frame frame, const ReturnPath& return_path) {
         state_->accept_request({.return_path = return_path}, std::move(frame));
       });
-  return state_->datagram_listener->start_listening(state_->network, address);
+  QFS_RETURN_IF_ERROR(listener->start_listening(state_->network, address));
+  state_->datagram_listener = std::move(listener);
+  return {};
+}
+
+void RpcServer::defer_datagrams(TimePoint resume_time) {
+  if (state_->datagram_listener) state_->datagram_listener->defer_receiving(resume_time);
 }
 
 void RpcServer::stop() {

@@ -35,6 +35,8 @@ class RpcServer {
   Result<std::string> listen(const std::string& address);
   // Also serves the methods with `allows_datagrams` on the UDP port of `address`.
   Result<void> listen_for_datagrams(const std::string& address);
+  // See DatagramSocket::defer_receiving().
+  void defer_datagrams(TimePoint resume_time);
   // Closes all connections and cancels running handlers.
   void stop();
   // Counts completed handshakes, including those of connections that have closed.

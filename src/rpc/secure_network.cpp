@@ -99,6 +99,8 @@ class SecureDatagramSocket final : public DatagramSocket, public DatagramSocket:
     return transport_->get_max_length() - DatagramCipher::kOverheadBytes;
   }
 
+  void defer_receiving(TimePoint resume_time) override { transport_->defer_receiving(resume_time); }
+
   bool send(std::string_view bytes, const ReturnPath& return_path) override {
     return transport_->send(cipher_.encrypt_datagram(bytes), return_path);
   }

@@ -232,6 +232,10 @@ class SimulatedNetwork::SimulatedDatagramSocket final : public DatagramSocket, p
     return true;
   }
 
+  void defer_receiving(TimePoint resume_time) override {
+    host_.schedule_at(resume_receiving_, resume_time);
+  }
+
  private:
   struct Datagram {
     size_t get_cost() const { return kDatagramOverheadBytes + (bytes ? bytes->size() : 0); }
@@ -265,7 +269,7 @@ class SimulatedNetwork::SimulatedDatagramSocket final : public DatagramSocket, p
     if (input_bytes_ >= kSocketBufferBytes || (is_listening() && !datagram.bytes)) return;
     input_bytes_ += datagram.get_cost();
     input_.push_back(datagram);
-    schedule_read();
+    if (!resume_receiving_.is_scheduled()) schedule_read();
   }
 
   void schedule_read() {
@@ -296,6 +300,7 @@ class SimulatedNetwork::SimulatedDatagramSocket final : public DatagramSocket, p
   const std::string remote_address_;
   Receiver& receiver_;
   ReturnPath own_path_{};
+  Callback resume_receiving_{[this] { schedule_read(); }};
   std::deque<Datagram> input_;
   size_t input_bytes_ = 0;
 };

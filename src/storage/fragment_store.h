@@ -34,6 +34,10 @@ class FragmentStore {
                                                      FragmentDirectory& directory,
                                                      DamageHandler damage_handler);
 
+  void enable_journal_pacing(Journal::PacingHandler handler) {
+    journal_->enable_pacing(std::move(handler));
+  }
+
   // Returns null if the fragment has to be read from the index.
   FragmentPointer find_loaded_fragment(FragmentKey key);
   // True if an entry of the directory remains only until the next checkpoint.

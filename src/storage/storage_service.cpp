@@ -125,6 +125,7 @@ class DiskStorageService final : public StorageService {
     register_method(server, kListFragments, &DiskStorageService::handle_list);
     register_method(server, kGetBlockDigests, &DiskStorageService::handle_get_block_digests);
     register_method(server, kFenceFragment, &DiskStorageService::handle_fence);
+    enable_journal_pacing(server);
     // An alert on the increase of a counter needs its initial zero.
     get_parity_mismatch_counter(runtime_.get_metrics());
     get_unverified_bytes_counter(runtime_.get_metrics());
@@ -170,6 +171,18 @@ class DiskStorageService final : public StorageService {
   template <typename Request, typename Response, typename Handler>
   void register_method(RpcServer& server, Method<Request, Response> method, Handler handler) {
     server.register_handler(method, std::bind_front(handler, this));
+  }
+
+  // Shards that are read together cost one wakeup, and find the processor's caches warm. With
+  // several disks, that would delay the shards of the others.
+  void enable_journal_pacing(RpcServer& server) {
+    const bool has_one_disk = disks_.get_disks().size() == 1;
+    for (const auto& disk : disks_.get_disks()) {
+      if (!disk) continue;
+      disk->get_store().enable_journal_pacing([&server, has_one_disk](TimePoint next_write_time) {
+        if (has_one_disk) server.defer_datagrams(next_write_time);
+      });
+    }
   }
 
   void handle_damage(SegmentId segment_id, bool needs_rewrite) {

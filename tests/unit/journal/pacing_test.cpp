@@ -1,0 +1,71 @@
+#include <gtest/gtest.h>
+
+#include "io/journal.h"
+#include "simulation/simulator.h"
+#include "support/result_assertions.h"
+
+namespace quorumfs {
+namespace {
+
+class JournalPacingTest : public testing::Test {
+ protected:
+  JournalPacingTest() {
+    journal->enable_pacing([this](TimePoint) { ++paced_write_count; });
+  }
+
+  Task<void> write_record(size_t length) {
+    const TimePoint start_time = host.get_time();
+    EXPECT_TRUE(
+        co_await journal->wait_until_durable(journal->append_record({std::string(length, 'x')})));
+    max_latency = std::max(max_latency, host.get_time() - start_time);
+  }
+
+  // Appends a record every `interval`, and returns the longest latency.
+  Duration write_records(int record_count, Duration interval, size_t length = 100) {
+    max_latency = 0s;
+    paced_write_count = 0;
+    TaskScope writes(host);
+    for (int i = 0; i < record_count; ++i) {
+      writes.spawn(write_record(length));
+      simulator.run_for(interval);
+    }
+    simulator.run_task(host, writes.join());
+    return max_latency;
+  }
+
+  Simulator simulator{1};
+  SimulatedHost& host = simulator.get_host("node");
+  SimulatedDisk& disk = host.get_disk();
+  std::unique_ptr<Journal> journal = get_value(Journal::open(
+      host, disk, "journal", 16 << 20, [](const JournalRecord&) { return Result<void>(); }));
+  Duration max_latency{0};
+  int paced_write_count = 0;
+};
+
+TEST_F(JournalPacingTest, BusyJournalWritesForAQuarterOfTheTime) {
+  disk.set_injected_delay(1ms);
+  EXPECT_LT(write_records(10'000, 100us), 7ms);
+  EXPECT_NEAR(paced_write_count, 225, 25);
+}
+
+TEST_F(JournalPacingTest, PacingEndsWithTheLoad) {
+  disk.set_injected_delay(1ms);
+  write_records(1000, 100us);
+  write_records(10, 2ms);
+  EXPECT_LT(write_records(100, 2ms), 1500us);
+  EXPECT_EQ(paced_write_count, 0);
+}
+
+TEST_F(JournalPacingTest, SlowDiskIsNeverIdle) {
+  disk.set_injected_delay(10ms);
+  EXPECT_LT(write_records(1000, 1ms), 21ms);
+}
+
+TEST_F(JournalPacingTest, LongBatchesAreNotPaced) {
+  disk.set_injected_delay(1ms);
+  write_records(50, 200us, 150'000);
+  EXPECT_EQ(paced_write_count, 0);
+}
+
+}  // namespace
+}  // namespace quorumfs
