@@ -23,8 +23,9 @@ struct DataPathOptions {
   // scales it with a write timeout above the default.
   Duration congestion_latency = 350ms;
 
-  // Sends shards that fit in one packet as UDP datagrams. See journal/datagrams.md.
-  bool use_datagrams = false;
+  // Sends shards that fit in one packet as UDP datagrams. Turn it off if the network blocks UDP, or
+  // for forward secrecy. See journal/datagrams.md.
+  bool use_datagrams = true;
   // Stripes of one iteration of the event loop share one request per node, up to this size.
   uint64_t max_coalesced_shard_bytes = 128 << 10;
   // Extends large shards to a block boundary, by at most 3%, which saves each node a journal write.

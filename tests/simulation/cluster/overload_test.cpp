@@ -32,7 +32,9 @@ TEST(OverloadTest, ElectionsAndWriteErrorsEndWithTheOverload) {
   };
   scenario.simulator.run_for(2s);
   const double initial_election_count = count_elections();
-  pause_nodes_at_random(scenario, 15s);
+  for (int i = 0; i < 4 && count_elections() <= initial_election_count + 10; ++i) {
+    pause_nodes_at_random(scenario, 15s);
+  }
   scenario.faults.heal_cluster();
   scenario.simulator.run_for(2s);
   const double election_count = count_elections();

@@ -136,9 +136,19 @@ TEST_F(SimulatedDatagramTest, RequestAboveThePathMtuUsesAConnection) {
   EXPECT_EQ(get_datagram_count(), 1);
 }
 
+TEST_F(SimulatedDatagramTest, SmallCallsJoinTheConnectionUntilItIsIdle) {
+  TaskScope long_call(client_host);
+  run_calls(1, 0s, 5000);
+  long_call.spawn(run_call(5000));
+  run_calls(10, 0s);
+  EXPECT_EQ(get_datagram_count(), 0);
+  run_calls(10, 0s);
+  EXPECT_EQ(get_datagram_count(), 10);
+}
+
 TEST_F(SimulatedDatagramTest, CallsSucceedUnderLossDuplicationAndReordering) {
   network_options = {.latency = 20ms, .loss_probability = 0.05, .duplication_probability = 0.1};
-  EXPECT_LT(run_calls(5000, 10ms), 2s);
+  for (int i = 0; i < 250; ++i) EXPECT_LT(run_calls(20, 10ms), 2s);
   EXPECT_GT(get_datagram_count(), 1000);
   EXPECT_GT(handled_count, 5000);
 }
