@@ -39,11 +39,8 @@ struct ClientOptions {
   bool use_read_leases = true;
   // Spreads the reads of unleased files over a partition's replicas. Off, the leader serves them.
   bool validate_on_followers = true;
-  // Acknowledges the appends of a file's only writer after one round instead of two, which about
-  // halves their latency. It is off because no independent check has covered it, and because it
-  // weakens availability (docs/design/write-leases.md#limits). Turn it on to evaluate it with
-  // programs that write files in small pieces. See journal/write-leases.md.
-  bool use_write_leases = false;
+  // Acknowledges the appends of a file's only writer after one round instead of two.
+  bool use_write_leases = true;
   // A mutation whose outcome is unknown at its deadline waits, without a limit, until its partition
   // reports whether it was applied. Set by the mount option `hard`; not a configuration key.
   bool waits_for_settlement = false;

@@ -1,4 +1,4 @@
-"""`client.use_write_leases` through the mount, the Python module and `put`."""
+"""Write leases through the mount, the Python module and `put`."""
 
 import os
 import re
@@ -19,7 +19,7 @@ WRITE_COUNT = 100
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(node_count=14, mount_count=2, settings={"client.use_write_leases": True})
+    return start_cluster(node_count=14, mount_count=2)
 
 
 def count_commits(cluster):

@@ -14,11 +14,17 @@ inline constexpr SimulatedHost::ProcessorCosts kSlowProcessor{
 inline constexpr Hardware kSlowStorageProcessors{.name = "StorageProcessors",
                                                  .storage_processor = kSlowProcessor,
                                                  .metadata_processor = kFastProcessor};
-inline constexpr Hardware kSlowMetadataProcessors{
-    .name = "MetadataProcessors",
+inline constexpr Hardware kSlowMetadataProcessors{.name = "MetadataProcessors",
+                                                  .storage_processor = kFastProcessor,
+                                                  .metadata_processor = {.work_item = 200us,
+                                                                         .system_call = 100us,
+                                                                         .kibibyte = 1ms,
+                                                                         .handshake = 2ms},
+                                                  .use_write_leases = false};
+inline constexpr Hardware kSlowMetadataProcessorsWithLeases{
+    .name = "MetadataProcessorsWithLeases",
     .storage_processor = kFastProcessor,
-    .metadata_processor = {
-        .work_item = 200us, .system_call = 100us, .kibibyte = 1ms, .handshake = 2ms}};
+    .metadata_processor = kSlowMetadataProcessors.metadata_processor};
 inline constexpr Hardware kSlowSharedProcessors{
     .name = "SharedProcessors",
     .has_shared_roles = true,

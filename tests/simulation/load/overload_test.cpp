@@ -83,6 +83,9 @@ INSTANTIATE_TEST_SUITE_P(SeparateRoles, BottleneckTest, kSeparateRoleBottlenecks
 INSTANTIATE_TEST_SUITE_P(SharedRoles, BottleneckTest,
                          testing::Values(Bottleneck{kSlowSharedProcessors, 1500}));
 INSTANTIATE_TEST_SUITE_P(All, SeparateRolesTest, kSeparateRoleBottlenecks);
+// Only creations queue then, so no write fails without a fault.
+INSTANTIATE_TEST_SUITE_P(Leases, SeparateRolesTest,
+                         testing::Values(Bottleneck{kSlowMetadataProcessorsWithLeases, 850}));
 
 TEST_P(BottleneckTest, SustainedRateIsNearTheCapacity) {
   start_night(1.25, 12s);
