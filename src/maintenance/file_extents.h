@@ -10,8 +10,9 @@ namespace quorumfs {
 // Returns the fragment range of the stripe that `extent` is a part of.
 Range get_stripe_range(const proto::Extent& extent);
 
-// Returns the first page of the committed extents in `file_range`. Errors: kFileGone, kUnavailable.
+// Returns the first page of the extents in `file_range`. Errors: kFileGone, kUnavailable.
 Task<Result<proto::ExtentPage>> read_extent_page(GroupClient& group_client, FileHandle handle,
-                                                 Range file_range);
+                                                 Range file_range,
+                                                 bool ignores_write_leases = false);
 
 }  // namespace quorumfs

@@ -37,8 +37,9 @@ Task<Result<void>> merge_file(const LeaderContext& context, ExtentRewriter& rewr
   MergePlanner planner(is_hot);
   const uint64_t first_offset = hint.begin() - std::min(hint.begin(), kLookBackBytes);
   for (Range range{first_offset, hint.end()}; range.begin < range.end;) {
-    const Result<proto::ExtentPage> page = co_await read_extent_page(
-        context.group_client, {hint.inode_id(), hint.generation()}, range);
+    const Result<proto::ExtentPage> page =
+        co_await read_extent_page(context.group_client, {hint.inode_id(), hint.generation()}, range,
+                                  /*ignores_write_leases=*/true);
     if (has_error(page, ErrorCode::kFileGone)) co_return Result<void>();
     if (!page) co_return Failure(page.error());
     for (const proto::Extent& extent : page->extents()) {

@@ -123,7 +123,7 @@ void SegmentPool::record_use() {
 bool SegmentPool::is_predecessor_usable() const {
   if (context_.runtime.get_time() >= replacement_time_ + kPredecessorLifetime ||
       !can_append(predecessor_.get()) ||
-      predecessor_->next_fragment_offset >= 2 * max_fragment_length_) {
+      predecessor_->next_fragment_offset >= max_fragment_length_) {
     return false;
   }
   // Its quorum needs a shard to spare.

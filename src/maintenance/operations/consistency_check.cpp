@@ -1,5 +1,6 @@
 #include "maintenance/operations/consistency_check.h"
 
+#include "maintenance/operations/lease_settlement.h"
 #include "maintenance/operations/segment_check.h"
 #include "maintenance/partition_calls.h"
 
@@ -37,6 +38,8 @@ class ConsistencyCheck {
         checker_(std::move(checker)) {}
 
   Task<Result<ConsistencyReport>> run() {
+    // The check covers the committed part of a file whose lease cannot be settled.
+    (void)co_await settle_write_leases(group_client_, view_);
     QFS_CO_ASSIGN_OR_RETURN(ConsistencyReport report, co_await run_pass());
     for (int pass = 1; pass < kMaxPassCount && !report.problems.empty(); ++pass) {
       co_await rpc_client_.get_runtime().sleep_for(kPassDelay);
