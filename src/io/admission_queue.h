@@ -2,24 +2,28 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <map>
+
 #include "io/runtime.h"
 
 namespace quorumfs {
 
 // Admits work to an event loop, for one time slice in each iteration. However much waits, the
-// loop's other work is delayed by only that slice. Classes of work take turns, and so do the flows
-// within each class. A flow is in arrival order. It does no I/O.
+// loop's other work is delayed by only that slice. Classes of work share it by weight, and the
+// flows of a class take turns. A flow is in arrival order. It does no I/O.
 class AdmissionQueue {
  public:
   class TurnAwaiter;
   struct FlowKey {
     uint64_t class_id = 0;
     uint64_t flow_id = 0;
-    // Multiplies the length of the class's turns.
+    // The class's share of the items that run, relative to the other classes that wait.
     int class_weight = 1;
   };
 
-  explicit AdmissionQueue(Runtime& runtime) : runtime_(runtime) {}
+  // The slices are an eighth as long while work waits in `preferred_queue`.
+  explicit AdmissionQueue(Runtime& runtime, const AdmissionQueue* preferred_queue = nullptr)
+      : runtime_(runtime), preferred_queue_(preferred_queue) {}
 
   // Runs `item` in a turn of `flow`, or at `deadline` if that is earlier. Does nothing if `item`
   // is scheduled already.
@@ -32,39 +36,31 @@ class AdmissionQueue {
   static constexpr Duration kLongBacklog = 50ms;
 
  private:
-  struct Flow {
-    bool is_empty() const { return items.empty(); }
-    WorkItem* pop_item();
-
+  struct Flow : ListHook {
+    uint64_t flow_id = 0;
     IntrusiveList<WorkItem> items;
   };
 
-  template <typename Queue>
-  class RoundRobin {
-   public:
-    // Adds the queue if it is absent.
-    Queue& get_queue(uint64_t queue_id, int weight);
-    bool is_empty() const { return turn_order_.empty(); }
+  struct WorkClass {
     // Returns null if no item waits.
     WorkItem* pop_item();
 
-   private:
-    struct Member : ListHook {
-      uint64_t queue_id = 0;
-      uint64_t turn_length = 0;
-      uint64_t served_count = 0;
-      Queue queue;
-    };
-
-    absl::node_hash_map<uint64_t, Member> members_;
-    // The member at the front has the turn.
-    IntrusiveList<Member> turn_order_;
+    // The class with the lowest `virtual_time` runs next, and then advances it by `stride`.
+    uint64_t virtual_time = 0;
+    uint64_t stride = 0;
+    absl::node_hash_map<uint64_t, Flow> flows;
+    // The flow at the front has the turn.
+    IntrusiveList<Flow> turn_order;
   };
 
+  WorkItem* pop_item();
   void run_time_slice();
 
   Runtime& runtime_;
-  RoundRobin<RoundRobin<Flow>> classes_;
+  const AdmissionQueue* const preferred_queue_;
+  std::map<uint64_t, WorkClass> classes_;
+  // Of the item that ran last.
+  uint64_t virtual_time_ = 0;
   // The time by which earlier slices were exceeded. It shortens the following ones.
   Duration deficit_{0};
   TimePoint backlog_start_time_ = kNoDeadline;

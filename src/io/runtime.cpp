@@ -14,7 +14,7 @@ Runtime::SharedState::SharedState(Runtime& root_runtime, uint64_t seed)
     : root(root_runtime),
       random_engine(seed),
       request_queue(std::make_unique<AdmissionQueue>(root)),
-      input_queue(std::make_unique<AdmissionQueue>(root)) {}
+      input_queue(std::make_unique<AdmissionQueue>(root, request_queue.get())) {}
 
 Runtime::Runtime(uint64_t seed) : shared_(std::make_shared<SharedState>(*this, seed)) {}
 

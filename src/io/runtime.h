@@ -83,7 +83,7 @@ class Runtime {
   std::mt19937_64& get_random_engine() { return shared_->random_engine; }
 
   // For requests and background work, and for streams whose input may wait unread. Under load, the
-  // two get equal time.
+  // first gets eight times as much time, because only this node can serve its requests.
   AdmissionQueue& get_request_queue() { return *shared_->request_queue; }
   AdmissionQueue& get_input_queue() { return *shared_->input_queue; }
 

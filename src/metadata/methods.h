@@ -11,6 +11,11 @@
 
 namespace quorumfs {
 
+// Weights in a node's admission queue. The first is for the requests of an operation that has begun
+// and has a short deadline, the second for those that decide a write which cannot be refused.
+inline constexpr int kCommitWeight = 16;
+inline constexpr int kSettlementWeight = 8 * kCommitWeight;
+
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
 inline constexpr uint64_t kMaxFileSize = (uint64_t{1} << 63) - 1;
@@ -41,10 +46,6 @@ inline int get_page_length(uint32_t limit, uint32_t max_length) {
 // result of the sequence.
 inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kMutate{
     {400, "mutate", Access::kClient}, Routing::kLeader};
-// A commit ends work that the cluster has accepted, and a late one has an unknown outcome.
-inline constexpr int kCommitWeight = 16;
-// Of the requests that decide a write which can no longer be refused.
-inline constexpr int kSettlementWeight = 8 * kCommitWeight;
 // Like kMutate, with its own share of a busy leader.
 inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kCommit{
     {415, "commit", Access::kClient, Queueing::kAfterReading, kCommitWeight}, Routing::kLeader};
@@ -68,7 +69,8 @@ inline constexpr GroupMethod<proto::GetExtendedAttributesRequest,
 inline constexpr GroupMethod<proto::TestFileLockRequest, proto::TestFileLockResponse> kTestFileLock{
     {406, "test_file_lock", Access::kClient}, Routing::kAnyReplica};
 inline constexpr GroupMethod<proto::RenewLocksRequest, proto::RenewLocksResponse> kRenewLocks{
-    {407, "renew_locks", Access::kClient}, Routing::kLeader};
+    {407, "renew_locks", Access::kClient, Queueing::kAfterReading, kCommitWeight},
+    Routing::kLeader};
 inline constexpr GroupMethod<proto::Empty, proto::PartitionStatistics> kGetPartitionStatistics{
     {408, "get_partition_statistics", Access::kClient}, Routing::kAnyReplica};
 inline constexpr GroupMethod<proto::UpdateClaimsRequest, proto::UpdateClaimsResponse> kUpdateClaims{

@@ -2,6 +2,7 @@
 // get_segment_owner(segment_id).
 #pragma once
 
+#include "metadata/methods.h"
 #include "proto/segments.pb.h"
 #include "replication/group_method.h"
 
@@ -12,7 +13,8 @@ inline constexpr int kMaxSegmentBatchLength = 1024;
 
 // Goes to any partition. Errors: kInvalidArgument.
 inline constexpr GroupMethod<proto::OpenSegmentRequest, proto::OpenSegmentResponse> kOpenSegment{
-    {500, "open_segment", Access::kClient}, Routing::kLeader};
+    {500, "open_segment", Access::kClient, Queueing::kAfterReading, kCommitWeight},
+    Routing::kLeader};
 // Any replica serves it, with every change that was committed before the call.
 inline constexpr GroupMethod<proto::GetLayoutsRequest, proto::GetLayoutsResponse> kGetLayouts{
     {501, "get_layouts", Access::kClient}, Routing::kAnyReplica};
