@@ -138,6 +138,10 @@ std::vector<std::shared_ptr<const OpenSegment>> DataPath::list_leasable_segments
   return segments;
 }
 
+Duration DataPath::get_first_shard_latency() const {
+  return components_->sender.get_first_shard_latency();
+}
+
 void DataPath::abandon_segments(SegmentId segment_id) {
   components_->context.cluster_view.request_refresh();
   for (StripeWriter* writer :

@@ -48,6 +48,9 @@ class DataPath {
   // of known tokens. It fetches the tokens of new segments in the background.
   std::vector<std::shared_ptr<const OpenSegment>> list_leasable_segments(bool includes_large);
 
+  // Returns the mean latency of the fastest shard of recent stripes.
+  Duration get_first_shard_latency() const;
+
   // Call after kSegmentClosed for a commit into `segment_id`. Later writes use only segments of
   // a higher epoch.
   void abandon_segments(SegmentId segment_id);

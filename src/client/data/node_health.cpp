@@ -10,9 +10,7 @@ namespace {
 
 constexpr Duration kMinCheckInterval = 10ms;
 // Leaves time to replace a segment within the deadline of a write, also in a busy cluster.
-constexpr Duration kMaxCheckInterval = 100ms;
-// A node is slow once its overdue duration exceeds this many check intervals.
-constexpr int kSlowIntervalCount = 3;
+constexpr Duration kMaxCheckInterval = 75ms;
 // An interval with an overdue request counts against its node for this multiple of its length.
 constexpr int kPenaltyFactor = 10;
 constexpr Duration kMaxPenalty = 2min;
@@ -30,7 +28,7 @@ bool needs_probe(const NodeHealth& node) {
 }  // namespace
 
 OverdueSchedule::OverdueSchedule(TimePoint start_time, Duration peer_latency)
-    : due_time(start_time + 2 * peer_latency),
+    : due_time(start_time + peer_latency + std::min(peer_latency, kMaxCheckInterval)),
       check_interval(std::min(kMinCheckInterval + peer_latency, kMaxCheckInterval)) {}
 
 NodeHealthTable::NodeHealthTable(DataPathContext& context)
@@ -87,7 +85,8 @@ void NodeHealthTable::record_overdue_request(NodeHealth& node, const OverdueSche
   node.penalty_end_time =
       std::min(std::max(node.penalty_end_time, now) + kPenaltyFactor * interval, now + kMaxPenalty);
   if (node.condition != NodeCondition::kHealthy ||
-      get_overdue_duration(node) <= kSlowIntervalCount * schedule.check_interval) {
+      get_overdue_duration(node) <=
+          OverdueSchedule::kToleratedCheckCount * schedule.check_interval) {
     return;
   }
   slow_mark_counter_.Increment();

@@ -41,6 +41,9 @@ struct NodeHealth {
 
 // The times at which an unanswered request counts against its node.
 struct OverdueSchedule {
+  // A node or a quorum is slow once it has been overdue for more check intervals.
+  static constexpr int kToleratedCheckCount = 3;
+
   // `peer_latency` is what the same request takes on most nodes.
   OverdueSchedule(TimePoint start_time, Duration peer_latency);
 

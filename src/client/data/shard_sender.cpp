@@ -165,14 +165,17 @@ Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
   if (!transfer.median_latency) co_return;
   Runtime& runtime = context_.runtime;
   OpenSegment& segment = *transfer.segment;
-  const OverdueSchedule schedule(transfer.start_time, *transfer.median_latency);
+  const OverdueSchedule schedule(
+      transfer.start_time, std::max(*transfer.median_latency, median_latency_.get_upper_bound()));
+  int check_count = 0;
   while (transfer.get_pending_shards().any() &&
          !co_await transfer.sender_queue.wait(schedule.get_next_check_time(runtime.get_time()))) {
     const ShardSet pending_shards = transfer.get_pending_shards();
     for (int i = 0; i < kShardCount; ++i) {
       if (pending_shards[i]) health_.record_overdue_request(*segment.members[i], schedule);
     }
-    if (!transfer.is_quorum_impaired()) continue;
+    if (++check_count <= OverdueSchedule::kToleratedCheckCount || !transfer.is_quorum_impaired())
+      continue;
     segment.has_overdue_quorum = true;
     health_.get_change_queue().notify_all();
     for (WaitQueue* writer_queue : transfer.writer_queues) writer_queue->notify_all();
@@ -247,6 +250,8 @@ void ShardSender::finish_shard(StripeTransfer& transfer, int shard_index, Result
   bool has_new_median = false;
   if (result) {
     transfer.durable_shards.set(shard_index);
+    if (transfer.durable_shards.count() == 1)
+      first_shard_latency_.record_sample(context_.runtime.get_time() - transfer.start_time);
     has_new_median = transfer.durable_shards.count() == kShardCount / 2;
   } else {
     transfer.failed_shards.set(shard_index);
@@ -256,6 +261,9 @@ void ShardSender::finish_shard(StripeTransfer& transfer, int shard_index, Result
   }
   if (has_new_median) {
     transfer.median_latency = context_.runtime.get_time() - transfer.start_time;
+    // The limit keeps one pause of this process from hiding slow nodes.
+    median_latency_.record_sample(
+        std::min(*transfer.median_latency, median_latency_.get_upper_bound() + 1ms));
   }
   if (has_new_median || transfer.get_pending_shards().none()) transfer.sender_queue.notify_all();
   if (transfer.has_succeeded() || transfer.has_failed()) {

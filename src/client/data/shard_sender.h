@@ -9,6 +9,7 @@
 
 #include "client/data/open_segment.h"
 #include "client/data/write_admission.h"
+#include "common/latency_estimate.h"
 #include "erasure/stripe_codec.h"
 #include "io/compute_pool.h"
 
@@ -78,6 +79,8 @@ class ShardSender {
   // Ends a writer's interest. After the last writer, the pending shards become late shards.
   void release_transfer(StripeTransfer& transfer, WaitQueue& writer_queue);
 
+  // The mean over recent transfers.
+  Duration get_first_shard_latency() const { return first_shard_latency_.get_mean(); }
   Task<bool> wait_for_transfers(Deadline deadline) { return tasks_.join(deadline); }
 
  private:
@@ -100,6 +103,9 @@ class ShardSender {
   NodeHealthTable& health_;
   WriteAdmission& admission_;
   uint64_t late_bytes_ = 0;
+  // Of recent transfers. A stripe whose first shards happen to be fast has no slow nodes.
+  LatencyEstimate median_latency_{0s};
+  LatencyEstimate first_shard_latency_{0s};
   prometheus::Counter& missed_shard_counter_;
   ComputePool compute_pool_;
   // Large transfers are sent in the order of their offsets, so that nodes append to their files.
