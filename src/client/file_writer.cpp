@@ -7,8 +7,6 @@ namespace {
 
 // One in this many parts of the write timeout is left for returning the result to the caller.
 constexpr int kResponseMarginDivisor = 20;
-// What a write's requests count for in the storage window, beyond the bytes of its shards.
-constexpr uint64_t kShardRequestBytes = WriteWindow::kAllowanceBytes / 8;
 // A leader's queue is shorter than a storage node's, because after an election the next leader must
 // execute it again before the same deadlines.
 constexpr int kCommitLatencyDivisor = 3;
@@ -42,13 +40,14 @@ FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& dat
       written_bytes_counter_(runtime.get_metrics().get_counter("client_written_bytes_total",
                                                                "Bytes of acknowledged writes")),
       pending_write_slots_(options.max_pending_write_count),
-      storage_(runtime, options, options.data_path.congestion_latency, "a quorum of storage nodes",
+      storage_(runtime, options, "a quorum of storage nodes",
                std::bind_front(&FileWriter::probe_storage, this)) {}
 
-FileWriter::Target::Target(Runtime& runtime, const ClientOptions& options, Duration target_latency,
-                           std::string name, ReachabilityMonitor::Probe probe)
+FileWriter::Target::Target(Runtime& runtime, const ClientOptions& options, std::string name,
+                           ReachabilityMonitor::Probe probe)
     : reachability(runtime, std::move(name), std::move(probe)),
-      window(runtime, target_latency, options.data_path.write_buffer_bytes) {}
+      window(runtime, options.data_path.congestion_latency / kCommitLatencyDivisor,
+             options.data_path.write_buffer_bytes) {}
 
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
                                                  SetIdBits set_id_bits, Event* commit_gate) {
@@ -106,7 +105,7 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   Result<WriteResult> result = co_await store_and_commit(write);
 
   if (!result && !partition.reachability.is_unreachable() &&
-      should_query_generation(result.error().code)) {
+      should_query_generation(write, result.error().code)) {
     const TimePoint start_time = runtime_.get_time();
     const Result<void> query_result =
         co_await gone_files_.query_generation(unchecked_write, write.commit_deadline);
@@ -119,11 +118,11 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   co_return result;
 }
 
-// A refusal invites a retry, so kFileGone takes precedence whenever the partition answers. The
-// queries have a limited rate only where they would add to an overload.
-bool FileWriter::should_query_generation(ErrorCode code) {
+// A refusal invites a retry, so kFileGone takes precedence whenever the partition answers. A delete
+// would have recalled a lease, so the writes that an overload refuses under one add no query to it.
+bool FileWriter::should_query_generation(const Write& write, ErrorCode code) const {
   if (code == ErrorCode::kOverloaded)
-    return overload_query_tokens_.try_acquire_token(runtime_.get_time());
+    return !leases_.can_append(write.handle, write.offset, write.data.size());
   return code == ErrorCode::kUnavailable || code == ErrorCode::kNoSpace;
 }
 
@@ -188,8 +187,8 @@ Task<Result<std::optional<WriteResult>>> FileWriter::finish_append(
 Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(
     const Write& write, std::unique_ptr<WriteLease::Append>& append) {
   QFS_CO_RETURN_IF_ERROR(co_await storage_.reachability.admit_write());
-  WriteWindow::Permit permit(
-      storage_.window, write.data.size() * kShardCount / kDataShardCount + kShardRequestBytes);
+  WriteWindow::Permit permit(storage_.window, write.data.size() * kShardCount / kDataShardCount +
+                                                  WriteWindow::kRequestBytes);
   QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
   // Only an admitted write gets a file offset, so a refusal before this point needs no log entry.
   if (can_append_under_lease(write)) {
@@ -200,6 +199,7 @@ Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(
   auto extents =
       co_await data_path_.write_data(write.data, write.data_deadline, WriteMode::kQuorum, leased);
   record_outcome(storage_, extents, start_time, write.data_deadline);
+  storage_.window.set_target_latency(compute_storage_target_latency());
   if (extents) permit.record_success();
   co_return extents;
 }
@@ -227,13 +227,20 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   co_return WriteResult{response->offset(), response->size(), response->version()};
 }
 
+// Long queues make large batches, which raises the capacity. Once writes are refused anyway, short
+// ones keep the slowest nodes within the deadline. A delay that all nodes have is not shortened.
+Duration FileWriter::compute_storage_target_latency() const {
+  const Duration max_latency = options_.data_path.congestion_latency;
+  if (!storage_.window.has_late_writes()) return max_latency;
+  return std::min(max_latency, max_latency / 2 + data_path_.get_first_shard_latency());
+}
+
 FileWriter::Target& FileWriter::get_partition(FileHandle handle) {
   const PartitionId partition_id = get_inode_partition(handle.inode_id);
   const auto found = partitions_.find(partition_id);
   if (found != partitions_.end()) return found->second;
   return partitions_
       .try_emplace(partition_id, runtime_, options_,
-                   options_.data_path.congestion_latency / kCommitLatencyDivisor,
                    fmt::format("metadata partition {}", partition_id),
                    std::bind_front(&MetadataSession::probe_partition, &session_, partition_id))
       .first->second;

@@ -11,7 +11,6 @@
 #include "client/reachability_monitor.h"
 #include "client/write_lease_set.h"
 #include "client/write_window.h"
-#include "common/token_bucket.h"
 
 namespace quorumfs {
 
@@ -40,8 +39,8 @@ class FileWriter {
 
   // The storage nodes, or one partition.
   struct Target {
-    Target(Runtime& runtime, const ClientOptions& options, Duration target_latency,
-           std::string name, ReachabilityMonitor::Probe probe);
+    Target(Runtime& runtime, const ClientOptions& options, std::string name,
+           ReachabilityMonitor::Probe probe);
 
     ReachabilityMonitor reachability;
     WriteWindow window;
@@ -49,7 +48,7 @@ class FileWriter {
 
   Result<void> validate_write(const Write& write) const;
   Task<Result<WriteResult>> execute_write(const Write& write);
-  bool should_query_generation(ErrorCode code);
+  bool should_query_generation(const Write& write, ErrorCode code) const;
   Task<Result<WriteResult>> store_and_commit(const Write& write);
   bool can_append_under_lease(const Write& write) const;
   // Sets `append` if it stores the data under a lease.
@@ -60,6 +59,7 @@ class FileWriter {
       const Write& write, std::unique_ptr<WriteLease::Append> append,
       const Result<std::vector<proto::Extent>>& extents);
   Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents);
+  Duration compute_storage_target_latency() const;
   Target& get_partition(FileHandle handle);
   template <typename T>
   void record_outcome(Target& target, const Result<T>& result, TimePoint start_time,
@@ -76,7 +76,6 @@ class FileWriter {
   prometheus::Histogram& latency_histogram_;
   prometheus::Counter& written_bytes_counter_;
   Semaphore pending_write_slots_;
-  TokenBucket overload_query_tokens_{/*tokens_per_second=*/0.5, /*max_token_count=*/1};
   Target storage_;
   std::map<PartitionId, Target> partitions_;
 };

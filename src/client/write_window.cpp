@@ -103,8 +103,9 @@ void WriteWindow::pace_next_write(const Permit& write, bool has_succeeded) {
   // After a success, the next write can wait out the pause and still finish. One timeout of a small
   // write can be a failover, so only repeated ones cause a pause.
   const double timeout = to_seconds(write.get_timeout());
-  const double failure_pause =
-      timeout * (backoff_exponent_ - (write.is_small_ ? kMaxBackoffIncrement : 0)) / 3;
+  const double failure_pause = timeout *
+                               (backoff_exponent_ - (write.is_small_ ? kMaxBackoffIncrement : 0)) /
+                               kMaxBackoffExponent;
   const double max_pause =
       has_succeeded ? (timeout - to_seconds(sample_latency_)) / 2 : failure_pause;
   is_pause_for_small_writes_ = write.is_small_;
@@ -127,8 +128,9 @@ Task<Result<void>> WriteWindow::Permit::wait_for_admission(Deadline deadline) {
   const uint64_t limit = window_.compute_limit();
   const bool is_paused =
       window_.pacing_timer_.is_scheduled() && (!is_small_ || window_.is_pause_for_small_writes_);
-  const bool has_room = window_.in_flight_bytes_ <= limit ||
-                        (is_small_ && window_.small_in_flight_bytes_ <= limit / kSmallShareDivisor);
+  const bool has_room =
+      (window_.in_flight_bytes_ <= limit && !window_.admission_callback_.is_scheduled()) ||
+      (is_small_ && window_.small_in_flight_bytes_ <= limit / kSmallShareDivisor);
   if (has_room && !is_paused) {
     start_write();
   } else {
@@ -166,7 +168,8 @@ void WriteWindow::Permit::end_write(bool has_succeeded) {
   if (window_.target_latency_ > 0s && (has_succeeded || latency > window_.target_latency_)) {
     window_.record_sample(*this, latency, has_succeeded);
   }
-  window_.admit_waiting_writes();
+  // The rate is known only once all writes of a batch have ended.
+  if (window_.waiting_bytes_ > 0) window_.runtime_.schedule_when_idle(window_.admission_callback_);
 }
 
 }  // namespace quorumfs

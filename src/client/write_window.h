@@ -47,11 +47,14 @@ class WriteWindow {
     WaitQueue admitted_;
   };
 
-  static constexpr uint64_t kAllowanceBytes = 128 << 10;
+  // What the requests of a write count for, beyond the bytes that they carry.
+  static constexpr uint64_t kRequestBytes = 16 << 10;
+  static constexpr uint64_t kAllowanceBytes = 8 * kRequestBytes;
 
   // With a `target_latency` of 0, only `max_bytes` applies.
   WriteWindow(Runtime& runtime, Duration target_latency, uint64_t max_bytes);
 
+  void set_target_latency(Duration target_latency) { target_latency_ = target_latency; }
   // True while writes wait that will probably be refused.
   bool has_late_writes() const { return !late_writes_.empty(); }
 
@@ -64,7 +67,7 @@ class WriteWindow {
   void pace_next_write(const Permit& write, bool has_succeeded);
 
   Runtime& runtime_;
-  const Duration target_latency_;
+  Duration target_latency_;
   const uint64_t max_bytes_;
   uint64_t in_flight_bytes_ = 0;
   uint64_t small_in_flight_bytes_ = 0;
@@ -84,6 +87,7 @@ class WriteWindow {
   IntrusiveList<Permit> late_writes_;
   // Of both lists.
   uint64_t waiting_bytes_ = 0;
+  Callback admission_callback_{[this] { admit_waiting_writes(); }};
   // Scheduled during a pause. That after a large write does not apply to new small ones.
   Callback pacing_timer_{[this] { admit_waiting_writes(); }};
   bool is_pause_for_small_writes_ = false;

@@ -12,6 +12,7 @@
 namespace quorumfs {
 namespace {
 
+// The target for storage nodes that all have the same queue.
 constexpr Duration kLatencyTarget = DataPathOptions().congestion_latency;
 constexpr Duration kWriteTimeout = 1s;
 // What FileWriter counts for a commit.
