@@ -14,7 +14,8 @@ namespace quorumfs {
 // A replica's records in the shared key-value store, under a write-back buffer.
 class BufferedGroupStore final : public GroupStore {
  public:
-  // No other method may be called while `runner` runs. By default, cache misses block the thread.
+  // `storage` must be open. No method may be called while `runner` runs. By default, cache misses
+  // block the thread.
   BufferedGroupStore(
       ReplicaStorage& storage, uint64_t data_id,
       KeyValueStore::DiskReadRunner runner = [](auto read) { read(); });

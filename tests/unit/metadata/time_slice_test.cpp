@@ -21,7 +21,6 @@ class TimeSliceTest : public testing::Test {
   static constexpr uint32_t kKeyCount = 20'000;
 
   TimeSliceTest() {
-    get_value(storage.open({.journal_bytes = 256 << 10, .restart_reserve_bytes = 0}));
     tables.emplace(0, store);
     for (uint32_t i = 0; i < kKeyCount; ++i) insert_keys(i);
     flush_buffer();
@@ -59,6 +58,8 @@ class TimeSliceTest : public testing::Test {
   EventLoop loop;
   std::unique_ptr<Disk> disk = get_value(loop.open_disk(directory));
   ReplicaStorage storage{loop, *disk, [] {}};
+  std::vector<StoredReplica> stored_replicas =
+      get_value(storage.open({.journal_bytes = 256 << 10, .restart_reserve_bytes = 0}));
   BufferedGroupStore store{storage, 1};
   std::optional<PartitionTables> tables;
   std::multiset<uint32_t> expected_indexes;
