@@ -161,7 +161,7 @@ std::vector<WriteLease::Segment> WriteLease::list_current_segments(size_t commit
   std::vector<Segment> segments;
   // A log's lease would otherwise be renewed for the bytes of other files' large writes.
   for (auto& segment : context_.data_path.list_leasable_segments(
-           /*includes_large=*/has_large_writes_ || !has_writes_)) {
+           /*includes_large=*/has_large_writes_ || !has_writes_ || get_age() < kRenewalInterval)) {
     const uint64_t start_offset =
         committed_count < writes_.size()
             ? writes_[committed_count]->stripe.find_start_offset(segment->segment_id).value_or(0)

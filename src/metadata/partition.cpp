@@ -99,7 +99,7 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kMutation:
       return apply_mutation(command);
     case Command::kCommitLeasedWrites:
-      applied_commit_count_ += command.commit_leased_writes().extents_size();
+      ++applied_commit_count_;
       if (command.commit_leased_writes().ends_lease()) write_leases_changed_.notify_all();
       return encode_success(
           commit_leased_writes(tables, command.commit_leased_writes(), command.time_ns()));

@@ -126,10 +126,9 @@ bool SegmentPool::is_predecessor_usable() const {
       predecessor_->next_fragment_offset >= max_fragment_length_) {
     return false;
   }
-  // Its quorum needs a shard to spare.
   const ShardSet impaired_members = predecessor_->select_members(
       [&](const NodeHealth& node) { return write_class_.is_node_impaired(node); });
-  return std::cmp_less(impaired_members.count(), write_class_.get_tolerated_loss_count());
+  return std::cmp_less_equal(impaired_members.count(), write_class_.get_tolerated_loss_count());
 }
 
 bool SegmentPool::can_append(const OpenSegment* segment) const {

@@ -319,6 +319,41 @@ TEST_P(WriteLeaseTest, RecallsDuringWritesAndGrantsLoseNothing) {
   EXPECT_EQ(count_recoveries(), 0);
 }
 
+TEST_P(WriteLeaseTest, WriteInFlightDuringARenewalSurvivesItsHolder) {
+  write_under_lease();
+  for (int i = 0; i < kShardCount; ++i) {
+    cluster.get_host(kVoterCount + i).get_disk().set_injected_delay(100ms);
+  }
+  std::optional<Result<WriteResult>> result;
+  TaskScope scope(holder_host);
+  scope.spawn(detail::store_result(append_record(*holder, make_record()), result));
+  // The read needs a renewal.
+  get_value(run_holder(holder->read_file(handle, 0, 1 << 20)));
+  simulator.run_for(1s);
+  ASSERT_EQ(count_leased_writes(), 4);
+  holder.reset();
+  verify_contents();
+}
+
+TEST_P(WriteLeaseTest, SegmentThatARenewalInFlightRemovesAcknowledgesNoWrite) {
+  create_as_holder();
+  write_under_lease();
+  simulator.run_for(kWriteLeaseTimeout / 3 - 500ms);
+  for (int i = 0; i < kVoterCount; ++i)
+    simulator.block_link(cluster.get_host(i).get_name(), "holder");
+  // The periodic renewal omits the segment for large stripes.
+  simulator.run_for(1s);
+  EXPECT_TRUE(is_error(append_as_holder(500'000), ErrorCode::kOutcomeUnknown));
+}
+
+TEST_P(WriteLeaseTest, EarlyRenewalKeepsTheSegmentForLargeStripes) {
+  create_as_holder();
+  write_under_lease();
+  get_value(run_holder(holder->read_file(handle, 0, 1 << 20)));
+  get_value(append_as_holder(500'000));
+  EXPECT_EQ(count_leased_writes(), 4);
+}
+
 TEST_P(WriteLeaseTest, TailedLogIsRecalledEverMoreRarely) {
   for (int i = 0; i < 500; ++i) {
     get_value(append_as_holder(20));
