@@ -277,6 +277,14 @@ TEST_F(UdpDatagramTest, ReplyComesFromTheAddressThatReceivedTheRequest) {
   EXPECT_EQ(server.get_accepted_connection_count(), 0);
 }
 
+TEST_F(UdpDatagramTest, DualStackListenerRepliesToBothFamilies) {
+  if (!loop.get_network().listen("[::1]:0", {})) GTEST_SKIP() << "IPv6 is unavailable";
+  const std::string port = start_server("[::]");
+  EXPECT_TRUE(call_with_key(node_key, "[::1]:" + port, 1));
+  EXPECT_TRUE(call_with_key(node_key, "127.0.0.2:" + port, 1));
+  EXPECT_EQ(server.get_accepted_connection_count(), 0);
+}
+
 TEST_F(UdpDatagramTest, KeyOfAnotherClusterIsReportedAsUnauthenticated) {
   const std::string address = "127.0.0.1:" + start_server("127.0.0.1");
   const Result<void> result = call_with_key(generate_node_key(), address, 1);
