@@ -71,7 +71,13 @@ TEST_F(ClientWriteTest, ThreePausedStorageNodesGiveADefiniteErrorUntilOneReturns
   EXPECT_EQ(read_text(*second), "ab");
 }
 
-TEST_F(ClientWriteTest, EveryAppendSucceedsOnceWhileTheLeadersCrash) {
+class ClientFailoverTest : public ClientFixture, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(UsesLeases, ClientFailoverTest, testing::Bool(),
+                         testing::PrintToStringParamName());
+
+TEST_P(ClientFailoverTest, EveryAppendSucceedsOnceWhileTheLeadersCrash) {
+  first = cluster.connect_client("first", {.use_write_leases = GetParam()});
   std::string expected_text;
   for (int round = 0; round < 8; ++round) {
     const std::vector<int> leader_indexes = cluster.get_leader_indexes();
