@@ -1,6 +1,6 @@
 # Model-checking write leases
 
-[What was built](write-leases.md) is a restriction of this proposal. The proposal's fence and its drop rules hold. Three of its rules have counterexamples, and four
+The first sections are about the proposal, and [the models](#the-models) now describe [what was built](write-leases.md). The proposal's fence and its drop rules hold. Three of its rules have counterexamples, and four
 more cases lose a write unless the rules say more. With the corrections below, spin finds no violation.
 
 ## Problem and proposal
@@ -37,9 +37,10 @@ silent, and recovery commits it. The holder was only paused, and asks for the re
 L3, and `outcome_unknown` is not allowed while the partition answers. One more loss makes the visible bytes unreadable.
 
 *Rule: commit only at 12 durable shards; otherwise wait.* The cost is that the file's tail waits with 3 or 4 silent nodes,
-until they return or their fragments are relocated. A live holder ends the wait with its release.
+until they return or their fragments are relocated. A live holder ends the wait with its release. That cost broke P1 for a write on exactly 12 nodes,
+so the code now commits after 2 s, and such a holder gets `outcome_unknown`. The flawed variant is now `ACKNOWLEDGE_INCOMPLETE_WRITE`.
 
-**2. A fallback wins the race with recovery** (`FALLBACK_DURING_REVOCATION`). Write 1 lacks its quorum and falls back. Write 2
+**2. A fallback wins the race with recovery** (`RENEW_DURING_REVOCATION`). Write 1 lacks its quorum and falls back. Write 2
 has 12 valid responses, and waits for write 1. The leader revokes, fences, drops write 1 and so never examines write 2. The
 fallback applies before recovery's entry, as the first settlement. The holder acknowledges write 1, and then write 2.
 Recovery's entry ends the lease without write 2.
@@ -73,7 +74,7 @@ then arrives, and its tokens are valid.
 
 *Rule: a client ignores the grant of a lease that it has released.*
 
-**7. A node cannot locate a shard that it holds** (`UNPARSED_MEANS_ABSENT`, `WITHOUT_SHARED_BOUNDARIES`). Headers suffice only if
+**7. A node cannot locate a shard that it holds**. The code searches for headers instead, so this model was removed. Headers suffice only if
 every durable range starts at one. An unfinished rebuild can leave the end of another file's shard, without its header, directly
 before the leased shard. Three such nodes are continuous and report an acknowledged stripe absent.
 
@@ -88,15 +89,13 @@ case, but it now needs a silent holder and at least 3 nodes that are silent or n
 
 ## The models
 
-`python3 -m pytest tests/model/test_write_leases.py` takes 63 s in one process, mostly to compile 38 verifiers. It checks the three
-models, the limit above, and that each of 34 flawed variants violates its expected assertion: those above, and planted bugs in the
-tokens, the fence, the recall, the recovery rule, hedging, deletes and refusals.
+`python3 -m pytest tests/model/test_write_leases.py` checks the two models, the limit above, and that each of 36 flawed variants violates its
+expected assertion: those above, and planted bugs in the tokens, renewals, the fence, the recall, the recovery rule, hedging, deletes and refusals.
 
-| Model | Covers | In the test: states | Run once, also without a violation |
+| Model | Covers | In the test | Run once, also without a violation |
 |---|---|---|---|
-| `lease_fence.pml` | One write on every node: tokens, rollback, corruption, power loss, renewals, leader changes, the decision | 2+2, 1 loss, 1 other token change: 0.9 million | 3 token changes: 8.3 million. 3+2: 6.4 million. 3+4 with 2 losses and no other token change: 4.6 million |
-| `lease_settlement.pml` | Hedged copies in 3 segments, batches, fallbacks, recall, revocation, another writer, a delete | 2 writes: 0.2 million | 3 writes: 3.2 million |
-| `lease_scan.pml` | A leased stripe behind another file's stripe | 3+4: 0.3 million | 10+4: 33 million |
+| `lease_fence.pml` | One write on every node: known and unknown tokens, rollback, lost bytes, power loss, renewals, leader changes, the decision | 2+2, 1 loss, 1 other token change | Only for the proposal: 3 token changes, 3+2, and 3+4 with 2 losses |
+| `lease_settlement.pml` | Hedged copies, reordered renewals that change segments and start offsets, recall, revocation, another writer, a delete | 1 write and 2 renewals; 2 and 1 | 2 writes and 2 renewals: 19.9 million states |
 
 The first fence model had unbounded restarts and a separate state for a shard that awaits its sync. It was stopped at 4 million
 states. A correct node does nothing observable in that state, so only the flawed variants keep it.
@@ -107,5 +106,3 @@ Not checked:
 - The composition. The settlement model assumes the fence model's result, and the fence model assumes that a node locates its shard.
 - Raft: the log is assumed to be linearizable.
 - A rollback that keeps the process's memory, such as a resumed snapshot of a running virtual machine. It would revive a token.
-- How a rebuild preserves headers. The same bytes in all 14 shards are not in general a Reed-Solomon codeword, so headers must
-  be encoded with the data, or the rebuild must know the stripe boundaries.
