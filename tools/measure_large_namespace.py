@@ -25,7 +25,7 @@ from pathlib import Path
 
 from compare_peers import Metrics, SampleTable, print_samples, run_command, start_cluster
 
-NODE_COUNT = 14
+CLUSTER_SIZE = 14
 TABLE_BYTES_PER_CACHE_BYTE = 20
 MEMORY_BYTES_PER_CACHE_BYTE = 4
 # Exceeds the timeout of a request for a snapshot page.
@@ -41,7 +41,7 @@ class Cluster:
 
     @contextlib.contextmanager
     def run_nodes(self, is_populated: bool, read_delay_us: int) -> Iterator[None]:
-        up_arguments = [f"--nodes={NODE_COUNT}", f"--partitions={self.arguments.partitions}"]
+        up_arguments = [f"--nodes={CLUSTER_SIZE}", f"--partitions={self.arguments.partitions}"]
         with contextlib.ExitStack() as stack:
             stack.callback(shutil.rmtree, self.directory)
             with start_cluster(self.system, Path(), self.directory, *up_arguments, "--mounts=0"):

@@ -111,18 +111,29 @@ void write_partition(PartitionId id, uint32_t partition_count, uint64_t director
   }
 }
 
+std::map<std::string, std::string> read_records(const std::string& store_path) {
+  std::map<std::string, std::string> records;
+  QFS_CHECK(open_rocksdb_store(store_path).value()->scan("", "\xff", [&](auto key, auto value) {
+    return records.emplace(key, value).second;
+  }));
+  return records;
+}
+
+// The store is recreated, because only an empty one ingests files into its last level.
 void link_partitions(const std::string& store_path, uint32_t partition_count,
                      const std::string& table_directory) {
+  std::map<std::string, std::string> records = read_records(store_path);
+  std::filesystem::remove_all(store_path);
   rocksdb::DB* opened = nullptr;
   check_status(rocksdb::DB::Open(create_rocksdb_options(), store_path, &opened));
   const std::unique_ptr<rocksdb::DB> database(opened);
   for (PartitionId id = 0; id < partition_count; ++id) {
-    std::string value;
-    if (database->Get({}, get_descriptor_key(id), &value).IsNotFound()) continue;
+    const auto record = records.find(get_descriptor_key(id));
+    if (record == records.end()) continue;
     proto::ReplicaDescriptor descriptor;
-    QFS_CHECK(descriptor.ParseFromString(value));
+    QFS_CHECK(descriptor.ParseFromString(record->second));
     descriptor.set_data_id(id);
-    check_status(database->Put({}, get_descriptor_key(id), descriptor.SerializeAsString()));
+    record->second = descriptor.SerializeAsString();
     std::vector<std::string> link_paths;
     for (const auto& entry :
          std::filesystem::directory_iterator(fmt::format("{}/{}", table_directory, id))) {
@@ -132,6 +143,7 @@ void link_partitions(const std::string& store_path, uint32_t partition_count,
     check_status(database->IngestExternalFile(link_paths,
                                               {.move_files = true, .write_global_seqno = false}));
   }
+  for (const auto& [key, value] : records) check_status(database->Put({}, key, value));
   check_status(database->Flush({}));
 }
 
