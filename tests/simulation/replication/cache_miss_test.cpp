@@ -41,6 +41,27 @@ TEST_F(CacheMissTest, BatchOfMissesLongerThanTheElectionTimeoutCausesNoElection)
   EXPECT_EQ(cluster_.read_records(1), cluster_.read_records(2));
 }
 
+TEST_F(CacheMissTest, WriteOvertakesQueuedQueries) {
+  SimulatedDisk& disk = cluster_.get_host(cluster_.find_leader()).get_disk();
+  ASSERT_TRUE(is_ok(cluster_.insert("warm")));
+  disk.set_uncached_keys([](std::string_view key) { return key.ends_with("cold"); });
+  disk.set_injected_delay(100us);
+  TaskScope queries(cluster_.client_host);
+  const auto run_query = [&]() -> Task<void> {
+    proto::KeyValueRecord request;
+    request.set_key("cold");
+    const auto response =
+        co_await cluster_.group_client.call(0, kLookUp, request, cluster_.get_deadline(),
+                                            {.is_read_only = true, .is_long_running = true});
+    EXPECT_TRUE(is_error(response, ErrorCode::kNotFound));
+  };
+  for (int i = 0; i < 200; ++i) queries.spawn(run_query());
+  cluster_.simulator.run_for(2ms);
+  ASSERT_TRUE(is_ok(cluster_.insert("other")));
+  EXPECT_GT(queries.get_task_count(), 150);
+  EXPECT_TRUE(cluster_.run_on_client(queries.join()));
+}
+
 TEST_F(CacheMissTest, LeaderWithHungReadHandsOverAndServesItsOtherGroup) {
   const NodeId node_id = cluster_.find_leader(0);
   hang_read(node_id, "cold");
