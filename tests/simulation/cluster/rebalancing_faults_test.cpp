@@ -35,8 +35,12 @@ class RebalancingSimulationTest : public testing::TestWithParam<uint64_t> {
     while (contents_.size() < kArchiveBytes) {
       std::string block(kBlockBytes, 0);
       for (char& byte : block) byte = static_cast<char>(scenario_.faults.draw_below(256));
-      get_value(
-          run_as_archiver(client_->write_file(handle_, kAppendOffset, Buffer::copy_from(block))));
+      const Result<WriteResult> result =
+          run_as_archiver(client_->write_file(handle_, kAppendOffset, Buffer::copy_from(block)));
+      // The workload takes a random part of the remaining space, and sometimes slightly more.
+      if (has_error(result, ErrorCode::kNoSpace) && contents_.size() > kArchiveBytes * 9 / 10)
+        return;
+      get_value(result);
       contents_ += block;
       scenario_.simulator.run_for(20ms);
     }
