@@ -121,8 +121,7 @@ Task<void> Journal::write_batches() {
     QueuedBatch& batch = queued_batches_.front();
     const TimePoint start_time = runtime_.get_time();
     const uint64_t record_count = batch.last_sequence - batch.first_sequence + 1;
-    const Duration interval =
-        pacing_handler_ ? pacer_.get_interval(record_count, batch.length) : 0s;
+    const Duration interval = pacer_ ? pacer_->get_interval(record_count, batch.length) : 0s;
     if (interval > 0s) pacing_handler_(start_time + interval);
     if (Result<void> result = co_await write_batch(batch); !result) {
       record_failure(std::move(result.error()));
@@ -137,7 +136,7 @@ Task<void> Journal::write_batches() {
     }
     queued_batches_.pop_front();
     if (is_checkpoint_needed()) checkpoint_needed_.notify_all();
-    pacer_.record_write(runtime_.get_time() - start_time);
+    if (pacer_) pacer_->record_write(runtime_.get_time() - start_time);
     if (interval > 0s) {
       co_await runtime_.sleep_until(start_time + interval);
       // Input that was deferred until now joins the next batch.

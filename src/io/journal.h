@@ -42,9 +42,12 @@ class Journal {
                                                const std::string& path, uint64_t size_bytes,
                                                const JournalReplayHandler& handler);
 
-  // Delays writes as WritePacer decides. `handler` receives each time before which no further write
+  // Delays writes as `pacer` decides. `handler` receives each time before which no further write
   // starts, so records that are appended only then become durable no later.
-  void enable_pacing(PacingHandler handler) { pacing_handler_ = std::move(handler); }
+  void enable_pacing(WritePacer pacer, PacingHandler handler) {
+    pacer_ = pacer;
+    pacing_handler_ = std::move(handler);
+  }
 
   // Copies the concatenation of `parts`, at most get_max_record_bytes(), into a new record and
   // returns its sequence number. These start at 1 and increase. While the ring is full, records
@@ -105,7 +108,7 @@ class Journal {
   uint64_t checkpoint_threshold_bytes_ = 0;
   std::optional<Error> failure_;
   PacingHandler pacing_handler_;
-  WritePacer pacer_;
+  std::optional<WritePacer> pacer_;
   WaitQueue writer_wakeup_;
   WaitQueue space_freed_;
   WaitQueue checkpoint_needed_;

@@ -7,15 +7,20 @@
 
 namespace quorumfs {
 
-// Spaces the writes of a busy journal. Back to back, their fixed cost takes all the disk and
-// processor time that it can get, and lengthens every other queue of the machine. A journal with
-// few concurrent records or with long batches is not paced. See journal/journal-pacing.md.
+// Spaces the writes of a busy journal on a machine with few cores. Back to back, their fixed cost
+// takes most of a core, and lengthens every other queue. Counting a write as occupying one core, it
+// limits them to an eighth of the machine. See journal/journal-pacing.md.
 class WritePacer {
  public:
+  explicit WritePacer(int core_count) : core_count_(core_count) {}
+
   // Returns the minimum time from the start of this write to that of the next.
   Duration get_interval(uint64_t record_count, size_t batch_bytes) const {
-    if (record_count < kMinRecordCount || batch_bytes > kMaxBatchBytes) return 0s;
-    return std::min(kIntervalFactor * write_duration_.get_mean(), kMaxInterval);
+    if (core_count_ >= kShareDivisor || record_count < kMinRecordCount ||
+        batch_bytes > kMaxBatchBytes) {
+      return 0s;
+    }
+    return std::min(write_duration_.get_mean() * kShareDivisor / core_count_, kMaxInterval);
   }
 
   void record_write(Duration duration) {
@@ -23,11 +28,14 @@ class WritePacer {
   }
 
  private:
-  static constexpr uint64_t kMinRecordCount = 4;
+  static constexpr int kShareDivisor = 8;
+  // A few writers that wait for their records would only be delayed.
+  static constexpr uint64_t kMinRecordCount = 8;
+  // The fixed cost is a small part of a longer write.
   static constexpr size_t kMaxBatchBytes = 512 << 10;
-  static constexpr int kIntervalFactor = 4;
   static constexpr Duration kMaxInterval = 8ms;
 
+  int core_count_;
   LatencyEstimate write_duration_{0s};
 };
 

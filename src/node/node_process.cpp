@@ -1,5 +1,6 @@
 #include "node/node_process.h"
 
+#include <sys/sysinfo.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -93,8 +94,10 @@ Task<Result<void>> serve_until_stopped(NodeEnvironment environment, const NodeCo
     std::filesystem::path directory = std::filesystem::canonical(source.name, error);
     if (!error) directories[source.disk] = std::move(directory);
   }
+  NodeOptions options = config.options;
+  options.storage.core_count = ::get_nprocs();
   QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node,
-                          co_await Node::start(std::move(environment), config.options));
+                          co_await Node::start(std::move(environment), options));
   QFS_CO_ASSIGN_OR_RETURN(const std::shared_ptr<void> endpoint,
                           start_metrics_endpoint(runtime.get_metrics(), config.metrics_address));
   TaskScope scope(runtime);

@@ -35,7 +35,7 @@ class FragmentStore {
                                                      DamageHandler damage_handler);
 
   void enable_journal_pacing(Journal::PacingHandler handler) {
-    journal_->enable_pacing(std::move(handler));
+    journal_->enable_pacing(WritePacer(options_.core_count), std::move(handler));
   }
 
   // Returns null if the fragment has to be read from the index.

@@ -30,6 +30,8 @@ struct StorageOptions {
   uint64_t scrub_bytes_per_second = 20 << 20;
   // Shortest time between the starts of two scrub passes over a disk.
   Duration scrub_interval = 24h;
+  // Of the machine, for WritePacer. Not a key: the node process sets it.
+  int core_count = 1;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {

@@ -9,8 +9,10 @@ namespace {
 
 class JournalPacingTest : public testing::Test {
  protected:
-  JournalPacingTest() {
-    journal->enable_pacing([this](TimePoint) { ++paced_write_count; });
+  JournalPacingTest() { set_core_count(1); }
+
+  void set_core_count(int core_count) {
+    journal->enable_pacing(WritePacer(core_count), [this](TimePoint) { ++paced_write_count; });
   }
 
   Task<void> write_record(size_t length) {
@@ -42,10 +44,14 @@ class JournalPacingTest : public testing::Test {
   int paced_write_count = 0;
 };
 
-TEST_F(JournalPacingTest, BusyJournalWritesForAQuarterOfTheTime) {
+TEST_F(JournalPacingTest, BusyJournalTakesAnEighthOfTheMachine) {
   disk.set_injected_delay(1ms);
+  set_core_count(2);
   EXPECT_LT(write_records(10'000, 100us), 7ms);
   EXPECT_NEAR(paced_write_count, 225, 25);
+  set_core_count(8);
+  write_records(1000, 100us);
+  EXPECT_EQ(paced_write_count, 0);
 }
 
 TEST_F(JournalPacingTest, PacingEndsWithTheLoad) {
@@ -63,7 +69,7 @@ TEST_F(JournalPacingTest, SlowDiskIsNeverIdle) {
 
 TEST_F(JournalPacingTest, LongBatchesAreNotPaced) {
   disk.set_injected_delay(1ms);
-  write_records(50, 200us, 150'000);
+  write_records(50, 100us, 150'000);
   EXPECT_EQ(paced_write_count, 0);
 }
 
