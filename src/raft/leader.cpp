@@ -138,7 +138,10 @@ void Leader::advance() {
   send_messages();
 }
 
-TimePoint Leader::get_next_deadline() const { return std::min(heartbeat_time_, lazy_send_time_); }
+TimePoint Leader::get_next_deadline() const {
+  return watched_round_ ? std::min(heartbeat_time_, watched_round_->lazy_send_time)
+                        : heartbeat_time_;
+}
 
 Duration Leader::get_heartbeat_interval() const {
   const Options& options = context_.options;
@@ -268,12 +271,25 @@ bool Leader::can_send_entries(const Follower& follower) const {
           log_.get_bytes_after(sent_index) >= context_.options.max_batch_bytes);
 }
 
+bool Leader::is_round_complete(const Round& round) const {
+  return context_.state.get_commit_index() >= round.last_index &&
+         (pending_reads_.empty() || pending_reads_.front().sequence > round.read_sequence);
+}
+
+// An entry may wait for one batch in flight before its own round trip.
+TimePoint Leader::get_lazy_send_time() const {
+  if (context_.options.lazy_follower_delay == 0s) return kNoDeadline;
+  return context_.now + 2 * context_.timeouts.get_typical_round_trip() +
+         context_.options.lazy_follower_delay;
+}
+
 void Leader::send_messages() {
-  const bool is_lazy_send_due = context_.now >= lazy_send_time_;
-  if (is_lazy_send_due) {
-    lazy_send_time_ = kNoDeadline;
+  if (watched_round_ && is_round_complete(*watched_round_)) {
+    watched_round_.reset();
     select_eager_followers();
   }
+  const bool is_lazy_send_due = watched_round_ && context_.now >= watched_round_->lazy_send_time;
+  if (is_lazy_send_due) watched_round_->lazy_send_time = get_lazy_send_time();
   const bool includes_lazy_followers =
       is_lazy_send_due || context_.options.lazy_follower_delay == 0s;
   // One read round is in flight at a time. A round that stalls is extended to the lazy followers.
@@ -282,7 +298,6 @@ void Leader::send_messages() {
       (is_lazy_send_due || pending_reads_.front().sequence > read_round_sequence_);
 
   const size_t old_message_count = context_.outbox.size();
-  bool has_deferred_work = false;
   for (Follower& follower : followers_) {
     const bool has_entries = can_send_entries(follower);
     const bool is_in_read_round = starts_read_round && follower.is_in_quorums();
@@ -293,8 +308,6 @@ void Leader::send_messages() {
     if (follower.needs_message || follower.is_eager || has_full_batch || includes_lazy_followers ||
         follower.node_id == transfer_target_id_) {
       send_append(follower, has_entries, is_in_read_round || !has_entries);
-    } else {
-      has_deferred_work = true;
     }
   }
   const int quorum_size = get_quorum_size(log_.get_membership());
@@ -303,13 +316,9 @@ void Leader::send_messages() {
     // Fewer messages might all go to failed followers.
     if (sent_count >= quorum_size) network_delay_.start_sample(sequence_, context_.now);
     if (starts_read_round) read_round_sequence_ = sequence_;
-    // The timer also triggers the first selection, while every follower is still eager.
-    has_deferred_work |= followers_.back().is_eager && !includes_lazy_followers &&
-                         std::ssize(followers_) > quorum_size;
   }
-  if (has_deferred_work && lazy_send_time_ == kNoDeadline) {
-    lazy_send_time_ = context_.now + context_.timeouts.get_lazy_follower_delay();
-  }
+  const Round round{log_.get_last_index(), read_round_sequence_, get_lazy_send_time()};
+  if (!watched_round_ && !is_round_complete(round)) watched_round_ = round;
 }
 
 void Leader::send_append(Follower& follower, bool includes_entries, bool needs_response) {

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "raft/context.h"
@@ -102,6 +103,12 @@ class Leader {
     // Confirmed once a quorum has acknowledged this sequence.
     uint64_t sequence;
   };
+  // Entries and reads that also go to the lazy followers if they lack a quorum at `lazy_send_time`.
+  struct Round {
+    uint64_t last_index;
+    uint64_t read_sequence;
+    TimePoint lazy_send_time;
+  };
 
   uint64_t append_entry(EntryKind kind, Buffer data);
   void update_followers();
@@ -116,6 +123,8 @@ class Leader {
   void select_eager_followers();
   void advance_commit_index();
   void confirm_reads();
+  bool is_round_complete(const Round& round) const;
+  TimePoint get_lazy_send_time() const;
   void send_messages();
   bool can_send_entries(const Follower& follower) const;
   void send_append(Follower& follower, bool includes_entries, bool needs_response);
@@ -138,7 +147,7 @@ class Leader {
   bool is_active_ = false;
   TimePoint last_command_time_;
   TimePoint heartbeat_time_;
-  TimePoint lazy_send_time_ = kNoDeadline;
+  std::optional<Round> watched_round_;
 
   NodeId transfer_target_id_ = 0;
   TimePoint transfer_deadline_ = TimePoint::min();

@@ -20,8 +20,8 @@ struct Options {
   Duration slow_leader_threshold = 50ms;
   // How long a replica that was slow or was deposed avoids leadership.
   Duration demotion_period = 10s;
-  // Followers beyond a quorum and one spare get entries in batches this far apart. With 0, every
-  // follower gets them at once.
+  // Followers beyond a quorum and one spare get entries with their heartbeats, or once a commit is
+  // this late. With 0, every follower gets them at once.
   Duration lazy_follower_delay = 4ms;
   uint32_t max_batches_in_flight = 2;
   uint64_t max_batch_bytes = 512 << 10;

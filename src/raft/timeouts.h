@@ -35,7 +35,6 @@ class Timeouts {
   Duration get_slow_leader_threshold() const {
     return scale_duration(options_.slow_leader_threshold);
   }
-  Duration get_lazy_follower_delay() const { return scale_duration(options_.lazy_follower_delay); }
 
  private:
   // The configured values apply up to this round trip.
