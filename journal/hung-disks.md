@@ -65,5 +65,4 @@ only in failed writes, which are new fragments on the frozen disk: 114 to 129 pe
 
 ## Left open
 
-- The replicas' store is read on the event loop, so a hung read of that disk stops the node.
 - Disks that pass the test at the start are recovered one after another, without a timeout.

@@ -41,6 +41,27 @@ Idle, 18 nodes used 0.14 cores with 4 partitions and 1.15 cores with 256 (128 re
 loaded machine. Groups do not stop their heartbeats when idle: a follower would then need another way to notice a
 dead leader within the failover budget.
 
+## Lazy followers with heartbeats
+
+The target was a third of 0.3.0's metadata CPU at the night's load. With 30 storage machines, 9 metadata machines, 4 partitions and 160 clients, these
+are means per metadata node. Each value is one alternating run of 8 s.
+
+| Writes/s | Lazy followers | Process, % of a core | Sent batches/s | Disk writes/s |
+|---|---|---|---|---|
+| 1 | With heartbeats | 3 | | |
+| 1,000 | 0.3.0 | 25 | 1,599 | 1,500 |
+| | Every 4 ms | 23, 23, 24 | 1,492, 1,546, 1,437 | 1,512, 1,552, 1,428 |
+| | With heartbeats (chosen) | 23, 22, 23 | 1,307, 1,360, 1,348 | 1,389, 1,446, 1,448 |
+| 7,500 | 0.3.0 | 36 | 2,215 | 1,693 |
+| | With heartbeats | 38 | 1,674 | 1,644 |
+| 7,500, write leases | Every 4 ms | 23, 25 | | |
+| | With heartbeats | 21, 25 | | |
+
+The target is missed: leases reach about two thirds, and this change saves a tenth of the messages and hardly any CPU. A second slow follower now costs
+two round trips plus 4 ms once, instead of 4 ms. I had suspected heartbeats and polling, but an idle node sends 185 batches/s and uses 3%. The cost is the round itself:
+up to several hundred entries per second and group, nearly every entry wakes six nodes and syncs their disks. A third would take entries that nobody waits for,
+such as lease renewals and claims, sharing the next round or heartbeat. That was not built.
+
 ## A bug that retries hid
 
 On an idle group, a follower's read barrier was confirmed but its waiter was not woken, so the call succeeded only
