@@ -8,6 +8,8 @@ import signal
 import subprocess
 import time
 
+import pytest
+
 from local_cluster import BINARY, REPOSITORY_DIRECTORY, kill_process, wait_until
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, is_process_running, join_processes, open_descriptor,
