@@ -10,6 +10,9 @@ constexpr Duration kWindowLength = 1s;
 constexpr double kBytesPerSecond = 64 << 20;
 constexpr Duration kBurstDuration = 300ms;
 constexpr double kMaxBurstBytes = 64 << 20;
+// By BackgroundClass. A scrub of a large disk never ends, so it gets little even when it runs
+// alone.
+constexpr std::array kClassWeights{1.0, 1.0, 1.0, 0.25};
 
 }  // namespace
 
@@ -32,17 +35,20 @@ void BackgroundPacer::record_client_write(TimePoint start_time) {
 Task<bool> BackgroundPacer::acquire_bytes(BackgroundClass work_class, uint64_t byte_count,
                                           double urgency, Deadline deadline) {
   if (urgency >= kFullUrgency) co_return true;
-  ClassState& state = classes_[static_cast<size_t>(work_class)];
+  const auto class_index = static_cast<size_t>(work_class);
+  ClassState& state = classes_[class_index];
   const auto permit = co_await state.mutex.acquire(1, deadline);
   const TimePoint now = runtime_.get_time();
   if (!permit || state.seconds.get_available_time(now) > std::max(now, deadline)) co_return false;
-  const auto busy_class_count = std::ranges::count_if(classes_, [&](ClassState& other) {
-    return &other == &state || other.seconds.get_available_time(now) > now;
-  });
+  double busy_weight = 0;
+  for (size_t i = 0; i < classes_.size(); ++i) {
+    if (i == class_index || classes_[i].seconds.get_available_time(now) > now)
+      busy_weight += kClassWeights[i];
+  }
+  const double share = kClassWeights[class_index] / std::max(busy_weight, 1.0);
   const double delay_factor = urgency > 0 ? kFullUrgency - urgency : 1;
-  const TimePoint start_time =
-      state.seconds.reserve_tokens(now, static_cast<double>(byte_count * busy_class_count) *
-                                            get_seconds_per_byte() * delay_factor);
+  const TimePoint start_time = state.seconds.reserve_tokens(
+      now, static_cast<double>(byte_count) * get_seconds_per_byte() * delay_factor / share);
   delay_seconds_counter_.Increment(to_seconds(start_time - now));
   if (start_time > now) co_await runtime_.sleep_until(start_time);
   co_return true;

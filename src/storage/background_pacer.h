@@ -15,7 +15,7 @@ inline constexpr double kFullUrgency = 1;
 
 // Gives the background work that a storage node starts its low priority. Its rate is inversely
 // proportional to the mean number of client writes in progress per disk, down to a floor. Busy
-// classes get equal shares of it. Without client writes, nothing is delayed.
+// classes share it by weight. Without client writes, nothing is delayed.
 class BackgroundPacer {
  public:
   // Per disk. On a saturated node, it still lets backfill and compaction keep up with the writes.

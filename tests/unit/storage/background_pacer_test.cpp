@@ -76,6 +76,14 @@ TEST_F(BackgroundPacerTest, ClassesShareTheRateEquallyWhateverTheirWorkerCounts)
   EXPECT_NEAR((rates[1] + rates[2] + rates[3]) / total_rate, 0.5, 0.05);
 }
 
+TEST_F(BackgroundPacerTest, ScrubGetsAQuarterAloneAndTakesAFifthFromBackfill) {
+  using enum BackgroundClass;
+  set_writer_count(kSaturatedWriterCount);
+  const double total_rate = measure_rate();
+  EXPECT_NEAR(measure_rates({kScrub})[0] / total_rate, 0.25, 0.03);
+  EXPECT_NEAR(measure_rates({kBackfill, kScrub})[0] / total_rate, 0.8, 0.05);
+}
+
 TEST_F(BackgroundPacerTest, UrgencyShortensTheDelays) {
   using enum BackgroundClass;
   set_writer_count(kSaturatedWriterCount);
