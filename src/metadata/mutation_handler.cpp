@@ -190,8 +190,7 @@ PartitionId MutationHandler::choose_inode_partition(PartitionId partition_id,
   }
   PartitionLeader* leader = context_.find_leader(partition_id);
   if (leader == nullptr || !S_ISREG(mode)) return partition_id;
-  const PartitionId chosen_id =
-      leader->get_spill_policy().choose_partition(request.session().client_id());
+  const PartitionId chosen_id = leader->get_spill_policy().choose_partition();
   if (chosen_id != partition_id) spill_counter_.Increment();
   return chosen_id;
 }
