@@ -17,6 +17,11 @@ uint64_t get_commit_bytes(size_t write_length) {
   return write_length <= WriteWindow::kAllowanceBytes ? WriteWindow::kAllowanceBytes / 3 : 1;
 }
 
+bool is_refusal(ErrorCode code) {
+  return code == ErrorCode::kOverloaded || code == ErrorCode::kUnavailable ||
+         code == ErrorCode::kNoSpace;
+}
+
 SegmentId get_oldest_segment_id(const std::vector<proto::Extent>& extents) {
   return std::ranges::min_element(
              extents, {},
@@ -104,8 +109,8 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
 
   Result<WriteResult> result = co_await store_and_commit(write);
 
-  if (!result && !partition.reachability.is_unreachable() &&
-      should_query_generation(write, result.error().code)) {
+  // A refusal invites a retry, so kFileGone takes precedence whenever the partition answers.
+  if (!result && !partition.reachability.is_unreachable() && is_refusal(result.error().code)) {
     const TimePoint start_time = runtime_.get_time();
     const Result<void> query_result =
         co_await gone_files_.query_generation(unchecked_write, write.commit_deadline);
@@ -116,14 +121,6 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   if (!result && !has_error(result, ErrorCode::kOutcomeUnknown))
     QFS_CO_RETURN_IF_ERROR(gone_files_.check_not_gone(write.handle));
   co_return result;
-}
-
-// A refusal invites a retry, so kFileGone takes precedence whenever the partition answers. A delete
-// would have recalled a lease, so the writes that an overload refuses under one add no query to it.
-bool FileWriter::should_query_generation(const Write& write, ErrorCode code) const {
-  if (code == ErrorCode::kOverloaded)
-    return !leases_.can_append(write.handle, write.offset, write.data.size());
-  return code == ErrorCode::kUnavailable || code == ErrorCode::kNoSpace;
 }
 
 Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {

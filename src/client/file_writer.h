@@ -48,7 +48,6 @@ class FileWriter {
 
   Result<void> validate_write(const Write& write) const;
   Task<Result<WriteResult>> execute_write(const Write& write);
-  bool should_query_generation(const Write& write, ErrorCode code) const;
   Task<Result<WriteResult>> store_and_commit(const Write& write);
   bool can_append_under_lease(const Write& write) const;
   // Sets `append` if it stores the data under a lease.

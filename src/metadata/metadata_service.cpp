@@ -124,7 +124,7 @@ void MetadataService::register_with(GroupHost& group_host) {
   register_read_handlers(group_host, context);
   register_read_lease_service(group_host, context);
   register_write_lease_service(group_host, context);
-  for (const auto& method : {kMutate, kCommit, kAbort}) {
+  for (const auto& method : {kMutate, kCommit, kRepeatMutation, kAbort}) {
     group_host.register_handler<Partition>(
         method,
         [this](Replica& replica, Partition& partition, proto::MutationRequest request,

@@ -13,8 +13,8 @@ namespace quorumfs {
 
 // Weights in a node's admission queue. The first is for the requests of an operation that has begun
 // and has a short deadline, the second for those that decide a write which cannot be refused.
-inline constexpr int kCommitWeight = 16;
-inline constexpr int kSettlementWeight = 8 * kCommitWeight;
+inline constexpr int kCommitWeight = 4;
+inline constexpr int kSettlementWeight = 128;
 
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
@@ -49,6 +49,10 @@ inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kM
 // Like kMutate, with its own share of a busy leader.
 inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kCommit{
     {415, "commit", Access::kClient, Queueing::kAfterReading, kCommitWeight}, Routing::kLeader};
+// Like kMutate, after an unanswered attempt. Refusing it would leave the outcome unknown.
+inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kRepeatMutation{
+    {417, "repeat_mutation", Access::kClient, Queueing::kAfterReading, kSettlementWeight},
+    Routing::kLeader};
 // Like kMutate, for an AbortMutation only. It also serves a client that cannot reach the leader.
 inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kAbort{
     {416, "abort", Access::kClient, Queueing::kAfterReading, kSettlementWeight},

@@ -34,6 +34,8 @@ struct GroupCallOptions {
   bool is_long_running = false;
   // A call to the leader that has had no effect by then fails with a definite error.
   Deadline send_deadline = kNoDeadline;
+  // Replaces the method's id in a call to the leader once an attempt has been unanswered.
+  std::optional<uint16_t> repetition_method_id;
 };
 
 enum class AttemptOutcome {
@@ -52,7 +54,7 @@ AttemptOutcome classify_attempt_error(ErrorCode code);
 class GroupClient {
  public:
   // Sends the request with a routing header, and returns the response's payload.
-  using Attempt = std::function<Task<Result<Buffer>>(Peer, Buffer)>;
+  using Attempt = std::function<Task<Result<Buffer>>(Peer, Buffer, bool is_repetition)>;
 
   GroupClient(RpcClient& rpc_client, ClusterView& cluster_view, GroupClientOptions options = {});
   ~GroupClient();
@@ -69,7 +71,9 @@ class GroupClient {
   Task<Result<Response>> call(GroupId group_id, GroupMethod<Request, Response> method,
                               Request request, Deadline deadline, GroupCallOptions options = {}) {
     std::optional<Response> response;
-    const Attempt attempt = [&](Peer peer, Buffer header) -> Task<Result<Buffer>> {
+    const Attempt attempt = [&](Peer peer, Buffer header,
+                                bool is_repetition) -> Task<Result<Buffer>> {
+      if (is_repetition) method.id = options.repetition_method_id.value_or(method.id);
       QFS_CO_ASSIGN_OR_RETURN(Envelope<Response> envelope,
                               co_await rpc_client_.call_with_payload(peer, method, request,
                                                                      std::move(header), deadline));

@@ -73,9 +73,10 @@ class LeaderCall {
         co_await context.rpc_client.wait_until_connected(leader, Lane::kLatency, get_end_time());
     if (connected) {
       if (std::exchange(has_sent_attempt_, true)) context.retry_counter.Increment();
-      may_have_effect_ = true;
+      const bool is_repetition = std::exchange(may_have_effect_, true);
       const TimePoint start_time = runtime_.get_time();
-      response_ = co_await call_.send_attempt(leader, call_.locator.get_routing_header());
+      response_ =
+          co_await call_.send_attempt(leader, call_.locator.get_routing_header(), is_repetition);
       if (*response_ && !call_.options.is_long_running) {
         context.leader_latency.record_sample(runtime_.get_time() - start_time);
       }

@@ -84,7 +84,8 @@ class ReplicaCall {
   }
 
   Task<void> run_attempt(Peer member, TimePoint start_time) {
-    Result<Buffer> hint = co_await call_.send_attempt(member, call_.locator.get_routing_header());
+    Result<Buffer> hint = co_await call_.send_attempt(member, call_.locator.get_routing_header(),
+                                                      /*is_repetition=*/false);
     if (result_) co_return;
     find_target(member.node_id)->is_outstanding = false;
     attempt_ended_.notify_one();

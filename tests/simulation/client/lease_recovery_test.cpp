@@ -88,6 +88,22 @@ TEST_F(LeaseRecoveryTest, HolderReportsLostWritesInsteadOfReplacingThemByAHole) 
             "");
 }
 
+TEST_F(LeaseRecoveryTest, FileGoneTakesPrecedenceOverOverloadAfterAMissedRecall) {
+  first = cluster.connect_client("first", {.max_pending_write_count = 1});
+  const FileHandle other_file = create_file("other");
+  file = get_value(run(*first, first->create_file(kRootInodeId, "new", CreateMode::kExclusive)))
+             .handle;
+  get_value(append_text(*first, "a"));
+  simulator.run_for(1s);
+  for (const int index : cluster.get_leader_indexes()) cluster.crash_node(index);
+  get_value(run(*second, second->remove_file(kRootInodeId, "new")));
+  std::vector<Task<Result<WriteResult>>> writes;
+  for (const FileHandle handle : {other_file, file}) {
+    writes.push_back(first->write_file(handle, kAppendOffset, Buffer::copy_from("b")));
+  }
+  EXPECT_TRUE(is_error(run(*first, run_all(std::move(writes)))[1], ErrorCode::kFileGone));
+}
+
 TEST_F(LeaseRecoveryTest, RebuildsOnBusyNodesDelayOthersByLessThanOneSecond) {
   const std::string record(1'000'000, 'r');
   get_value(append_text(*first, record));
