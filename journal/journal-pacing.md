@@ -43,6 +43,19 @@ every 4 ms, it had 8 / 14 in the first series.
   processor time with latency, so the interval is now divided by the number of cores, and there is none from 8 cores. Only one core was measured with it.
 - The tables used a threshold of 4 records per batch. It is now 8, to spare a few closed-loop writers; paced batches at the night's load have about 20.
 
+## Result on 30 storage nodes
+
+Commit `cb16c82` with its defaults, 160 clients, an MTU of 60,000 and no slow node. Ranges are over three alternating runs of 9 s (the floor: 4 s), after 3 s of warm-up.
+No write failed.
+
+| Writes/s | p50 / p99 ms | One-round floor | 0.3.0 |
+|---|---|---|---|
+| 7,500 | 12-13 / 22-27 | 15-17 / 35-39 | 46-50 / 83-107 |
+| 15,000 | 29-32 / 68-71 | 37-40 / 61-65 | |
+| 27,000 | 56-57 / 141-181 | | |
+
+At 7,500/s, clients and servers took 1.38 ms of processor time per write, against 1.88 ms for 0.3.0.
+
 ## What a write still costs
 
 Processor time missed its target of half that of 0.3.0. In the second series at 3,500/s, per write:
