@@ -28,22 +28,26 @@ class RebalancingSimulationTest : public testing::TestWithParam<uint64_t> {
     return scenario_.simulator.run_task(scenario_.simulator.get_host("archiver"), std::move(task));
   }
 
+  void set_workload_paused(bool is_paused) {
+    for (int i = 0; i < Workload::kClientCount; ++i)
+      scenario_.workload.set_client_paused(i, is_paused);
+  }
+
   void write_archive() {
+    // The workload would take a random part of the space.
+    set_workload_paused(true);
     handle_ = get_value(run_as_archiver(
                             client_->create_file(kRootInodeId, "archive", CreateMode::kExclusive)))
                   .handle;
     while (contents_.size() < kArchiveBytes) {
       std::string block(kBlockBytes, 0);
       for (char& byte : block) byte = static_cast<char>(scenario_.faults.draw_below(256));
-      const Result<WriteResult> result =
-          run_as_archiver(client_->write_file(handle_, kAppendOffset, Buffer::copy_from(block)));
-      // The workload takes a random part of the remaining space, and sometimes slightly more.
-      if (has_error(result, ErrorCode::kNoSpace) && contents_.size() > kArchiveBytes * 9 / 10)
-        return;
-      get_value(result);
+      get_value(
+          run_as_archiver(client_->write_file(handle_, kAppendOffset, Buffer::copy_from(block))));
       contents_ += block;
       scenario_.simulator.run_for(20ms);
     }
+    set_workload_paused(false);
   }
 
   // The client's cached layouts are those from before the moves.
