@@ -177,8 +177,13 @@ Task<Result<std::optional<WriteResult>>> FileWriter::finish_append(
     const Write& write, std::unique_ptr<WriteLease::Append> append,
     const Result<std::vector<proto::Extent>>& extents) {
   if (extents) append->record_extent(extents->front());
-  co_return co_await append->wait_for_result(write.data_deadline, write.commit_deadline,
-                                             options_.waits_for_settlement);
+  const TimePoint start_time = runtime_.get_time();
+  auto result = co_await append->wait_for_result(write.data_deadline, write.commit_deadline,
+                                                 options_.waits_for_settlement);
+  // A success says nothing about the partition.
+  if (!result)
+    record_outcome(get_partition(write.handle), result, start_time, write.commit_deadline);
+  co_return result;
 }
 
 Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(
