@@ -17,7 +17,7 @@ constexpr uint64_t kMaxBackgroundRenewalCount = 2;
 constexpr Duration kCommitTimeout = 2s;
 constexpr Duration kRetryDelay = 20ms;
 // This long before a write's deadline, an unanswered release is also sent through other replicas.
-constexpr Duration kForwardingMargin = 500ms;
+constexpr Duration kForwardingMargin = 300ms;
 
 }  // namespace
 

@@ -30,10 +30,10 @@ inline constexpr GroupMethod<proto::CommitLeasedWritesRequest, proto::CommitLeas
     kReleaseWriteLease{
         {433, "release_write_lease", Access::kClient, Queueing::kAfterReading, kSettlementWeight},
         Routing::kLeader};
-// The same for a holder that cannot reach the leader.
+// The same for a holder that cannot reach the leader. Most are duplicates if that is only busy.
 inline constexpr GroupMethod<proto::CommitLeasedWritesRequest, proto::CommitLeasedWritesResponse>
     kForwardLeaseRelease{
-        {436, "forward_lease_release", Access::kClient, Queueing::kAfterReading, kSettlementWeight},
+        {436, "forward_lease_release", Access::kClient, Queueing::kAfterReading, kCommitWeight},
         Routing::kForwardedToLeader};
 inline constexpr GroupMethod<proto::SettleWriteLeasesRequest, proto::Empty> kSettleWriteLeases{
     {431, "settle_write_leases", Access::kClient}, Routing::kLeader};
