@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .cluster import Cluster, find_faketime_library
 from .history import HistoryWriter
 from .network import Network, get_client_group, get_node_group
-from .overload import Overload, has_enough_cores
+from .overload import BUSY_CLIENTS, MANY_CLIENTS, OfferedLoad, Overload, has_enough_cores
 from .promises import MAX_DEFINITE_NODE_COUNT, MAX_MASKED_NODE_COUNT, WRITE_QUORUM
 
 # Time for the clients' probes to notice a recovered cluster.
@@ -71,6 +71,9 @@ class FaultInjector:
         if has_enough_cores():
             scenarios |= {
                 "overload": lambda: self._overload_nodes(contextlib.nullcontext()),
+                "overload_few_clients": lambda: self._overload_nodes(
+                    contextlib.nullcontext(), BUSY_CLIENTS
+                ),
                 "overload_kill_2": lambda: self._overload_failing_nodes("kill", self._stop_nodes),
                 "overload_pause_2": lambda: self._overload_failing_nodes(
                     "pause", self._suspend_nodes
@@ -250,14 +253,14 @@ class FaultInjector:
                     new_path.replace(self._cluster.get_clock_path(name))
                 self._hold_fault()
 
-    def _overload_nodes(self, fault: _FaultScope) -> None:
+    def _overload_nodes(self, fault: _FaultScope, load: OfferedLoad = MANY_CLIENTS) -> None:
         """`fault` starts during the overload, and lasts until writes must succeed again."""
         overload = Overload(self._cluster, self._writer)
         with (
             contextlib.ExitStack() as stack, overload.confine_processes(),
             overload.steal_processor_time(self._steal_percent),
         ):
-            with overload.offer_load():
+            with overload.offer_load(load):
                 self._hold_fault()
                 stack.enter_context(fault)
             time.sleep(OVERLOAD_OBSERVATION_SECONDS)

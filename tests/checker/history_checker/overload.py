@@ -9,6 +9,7 @@ import multiprocessing
 import os
 import time
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -18,10 +19,8 @@ from .history import HistoryWriter
 NODE_CORE_COUNT = 6
 GENERATOR_CORE_COUNT = 6
 MIN_RECORDER_CORE_COUNT = 4
-CLIENT_COUNT = 512
 # A client has up to three connections per node, and a process may be limited to 20,000 open files.
 GENERATOR_COUNT = 2
-WRITES_PER_SECOND = 12_000
 OVERLOAD_SECONDS = 10
 # After its last arrival, the generator finishes its files. That counts as overload for at most the
 # timeout of one creation, so that a slow cluster cannot extend its own allowance.
@@ -32,6 +31,16 @@ _RECOVERY_SECONDS = 3
 # serve them.
 _SETUP_SECONDS = 4
 _ROOT = "/overload"
+
+
+@dataclass(frozen=True)
+class OfferedLoad:
+    client_count: int
+    writes_per_second: int
+
+
+MANY_CLIENTS = OfferedLoad(client_count=512, writes_per_second=12_000)
+BUSY_CLIENTS = OfferedLoad(client_count=32, writes_per_second=60_000)
 
 
 def has_enough_cores() -> bool:
@@ -76,13 +85,13 @@ class Overload:
                 process.join()
 
     @contextlib.contextmanager
-    def offer_load(self) -> Iterator[None]:
+    def offer_load(self, load: OfferedLoad) -> Iterator[None]:
         """Enters when the overload starts, and exits when the cluster must have recovered."""
         start, start_wall_time = time.monotonic() + _SETUP_SECONDS, time.time() + _SETUP_SECONDS
         for index in range(GENERATOR_COUNT):
             self._cluster.start_benchmark(index, [
-                "night", "--clients", CLIENT_COUNT // GENERATOR_COUNT,
-                "--rate", WRITES_PER_SECOND // GENERATOR_COUNT,
+                "night", "--clients", load.client_count // GENERATOR_COUNT,
+                "--rate", load.writes_per_second // GENERATOR_COUNT,
                 "--duration", OVERLOAD_SECONDS, "--warmup", 0, "--start-at", start_wall_time,
                 "--threads", GENERATOR_CORE_COUNT // GENERATOR_COUNT, "--no-metrics",
                 "--root", _ROOT, "--report", self._get_path(index, "json"),
