@@ -17,7 +17,7 @@ Most of the excess load was the clients' own. A slow commit was hedged on follow
 | Hedged commits, forwarded proposals, the retry budget | `LeaderCall` and `LeaderLocator` |
 | A standby segment at the first write; segments dropped when idle | A lazy standby; held segments and connections |
 
-The chunk writer's own control, the read scheduler, the pacing of hot reads, the throttle of removals and backfill's write admission remain.
+The chunk writer's own control, the throttle of removals and backfill's write admission remain.
 
 ## Tried and dropped
 
@@ -53,19 +53,38 @@ slow client link they wait behind the shards, and the window then took that for 
 
 The table in `docs/fleet.md` is of `a9744dd`. 0.3.0 had one run with a slow node on these machines: p99 rose from 66 to 84 ms at 7,500 writes/s.
 
+## With write leases
+
+A refusal is free only for a write that recovery cannot commit. Every leased stripe that times out needs its leader within 0.9 s, so an overload of
+the storage nodes becomes one of the leaders. A temporary log of each method's count, queueing time and handling time on the leaders found the following.
+The figures are single runs of the checker's `overload` scenarios, on a host with load averages of 40 to 150, and vary severalfold.
+
+| Observation | Change | Effect |
+|---|---|---|
+| Releases waited 1 s behind renewals. Claims timed out after 0.5 s and were repeated: a quarter of all requests | A method of their own; a long timeout | From 1,000-1,600 unknown outcomes to 30-240 |
+| With turns of 128 commits, a release still waited 0.1 to 0.6 s | Stride scheduling | 3 to 25 ms |
+| A leader spent most of its time on shards, and creations took 5 s | Shards yield to requests | Two-round runs passed for the first time |
+| A new leader refused repeated commits after half their timeout, which decides nothing | Repetitions have the weight of aborts | Such unknown outcomes fell from 150-1,150 per failure to 0-85 |
+| The files of a job's start were spilled, at three log entries each | Removed: their appends need no commits now | Not measured alone |
+| The window judged a batch by its first write, and saw a quarter of the rate | It decides when the loop is idle | 8 writers on 100 Mbit/s: 27 refusals, then none |
+
+| Tried and dropped | Result |
+|---|---|
+| A target latency of 200 ms | Better in every overload: on 30 machines 1,812 releases instead of 8,913, and no failure of a light client instead of 19. But it refuses most writes if all nodes are 300 ms away. Hence the lower target only while writes are refused, and above the fastest shard |
+| An allowance of 2 or 4 writes, also as a start that grows | Fewer refusals in the first seconds of 300 simulated clients, but refusals below the capacity and of light clients |
+| A margin of a whole latency before the deadline | Writers whose turn takes 0.9 s fail |
+| Slices of 0.25 ms for shards, or 8 ms for requests | Smaller batches and 10% less capacity; or twice the delay of other clients in a flood |
+| No leases while creations wait for over 0.2 or 0.5 s | No fewer unknown outcomes |
+| Releases through followers after 0.4 s instead of 0.6 | 1,725 duplicates/s on one leader |
+| No generation query for a refused write under a lease | A holder misses the recall when the leader changes, and got `overloaded` for a deleted file |
+
 ## Open
 
-- A failover under overload takes 0.42 to 0.47 s on machines: the 300 ms timeout of saturated voters, and 80 to 140 ms for the first commit. One
-  needed three terms. A commit that was sent late then has about 0.4 s, in which the new leader accepts 480 connections and executes the queue.
 - With links as the bottleneck, a step to four times the load fails one write of the light client. That case is not in the test suite, nor is the
   goodput of 3,000 clients below, which 0.3.0's suite had.
-- The history checker's `overload` scenario with 20% of the processor time stolen failed every run: 14,500 to 24,000 acknowledged writes
-  (0.3.0: 1,800 to 7,000), 0 to 829 unknown outcomes, and starvation of 4 to 9 s. The machine had other load. The starved clients have
-  segments with three or more leaders, whose queues hold the late shards of everyone else.
-  With the shorter commit queue, all three scenarios still fail, with 14 to 457 unknown outcomes.
-- 250 jobs that start at once had no error in three runs alone. Beside an overloaded cluster on the same disk, 12 and 0 jobs had one.
+- The load simulations pass with their seed. Of other seeds, 2 of 6 fail some writes at 90% of the links' rate, and 2 of 3 one of the light client with slow disks.
 - In the queueing model with 3,000 clients, the old windows kept over 98% of the capacity, and the new one keeps 45 to 69%.
-- Special cases that replace no mechanism: `kCommitLatencyDivisor` and the exemption of large writes in `get_commit_bytes`, both because a window
-  cannot tell the leader's queue from the client's link; and the rate limit of generation queries. A leader that reported its queueing time could replace the exemption.
+- Special cases that replace no mechanism: `kCommitLatencyDivisor`, the exemption of large writes in `get_commit_bytes`, and the second target latency.
+  All exist because a window cannot tell a queue from a fixed delay.
 - Of 2,016 simulation seeds, 800135 and 800141 failed in the fault injector, which expected a store on a wiped disk, and 801992 because no power loss
   met an uncommitted leased write. Both were errors of the tests.

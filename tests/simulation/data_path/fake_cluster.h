@@ -92,7 +92,7 @@ class FakeCluster {
   Result<std::string> read_range(const Extents& extents, uint64_t offset, uint64_t length,
                                  ReadMode mode = ReadMode::kUncached);
   Result<std::string> read_data(const Extents& extents, ReadMode mode = ReadMode::kUncached);
-  // Writes once and waits until the standby is open and connected. Returns the written extent.
+  // Writes once and waits until its late shards have arrived. Returns the written extent.
   proto::Extent warm_up(size_t length = 1000);
 
   FakeStorageNode& get_holder(SegmentId segment_id, int shard_index);

@@ -74,7 +74,7 @@ using NodeBottleneckTest = BottleneckTest;
 
 const Bottleneck kStorageBottleneck{kSlowStorageProcessors, 1950};
 const Bottleneck kMetadataBottleneck{kSlowMetadataProcessors, 850};
-const Bottleneck kDiskBottleneck{kSlowDisks, 1950};
+const Bottleneck kDiskBottleneck{kSlowDisks, 2300};
 const auto kSeparateRoleBottlenecks = testing::Values(
     kStorageBottleneck, kMetadataBottleneck, kDiskBottleneck, Bottleneck{kSlowLinks, 2550});
 INSTANTIATE_TEST_SUITE_P(All, NodeBottleneckTest,

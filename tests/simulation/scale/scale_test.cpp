@@ -136,12 +136,9 @@ struct FleetLoad {
 // Each fragment of an open segment costs its node a connection from the client, and at most one
 // from the leader of the segment's owner. The result is bounded at any `scale`.
 double get_max_storage_connection_count(int scale, double idle_connection_count) {
-  // The active segment and the standby.
-  constexpr int kOpenSegmentsPerClient = 2;
   // Covers replaced segments and leaders, whose connections stay open for a while.
   constexpr double kMarginFactor = 1.1;
-  constexpr int kFragmentsPerNode =
-      kClientsPerUnit * kOpenSegmentsPerClient * kShardCount / kStorageNodesPerUnit;
+  constexpr int kFragmentsPerNode = kClientsPerUnit * kShardCount / kStorageNodesPerUnit;
   const int leader_count = std::min(kFragmentsPerNode, scale * kPartitionsPerUnit);
   return kMarginFactor * (idle_connection_count + kFragmentsPerNode + leader_count);
 }
