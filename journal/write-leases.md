@@ -98,12 +98,31 @@ sustains 850 writes/s without leases, and had no error at 3,400 with them. A lea
 
 The second row was metastable: a write without a header always waits for a renewal, and so sent the next one the same way.
 
+## Costs
+
+The host had load averages of 80 to 140 from other jobs, so these are rough. The first five rows are three runs of two clusters at the same time, one with leases.
+
+| | Without leases | With leases |
+|---|---|---|
+| 8 clients append to one log, writes/s | 383, 545, 695 | 405, 532, 673 |
+| A night with every file tailed: p50 of a write, ms | 11.9, 10.6, 18.2 | 11.6, 10.8, 17.4 |
+| p50 of the tail's read | 6.3, 5.6, 11.4 | 7.1, 6.4, 11.8 |
+| Cleanup of 10,000 files under 400 writers: p50 of a delete, ms | 9.3, 9.9, 8.6 | 8.1, 10.8, 10.2 |
+| p99 of the night's writes meanwhile | 38, 92, 46 | 20, 52, 31 |
+| First `ls -l` of 200 files that another mount is writing, ms; five alternating runs | 153 to 370 | 690 to 1,052 |
+| The second | 100 to 226 | 136 to 366 |
+
+The limit was a loss of 10%. The tail's reads miss it in two runs, and the deletes in one. In the five alternating runs of `tools/compare_write_leases.py`, the tailed
+night's writes had a p50 of 5.3 to 9.5 ms without leases and 7.2 to 18.6 with them. The simultaneous runs did not confirm that, and had equal numbers of log entries.
+`ls -l` recalls one file after another.
+
 ## Bugs that the default exposed
 
 | Bug | Fix |
 |---|---|
 | A write on exactly 12 nodes was unreadable after the loss of its holder and 2 of them, because recovery waited for 12 shards | It commits 10 or 11 shards after 2 s. A connected holder has released by then, and any other gets `outcome_unknown` |
 | A node that had deleted a relocated fragment counted as continuous (found by reading) | A deletion changes the incarnation |
+| With all nodes paused, a writer that the kernel had queued behind a leased append missed its deadline | An unanswered release opens the partition's circuit breaker |
 | `fsck` and `inspect` missed uncommitted writes | They recall |
 
 ## Planted bugs
