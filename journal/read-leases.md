@@ -40,9 +40,27 @@ renames a directory which only it has used now waits 100 ms once, where it did n
   leader for 2 s. The second and third `import numpy` made 549 and 408 requests. The leader now answers without a lease after 7 ms, and one late read does not
   count against it: 139 and 141, of which 111 were for absent bytecode files. The two changes were not measured apart.
 - **Moves of directories took 5 to 7 s** in the history checker on an overloaded machine. A reader could lease the directory again while the transaction
-  visited another partition, which aborted it. Leaders now recall before every step, and wait for additions in flight.
+  visited another partition, which aborted it. Leaders now recall before every step, and wait for additions in flight. The next run, on a less loaded machine, took at most 1.4 s.
+- **Wrong data, found by a model's review and by no test.** Grants name inodes. A batch that read a retained and the current generation of one inode cached
+  the old extents for the new file.
 - **Sending `utimensat` directly behind the release of a write lease** (commit 61369d1) saved no log entry or round of replication, because the leader waits
   for the release before it proposes. It turned 97 of 100 releases into recalls, and was removed.
+
+## Results
+
+[The tables](../docs/read-performance.md) compare whole versions, so they include write leases and other changes.
+
+- **Rereads won.** A cached read fell from 293 to 31 µs, and a second `diff -r` from 5.1 to 1.8 s. `rm -rf` and `chmod -R` beside a `find` take 1.2 times as long as alone, instead of over 6.
+- **Removing witnessed reads lost, and I removed them before measuring.** I assumed that leases would cover most serial reads. They do not cover the lookups of `ls -l`, `rm`,
+  `chmod`, `rename` and `create`, nor files under a second old. Such a request now takes 0.7 ms instead of 0.3: `ls -lR` takes 85% longer, `chmod -R` 37%, `rm -rf` 10 to 33%, and a rename 32%.
+  Rates with 32 processes did not fall. Commit 15d3b19 has the removed code. To return, it must not count as a leader's recent barrier, nor time out while a lease is logged.
+- **A cold small file is 22% slower** for one process, with overlapping ranges: its lookup waits for a log entry, and its data is no longer fetched during a validation.
+- **`tar x` did not improve:** 28 s against 25 s before and 11 s on CephFS. A file takes a lookup, a create, two shard rounds, the release of its write lease, three attribute changes and the
+  kernel's attribute request for `chown`. Seven of those nine rounds are durable. The create and the two writes alone take about 5 ms, which is CephFS's whole time per file.
+- **The limit of 8 KiB reads is the kernel request.** 78% of the mount's samples are in the kernel: 51% in waking the caller and being woken, and 12% in the copy. CephFS serves
+  them from the page cache, which a paused mount could not invalidate.
+- The measurement of 1,000 real readers ran out of file descriptors, so that case has simulated figures only: write p99 is 0.98 to 1.00 times that
+  without readers. It is 1.14 to 1.22 times while the file's writer keeps it open, because its write lease prevents read leases.
 
 ## A hot parent directory
 
@@ -62,7 +80,7 @@ Renewals on followers without one need a replicated switch that every recall of 
 
 ## Planted bugs
 
-Each was switched on in a copy of the source. Seeds are those of `ReadLeaseFaultsTest`, of which 102 pass without a bug.
+Each was switched on in a copy of the source. Seeds are those of `ReadLeaseFaultsTest`, of which 200 pass without a bug.
 
 | Bug | Failing seeds of 3 | A directed test fails |
 |---|---|---|

@@ -1,5 +1,7 @@
 # The cost of validating every read
 
+[Read leases](read-leases.md) later replaced witnessed reads, extent hints, the reply limit and the pacer.
+
 ## Problem
 
 Every read asks the file's partition, which took 515 µs. That capped 128 KiB calls at CephFS's rate, small
@@ -132,8 +134,8 @@ the stages of each write and every loop iteration over 2 ms, with nodes, readers
 `HotReadPacer` delays only the extent reads of an inode that 32 connections read, and only while the node commits
 entries, so it cannot starve lookups. The delay precedes the barrier, where it is equivalent to network latency.
 Releases are 4 ms apart, so that reads share wakeups. On tmpfs the write p99 beside the readers fell from 11.1 ms
-(9.7-19.1) to 6.3 (5.7-8.4), and the reads from 22,200 to 9,200 a second; on the disk the ranges overlap. The
-[table](../docs/read-performance.md#one-hot-file) has all cases. Readers with 100 ms pauses disturbed writes about
+(9.7-19.1) to 6.3 (5.7-8.4), and the reads from 22,200 to 9,200 a second; on the disk the ranges overlap.
+ Readers with 100 ms pauses disturbed writes about
 as much as closed-loop ones at a quarter of the rate, and pacing helped there at an almost equal rate, which
 suggests that wakeups and barriers cost more than replies. Other rates and release intervals were not compared.
 
