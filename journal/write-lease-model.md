@@ -86,6 +86,7 @@ the ranges of all.* The first half alone is safe, but can wait with no more than
 A restart counts as a failure until the next renewal. After a power loss of everything no node is continuous, so a stripe with 9
 holders and **one** silent node makes its file wait (`ONLY_SILENT_NODES_ARE_FAILED`). That is the overlapped commit's undecidable
 case, but it now needs a silent holder and at least 3 nodes that are silent or not continuous.
+The implementation [ends that wait](history-checker.md#a-recovery-without-a-bound) once one or two silent nodes are dead. The models lack that rule.
 
 ## The models
 

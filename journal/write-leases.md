@@ -50,7 +50,7 @@ writes of 8 KiB through a mount, with an `fstat` before the close. Every file wa
 | Every stripe has a header, and boundaries form a chain | Only leased stripes. A node searches for the random lease id, and checks a CRC that covers the address | Removes case 7 and the hidden boundary. Recovery reads all that the client wrote to the segment since the last batch |
 | The same header in all 14 shards | The same in the 10 data shards | Each parity shard then has a non-zero multiple of it, so it is a codeword, and rebuilds need no change |
 | The final sequence is in the session | The final size is in the lease's record | Batches and releases are idempotent without a session |
-| Recovery waits until silent nodes are dead | Until they are removed | Three dead nodes can return with an acknowledged write |
+| Recovery waits until silent nodes are dead | Until they are removed; [later](history-checker.md#a-recovery-without-a-bound) only if there are more than two | Three dead nodes can return with an acknowledged write |
 | Restore replaces all tokens | The token includes the node's epoch | No request is needed. A node with an old map keeps its token, so the holder also stops after 4 s without a renewal |
 
 The first version kept the commit watermark below every lease. That is simpler than pinning, but one undecidable lease stopped reclamation everywhere.

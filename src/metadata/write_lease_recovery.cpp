@@ -93,7 +93,12 @@ class LeaseRecovery {
     request.set_lease_id(lease_.lease_id());
     request.set_start_offset(leased.start_offset());
     const auto response = co_await call_node(location.node_id(), kFenceFragment, request);
-    if (!response) co_return;
+    if (!response) {
+      const proto::NodeRecord* node = view_.find_node(location.node_id());
+      segment.fragments[fragment_index].is_dead =
+          node != nullptr && node->state() == proto::NODE_STATE_DEAD;
+      co_return;
+    }
     Result<RangeSet> ranges = RangeSet::from_proto(response->durable_ranges());
     if (!ranges) co_return;
 

@@ -1,5 +1,6 @@
 #include "metadata/write_lease_recovery_plan.h"
 
+#include <algorithm>
 #include <bitset>
 #include <optional>
 
@@ -13,6 +14,16 @@ using State = FencedFragment::State;
 
 // The highest verdict among the copies of a write decides it.
 enum class Verdict { kUnacknowledged, kUndecodable, kUndecided, kDecodable, kDurable };
+
+// If so, an acknowledged write with fewer than kDataShardCount reachable shards has had more losses
+// than P1 covers. More dead nodes can return with such a write although no disk has lost anything.
+bool are_only_tolerated_losses_silent(const FencedSegment& segment) {
+  return std::ranges::count_if(segment.fragments, &FencedFragment::is_dead) <=
+             kWriteQuorum - kDataShardCount &&
+         std::ranges::all_of(segment.fragments, [](const FencedFragment& fragment) {
+           return fragment.is_dead || !fragment.may_hold_unlisted_ranges();
+         });
+}
 
 // Without `range`, it judges a copy whose header no answering node has.
 Verdict judge_copy(const FencedSegment& segment, std::optional<Range> range) {
@@ -30,7 +41,9 @@ Verdict judge_copy(const FencedSegment& segment, std::optional<Range> range) {
   if (possible_acknowledgement_count < kWriteQuorum) return Verdict::kUnacknowledged;
   if (present_shards.count() >= kWriteQuorum) return Verdict::kDurable;
   if (present_shards.count() >= kDataShardCount) return Verdict::kDecodable;
-  return segment.has_all_locations && (present_shards | unknown_shards).count() < kDataShardCount
+  if (!segment.has_all_locations) return Verdict::kUndecided;
+  return (present_shards | unknown_shards).count() < kDataShardCount ||
+                 are_only_tolerated_losses_silent(segment)
              ? Verdict::kUndecodable
              : Verdict::kUndecided;
 }

@@ -28,6 +28,8 @@ struct FencedFragment {
   RangeSet durable_ranges;
   // See proto::FenceFragmentResponse.
   bool has_unavailable_disk = false;
+  // It is silent, and the cluster map lists its node as dead.
+  bool is_dead = false;
 
   bool may_hold_unlisted_ranges() const {
     return state == State::kSilent || (state == State::kDiscontinuous && has_unavailable_disk);

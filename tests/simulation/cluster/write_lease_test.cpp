@@ -4,6 +4,7 @@
 #include "client/transient_error.h"
 #include "common/stripe_geometry.h"
 #include "controller/methods.h"
+#include "controller/options.h"
 #include "maintenance/operations/backfill_wait.h"
 #include "maintenance/operations/reclamation_run.h"
 #include "maintenance/partition_calls.h"
@@ -715,6 +716,23 @@ TEST_P(WriteLeaseWithSpareNodesTest,
   simulator.run_for(15s);
   expected_contents.resize(expected_contents.size() - 3000);
   EXPECT_EQ(get_value(run_other(other->get_attributes(handle))).size, expected_contents.size());
+}
+
+TEST_P(WriteLeaseWithSpareNodesTest, RecoveryAfterAPowerLossWaitsForOneNodeUntilItIsDead) {
+  // Without the metadata nodes, the holder cannot open a segment for a hedge.
+  disconnect_holder(0, kVoterCount);
+  for (int i = kDataShardCount - 1; i < kShardCount; ++i) disconnect_holder(member_indexes[i], 1);
+  EXPECT_TRUE(is_error(append_as_holder(), ErrorCode::kOutcomeUnknown));
+  holder.reset();
+  // This node lacks the last write, but could have its tenth shard.
+  cluster.crash_node(member_indexes.back());
+  restart_nodes(0, kVoterCount);
+  for (int i = 0; i < kShardCount - 1; ++i) restart_nodes(member_indexes[i], 1);
+  simulator.run_for(5s);
+  EXPECT_TRUE(is_error(run_other(other->get_attributes(handle)), ErrorCode::kUnavailable));
+
+  simulator.run_for(ControllerOptions{}.dead_timeout);
+  verify_contents();
 }
 
 }  // namespace

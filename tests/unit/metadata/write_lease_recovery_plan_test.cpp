@@ -12,7 +12,7 @@ using State = FencedFragment::State;
 
 // One character per node, for one write of 100 bytes. H: holds it. L: continuous, and lacks it.
 // R: restarted, and lacks it. S: silent. U: silent, and the holder had no token of it.
-// D: like R, with an unavailable disk. E: like L, with an unavailable disk.
+// D: like R, with an unavailable disk. E: like L, with an unavailable disk. X: silent and dead.
 FencedSegment make_segment(std::string_view nodes, uint64_t file_offset = 0) {
   FencedSegment segment{.segment_id = kTestSegmentId, .has_all_locations = true};
   for (const char node : nodes) {
@@ -20,6 +20,7 @@ FencedSegment make_segment(std::string_view nodes, uint64_t file_offset = 0) {
     if (node == 'H' || node == 'L' || node == 'E') fragment.state = State::kContinuous;
     if (node == 'R' || node == 'D') fragment.state = State::kDiscontinuous;
     fragment.has_unavailable_disk = node == 'D' || node == 'E';
+    fragment.is_dead = node == 'X';
     if (node == 'H') {
       fragment.durable_ranges.add({0, 1000});
       segment.copies[file_offset][0] = make_extent(100, 0, kTestSegmentId, file_offset);
@@ -62,10 +63,25 @@ TEST(LeaseRecoveryPlanTest, TwoFailedNodesNeitherBlockRecoveryNorLoseAnAcknowled
   }
 }
 
+TEST(LeaseRecoveryPlanTest, AtMostTwoDeadNodesCountAsLost) {
+  const std::map<std::string, std::string> expected_decisions{
+      {"HHHHHHHHHRRRRX", "drop"}, {"HHHHHHHHHRRRXX", "drop"},   {"HHHHHHHHRRRRXX", "drop"},
+      {"HHHHHHHHHRRRSX", "wait"}, {"HHHHHHHHRRRRDX", "wait"},   {"HHHHHHHHHRRXXX", "wait"},
+      {"RRRXXXXXXXXXXX", "wait"}, {"HHHHHHHHHHRRXX", "rebuild"}};
+  for (const auto& [nodes, expected] : expected_decisions) {
+    EXPECT_EQ(decide_write({make_segment(nodes)}), expected) << nodes;
+    EXPECT_EQ(plan_lease_recovery({make_segment(nodes)}, 0).is_undecodable_write_dropped,
+              expected == "drop")
+        << nodes;
+  }
+}
+
 TEST(LeaseRecoveryPlanTest, WriteIsNotUndecodableWhileRelocatedFragmentsAreUnknown) {
-  FencedSegment segment = make_segment("HHHHHHHHHRRRRR");
-  segment.has_all_locations = false;
-  EXPECT_EQ(decide_write({segment}), "wait");
+  for (const std::string_view nodes : {"HHHHHHHHHRRRRR", "HHHHHHHHHRRRRX"}) {
+    FencedSegment segment = make_segment(nodes);
+    segment.has_all_locations = false;
+    EXPECT_EQ(decide_write({segment}), "wait") << nodes;
+  }
 }
 
 TEST(LeaseRecoveryPlanTest, HedgedWriteAppliesOnceAndIsDroppedOnlyIfEveryCopyIs) {
