@@ -81,6 +81,23 @@ A shared VM while its host was quiet, on tmpfs, which stands in for one disk per
 - **Batching mutations and queries** lowered the server's CPU per create by 10 to 25% and raised no rate. The Raft leader already batches them.
 - **Reader threads** were not built. Reading `/dev/fuse` is 8% of the thread, and a hand-off would add a wake-up to every lone request.
 
+## With write leases
+
+Leases by themselves took 64 writers from 8,181 and 8,106 appends/s to 12,104 and 13,379, and one writer's median from 2.47 ms to 1.12 and 1.29. The target for 64 is about 18,000.
+None of these variants was kept. Each value is one run of an alternating series; the host was busy during the third.
+
+| Variant | First series | Second | Third |
+|---|---|---|---|
+| Unchanged | 12,104; 13,379 | 5,397; 10,810; 9,473 | 14,625; 10,079; 6,229 |
+| Polling around writes | 14,385; 14,538 | 7,784; 11,359; 11,243 | 11,197; 10,052; 6,603 |
+| All sockets on threads | 14,956; 14,347 | 13,076; 10,978; 12,171 | |
+| Only batches of over 120 KB on the threads' connections | | | 10,182; 8,072; 9,936 |
+| A batch starts at half the stripes in flight | | | 9,728; 7,713; 7,577 |
+| The last two together | | | 4,208; 7,571; 13,613 |
+
+Polling and socket threads may gain 10 to 20%, which would not reach the target. The threads raised a lone writer's CPU per write from about 700 to 1,150 us, and polling
+adds up to 300 us to every write that no other follows.
+
 ## What a new file needs
 
 With all changes, on the shared VM and the same nodes, four runs gave 3,180 to 3,446 files/s against 2,701 to 3,327 for the

@@ -65,5 +65,8 @@ One run at a time left the network idle during each commit, and each byte was co
 smaller ones are copied into one growing buffer, and all queued runs store their stripes while only the commits take turns. Committing concurrently was not built: a failure would leave a hole
 instead of a prefix. A run makes one such attempt, because retries of later runs would compete with the first for the write window.
 
+One writer of 4 MiB reached 611, 508 and 516 MB/s with one run at a time; 809, 576 and 565 with four; and 826, 648 and 227 with all nine, which is kept. The VM's host was busy
+during these alternating runs. On a quieter one the kept variant gave 827 (730-828). The removed copies were not measured by themselves.
+
 Polling for 0.3 ms after a buffered write raised writes of 8 KiB from 4,526 (4,294-4,698) to 7,021 (6,372-7,397) per second on an idle 32-vCPU VM, at no more CPU per write.
 An [earlier trial](mount-throughput.md#failures) on another VM had shown no gain.
