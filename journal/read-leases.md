@@ -53,6 +53,7 @@ renames a directory which only it has used now waits 100 ms once, where it did n
 - **Rereads won.** A cached read fell from 293 to 31 µs, and a second `diff -r` from 5.1 to 1.8 s. `rm -rf` and `chmod -R` beside a `find` take 1.2 times as long as alone, instead of over 6.
 - **Removing witnessed reads lost, and I removed them before measuring.** I assumed that leases would cover most serial reads. They do not cover the lookups of `ls -l`, `rm`,
   `chmod`, `rename` and `create`, nor files under a second old. Such a request now takes 0.7 ms instead of 0.3: `ls -lR` takes 85% longer, `chmod -R` 37%, `rm -rf` 10 to 33%, and a rename 32%.
+  `ls -lR` makes 2,111 lookups, 111 listings and 93 attribute requests for 2,111 entries. At 0.4 ms more each, that is 0.9 s of the 1.0 s lost.
   Rates with 32 processes did not fall. Commit 15d3b19 has the removed code. To return, it must not count as a leader's recent barrier, nor time out while a lease is logged.
 - **A cold small file is 22% slower** for one process, with overlapping ranges: its lookup waits for a log entry, and its data is no longer fetched during a validation.
 - **`tar x` did not improve:** 28 s against 25 s before and 11 s on CephFS. A file takes a lookup, a create, two shard rounds, the release of its write lease, three attribute changes and the
@@ -61,6 +62,37 @@ renames a directory which only it has used now waits 100 ms once, where it did n
   them from the page cache, which a paused mount could not invalidate.
 - The measurement of 1,000 real readers ran out of file descriptors, so that case has simulated figures only: write p99 is 0.98 to 1.00 times that
   without readers. It is 1.14 to 1.22 times while the file's writer keeps it open, because its write lease prevents read leases.
+
+## Slower large reads: not reproduced
+
+On an idle machine, commit a6737fb read 512 MiB in 2.8 s against 1.4 s for 0.3.0, and 8 readers got 727 against 1,505 MB/s. I compared commit 41dccdd with
+0.3.0 on a machine with a load average of 70 to 140, alternately, and found neither a slowdown nor more work. **The idle measurement was not repeated**, so a
+limit that appears only above 850 MB/s is not excluded. Cells are MB/s of `fio` with 4 MiB calls, as the median and range of three runs.
+
+| Nodes on | Readers, total size | 0.3.0 | 41dccdd |
+|---|---|---|---|
+| tmpfs | 1, 512 MiB | 245 (241-263) | 298 (214-332) |
+| tmpfs | 8, 1 GiB | 354 (343-387) | 394 (286-671) |
+| Disk | 1, 512 MiB | 312 (276-466) | 408 (402-485) |
+| Disk | 8, 1 GiB | 556 (546-636) | 565 (482-684) |
+| Disk | 8, 2 GiB | 615 (114-702) | 803 (711-845) |
+
+The tmpfs rows used a build from shortly before that commit. [The manual](../docs/read-performance.md#large-reads-on-a-loaded-machine) has the costs of the last row,
+from which these counts are too:
+
+| Hypothesis | Evidence against it |
+|---|---|
+| A leased read starts no read-ahead, or wastes it | Both kinds of read call the same, unchanged planner. Both versions fetch exactly the files' size |
+| Unaligned shards, or merged reads of nearby blocks, read more | Nodes read 2,262 against 2,350 MiB from the disk, and return 2.19 against 2.21 GB |
+| Latency probes mark healthy nodes as slow | No node in three runs, against 0 to 8. Decoded reads: 31 to 44, against 10 to 243 |
+| The mount's event loop does more | Its thread uses 0.41 against 0.59 s |
+
+Two hypotheses remain:
+
+- **Reads without a lease.** A file gets none for a second after a write, which is most of a run at 1,500 MB/s. Turning leases off costs 21% here, not 52%.
+- **Variation of the virtual machine.** One run of 0.3.0 fell to 114 MB/s, with three times the nodes' system time for the same bytes returned. The 512 MiB job
+  also times the allocation of 1 GiB and a comparison: on a local tmpfs file it takes 0.62 to 1.25 s, in ten runs. `compare_reads.py` keeps the systems in one order,
+  so each always follows the same system's deletions. Listing one binary twice would measure that bias.
 
 ## A hot parent directory
 
