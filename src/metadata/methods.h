@@ -13,7 +13,7 @@ namespace quorumfs {
 
 // Weights in a node's admission queue. The first is for the requests of an operation that has begun
 // and has a short deadline, the second for those that decide a write which cannot be refused.
-inline constexpr int kCommitWeight = 16;
+inline constexpr int kCommitWeight = 8;
 inline constexpr int kSettlementWeight = 128;
 
 inline constexpr size_t kMaxNameLength = 255;
