@@ -447,3 +447,70 @@ undetected fragment loss, a restore after a drain, asynchronous I/O, a deleted f
 | `PausedVoterDoesNotDeliverTheMutationOfADeadClient` | As strict: it fails with forwarding. But no client or replication simulation failed without the leader's check of the term. `LeaderRefusesARequestForAnotherTerm` now does |
 | `RequestFloodTest` | Weaker: other work had become free, and a queue of 2 s was below the 4 s after which a node is down. Every work item costs 500 us again, and the queue is 5 s. All five tests pass, and fail with a single queue |
 | The overload intervals of `test_promises.py` | The rule is stricter. Two cases just after the overload had not moved with its end, and now have. A new case covers a starved writeback client |
+
+## Leases and datagrams as defaults
+
+This check is model-labelled. The model had written none of the write and read leases, datagrams, journal pacing, compaction on storage
+nodes or strands. It did write the fix below, which has had no independent review. No history had lost or wrong data.
+
+| Commit | Machines | Faults | Calls | Acknowledged writes | Longest write | Violations | Excused: failed, late |
+|---|---|---|---|---|---|---|---|
+| `80f7861` | 34 | See below | 545,576 | 177,632 | 1.902 s | 0 | 0, 0 |
+| `a6737fb` | 1 | 29 scenarios, seed 810001 | 466,938 | 130,280 | 1.903 s | 83 `availability` | 454, 29 |
+| `cb16c82` | 1 | 29 scenarios, seed 810002 | 458,030 | 137,289 | 1.902 s | 18 `availability` | 380, 17 |
+| `41dccdd` | 1 | `holders_wipe_2`, `holders_rollback`, `kill_everything`, `wipe_2`, `wipe_4`, seed 810003 | 76,839 | 17,141 | 1.346 s | 0 | 22, 18 |
+
+**The 101 violations are four bursts of immediate refusals by one client's open circuit breaker,** at load averages of up to 155. Around
+the first run's bursts, all recorders together had fewer than 30 acknowledged writes per second. A write missed its partition's deadline and was
+excused by the client's stalls; the refusals that followed had less than 0.5 s of them. No rule changed. With this many excused
+failures, these runs say little about P2; the separate machines had none.
+
+### Power loss
+
+16 storage nodes, 9 metadata nodes and 8 client machines had 2 cores each. The clock, audits and a monitor ran on a machine without faults.
+The clients were 4 libraries, 3 mounts, a mount with `-o writeback`, 2 serial readers, and `bench night` with 32 clients at 1,200 writes/s.
+Histories were on a disk that the power loss did not affect. A fault lasted until 1.5 s after `status` showed all nodes and voters, or 6 s for the partition.
+
+| Fault | Times | Refused, unknown, interrupted writes |
+|---|---|---|
+| Power loss on 2 or 4 metadata nodes, of which 1 to 3 led a group | 3 | 0, 0, 0 |
+| Power loss on all nodes and clients | 3 | 0, 0, 60 |
+| The same, with 2 storage nodes that stayed down or had been down | 2 | 0, 0, 56 |
+| The same during `gc run` with 14 disks capped at 600 operations/s, and again 2 s after the restart | 2 | 0, 0, 36 |
+| Power loss on 14 storage nodes | 1 | 1,835, 0, 0 |
+| Power loss on a library, a mount and 2 storage nodes, which never returned | 1 | 0, 0, 6 |
+| A partition of 4 metadata nodes, 2 storage nodes and 2 clients for 6 s | 1 | 256, 6, 0 |
+
+- In each loss of everything, the last calls of the 8 recorders were within 0.06 s of each other, and each had an append acknowledged in its last 0.15 s.
+- The metadata nodes' counters, sampled across their restarts, sum to 1,234 recovered leases with 39,342 writes, including those of the load.
+  142 writes with fewer than 10 shards were dropped.
+- One `gc run` under load rewrote 1.6 GiB and deleted 870 segments.
+- Two final audits read every file: with 2 storage nodes off, and with 4 off after `backfill wait`. `fsck` found no problem.
+- These machines keep `O_DIRECT` writes through a power loss, so a missing flush of a disk's cache would not show. The load's own files were not verified.
+
+### A recovery without a bound
+
+The history passed, but one audit took 15 s instead of 3. After the power loss of everything with 2 storage nodes that stayed down, two files with
+58 and 176 uncommitted appends could not be opened until those nodes returned, 17 s later. An audit retries for 40 s, so only the nodes' logs showed it.
+
+This is [the limit that the model found](write-lease-model.md#a-limit-that-remains): no restarted node is continuous, so a write in flight with 8 or 9 shards
+is undecidable. The docs described it as several seconds with 3 or more failed nodes. In fact one node that does not boot sufficed, and the wait lasted until `admin remove` and the next epoch.
+
+| Option | Consequence |
+|---|---|
+| Wait for the removal | An operator must act, and `status` does not say so |
+| Drop the write at once | A node that boots slowly counts as lost, so two of them and one rolled-back disk lose an acknowledged write |
+| Drop it if all silent nodes are dead, and they and the holders are fewer than 12 | 11 nodes that are off for 5 minutes and one lost disk drop a write that their return would restore |
+| **Drop it if the only silent nodes are 1 or 2 dead ones** | An acknowledged write then has had at least 3 losses, which P1 does not cover. The file waits for 5 minutes |
+
+`RecoveryAfterAPowerLossWaitsForOneNodeUntilItIsDead` failed first. `status` still does not list a lease that waits.
+
+### Other checks
+
+| Check | Commit | Result |
+|---|---|---|
+| The eight scripts that reproduced faults of 0.3.0 | `a6737fb` | All exit 0. A restart with four lost voters stays unavailable, and `status` names the cause and the remedy |
+| 250 mounts that start a job in one second, and 400 new clients beside existing mounts; three times each | `cb16c82` | No system call failed |
+| Simulation | `41dccdd` | Seeds 810000 to 810039 pass. A seed takes over 2 minutes of processor time, so the intended 150 did not fit. Seeds 810010 to 810018 first hit the script's timeout of 600 s with a quarter of a core each, and passed when repeated |
+| AddressSanitizer | `41dccdd` | 1,077 of 1,211 tests ran and passed, with all 562 outside the simulations |
+| ThreadSanitizer | `41dccdd` | 988 tests ran without a report, with those 562. `ScanOverDeletedKeysDoesNotWaitForAStalledWrite` failed [as before](#after-deferred-requests) |
