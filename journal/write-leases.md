@@ -100,21 +100,46 @@ The second row was metastable: a write without a header always waits for a renew
 
 ## Costs
 
-The host had load averages of 80 to 140 from other jobs, so these are rough. The first five rows are three runs of two clusters at the same time, one with leases.
+Commit `be1adec` ran these commands three times on an otherwise idle virtual machine with 32 AMD EPYC cores. Each setting had a new
+cluster of 18 nodes, and their order was fixed. In the third run, the virtual CPUs waited 24 s in total for the host, against 6 and 3 s in the others.
 
-| | Without leases | With leases |
-|---|---|---|
-| 8 clients append to one log, writes/s | 383, 545, 695 | 405, 532, 673 |
-| A night with every file tailed: p50 of a write, ms | 11.9, 10.6, 18.2 | 11.6, 10.8, 17.4 |
-| p50 of the tail's read | 6.3, 5.6, 11.4 | 7.1, 6.4, 11.8 |
-| Cleanup of 10,000 files under 400 writers: p50 of a delete, ms | 9.3, 9.9, 8.6 | 8.1, 10.8, 10.2 |
-| p99 of the night's writes meanwhile | 38, 92, 46 | 20, 52, 31 |
-| First `ls -l` of 200 files that another mount is writing, ms; five alternating runs | 153 to 370 | 690 to 1,052 |
-| The second | 100 to 226 | 136 to 366 |
+```sh
+B=build/release/quorumfs
+tools/compare_peers.py . default=$B no_leases=$B,--set=client.use_write_leases=false \
+    no_datagrams=$B,--set=client.use_datagrams=false --rounds 1 --seconds 3 \
+    --results "$(mktemp)" --metrics p50_ms cpu_us client_cpu_us --workloads one_log
+tools/compare_write_leases.py --rounds 1 --workloads shared_log tailed cleanup ls
+```
 
-The limit was a loss of 10%. The tail's reads miss it in two runs, and the deletes in one. In the five alternating runs of `tools/compare_write_leases.py`, the tailed
-night's writes had a p50 of 5.3 to 9.5 ms without leases and 7.2 to 18.6 with them. The simultaneous runs did not confirm that, and had equal numbers of log entries.
-`ls -l` recalls one file after another.
+| | Without leases | With leases | Change of the median |
+|---|---|---|---|
+| 8 writers append to one log, writes/s | 1,779, 1,755, 1,765 | 1,768, 1,797, 1,802 | +2% |
+| 1,000 writers on 100 clients append 500 B to one log, writes/s | 29,213, 36,851, 31,561 | 31,001, 37,403, 27,774 | -2% |
+| p99, ms | 53.2, 42.2, 52.5 | 63.7, 45.8, 66.0 | +21% |
+| A night with every log tailed: p50 of a write, ms | 3.36, 3.55, 4.02 | 3.39, 3.78, 3.71 | +5% |
+| p99 of a write | 7.26, 7.52, 7.52 | 7.39, 8.00, 7.46 | -1% |
+| p50 of a whole file | 28.0, 29.3, 37.4 | 28.4, 41.7, 33.8 | +15% |
+| p50 of the tail's read | 1.89, 1.94, 1.96 | 2.19, 2.11, 2.13 | +9.9% |
+| p99 of the tail's read | 6.69, 6.30, 7.04 | 9.34, 7.04, 6.82 | +5% |
+| Cleanup of 10,000 files under 400 writers: p50 of a delete, ms | 4.19, 3.39, 4.13 | 3.74, 4.02, 3.74 | -9% |
+| p99 of a delete | 33.0, 31.6, 26.6 | 10.6, 12.0, 13.1 | -62% |
+| p99 of the concurrent writes | 10.0, 10.0, 11.6 | 5.8, 6.8, 4.8 | -42% |
+| First `ls -l` of 200 files that another mount is writing, ms | 218, 183, 188 | 730, 722, 632 | +284% |
+| The second | 184, 174, 158 | 164, 173, 184 | -1% |
+
+The limit was a loss of 10% for a shared log, a tailed log and the cleanup. By the medians, the shared log's throughput, the tailed log's
+writes and the cleanup meet it. The tail's reads are at the limit: the three pairs lose 16%, 9% and 9%. The p99 of 1,000 appenders and the
+tailed night's whole files miss it, with overlapping ranges; that p99 is higher in every pair. `ls -l` recalls one file after another.
+
+The log with 1,000 appenders has 60% of the throughput of 0.3.0 (`c82f929`), which ran before each of the three runs.
+Disabling leases or datagrams does not restore it. The cause is not identified.
+
+| | Writes/s | p99, ms | Server CPU, µs per write | Client CPU, µs per write |
+|---|---|---|---|---|
+| 0.3.0 | 52,591, 51,326, 45,674 | 28, 37, 36 | 209, 211, 227 | 82, 80, 94 |
+| Default | 31,001, 37,403, 27,774 | 64, 46, 66 | 378, 321, 395 | 209, 169, 216 |
+| Without leases | 29,213, 36,851, 31,561 | 53, 42, 53 | 407, 312, 372 | 240, 159, 192 |
+| Without datagrams | 29,469, 36,963, 33,239 | 57, 46, 63 | 457, 361, 368 | 233, 174, 173 |
 
 ## Bugs that the default exposed
 
