@@ -51,7 +51,7 @@ A third of the target for commits (`a9744dd`) ended the simulator's unknown outc
 1,066. It costs goodput in a deep overload: 25,355 instead of 29,585 writes/s in the last row. Commits of large writes had to be exempt, because on a
 slow client link they wait behind the shards, and the window then took that for the leader's queue.
 
-The table in `docs/fleet.md` is of `a9744dd`. 0.3.0 had one run with a slow node on these machines: p99 rose from 66 to 84 ms at 7,500 writes/s.
+0.3.0 had one run with a slow node on these machines: p99 rose from 66 to 84 ms at 7,500 writes/s.
 
 ## With write leases
 
@@ -76,10 +76,25 @@ The figures are single runs of the checker's `overload` scenarios, on a host wit
 | Slices of 0.25 ms for shards, or 8 ms for requests | Smaller batches and 10% less capacity; or twice the delay of other clients in a flood |
 | No leases while creations wait for over 0.2 or 0.5 s | No fewer unknown outcomes |
 | Releases through followers after 0.4 s instead of 0.6 | 1,725 duplicates/s on one leader |
+| A weight of 4 or 16 for commits and renewals | With 4, up to 1,700 unknown outcomes at a job's start in the checker. With either, 4 of 12 simulated failures of a leader under leases have some, and with 8 none of 24. Why 8 is better is not known, so that test has little margin |
 | No generation query for a refused write under a lease | A holder misses the recall when the leader changes, and got `overloaded` for a deleted file |
+
+The tables of 30 nodes in `docs/fleet.md` are of `41dccdd`, which had the weight 4. With 8, 480 clients and 60,000 offered writes/s, one run each:
+
+| Variant | Acknowledged writes/s | Hedges | Writes decided by a release | Unknown |
+|---|---|---|---|---|
+| Default | 36,765 | 59,772 | 35,652 | 2,437 |
+| No generation queries under a lease | 33,830 | 66,976 | 40,706 | 0 |
+| A quarter of the allowance while writes are refused | 31,655 | 67,901 | 34,815 | 581 |
+| `congestion_latency_ms=200` | 46,374 | 12,617 | 2,301 | 0 |
 
 ## Open
 
+- The queue is still too long for 480 clients, as the last row shows. A tenth of their stripes are hedged, and hedges have no budget any more. A suspect is
+  that leased writes stay on a replaced segment until their renewal, and are then hedged at once.
+- The checker's overload scenarios passed 0 of 6 runs, and 2 of 4 without write leases. Its starved clients mostly wait for creations and lookups. No run had an idle host.
+- In `overload_few_clients`, goodput falls from 30,000 writes/s to a few thousand within 8 s. A follower then answered 700 lookups and 700 queries of
+  attributes per second for 32 clients, so directory leases seem not to work on a slow log. It is not in `make test`, because it fails.
 - With links as the bottleneck, a step to four times the load fails one write of the light client. That case is not in the test suite, nor is the
   goodput of 3,000 clients below, which 0.3.0's suite had.
 - The load simulations pass with their seed. Of other seeds, 2 of 6 fail some writes at 90% of the links' rate, and 2 of 3 one of the light client with slow disks.

@@ -38,3 +38,12 @@ had improved only p99.99, and only with 5% of the nodes slow. What remained with
 |---|---|
 | A quorum that is 400 ms overdue replaces its segment without a token | 11 segments per client in 10 s of overload, in which every node is slow at times |
 | A shard is compared only with its own stripe's median | With datagrams some medians are very short: 21,831 verdicts and 2,310 segments in 100 s of a healthy cluster. With recent medians as a lower bound: 751 verdicts and no replacement in 25 s |
+
+## Open
+
+From the runs of `41dccdd` in `docs/fleet.md`. None has a profile yet.
+
+- In 12 minutes at 7,500 writes/s, p99 rose from 29 to 46 ms. The storage nodes' processor time stayed at 13 to 16%, but that of the metadata nodes rose steadily from 26 to 64%
+  of a core, at a constant 680 log entries/s. The disks of these machines fill after about 22 minutes.
+- A slow node that changes every 3 s raises p99 1.11 to 1.27 times. It is never slow for long enough to be replaced, so its clients wait for 12 of 13 shards.
+- 1,520 clients have 1.5 to 2.0 times the p99 of 160. 1% of their writes take two rounds, about one for each segment.
