@@ -56,6 +56,8 @@ renames a directory which only it has used now waits 100 ms once, where it did n
   `ls -lR` makes 2,111 lookups, 111 listings and 93 attribute requests for 2,111 entries. At 0.4 ms more each, that is 0.9 s of the 1.0 s lost.
   Rates with 32 processes did not fall. Commit 15d3b19 has the removed code. To return, it must not count as a leader's recent barrier, nor time out while a lease is logged.
 - **A cold small file is 22% slower** for one process, with overlapping ranges: its lookup waits for a log entry, and its data is no longer fetched during a validation.
+- **Python's open and read of a 13 KiB file that another client just wrote** takes 2.24 instead of 1.27 ms. It makes one lookup, one extent query and 11 shard reads,
+  in three serial steps, with leases on or off. Two queries without witnesses account for an estimated 0.8 ms.
 - **`tar x` did not improve:** 28 s against 25 s before and 11 s on CephFS. A file takes a lookup, a create, two shard rounds, the release of its write lease, three attribute changes and the
   kernel's attribute request for `chown`. Seven of those nine rounds are durable. The create and the two writes alone take about 5 ms, which is CephFS's whole time per file.
 - **The limit of 8 KiB reads is the kernel request.** 78% of the mount's samples are in the kernel: 51% in waking the caller and being woken, and 12% in the copy. CephFS serves
@@ -66,8 +68,8 @@ renames a directory which only it has used now waits 100 ms once, where it did n
 ## Slower large reads: not reproduced
 
 On an idle machine, commit a6737fb read 512 MiB in 2.8 s against 1.4 s for 0.3.0, and 8 readers got 727 against 1,505 MB/s. I compared commit 41dccdd with
-0.3.0 on a machine with a load average of 70 to 140, alternately, and found neither a slowdown nor more work. **The idle measurement was not repeated**, so a
-limit that appears only above 850 MB/s is not excluded. Cells are MB/s of `fio` with 4 MiB calls, as the median and range of three runs.
+0.3.0 on a machine with a load average of 70 to 140, alternately, and found neither a slowdown nor more work. **The idle measurement was not repeated.**
+Cells are MB/s of `fio` with 4 MiB calls, as the median and range of three runs.
 
 | Nodes on | Readers, total size | 0.3.0 | 41dccdd |
 |---|---|---|---|
@@ -87,7 +89,10 @@ from which these counts are too:
 | Latency probes mark healthy nodes as slow | No node in three runs, against 0 to 8. Decoded reads: 31 to 44, against 10 to 243 |
 | The mount's event loop does more | Its thread uses 0.41 against 0.59 s |
 
-Two hypotheses remain:
+At a load average of 41 to 69, with a new cluster for each run, 8 readers got 1,516 against 1,376 MB/s for 0.3.0. The 512 MiB job took 1.73 against 1.44 s,
+with overlapping ranges. Its 512 or more kernel requests would explain 0.2 s of that, at 0.4 ms more each while the file has no lease. I did not test this.
+
+Two hypotheses remain for the idle machine:
 
 - **Reads without a lease.** A file gets none for a second after a write, which is most of a run at 1,500 MB/s. Turning leases off costs 21% here, not 52%.
 - **Variation of the virtual machine.** One run of 0.3.0 fell to 114 MB/s, with three times the nodes' system time for the same bytes returned. The 512 MiB job
