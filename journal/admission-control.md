@@ -92,7 +92,9 @@ The tables of 30 nodes in `docs/fleet.md` are of `41dccdd`, which had the weight
 
 - The queue is still too long for 480 clients, as the last row shows. A tenth of their stripes are hedged, and hedges have no budget any more. A suspect is
   that leased writes stay on a replaced segment until their renewal, and are then hedged at once.
-- The checker's overload scenarios passed 0 of 6 runs, and 2 of 4 without write leases. Its starved clients mostly wait for creations and lookups. No run had an idle host.
+- The checker's overload scenarios passed 0 of 6 runs on a busy host, with 0 to 9 unknown outcomes. Without write leases, 2 of 4 passed and none had one.
+  Its starved clients mostly wait for creations and lookups. Wrong guess: that the host's load was the cause. On an idle one, 0 of 6 passed, with up to 1,950.
+  So leases make P2 worse in this overload, although they are the default.
 - In `overload_few_clients`, goodput falls from 30,000 writes/s to a few thousand within 8 s. A follower then answered 700 lookups and 700 queries of
   attributes per second for 32 clients, so directory leases seem not to work on a slow log. It is not in `make test`, because it fails.
 - With links as the bottleneck, a step to four times the load fails one write of the light client. That case is not in the test suite, nor is the

@@ -514,3 +514,4 @@ is undecidable. The docs described it as several seconds with 3 or more failed n
 | Simulation | `41dccdd` | Seeds 810000 to 810039 pass. A seed takes over 2 minutes of processor time, so the intended 150 did not fit. Seeds 810010 to 810018 first hit the script's timeout of 600 s with a quarter of a core each, and passed when repeated |
 | AddressSanitizer | `41dccdd` | 1,077 of 1,211 tests ran and passed, with all 562 outside the simulations |
 | ThreadSanitizer | `41dccdd` | 988 tests ran without a report, with those 562. `ScanOverDeletedKeysDoesNotWaitForAStalledWrite` failed [as before](#after-deferred-requests) |
+| The 29 scenarios without overload, on an idle host | `2ab8cf4` | No violation in 1,080,427 calls |
