@@ -90,8 +90,8 @@ The tables of 30 nodes in `docs/fleet.md` are of `41dccdd`, which had the weight
 
 ## Open
 
-- The queue is still too long for 480 clients, as the last row shows. A tenth of their stripes are hedged, and hedges have no budget any more. A suspect is
-  that leased writes stay on a replaced segment until their renewal, and are then hedged at once.
+- The queue is still too long for 480 clients, as the last row shows. A tenth of their stripes are hedged, and hedges have no budget any more. The cause is not
+  that leased writes stay on a replaced segment: they leave one with three impaired members.
 - The checker's overload scenarios passed 0 of 6 runs on a busy host, with 0 to 9 unknown outcomes. Without write leases, 2 of 4 passed and none had one.
   Its starved clients mostly wait for creations and lookups. Wrong guess: that the host's load was the cause. On an idle one, 0 of 6 passed, with up to 1,950.
   So leases make P2 worse in this overload, although they are the default.

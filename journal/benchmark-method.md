@@ -40,3 +40,5 @@ now sampled from a fixed seed in a unit test.
 
 In `bench cleanup` the 2,000 scratch writers add 1,000 writes/s to the baseline and disappear during
 the cleanup. That flatters the latency ratio unless `--rate` is much higher than that.
+
+The comparison in `docs/performance.md` is of `926c6ff` against `c82f929`, which is 0.3.0.

@@ -30,6 +30,7 @@ had improved only p99.99, and only with 5% of the nodes slow. What remained with
 - Large stripes share the small stripes' connections for a client's first 8 MiB. They keep their own segments, so that compaction of logs does not copy frames.
 - A node's overdue time accumulates and expires, in place of a threshold for one response, an adaptive margin and probes. The old threshold
   was 15 times the typical latency, so under load it never found a node that was always five times slower.
+- A node counts as silent after five times its previous latency instead of four, so that one factor serves both comparisons. That was not measured alone.
 - Two slow members are replaced after some seconds, like one. The design says at once, which was free only with a standby.
 
 ## Wrong turns

@@ -146,3 +146,5 @@ where the policy aims at 38%. The test is as it was, and a second one covers the
 
 A model review found that the kept targets included partitions that had stopped answering, which also leaves a sample without
 targets. In the simulator, 90% of new files still went to them 1.5 s later. They are now removed.
+
+The runs on 150 and 400 nodes in `docs/fleet.md` are of `1d12ed2`.
