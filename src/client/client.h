@@ -95,7 +95,9 @@ class Client {
   Task<Result<FileAttributes>> create_hard_link(InodeId inode_id, InodeId directory_id,
                                                 std::string name);
   // Removes an entry that is not a directory. Removal of the last link ends the generation.
-  Task<Result<void>> remove_file(InodeId directory_id, std::string name);
+  // Unless `expected_inode_id` is 0, an entry of another inode gives kNotFound.
+  Task<Result<void>> remove_file(InodeId directory_id, std::string name,
+                                 InodeId expected_inode_id = 0);
   Task<Result<void>> remove_directory(InodeId directory_id, std::string name);
   Task<Result<void>> rename_entry(InodeId old_directory_id, std::string old_name,
                                   InodeId new_directory_id, std::string new_name,

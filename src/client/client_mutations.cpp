@@ -149,9 +149,11 @@ Task<Result<FileAttributes>> Client::create_hard_link(InodeId inode_id, InodeId 
   return components_->mutate_inode(std::move(request));
 }
 
-Task<Result<void>> Client::remove_file(InodeId directory_id, std::string name) {
-  return discard_response(
-      components_->apply_mutation(make_remove_request(directory_id, std::move(name), false)));
+Task<Result<void>> Client::remove_file(InodeId directory_id, std::string name,
+                                       InodeId expected_inode_id) {
+  proto::MutationRequest request = make_remove_request(directory_id, std::move(name), false);
+  request.mutable_remove_entry()->set_expected_inode_id(expected_inode_id);
+  return discard_response(components_->apply_mutation(std::move(request)));
 }
 
 Task<Result<void>> Client::remove_directory(InodeId directory_id, std::string name) {

@@ -95,6 +95,10 @@ NextStep plan_remove(const proto::Transaction& transaction) {
   if (transaction.steps_size() > 1) return std::nullopt;
   const Step& entry_step = transaction.steps(0);
   QFS_RETURN_IF_ERROR(check_entry_exists(entry_step));
+  if (request.expected_inode_id() != 0 &&
+      request.expected_inode_id() != entry_step.old_entry().inode_id()) {
+    return make_entry_error(ErrorCode::kNotFound, entry_step, "refers to another inode");
+  }
   QFS_RETURN_IF_ERROR(check_entry_type(entry_step, request.is_directory()));
   return make_inode_step(Step::DROP_LINK, entry_step.old_entry().inode_id());
 }
