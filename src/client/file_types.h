@@ -117,6 +117,8 @@ struct FileLock {
   bool is_flock = false;
   // 0 in a conflicting lock of another client.
   uint32_t process_id = 0;
+  // The getsid(2) of the process that requests the lock, for LockManager::verify_locks().
+  uint32_t process_session_id = 0;
 };
 
 struct DirectoryEntry {

@@ -38,6 +38,7 @@ namespace quorumfs {
   X(kBadHandle, 27, "bad_handle", EBADF)                                                   \
   X(kInterrupted, 28, "interrupted", EINTR)                                                \
   X(kLockLost, 29, "lock_lost", EIO)                                                       \
+  X(kTooManyLocks, 30, "too_many_locks", ENOLCK)                                           \
   /* Transport errors. kNotSent: the peer did not and will not execute the request. */     \
   /* kNoResponse: the deadline passed or the connection broke; the peer may execute it. */ \
   X(kNotSent, 40, "not_sent", EIO)                                                         \

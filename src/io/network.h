@@ -62,6 +62,8 @@ class Stream {
   virtual std::string get_remote_address() const = 0;
   // A network without authentication trusts every peer.
   virtual Access get_peer_access() const { return Access::kNode; }
+  // The time between the opening of the transport and the end of its authentication.
+  virtual Duration get_handshake_duration() const { return {}; }
 
   // Move an accepted TCP or TLS stream, before start_receiving(), to another thread's loop. Each is
   // called on the loop concerned. Between the calls, any thread may destroy the stream.

@@ -29,6 +29,8 @@ inline constexpr size_t kMaxExtendedAttributeLength = 64 << 10;
 // Results that a partition keeps for one client at or above its lowest unresolved sequence.
 // Further mutations fail with kOverloaded.
 inline constexpr size_t kMaxSessionResultCount = 65536;
+// How often a client renews its locks within MetadataOptions::lock_timeout.
+inline constexpr int kLockRenewalsPerTimeout = 10;
 
 // Returns the partition that must receive `request`: that of the (source) directory for operations
 // on entries, and that of the inode otherwise. An AbortMutation goes where its mutation went.
