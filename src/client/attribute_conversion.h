@@ -18,6 +18,7 @@ inline FileAttributes to_file_attributes(const proto::InodeAttributes& attribute
           .atime_ns = attributes.atime_ns(),
           .mtime_ns = attributes.mtime_ns(),
           .ctime_ns = attributes.ctime_ns(),
+          .parent_id = attributes.parent_id(),
           .symlink_target = attributes.symlink_target(),
           .is_buffered = attributes.is_buffered()};
 }

@@ -184,6 +184,9 @@ Task<Result<FileAttributes>> Client::set_attributes(FileHandle handle, Attribute
   if (changes.gid) change.set_gid(*changes.gid);
   if (changes.size) change.set_size(*changes.size);
   if (changes.is_buffered) change.set_is_buffered(*changes.is_buffered);
+  change.set_clears_set_id_bits(changes.clears_set_id_bits);
+  if (changes.required_uid) change.set_required_uid(*changes.required_uid);
+  if (changes.required_gid) change.set_required_gid(*changes.required_gid);
   change.set_sets_atime_to_now(changes.atime_ns == kCurrentTime);
   change.set_sets_mtime_to_now(changes.mtime_ns == kCurrentTime);
   if (changes.atime_ns && !change.sets_atime_to_now()) change.set_atime_ns(*changes.atime_ns);
@@ -201,6 +204,7 @@ Task<Result<FileAttributes>> Client::allocate_range(FileHandle handle, uint64_t 
   allocate.set_length(length);
   allocate.set_keeps_size(mode.keeps_size);
   allocate.set_clears_range(mode.clears_range);
+  allocate.set_clears_set_id_bits(mode.clears_set_id_bits);
   return components_->mutate_inode(std::move(request));
 }
 

@@ -30,6 +30,8 @@ struct FileAttributes {
   int64_t atime_ns = 0;
   int64_t mtime_ns = 0;
   int64_t ctime_ns = 0;
+  // Of a directory. The root is its own parent.
+  InodeId parent_id = 0;
   std::string symlink_target;
   // Mounts may buffer appends. New regular files and directories inherit it from their directory.
   bool is_buffered = false;
@@ -79,6 +81,11 @@ struct AttributeChanges {
   std::optional<int64_t> atime_ns;
   std::optional<int64_t> mtime_ns;
   std::optional<bool> is_buffered;
+  // As SetIdBits::kClear. It applies before `mode`, and not to a directory.
+  bool clears_set_id_bits = false;
+  // The change fails with kNotPermitted if the inode has another owner or group.
+  std::optional<uint32_t> required_uid;
+  std::optional<uint32_t> required_gid;
 };
 
 // As the offset of a write, selects the end of the file at the time of the commit.
@@ -100,6 +107,7 @@ struct AllocationMode {
   bool keeps_size = false;
   // The range becomes a hole.
   bool clears_range = false;
+  bool clears_set_id_bits = false;
 };
 
 enum class ExtendedAttributeMode { kCreateOrReplace, kCreate, kReplace };

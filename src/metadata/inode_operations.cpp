@@ -106,6 +106,7 @@ Result<proto::MutationResponse> allocate_range(PartitionTables& tables,
   if (!request.keeps_size() && range.end > inode->attributes().size()) {
     resize_file(tables, *inode, range.end, time_ns);
   }
+  if (request.clears_set_id_bits()) clear_set_id_bits(*inode->mutable_attributes());
   inode->mutable_attributes()->set_ctime_ns(time_ns);
   return make_attributes_response(*inode);
 }
@@ -115,11 +116,17 @@ Result<proto::MutationResponse> set_attributes(PartitionTables& tables,
                                                int64_t time_ns) {
   proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
   QFS_RETURN_IF_ERROR(check_writable(inode, request.inode_id(), request.generation()));
+  proto::InodeAttributes& attributes = *inode->mutable_attributes();
+  if ((request.has_required_uid() && request.required_uid() != attributes.uid()) ||
+      (request.has_required_gid() && request.required_gid() != attributes.gid())) {
+    return make_error(ErrorCode::kNotPermitted, "inode_id={} now has uid={} and gid={}",
+                      request.inode_id(), attributes.uid(), attributes.gid());
+  }
   if (request.has_size()) {
     QFS_RETURN_IF_ERROR(check_regular_file(*inode));
     resize_file(tables, *inode, request.size(), time_ns);
   }
-  proto::InodeAttributes& attributes = *inode->mutable_attributes();
+  if (request.clears_set_id_bits() && !S_ISDIR(attributes.mode())) clear_set_id_bits(attributes);
   if (request.has_mode()) {
     attributes.set_mode((attributes.mode() & S_IFMT) | (request.mode() & ALLPERMS));
   }
