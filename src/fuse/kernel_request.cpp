@@ -29,6 +29,13 @@ bool should_poll(uint32_t opcode) {
                             static_cast<fuse_opcode>(opcode)) > 0;
 }
 
+// The kernel repeats neither a page write nor a release. Some kernels give them the id of the
+// thread that happened to start them.
+bool belongs_to_caller(const fuse_in_header& header) {
+  if (header.opcode != FUSE_WRITE) return header.opcode != FUSE_RELEASE;
+  return (reinterpret_cast<const fuse_write_in*>(&header + 1)->write_flags & FUSE_WRITE_CACHE) == 0;
+}
+
 bool is_cluster_failure(const Error& error) {
   return std::ranges::count(std::array{EIO, ETIMEDOUT, EPROTO}, get_errno(error.code)) > 0;
 }
@@ -43,6 +50,7 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
       start_time_(runtime_.get_time()),
       opcode_(context_.session.get_request_header().opcode),
       node_id_(context_.session.get_request_header().nodeid),
+      belongs_to_caller_(belongs_to_caller(context_.session.get_request_header())),
       scope_(runtime_) {
   link_.request = this;
   context_.pending_requests.push_back(link_);
@@ -54,6 +62,7 @@ KernelRequest& KernelRequest::create(fuse_req_t raw_request) {
 }
 
 void KernelRequest::start_handler(Handler handler) {
+  if (!belongs_to_caller_) return scope_.spawn(run_handler(std::move(handler)));
   if (context_.options.is_hard) {
     runtime_.schedule_at(*this, start_time_ + kUninterruptedPollInterval);
   } else if (follows_timeout()) {
@@ -140,7 +149,7 @@ Task<void> KernelRequest::run_handler(Handler handler) {
   const Result<void> result = co_await handler;
   if (should_poll(opcode_)) context_.poller.start_polling();
   if (!result) {
-    if (is_cluster_failure(result.error())) record_timeout();
+    if (belongs_to_caller_ && is_cluster_failure(result.error())) record_timeout();
     reply_error(result.error());
   }
   raw_request_ = nullptr;

@@ -18,7 +18,7 @@ namespace quorumfs {
 // makes a dying process wait for the reply, so the handler is cancelled and the reply is EINTR.
 // A process that waits in the kernel for an inode's lock cannot be killed either. So after a
 // request on an inode has timed out, those that were queued behind it fail at once instead of one
-// by one.
+// by one. Page writes and releases belong to no caller, so their handlers always finish.
 //
 // With -o hard, a handler that fails with a definite refusal runs again. So only the last of its
 // mutations may be one that cannot be repeated.
@@ -76,6 +76,7 @@ class KernelRequest final : private WorkItem {
   const TimePoint start_time_;
   const uint32_t opcode_;
   const fuse_ino_t node_id_;
+  const bool belongs_to_caller_;
   std::optional<RequestOrigin> write_origin_;
   bool is_repeated_ = false;
   Link link_;

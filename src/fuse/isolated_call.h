@@ -1,0 +1,23 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <future>
+
+namespace quorumfs {
+
+// Returns the result of `call`, which runs on a new thread that has no file descriptors. Use it on a
+// BlockingPool, for a system call that can wait for a request to this process's own mount.
+//
+// The kernel ends such a wait only after the last descriptor of /dev/fuse is closed. A thread that
+// shared that descriptor would therefore survive a kill of the process, and so would the mount.
+template <typename Call>
+auto run_without_descriptors(Call call) {
+  const auto close_descriptors_and_call = [&call] {
+    close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
+    return call();
+  };
+  return std::async(std::launch::async, close_descriptors_and_call).get();
+}
+
+}  // namespace quorumfs
