@@ -56,6 +56,10 @@ Task<Result<size_t>> write_first_part(MountContext& context, const OpenFile& fil
     }
   }
   if (!file.node->write_buffer.expired()) co_await wait_for_buffered_writes(*file.node);
+  // A write after dropped ones would leave a hole.
+  if (file.write_buffer && file.write_buffer->has_failed()) {
+    QFS_CO_RETURN_IF_ERROR(co_await file.write_buffer->flush_writes());
+  }
   while (true) {
     const Buffer part = context.write_sizer.get_first_part(write.data);
     Result<WriteResult> result = co_await context.write_sizer.measure_write(
@@ -157,7 +161,7 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t lengt
       .offset = static_cast<uint64_t>(offset),
       .data = KernelSession::get_context(request).session.take_write_data(data, length),
       .set_id_bits = clears_set_id_bits ? SetIdBits::kClear : SetIdBits::kKeep,
-      .may_be_buffered = (file->flags & O_DSYNC) == 0};
+      .may_be_buffered = (file->flags & (O_DSYNC | O_DIRECT)) == 0};
   if (file->writepage) return dispatch_request<write_pages>(request, std::move(write));
   dispatch_request<write_or_append>(request, std::move(write), (file->flags & O_APPEND) != 0);
 }
@@ -171,9 +175,11 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
   QFS_CO_ASSIGN_OR_RETURN(Buffer data,
                           co_await read_open_file(request.get_context(), source.fh, source_offset,
                                                   std::min(length, kMaxCopyBytes)));
+  // The request does not say whether the descriptor or the mount is synchronous.
   WriteArguments write{.open_handle = target.fh,
                        .offset = static_cast<uint64_t>(target_offset),
-                       .data = std::move(data)};
+                       .data = std::move(data),
+                       .may_be_buffered = false};
   co_return co_await write_and_reply(request, write);
 }
 
