@@ -9,6 +9,8 @@ namespace quorumfs {
 namespace {
 
 constexpr uint64_t kUsageBlockBytes = 4096;
+// A repetition that finds no file leaves its thread's record behind.
+constexpr size_t kMaxStaleOpenerCount = 4096;
 // FileAttributes::is_buffered. It is not listed, so that `cp -a` and `rsync -X` do not copy it.
 constexpr std::string_view kBufferedAttributeName = "quorumfs.buffered";
 
@@ -30,8 +32,22 @@ int64_t to_nanoseconds(timespec time) {
   return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond + time.tv_nsec;
 }
 
+// After kFileGone from the truncation of an open, the kernel resolves the path again, but only
+// once. Returns whether this is that repetition. It must succeed, and the descriptor's writes then
+// fail.
+bool limit_stale_opens(KernelRequest& request, bool is_file_gone) {
+  absl::flat_hash_set<pid_t>& thread_ids = request.get_context().stale_opener_ids;
+  if (thread_ids.erase(request.get_caller().pid) > 0) return true;
+  // A cached entry may name a file that was gone before the call.
+  if (is_file_gone && request.get_context().options.attribute_timeout == 0s) {
+    if (thread_ids.size() >= kMaxStaleOpenerCount) thread_ids.clear();
+    thread_ids.insert(request.get_caller().pid);
+  }
+  return false;
+}
+
 KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node_id,
-                                         struct stat status, int fields) {
+                                         struct stat status, int fields, bool has_descriptor) {
   AttributeChanges changes;
   if (fields & FUSE_SET_ATTR_MODE) changes.mode = status.st_mode;
   if (fields & FUSE_SET_ATTR_UID) changes.uid = status.st_uid;
@@ -46,10 +62,14 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   node->recent_lookup.reset();
   co_await wait_for_buffered_writes(*node);
-  const bool follows_lookup = node->open_count == 0 && context.options.attribute_timeout == 0s;
+  bool follows_lookup = node->open_count == 0 && context.options.attribute_timeout == 0s;
   Result<FileAttributes> attributes = co_await context.client.set_attributes(node->handle, changes);
+  const bool is_file_gone = has_error(attributes, ErrorCode::kFileGone);
+  if (!follows_lookup && !has_descriptor && changes.size == 0) {
+    follows_lookup = limit_stale_opens(request, is_file_gone);
+  }
   // The file was replaced after this call's lookup, so the change counts as made just before that.
-  if (has_error(attributes, ErrorCode::kFileGone) && follows_lookup) {
+  if (is_file_gone && follows_lookup) {
     attributes = co_await context.client.get_attributes(node->handle);
   }
   if (!attributes) co_return Failure(std::move(attributes.error()));
@@ -68,7 +88,7 @@ void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* status,
     fuse_reply_err(request, EIO);
     return;
   }
-  dispatch_request<change_attributes>(request, node_id, status, fields);
+  dispatch_request<change_attributes>(request, node_id, status, fields, file != nullptr);
 }
 
 KernelRequest::Handler handle_statfs(KernelRequest& request, fuse_ino_t) {

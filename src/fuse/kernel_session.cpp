@@ -106,6 +106,8 @@ void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connec
   connection->want |= connection->capable & FUSE_CAP_CACHE_SYMLINKS;
   // The kernel then clears the setuid and setgid bits on chown and truncate.
   connection->want &= ~FUSE_CAP_HANDLE_KILLPRIV;
+  // O_TRUNC then becomes a setattr, which the kernel orders with page writes and appends.
+  connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
   // The thread that reads ahead into the page cache then waits, so that it can be inspected.
   // FUSE_CAP_ASYNC_DIO must stay: without it, io_uring repeats a short read at the same offset.
   connection->want &= ~FUSE_CAP_ASYNC_READ;

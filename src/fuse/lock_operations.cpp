@@ -81,6 +81,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   LockManager& locks = context.client.get_lock_manager();
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   const InodeId inode_id = node->handle.inode_id;
+  co_await context.pending_unlocks.wait_for_unlocks(inode_id, lock.owner);
   // The next holder must see what this one wrote.
   co_await wait_for_buffered_writes(*node);
   while (true) {

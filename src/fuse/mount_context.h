@@ -13,6 +13,7 @@
 #include "fuse/mount_options.h"
 #include "fuse/node_table.h"
 #include "fuse/page_writer.h"
+#include "fuse/pending_unlocks.h"
 #include "fuse/write_sizer.h"
 
 namespace quorumfs {
@@ -69,6 +70,7 @@ struct MountContext {
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenDirectory>> open_directories;
   // The threads whose last open with O_TRUNC failed with ESTALE, which the kernel repeats once.
   absl::flat_hash_set<pid_t> stale_opener_ids;
+  PendingUnlocks pending_unlocks;
   IntrusiveList<KernelRequest::Link> pending_requests;
   // Per node, the latest request that timed out.
   struct Timeout {

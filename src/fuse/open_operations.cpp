@@ -9,8 +9,6 @@ namespace {
 
 // Bounds the repetitions of a create while other clients create and remove the same name.
 constexpr int kMaxCreateAttemptCount = 100;
-// A repetition that finds no file leaves its thread's record behind.
-constexpr size_t kMaxStaleOpenerCount = 4096;
 
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -59,42 +57,25 @@ Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle
                                               uint32_t mode) {
   MountContext& context = request.get_context();
   if (const std::shared_ptr<MountNode> node = context.nodes.find_node(handle)) {
+    // Only the kernel can order a truncation with its page writes, so it must open the file again.
+    if (node->open_count > 0) {
+      co_return make_error(ErrorCode::kFileGone, "an open file appeared after the lookup");
+    }
     co_await wait_for_buffered_writes(*node);
   }
   AttributeChanges changes{.size = 0};
   const uint32_t set_id_bits = mode & (mode & S_IXGRP ? S_ISUID | S_ISGID : S_ISUID);
   if (set_id_bits != 0 && request.get_caller().uid != 0) changes.mode = mode & ~set_id_bits;
-  co_return co_await context.client.set_attributes(handle, changes);
+  Result<FileAttributes> truncated = co_await context.client.set_attributes(handle, changes);
+  if (!has_error(truncated, ErrorCode::kFileGone)) co_return truncated;
+  co_return make_error(ErrorCode::kNotFound, "the file was removed before its truncation");
 }
 
-// After kFileGone, the kernel resolves the path again, but only once. If that file is gone too, the
-// open counts as made just before its removal, and the descriptor's writes fail.
-Result<void> limit_stale_opens(KernelRequest& request, const Result<FileAttributes>& truncation) {
-  absl::flat_hash_set<pid_t>& thread_ids = request.get_context().stale_opener_ids;
-  const bool is_repetition = thread_ids.erase(request.get_caller().pid) > 0;
-  if (truncation) return {};
-  if (truncation.error().code == ErrorCode::kFileGone) {
-    if (is_repetition) return {};
-    if (thread_ids.size() >= kMaxStaleOpenerCount) thread_ids.clear();
-    // A cached entry may name a file that was gone before the call.
-    if (request.get_context().options.attribute_timeout == 0s) {
-      thread_ids.insert(request.get_caller().pid);
-    }
-  }
-  return Failure(truncation.error());
-}
-
-// The kernel has just fetched the attributes, so only truncation needs a metadata request.
+// The kernel has just fetched the attributes, and follows O_TRUNC with a setattr.
 KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
                                    fuse_file_info file) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
-  if (file.flags & O_TRUNC) {
-    const Result<FileAttributes> truncation =
-        co_await truncate_on_open(request, node->handle, node->mode);
-    QFS_CO_RETURN_IF_ERROR(limit_stale_opens(request, truncation));
-    node->truncation_filter.record_truncating_open(request.get_caller().pid);
-  }
   add_open_file(request, node, file);
   fuse_reply_open(request.get_raw_request(), &file);
   co_return Result<void>{};
@@ -124,9 +105,7 @@ Task<Result<FileAttributes>> open_existing_file(KernelRequest& request, InodeId 
     co_return make_error(ErrorCode::kFileGone, "the entry appeared after its lookup");
   }
   if ((flags & O_TRUNC) == 0) co_return file;
-  Result<FileAttributes> truncated = co_await truncate_on_open(request, file.handle, file.mode);
-  if (!has_error(truncated, ErrorCode::kFileGone)) co_return truncated;
-  co_return make_error(ErrorCode::kNotFound, "the file was removed before its truncation");
+  co_return co_await truncate_on_open(request, file.handle, file.mode);
 }
 
 Task<Result<FileAttributes>> create_or_open_file(KernelRequest& request, InodeId directory_id,
@@ -160,6 +139,8 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
 KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_file_info file) {
   MountContext& context = request.get_context();
   const OpenFile open_file = context.open_files.at(file.fh);
+  const PendingUnlocks::Unlock unlock(context.pending_unlocks, open_file.node->handle.inode_id,
+                                      file.lock_owner);
   Result<void> result;
   if (open_file.write_buffer) result = co_await open_file.write_buffer->flush_writes();
   co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
@@ -172,7 +153,13 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   MountContext& context = request.get_context();
   const OpenFile open_file = context.open_files.at(file.fh);
   remove_open_file(context, file.fh);
-  if (open_file.write_buffer) co_await wait_for_buffered_writes(*open_file.node);
+  std::list<PendingUnlocks::Unlock> unlocks;
+  for (const auto& [key, open_handle] : open_file.node->lock_owners) {
+    if (open_handle != file.fh) continue;
+    unlocks.emplace_back(context.pending_unlocks, open_file.node->handle.inode_id, key.first);
+  }
+  if (open_file.write_buffer || !unlocks.empty())
+    co_await wait_for_buffered_writes(*open_file.node);
   const auto lock_owners = open_file.node->lock_owners;
   for (const auto& [key, open_handle] : lock_owners) {
     if (open_handle != file.fh) continue;

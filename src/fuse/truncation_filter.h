@@ -21,10 +21,6 @@ class TruncationFilter {
     if (thread_id != 0) check_counts_.erase(thread_id);
   }
   void record_failed_write(pid_t thread_id) { check_counts_.erase(thread_id); }
-  // A check follows an open with O_TRUNC, and no truncation follows that check.
-  void record_truncating_open(pid_t thread_id) {
-    if (thread_id != 0) check_counts_[thread_id] = -1;
-  }
 
   // Returns whether a program asked for the thread's truncation through a descriptor.
   bool admit_truncation(pid_t thread_id) {

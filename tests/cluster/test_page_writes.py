@@ -1,0 +1,94 @@
+"""The dirty pages of shared mappings, beside signals, exits, timeouts and truncations."""
+
+import ctypes
+import errno
+import mmap
+import os
+import time
+
+import pytest
+
+from history_checker import system_calls
+from mount_support import (
+    FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
+)
+
+pytestmark = pytest.mark.skipif(
+    not system_calls.has_kernel_version(6, 6), reason="MAP_SHARED needs Linux 6.6"
+)
+PAUSED_NODES = range(11, 14)
+SYNC_FILE_RANGE_WRITE = 2
+
+
+def test_hard_mount_keeps_pages_whose_writeback_a_dying_process_started(start_cluster):
+    cluster = start_cluster(node_count=14)
+    barrier = FORK_CONTEXT.Barrier(3, timeout=60)
+
+    def store_to_mapping(path, should_synchronize):
+        mapping = mmap.mmap(os.open(path, os.O_RDWR), 0)
+        assert mapping[:] == b"old"
+        barrier.wait()
+        barrier.wait()
+        mapping[:] = b"new"
+        if should_synchronize:
+            mapping.flush()
+        os._exit(0)
+
+    with add_mount(cluster, "-o", "hard") as (mount_point, _):
+        for name in ("killed", "exited"):
+            (mount_point / name).write_bytes(b"old")
+        killed_process = start_process(store_to_mapping, mount_point / "killed", True)
+        exited_process = start_process(store_to_mapping, mount_point / "exited", False)
+        barrier.wait()
+        cluster.pause_nodes(PAUSED_NODES)
+        barrier.wait()
+        time.sleep(3)
+        killed_process.terminate()
+        # The other requests of an exiting process end after 10 s.
+        time.sleep(10)
+        cluster.resume_nodes(PAUSED_NODES)
+        killed_process.join(60)
+        join_processes(exited_process)
+        for name in ("killed", "exited"):
+            assert (mount_point / name).read_bytes() == b"new", name
+
+
+def test_page_write_is_attempted_just_after_another_request_timed_out(start_cluster):
+    cluster = start_cluster(node_count=14, settings={"client.operation_timeout_ms": 4000})
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"old")
+    barrier = FORK_CONTEXT.Barrier(2, timeout=60)
+
+    def fail_fstat_and_end_outage(descriptor):
+        with expect_errno(errno.EIO):
+            os.fstat(descriptor)
+        barrier.wait()
+        time.sleep(0.2)
+        cluster.resume_nodes(range(14))
+
+    with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        assert mapping[:] == b"old"
+        cluster.pause_nodes(range(14))
+        # The read lease expires.
+        time.sleep(1)
+        mapping[:] = b"new"
+        process = start_process(fail_fstat_and_end_outage, descriptor)
+        barrier.wait()
+        mapping.flush()
+        join_processes(process)
+    assert path.read_bytes() == b"new"
+
+
+def test_page_writes_are_not_applied_after_a_truncating_open(shared_directories):
+    length = 1 << 20
+    for index in range(60):
+        first_path, second_path = (directory / str(index) for directory in shared_directories)
+        with open_descriptor(first_path, os.O_RDWR | os.O_CREAT) as descriptor:
+            os.ftruncate(descriptor, length)
+            with mmap.mmap(descriptor, length) as mapping:
+                mapping.write(b"o" * length)
+                assert ctypes.CDLL(None).sync_file_range(
+                    descriptor, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE
+                ) == 0
+                first_path.write_bytes(b"new")
+        assert second_path.read_bytes()[:10] == b"new"
