@@ -27,12 +27,16 @@ class KeyLockTable {
     bool blocks_readers = false;
     // The locked inode loses a link, so a directory accepts no new entries.
     bool is_removal = false;
+    // As in TransactionStep.
+    bool discards_contents = false;
   };
 
   using HeldLock = std::pair<std::string, LockOwner>;
 
   void lock_key(std::string key, Lock lock) { locks_.insert_or_assign(std::move(key), lock); }
   void unlock_key(const std::string& key) { locks_.erase(key); }
+
+  bool is_empty() const { return locks_.empty(); }
 
   const Lock* find_lock(const std::string& key) const {
     const auto found = locks_.find(key);

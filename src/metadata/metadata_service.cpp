@@ -20,6 +20,17 @@ Task<void> lead_partition(ServiceContext& context, Replica& replica) {
   co_await leader.run_background_work();
 }
 
+// RequestContext::deadline counts from the arrival of the request. A mutation that was delayed in
+// the network or in a socket must not start after its caller has returned. Errors: kUnavailable.
+Result<Deadline> get_caller_deadline(const RequestContext& request_context, TimePoint now) {
+  QFS_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(request_context.payload));
+  const Duration connection_age = now - request_context.connection_start_time;
+  if (connection_age >= header.max_connection_age) {
+    return make_error(ErrorCode::kUnavailable, "the mutation arrived after its deadline");
+  }
+  return now + std::min(request_context.deadline - now, header.max_connection_age - connection_age);
+}
+
 Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& context, Replica& replica,
                                                           Partition& partition,
                                                           proto::PrepareBranchRequest request,
@@ -129,6 +140,9 @@ void MetadataService::register_with(GroupHost& group_host) {
         method,
         [this](Replica& replica, Partition& partition, proto::MutationRequest request,
                RequestContext request_context) -> Task<Result<proto::MutationResponse>> {
+          QFS_CO_ASSIGN_OR_RETURN(
+              request_context.deadline,
+              get_caller_deadline(request_context, state_->context.runtime.get_time()));
           QFS_CO_RETURN_IF_ERROR(co_await prepare_leases_for_mutation(state_->context, partition,
                                                                       request, request_context));
           co_return co_await state_->mutation_handler.handle_mutation(

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/key_lock_waits.h"
 #include "metadata/methods.h"
 #include "metadata/partition_leader.h"
 #include "metadata/read_lease_service.h"
@@ -108,6 +109,12 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
       request.has_remove_entry() && context_.options.is_commit_priority_enabled;
   proto::PartitionCommand command;
   const proto::MutationRequest& mutation = *command.mutable_mutation() = std::move(request);
+  if (const auto handle = find_mutated_handle(mutation); handle && !mutation.has_set_file_lock()) {
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(
+        runtime, partition, handle->inode_id, InodeAccess::kChange, deadline - kMaxConflictDelay));
+  }
+  const auto attempt =
+      context_.mutation_deadlines.add_attempt(partition_id, mutation.session(), deadline);
   // Set while a transaction that this attempt started or joined may still commit.
   bool may_be_pending = false;
   for (Duration delay = kMinConflictDelay;; delay = std::min(2 * delay, kMaxConflictDelay)) {

@@ -4,6 +4,7 @@
 
 #include "metadata/consistency_queries.h"
 #include "metadata/extended_attributes.h"
+#include "metadata/key_lock_waits.h"
 #include "metadata/leased_read.h"
 #include "metadata/methods.h"
 #include "metadata/partition_leader.h"
@@ -16,23 +17,6 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kMaxWaitTime = 30s;
-
-// Waits for the transactions that hold keys in [begin, end) now. One that locks a key later takes
-// effect after the read began, so the read may precede it. Errors: kUnavailable.
-Task<Result<void>> wait_for_locked_keys(Runtime& runtime, Partition& partition, std::string begin,
-                                        std::string end, Deadline deadline) {
-  deadline = std::min(deadline, runtime.get_time() + kMaxWaitTime);
-  for (const auto& lock : partition.get_tables().key_locks.list_blocking_locks(begin, end)) {
-    while (partition.get_tables().key_locks.is_still_held(lock)) {
-      if (!co_await partition.get_transaction_progress_queue().wait(deadline)) {
-        co_return make_error(ErrorCode::kUnavailable,
-                             "an entry is locked by an unfinished transaction of partition {}",
-                             lock.second.coordinator_id);
-      }
-    }
-  }
-  co_return {};
-}
 
 bool is_empty(const proto::ReadDirectoryResponse& page) { return page.entries().empty(); }
 bool is_empty(const proto::ScanInodesResponse& page) { return page.inodes().empty(); }
@@ -63,13 +47,21 @@ Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Parti
 
 Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
     ServiceContext& context, Partition& partition, const proto::GetAttributesRequest& request,
-    Deadline) {
+    Deadline deadline) {
+  for (const InodeId inode_id : request.inode_ids()) {
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(context.runtime, partition, inode_id,
+                                                             InodeAccess::kRead, deadline));
+  }
   co_return get_attributes(partition.get_tables(), request);
 }
 
 Task<Result<proto::ReadExtentsResponse>> handle_read_extents(
     ServiceContext& context, Partition& partition, const proto::ReadExtentsRequest& request,
-    Deadline) {
+    Deadline deadline) {
+  for (const proto::ExtentQuery& query : request.queries()) {
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(
+        context.runtime, partition, query.inode_id(), InodeAccess::kRead, deadline));
+  }
   co_return read_extents(partition.get_tables(), request, TimeSlice(Runtime::get_current()));
 }
 

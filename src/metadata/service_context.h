@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/cluster_view.h"
+#include "metadata/mutation_deadlines.h"
 #include "metadata/options.h"
 #include "replication/group_client.h"
 
@@ -27,6 +28,7 @@ struct ServiceContext {
   absl::flat_hash_map<PartitionId, PartitionLeader*> leaders;
   absl::flat_hash_map<PartitionId, ReadLeaseGrantor*> read_lease_grantors;
   absl::flat_hash_map<PartitionId, WriteLeaseRecaller*> lease_recallers;
+  MutationDeadlines mutation_deadlines;
 
   // An epoch and when this node knew it at the latest. It outlasts changes of leadership.
   Epoch observed_epoch = 0;

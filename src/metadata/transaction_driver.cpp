@@ -61,6 +61,7 @@ Task<void> TransactionDriver::drive_transaction(uint64_t transaction_id) {
     const auto found = records.find(transaction_id);
     if (found == records.end()) co_return;
     const Record& record = found->second;
+    proto::SessionHeader session = record.transaction().request().session();
     proto::PartitionCommand command;
     if (record.state() == Record::PREPARING) {
       command = co_await prepare_last_branch(record);
@@ -70,9 +71,28 @@ Task<void> TransactionDriver::drive_transaction(uint64_t transaction_id) {
     } else {
       command = co_await finish_branches(record);
     }
-    while (!co_await propose_command(replica_, command, runtime_.get_time() + kAttemptTimeout)) {
-      co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+    co_await propose_outcome(std::move(session), std::move(command));
+  }
+}
+
+Task<void> TransactionDriver::propose_outcome(proto::SessionHeader session,
+                                              proto::PartitionCommand command) {
+  while (true) {
+    const TimePoint now = runtime_.get_time();
+    Deadline deadline = now + kAttemptTimeout;
+    if (command.has_advance_transaction() && !command.advance_transaction().has_error()) {
+      const Deadline caller_deadline =
+          context_.mutation_deadlines.get_latest_deadline(replica_.get_group_id(), session);
+      if (caller_deadline > now) {
+        deadline = std::min(deadline, caller_deadline);
+      } else {
+        // After kConflict, a caller that repeats the mutation on this leader starts it again.
+        *command.mutable_advance_transaction()->mutable_error() =
+            make_error_record({ErrorCode::kConflict, "no caller waits for the transaction"});
+      }
     }
+    if (co_await propose_command(replica_, command, deadline)) co_return;
+    co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
   }
 }
 

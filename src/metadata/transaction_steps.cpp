@@ -67,6 +67,11 @@ Result<void> check_directory_empty(const PartitionTables& tables,
   return {};
 }
 
+bool truncates_existing_file(const proto::MutationRequest& request) {
+  const auto action = request.create_inode().existing_file_action();
+  return action == proto::EXISTING_FILE_TRUNCATE || action == proto::EXISTING_FILE_RECREATE;
+}
+
 Result<void> prepare_step(PartitionTables& tables, const proto::MutationRequest& request,
                           Step& step) {
   if (step.kind() == Step::NEW_INODE) {
@@ -96,6 +101,10 @@ Result<void> prepare_step(PartitionTables& tables, const proto::MutationRequest&
   }
   step.mutable_attributes()->set_inode_id(step.inode_id());
   step.mutable_attributes()->set_mode(inode->attributes().mode());
+  const bool drops_last_link =
+      step.kind() == Step::DROP_LINK && inode->attributes().link_count() == 1;
+  step.set_discards_contents(S_ISREG(inode->attributes().mode()) &&
+                             (drops_last_link || truncates_existing_file(request)));
   return {};
 }
 
@@ -141,7 +150,7 @@ void commit_open(PartitionTables& tables, proto::InodeRecord& inode,
   if (recreates && transaction.request().retains_ended_generation()) {
     retain_generation(tables, inode, transaction.time_ns());
   }
-  if (recreates || action == proto::EXISTING_FILE_TRUNCATE) {
+  if (truncates_existing_file(transaction.request())) {
     resize_file(tables, inode, 0, transaction.time_ns());
   }
   if (recreates) {
@@ -215,8 +224,9 @@ void lock_steps(PartitionTables& tables, const StepList& steps, LockOwner owner,
                 bool blocks_readers) {
   for (const Step& step : steps) {
     if (!holds_lock(tables, step)) continue;
-    tables.key_locks.lock_key(get_step_key(step),
-                              {owner, blocks_readers, step.kind() == Step::DROP_LINK});
+    tables.key_locks.lock_key(
+        get_step_key(step),
+        {owner, blocks_readers, step.kind() == Step::DROP_LINK, step.discards_contents()});
   }
 }
 

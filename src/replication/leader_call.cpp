@@ -75,8 +75,11 @@ class LeaderCall {
       if (std::exchange(has_sent_attempt_, true)) context.retry_counter.Increment();
       const bool is_repetition = std::exchange(may_have_effect_, true);
       const TimePoint start_time = runtime_.get_time();
-      response_ =
-          co_await call_.send_attempt(leader, call_.locator.get_routing_header(), is_repetition);
+      const RoutingHeader header{.group_id = call_.locator.get_group_id(),
+                                 .term = call_.locator.get_leadership().term,
+                                 .max_connection_age = context.rpc_client.get_connection_age_at(
+                                     leader, Lane::kLatency, call_.deadline)};
+      response_ = co_await call_.send_attempt(leader, encode_routing_header(header), is_repetition);
       if (*response_ && !call_.options.is_long_running) {
         context.leader_latency.record_sample(runtime_.get_time() - start_time);
       }

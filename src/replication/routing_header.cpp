@@ -6,11 +6,13 @@ namespace quorumfs {
 
 Buffer encode_routing_header(RoutingHeader header) {
   const uint8_t flags = header.is_forwarded;
-  return Buffer::copy_from(encode_key(header.group_id, header.term, flags));
+  const uint64_t max_age_ns = header.max_connection_age / 1ns;
+  return Buffer::copy_from(encode_key(header.group_id, header.term, max_age_ns, flags));
 }
 
 Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
-  constexpr size_t kHeaderBytes = sizeof(GroupId) + sizeof(uint64_t) + 1;
+  constexpr size_t kMaxAgeOffset = sizeof(GroupId) + sizeof(uint64_t);
+  constexpr size_t kHeaderBytes = kMaxAgeOffset + sizeof(uint64_t) + 1;
   if (payload.size() != kHeaderBytes) {
     return make_error(ErrorCode::kProtocolError, "routing header: expected {} bytes, actual {}",
                       kHeaderBytes, payload.size());
@@ -21,7 +23,8 @@ Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
   }
   return RoutingHeader{decode_key_integer<GroupId>(payload.get_view(), 0),
                        decode_key_integer<uint64_t>(payload.get_view(), sizeof(GroupId)),
-                       flags != 0};
+                       flags != 0,
+                       Duration(decode_key_integer<uint64_t>(payload.get_view(), kMaxAgeOffset))};
 }
 
 Buffer encode_leadership(const Leadership& leadership) {

@@ -5,6 +5,7 @@
 #include "common/buffer.h"
 #include "common/ids.h"
 #include "common/result.h"
+#include "common/time.h"
 
 namespace quorumfs {
 
@@ -14,6 +15,8 @@ struct RoutingHeader {
   uint64_t term = 0;
   // A replica has forwarded the request already, so it is not forwarded again.
   bool is_forwarded = false;
+  // The deadline of a call to the leader, from RpcClient::get_connection_age_at().
+  Duration max_connection_age = Duration::max();
 };
 
 Buffer encode_routing_header(RoutingHeader header);

@@ -18,6 +18,8 @@ constexpr Duration kConnectTimeout = 5s;
 // After a failed connection attempt, requests fail at once for this long.
 constexpr Duration kReconnectDelay = 50ms;
 constexpr Duration kIdleTimeout = 60s;
+// The rates of two clocks are assumed to differ by at most one part in this many.
+constexpr int kClockDriftDivisor = 1000;
 
 }  // namespace
 
@@ -72,6 +74,11 @@ class RpcClient::Channel {
   }
 
   bool is_connected() const { return has_connection() && connection_->get_stream() != nullptr; }
+
+  Duration get_connection_age_at(TimePoint time) const {
+    const Duration elapsed = time - age_report_time_;
+    return reported_age_ + (elapsed - elapsed / kClockDriftDivisor);
+  }
 
   bool can_send_datagram(size_t body_length) const {
     return datagrams_ && datagrams_->has_capacity(sizeof(FrameHeader) + body_length);
@@ -146,7 +153,13 @@ class RpcClient::Channel {
     connect_ended_.notify_all();
     if (!stream) co_return connection_->close({ErrorCode::kNotSent, "connect timed out"});
     if (!*stream) co_return connection_->close(stream->error());
+    record_connection_age(0s);
     connection_->attach_stream(std::move(**stream));
+  }
+
+  void record_connection_age(Duration age) {
+    reported_age_ = age;
+    age_report_time_ = runtime_.get_time();
   }
 
   void handle_notification(const Frame& frame) {
@@ -157,6 +170,7 @@ class RpcClient::Channel {
 
   void handle_frame(Frame frame) {
     if (frame.header.kind == FrameKind::kOneWayRequest) return handle_notification(frame);
+    record_connection_age(Duration(frame.header.node_id));
     const auto found = pending_calls_.find(frame.header.request_id);
     if (found == pending_calls_.end()) return;
     PendingCall& call = *found->second;
@@ -189,6 +203,8 @@ class RpcClient::Channel {
   uint64_t last_request_id_ = 0;
   TimePoint last_use_time_;
   TimePoint reconnect_time_;
+  Duration reported_age_{0};
+  TimePoint age_report_time_;
   Error connect_error_;
   WaitQueue connect_ended_;
   TaskScope scope_;
@@ -238,6 +254,12 @@ const RpcClient::Channel* RpcClient::find_channel(const Peer& peer, Lane lane) c
 bool RpcClient::is_connected(const Peer& peer, Lane lane) const {
   const Channel* channel = find_channel(peer, lane);
   return channel != nullptr && channel->is_connected();
+}
+
+Duration RpcClient::get_connection_age_at(const Peer& peer, Lane lane, TimePoint time) const {
+  if (time == kNoDeadline) return Duration::max();
+  const Channel* channel = find_channel(peer, lane);
+  return channel != nullptr ? channel->get_connection_age_at(time) : 0s;
 }
 
 bool RpcClient::can_send_datagram(const Peer& peer, Lane lane, size_t body_length) const {

@@ -63,6 +63,9 @@ class RpcClient {
   }
 
   bool is_connected(const Peer& peer, Lane lane) const;
+  // Returns a lower bound of the age that the open connection has at the future `time`, by the
+  // clock of its server. Unlike a timeout, such a deadline does not move if its request is delayed.
+  Duration get_connection_age_at(const Peer& peer, Lane lane, TimePoint time) const;
   // Returns true if a call with `body_length` bytes of message and payload would leave at once as a
   // datagram, provided that its method allows that.
   bool can_send_datagram(const Peer& peer, Lane lane, size_t body_length) const;

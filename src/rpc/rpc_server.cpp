@@ -27,6 +27,7 @@ struct Origin {
 
   Access access = Access::kClient;
   uint64_t connection_id = 0;
+  TimePoint connection_start_time;
   ReturnPath return_path{};
 };
 
@@ -49,7 +50,8 @@ struct RpcServer::State {
 
   void add_connection(std::unique_ptr<Stream> stream) {
     const uint64_t connection_id = ++last_connection_id;
-    const Origin origin{stream->get_peer_access(), connection_id};
+    const Origin origin{stream->get_peer_access(), connection_id,
+                        runtime.get_time() - stream->get_handshake_duration()};
     auto connection = std::make_unique<FrameConnection>(
         runtime, [this, origin](Frame frame) { accept_request(origin, std::move(frame)); },
         [this, connection_id](const Error& cause) {
@@ -106,7 +108,8 @@ struct RpcServer::State {
     }
     RequestContext context{.payload = std::move(frame.payload),
                            .access = origin.access,
-                           .connection_id = origin.connection_id};
+                           .connection_id = origin.connection_id,
+                           .connection_start_time = origin.connection_start_time};
     if (frame.header.timeout_ms != 0) {
       context.deadline = runtime.get_time() + frame.header.timeout_ms * 1ms;
     }
@@ -148,8 +151,11 @@ struct RpcServer::State {
       response = make_error(ErrorCode::kTooLarge, "response to method {} exceeds the frame limit",
                             request.method_id);
     }
-    const FrameHeader header{.kind = response ? FrameKind::kResponse : FrameKind::kError,
-                             .request_id = request.request_id};
+    FrameHeader header{.kind = response ? FrameKind::kResponse : FrameKind::kError,
+                       .request_id = request.request_id};
+    if (!origin.is_datagram()) {
+      header.node_id = (runtime.get_time() - origin.connection_start_time) / 1ns;
+    }
     if (response)
       return send_frame(origin, header, response->message, std::move(response->payload));
     send_frame(origin, header, make_error_record(response.error()).SerializeAsString(), {});

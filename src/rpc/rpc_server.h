@@ -20,6 +20,8 @@ struct RequestContext {
   Access access = Access::kNode;
   // For send_notification(). A newer connection has a higher id. 0 for a datagram.
   uint64_t connection_id = 0;
+  // The origin of RpcClient::get_connection_age_at().
+  TimePoint connection_start_time;
 };
 
 // Runs one task per request; see Queueing. Those of one connection and method start in arrival

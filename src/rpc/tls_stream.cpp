@@ -147,10 +147,12 @@ TlsStream::TlsStream(Runtime& runtime, std::unique_ptr<Stream> transport, Role r
 }
 
 Task<Result<void>> TlsStream::complete_handshake(Deadline deadline) {
+  const TimePoint start_time = runtime_->get_time();
   if (!co_await handshake_ended_.wait(deadline)) {
     co_return make_error(ErrorCode::kUnauthenticated, "TLS handshake timed out");
   }
   if (session_ && !SSL_is_init_finished(session_.get())) co_return Failure(*close_error_);
+  handshake_duration_ = runtime_->get_time() - start_time;
   co_return Result<void>();
 }
 

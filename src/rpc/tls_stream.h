@@ -38,6 +38,7 @@ class TlsStream final : public Stream, private Stream::Receiver {
   void enable_scheduled_reads() override { transport_->enable_scheduled_reads(); }
   std::string get_remote_address() const override { return transport_->get_remote_address(); }
   Access get_peer_access() const override { return peer_access_; }
+  Duration get_handshake_duration() const override { return handshake_duration_; }
   void detach_from_loop() override { transport_->detach_from_loop(); }
   void attach_to_loop(EventLoop& loop) override;
 
@@ -56,6 +57,7 @@ class TlsStream final : public Stream, private Stream::Receiver {
   Runtime* runtime_;
   TlsSettings settings_;
   Access peer_access_ = Access::kNone;
+  Duration handshake_duration_{0};
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
   // Transport bytes that OpenSSL has not read yet.
   std::string_view input_;

@@ -1,0 +1,40 @@
+#include "metadata/key_lock_waits.h"
+
+#include "metadata/transaction_steps.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kMaxWaitTime = 30s;
+
+}  // namespace
+
+Task<Result<void>> wait_for_locked_keys(Runtime& runtime, Partition& partition, std::string begin,
+                                        std::string end, Deadline deadline) {
+  deadline = std::min(deadline, runtime.get_time() + kMaxWaitTime);
+  for (const auto& lock : partition.get_tables().key_locks.list_blocking_locks(begin, end)) {
+    while (partition.get_tables().key_locks.is_still_held(lock)) {
+      if (!co_await partition.get_transaction_progress_queue().wait(deadline)) {
+        co_return make_error(
+            ErrorCode::kUnavailable,
+            "an entry or inode is locked by an unfinished transaction of partition {}",
+            lock.second.coordinator_id);
+      }
+    }
+  }
+  co_return {};
+}
+
+Task<Result<void>> wait_for_locked_contents(Runtime& runtime, Partition& partition,
+                                            InodeId inode_id, InodeAccess access,
+                                            Deadline deadline) {
+  const KeyLockTable& key_locks = partition.get_tables().key_locks;
+  if (key_locks.is_empty()) co_return {};
+  const std::string key = make_inode_lock_key(inode_id);
+  const KeyLockTable::Lock* lock = key_locks.find_lock(key);
+  if (lock == nullptr || !lock->discards_contents) co_return {};
+  if (lock->is_removal && access == InodeAccess::kRead) co_return {};
+  co_return co_await wait_for_locked_keys(runtime, partition, key, key + '\0', deadline);
+}
+
+}  // namespace quorumfs
