@@ -35,8 +35,13 @@ struct ClientOptions {
   // Defence: after a write missed its deadline, writes to the same target are refused at once
   // until a probe succeeds.
   bool refuse_unreachable_targets = true;
-  // Caches directories, and files that are not being written. Off, every use takes a request.
+  // Caches directories. Off, every path component takes a request.
   bool use_read_leases = true;
+  // With `use_read_leases`, also caches files that are not being written, so that a repeated read
+  // or stat takes no request. It is off because a lease expires by this machine's clock: if that
+  // stops during a pause, as in some virtual machines, reads return old contents. Turn it on for
+  // physical machines that reread files. See journal/bug-stopped-clock-stale-read.md.
+  bool use_file_read_leases = false;
   // Spreads the reads of unleased files over a partition's replicas. Off, the leader serves them.
   bool validate_on_followers = true;
   // Acknowledges the appends of a file's only writer after one round instead of two, and lets
@@ -65,6 +70,7 @@ struct ClientOptions {
     visit("remember_file_gone", remember_file_gone);
     visit("refuse_unreachable_targets", refuse_unreachable_targets);
     visit("use_read_leases", use_read_leases);
+    visit("use_file_read_leases", use_file_read_leases);
     visit("validate_on_followers", validate_on_followers);
     visit("use_write_leases", use_write_leases);
     data_path.visit_fields(visit);

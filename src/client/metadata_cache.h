@@ -35,7 +35,8 @@ class MetadataCache {
     if (options_.use_read_leases) {
       ticket.lease_ticket = leases_.prepare_request(partition_id, *request.mutable_read_leases());
       request.mutable_read_leases()->set_includes_files(
-          std::is_same_v<Request, proto::ReadExtentsRequest> || unread_lease_credit_ > 0);
+          options_.use_file_read_leases &&
+          (std::is_same_v<Request, proto::ReadExtentsRequest> || unread_lease_credit_ > 0));
     }
     Result<Response> response =
         co_await session_.send_query(partition_id, method, request, deadline);

@@ -20,10 +20,11 @@ class ClientFixture : public testing::Test {
             .partition_count = 2};
   }
 
-  explicit ClientFixture(SimulatedCluster::Options options = get_default_options())
+  explicit ClientFixture(SimulatedCluster::Options options = get_default_options(),
+                         const ClientOptions& client_options = {})
       : cluster(simulator, std::move(options)),
-        first(cluster.connect_client("first")),
-        second(cluster.connect_client("second")),
+        first(cluster.connect_client("first", client_options)),
+        second(cluster.connect_client("second", client_options)),
         file(create_file("file")) {}
 
   // Runs an operation of `client`, and sets `elapsed` to its duration.

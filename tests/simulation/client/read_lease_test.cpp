@@ -13,7 +13,7 @@ constexpr PartitionId kRootPartitionId = get_inode_partition(kRootInodeId);
 // `first` reads, and `second` changes.
 class ReadLeaseTest : public ClientFixture {
  protected:
-  ReadLeaseTest() {
+  ReadLeaseTest() : ClientFixture(get_default_options(), {.use_file_read_leases = true}) {
     get_value(append_text(*second, "old"));
     // The file ages, and the nodes balance their leaderships.
     simulator.run_for(3s);

@@ -52,7 +52,8 @@ class LeaseOperationsTest : public testing::TestWithParam<uint64_t> {
 
   void restart_client(int index) {
     simulator.get_host(get_host_name(index)).set_paused(false);
-    clients[index] = cluster.connect_client(get_host_name(index), {.use_write_leases = true});
+    clients[index] = cluster.connect_client(
+        get_host_name(index), {.use_file_read_leases = true, .use_write_leases = true});
   }
 
   void create_generation(File& file, CreateMode mode) {

@@ -42,8 +42,8 @@ TEST(HotFileTest, ReadersOnlyRenewTheirLeasesAndFailNoWrite) {
     std::vector<std::unique_ptr<Client>> readers;
     std::deque<TaskScope> reads;
     for (int index = 0; index < reader_count; ++index) {
-      Client& reader =
-          *readers.emplace_back(load.cluster.create_client(fmt::format("reader.{}", index)));
+      Client& reader = *readers.emplace_back(load.cluster.create_client(
+          fmt::format("reader.{}", index), {.use_file_read_leases = true}));
       reads.emplace_back(reader.get_runtime()).spawn(read_repeatedly(reader, file));
     }
     load.run_for(2s);
