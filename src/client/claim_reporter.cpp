@@ -54,7 +54,7 @@ void ClaimReporter::collect_changes(OpenFiles& files, proto::UpdateClaimsRequest
 Task<uint64_t> ClaimReporter::deliver_update(PartitionId partition_id,
                                              proto::UpdateClaimsRequest request) {
   while (true) {
-    const Result<proto::UpdateClaimsResponse> response = co_await session_.send_query(
+    const Result<proto::UpdateClaimsResponse> response = co_await session_.send_renewal(
         partition_id, kUpdateClaims, request, runtime_.get_time() + kClaimRenewalInterval);
     if (response) co_return response->sequence();
     co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));

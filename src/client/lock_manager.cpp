@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "client/overload_retry.h"
+
 namespace quorumfs {
 namespace {
 
@@ -41,10 +43,15 @@ proto::MutationRequest make_lock_request(InodeId inode_id, const FileLock& lock,
   return request;
 }
 
-void add_required_owner(proto::MutationRequest& request, std::pair<uint64_t, bool> owner_key) {
-  proto::FileLockOwner& owner = *request.add_required_lock_owners();
+proto::FileLockOwner to_owner_message(std::pair<uint64_t, bool> owner_key) {
+  proto::FileLockOwner owner;
   owner.set_owner(owner_key.first);
   owner.set_is_flock(owner_key.second);
+  return owner;
+}
+
+void add_required_owner(proto::MutationRequest& request, std::pair<uint64_t, bool> owner_key) {
+  *request.add_required_lock_owners() = to_owner_message(owner_key);
 }
 
 // Removes the range of `lock` from its owner. Returns true if that was the owner's last.
@@ -116,6 +123,59 @@ Task<Result<proto::MutationResponse>> LockManager::send_under_locks(
   }
 }
 
+Task<Result<void>> LockManager::verify_locks(uint32_t process_session_id, InodeId excluded_inode_id,
+                                             Deadline deadline) {
+  while (true) {
+    const auto required_locks = list_required_locks(process_session_id, excluded_inode_id);
+    if (required_locks.empty()) co_return Result<void>{};
+    std::vector<Task<Result<proto::RenewLocksResponse>>> renewals;
+    for (const auto& [partition_id, locks] : required_locks) {
+      proto::RenewLocksRequest request;
+      request.set_client_id(session_.get_client_id());
+      for (const RequiredLock& lock : locks) {
+        proto::RequiredFileLock& message = *request.add_required_locks();
+        message.set_inode_id(lock.inode_id);
+        *message.mutable_owner() = to_owner_message(lock.owner_key);
+      }
+      renewals.push_back(
+          session_.send_renewal(partition_id, kRenewLocks, std::move(request), deadline));
+    }
+    Result<void> result;
+    for (const auto& response : co_await run_all(std::move(renewals))) {
+      if (!response && !has_error(result, ErrorCode::kLockLost)) result = Failure(response.error());
+    }
+    // After a pause of this process, the responses may be older than an expiry.
+    if (result && runtime_.get_time() > deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "the caller's locks were confirmed too late");
+    }
+    // A concurrent unlock can overtake the renewal.
+    if (!has_error(result, ErrorCode::kLockLost) ||
+        required_locks == list_required_locks(process_session_id, excluded_inode_id)) {
+      co_return result;
+    }
+  }
+}
+
+// An expiry releases a client's locks in the order of their inodes. So a lock is held if an older
+// one on a lower inode of its partition is, and need not be listed.
+std::map<PartitionId, std::vector<LockManager::RequiredLock>> LockManager::list_required_locks(
+    uint32_t process_session_id, InodeId excluded_inode_id) const {
+  std::map<PartitionId, std::vector<RequiredLock>> required_locks;
+  for (const auto& [inode_id, locks] : inodes_) {
+    if (inode_id == excluded_inode_id) continue;
+    for (const auto& [owner_key, grant] : locks->grants) {
+      if (grant.process_session_id != process_session_id) continue;
+      std::vector<RequiredLock>& listed = required_locks[get_inode_partition(inode_id)];
+      if (std::ranges::none_of(listed, [&](const RequiredLock& lock) {
+            return lock.response_index < grant.request_index;
+          })) {
+        listed.push_back({inode_id, owner_key, grant.response_index});
+      }
+    }
+  }
+  return required_locks;
+}
+
 LockManager::InodeLocks& LockManager::begin_request(InodeId inode_id) {
   std::shared_ptr<InodeLocks>& locks = inodes_[inode_id];
   if (!locks) locks = std::make_shared<InodeLocks>();
@@ -145,6 +205,7 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
   // Otherwise the new lock would hide the expiry of the owner's earlier ones.
   if (locks.granted_ranges.contains(owner_key)) add_required_owner(request, owner_key);
   absl::Cleanup record_request = [&] { locks.requested_ranges[owner_key].add(range); };
+  const uint64_t request_index = ++grant_event_count_;
   const Result<proto::MutationResponse> response =
       co_await session_.send_mutation(std::move(request), deadline);
   if (!response) {
@@ -152,35 +213,52 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
     co_return Failure(response.error());
   }
   locks.granted_ranges[owner_key].add(range);
+  locks.grants.try_emplace(owner_key,
+                           Grant{lock.process_session_id, request_index, ++grant_event_count_});
   co_return Result<void>{};
 }
 
 Task<Result<void>> LockManager::release_lock(InodeId inode_id, FileLock lock, Deadline deadline) {
   if (!inodes_.contains(inode_id)) co_return Result<void>{};
-  const auto delivered = std::make_shared<Event>();
-  scope_.spawn(deliver_release(inode_id, lock, delivered));
-  if (co_await delivered->wait(deadline)) co_return Result<void>{};
-  co_return make_error(ErrorCode::kUnavailable,
+  const auto release = std::make_shared<Release>();
+  scope_.spawn(deliver_release(inode_id, lock, release));
+  if (co_await release->finished.wait(deadline)) co_return release->result;
+  co_return make_error(ErrorCode::kOutcomeUnknown,
                        "partition {} has not confirmed the unlock of inode {}",
                        get_inode_partition(inode_id), inode_id);
 }
 
 Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock,
-                                        std::shared_ptr<Event> delivered) {
+                                        std::shared_ptr<Release> release) {
   InodeLocks& locks = begin_request(inode_id);
-  const absl::Cleanup finish_request = [&] { end_request(inode_id); };
+  const absl::Cleanup finish_request = [&] {
+    end_request(inode_id);
+    release->finished.set();
+  };
   const auto permit = co_await locks.request_mutex.acquire();
-  if (locks.requested_ranges.contains({lock.owner, lock.is_flock})) {
-    remove_range(locks.requested_ranges, lock);
-    if (remove_range(locks.granted_ranges, lock)) ++locks.released_owner_count;
-    const proto::MutationRequest request =
-        make_lock_request(inode_id, lock, session_.get_client_id());
-    while (is_transient_failure(co_await session_.send_mutation(
-        request, runtime_.get_time() + options_.operation_timeout))) {
-      co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
-    }
+  const OwnerKey owner_key{lock.owner, lock.is_flock};
+  if (!locks.requested_ranges.contains(owner_key)) co_return;
+
+  // Mutations must not require an owner whose last lock is being released.
+  OwnerRanges granted_ranges = locks.granted_ranges;
+  decltype(locks.grants)::node_type grant;
+  if (remove_range(locks.granted_ranges, lock)) {
+    ++locks.released_owner_count;
+    grant = locks.grants.extract(owner_key);
   }
-  delivered->set();
+  const proto::MutationRequest request =
+      make_lock_request(inode_id, lock, session_.get_client_id());
+  const auto send_request = [&] {
+    return session_.send_mutation(request, runtime_.get_time() + options_.operation_timeout);
+  };
+  const auto response = co_await retry_operation(runtime_, send_request, is_transient_error);
+  if (has_error(response, ErrorCode::kTooManyLocks)) {
+    locks.granted_ranges = std::move(granted_ranges);
+    locks.grants.insert(std::move(grant));
+    release->result = Failure(response.error());
+  } else {
+    remove_range(locks.requested_ranges, lock);
+  }
 }
 
 bool LockManager::has_locks_in_partition(PartitionId partition_id) const {
@@ -193,14 +271,15 @@ Task<void> LockManager::renew_locks(PartitionId partition_id) {
   request.set_client_id(session_.get_client_id());
   while (has_locks_in_partition(partition_id)) {
     const TimePoint send_time = runtime_.get_time();
-    const Result<proto::RenewLocksResponse> response = co_await session_.send_query(
+    const Result<proto::RenewLocksResponse> response = co_await session_.send_renewal(
         partition_id, kRenewLocks, request, send_time + kRenewalTimeout);
     if (!response) {
       co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
       continue;
     }
     const Duration timeout = std::chrono::milliseconds(response->timeout_ms());
-    co_await runtime_.sleep_until(send_time + std::max(timeout / 4, kRetryDelay));
+    co_await runtime_.sleep_until(send_time +
+                                  std::max(timeout / kLockRenewalsPerTimeout, kRetryDelay));
   }
   renewed_partition_ids_.erase(partition_id);
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "client/client_options.h"
 #include "client/file_types.h"
@@ -20,9 +21,9 @@ class LockManager {
   LockManager(Runtime& runtime, MetadataSession& session, const ClientOptions& options);
 
   // Acquires, converts or releases a lock, without waiting for a conflicting one. A release that
-  // fails with kUnavailable is completed in the background.
-  // Errors: kWouldBlock, kFileGone, kLockLost (the owner's earlier locks on the inode have
-  // expired).
+  // fails with kOutcomeUnknown is completed in the background.
+  // Errors: kWouldBlock, kFileGone, kTooManyLocks, kLockLost (the owner's earlier locks on the
+  // inode have expired).
   Task<Result<void>> set_lock(InodeId inode_id, FileLock lock);
   // Returns a lock that conflicts with `lock`, after waiting up to `wait_duration` for there to be
   // none.
@@ -35,13 +36,36 @@ class LockManager {
                                                       Deadline deadline,
                                                       GroupCallOptions options = {});
 
+  bool has_locks() const { return !inodes_.empty(); }
+  // Renews the locks with that FileLock::process_session_id, and confirms that they are held. They
+  // then outlast a mutation that starts now, in any partition. Those on `excluded_inode_id` are
+  // left to send_mutation(). Errors: kLockLost, kUnavailable, kOverloaded.
+  Task<Result<void>> verify_locks(uint32_t process_session_id, InodeId excluded_inode_id,
+                                  Deadline deadline);
+
  private:
   // FileLock::owner and FileLock::is_flock.
   using OwnerKey = std::pair<uint64_t, bool>;
   using OwnerRanges = std::map<OwnerKey, RangeSet>;
+  // The first of an owner's present locks on an inode.
+  struct Grant {
+    uint32_t process_session_id = 0;
+    // Values of `grant_event_count_`. The partition applied the request between them.
+    uint64_t request_index = 0;
+    uint64_t response_index = 0;
+  };
+  struct RequiredLock {
+    InodeId inode_id = 0;
+    OwnerKey owner_key;
+    uint64_t response_index = 0;
+
+    bool operator==(const RequiredLock&) const = default;
+  };
   struct InodeLocks {
     // What the callers were told that they hold.
     OwnerRanges granted_ranges;
+    // Has the keys of `granted_ranges`.
+    std::map<OwnerKey, Grant> grants;
     // Also includes the acquisitions that were cancelled or had an unknown outcome.
     OwnerRanges requested_ranges;
     // How often an owner has left `granted_ranges`.
@@ -52,11 +76,18 @@ class LockManager {
     size_t request_count = 0;
   };
 
+  struct Release {
+    Result<void> result;
+    Event finished;
+  };
+
+  std::map<PartitionId, std::vector<RequiredLock>> list_required_locks(
+      uint32_t process_session_id, InodeId excluded_inode_id) const;
   InodeLocks& begin_request(InodeId inode_id);
   void end_request(InodeId inode_id);
   Task<Result<void>> acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline);
   Task<Result<void>> release_lock(InodeId inode_id, FileLock lock, Deadline deadline);
-  Task<void> deliver_release(InodeId inode_id, FileLock lock, std::shared_ptr<Event> delivered);
+  Task<void> deliver_release(InodeId inode_id, FileLock lock, std::shared_ptr<Release> release);
   Task<Result<proto::MutationResponse>> send_under_locks(std::shared_ptr<const InodeLocks> locks,
                                                          proto::MutationRequest request,
                                                          Deadline deadline,
@@ -68,6 +99,7 @@ class LockManager {
   MetadataSession& session_;
   const ClientOptions& options_;
   std::map<InodeId, std::shared_ptr<InodeLocks>> inodes_;
+  uint64_t grant_event_count_ = 0;
   std::set<PartitionId> renewed_partition_ids_;
   TaskScope scope_;
 };

@@ -43,6 +43,15 @@ class MetadataSession {
                                           options);
   }
 
+  // Like send_query(), for a request that no mutation has to precede.
+  template <typename Request, typename Response>
+  Task<Result<Response>> send_renewal(PartitionId partition_id,
+                                      GroupMethod<Request, Response> method, Request request,
+                                      Deadline deadline) {
+    return group_client_.call(partition_id, method, std::move(request), deadline,
+                              {.is_read_only = true});
+  }
+
   bool is_settled(PartitionId partition_id) const;
   // Errors: kUnavailable if an earlier mutation is still unsettled at `deadline`.
   Task<Result<void>> wait_until_settled(PartitionId partition_id, Deadline deadline);

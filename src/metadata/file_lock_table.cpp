@@ -111,6 +111,15 @@ bool FileLockTable::has_required_locks(InodeId inode_id,
   return missing_owners.empty();
 }
 
+bool FileLockTable::has_lock(uint64_t client_id,
+                             const proto::RequiredFileLock& required_lock) const {
+  const proto::FileLockList list = load_locks(required_lock.inode_id());
+  return std::ranges::any_of(list.locks(), [&](const proto::FileLock& lock) {
+    return lock.client_id() == client_id && lock.owner() == required_lock.owner().owner() &&
+           lock.is_flock() == required_lock.owner().is_flock();
+  });
+}
+
 Result<void> FileLockTable::set_lock(proto::InodeRecord& inode, const proto::FileLock& lock) {
   if (lock.type() == proto::LOCK_TYPE_UNLOCKED && !inode.has_file_locks()) return {};
   const InodeId inode_id = inode.attributes().inode_id();
@@ -121,7 +130,8 @@ Result<void> FileLockTable::set_lock(proto::InodeRecord& inode, const proto::Fil
   }
   const proto::FileLockList new_list = overlay_lock(old_list, lock);
   if (new_list.locks_size() > kMaxLocksPerInode) {
-    return make_error(ErrorCode::kNoSpace, "inode_id={} has {} locks", inode_id, kMaxLocksPerInode);
+    return make_error(ErrorCode::kTooManyLocks, "inode_id={} has {} locks", inode_id,
+                      kMaxLocksPerInode);
   }
   store_locks(inode, old_list, new_list);
   return {};

@@ -20,13 +20,15 @@ class FileLockTable {
   std::optional<proto::FileLock> find_conflict(InodeId inode_id, const proto::FileLock& lock) const;
   // Returns whether each of `request.required_lock_owners` holds a lock on the inode.
   bool has_required_locks(InodeId inode_id, const proto::MutationRequest& request) const;
+  bool has_lock(uint64_t client_id, const proto::RequiredFileLock& required_lock) const;
   // The clients that hold locks, each with its number of locked inodes.
   const std::map<uint64_t, size_t>& get_holders() const { return holders_; }
 
-  // Replaces the owner's locks in the range of `lock`. Errors: kWouldBlock, kNoSpace.
+  // Replaces the owner's locks in the range of `lock`. Errors: kWouldBlock, kTooManyLocks.
   Result<void> set_lock(proto::InodeRecord& inode, const proto::FileLock& lock);
   void release_inode_locks(proto::InodeRecord& inode);
-  // Releases the client's locks on a bounded number of inodes.
+  // Releases the client's locks on a bounded number of inodes, those with the lowest ids first.
+  // LockManager::verify_locks() relies on that order.
   void release_client_locks(InodeTable& inodes, uint64_t client_id);
   void release_all_locks(InodeTable& inodes);
 

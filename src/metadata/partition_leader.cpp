@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "io/task_scope.h"
 #include "metadata/claim_timing.h"
+#include "metadata/methods.h"
 #include "metadata/proposal.h"
 
 namespace quorumfs {
@@ -37,9 +38,11 @@ Task<void> PartitionLeader::run_background_work() {
   tasks.spawn(spill_policy_.track_load());
   tasks.spawn(collect_garbage());
   tasks.spawn(delete_unclaimed_files());
+  // A pause of the holder can begin just before a renewal is due.
+  const Duration lock_timeout = context_.options.lock_timeout;
   tasks.spawn(expire_holders(
       "file locks", [this]() -> auto& { return partition_.get_tables().file_locks.get_holders(); },
-      lock_renewal_times_, context_.options.lock_timeout,
+      lock_renewal_times_, lock_timeout + lock_timeout / kLockRenewalsPerTimeout,
       &proto::PartitionCommand::set_release_locks_client_id));
   tasks.spawn(expire_holders(
       "claims", [this]() -> auto& { return partition_.get_tables().claims.get_holders(); },
@@ -84,20 +87,24 @@ Task<void> PartitionLeader::expire_holders(
     if (now - sleep_start_time > 2 * kExpiryInterval) renewal_times.clear();
     std::erase_if(renewal_times,
                   [&](const auto& entry) { return !get_holders().contains(entry.first); });
+    const auto is_expired = [&](uint64_t holder_id) {
+      return get_holders().contains(holder_id) &&
+             now - renewal_times.try_emplace(holder_id, now).first->second > timeout;
+    };
     std::vector<uint64_t> expired_ids;
     for (const auto& [holder_id, holder] : get_holders()) {
-      const TimePoint renewal_time = renewal_times.try_emplace(holder_id, now).first->second;
-      if (now - renewal_time > timeout) expired_ids.push_back(holder_id);
+      if (is_expired(holder_id)) expired_ids.push_back(holder_id);
     }
+    // A request renews its holder before it is proposed, so no release follows a new lock.
     for (const uint64_t holder_id : expired_ids) {
+      if (!is_expired(holder_id)) continue;
       QFS_LOG_INFO("partition {}: releasing the {} of holder {:x} after its timeout", partition_id_,
                    resource_name, holder_id);
       proto::PartitionCommand command;
       (command.*set_release_command)(holder_id);
-      while (get_holders().contains(holder_id)) {
-        co_await propose_cleanup(command, Priority::kForeground);
-      }
-      renewal_times.erase(holder_id);
+      releasing_holder_ids_.insert(holder_id);
+      while (is_expired(holder_id)) co_await propose_cleanup(command, Priority::kForeground);
+      releasing_holder_ids_.erase(holder_id);
     }
   }
 }

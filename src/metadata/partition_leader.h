@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "metadata/partition.h"
 #include "metadata/service_context.h"
@@ -24,6 +25,10 @@ class PartitionLeader {
   // Postpones the release of the client's locks.
   void renew_file_locks(uint64_t client_id) {
     lock_renewal_times_[client_id] = runtime_.get_time();
+  }
+  // Returns whether a release of the holder's locks or claims has been proposed and not applied.
+  bool is_releasing_holder(uint64_t holder_id) const {
+    return releasing_holder_ids_.contains(holder_id);
   }
   // Postpones the release of the holder's claims.
   void renew_claims(uint64_t holder_id) { claim_renewal_times_[holder_id] = runtime_.get_time(); }
@@ -53,6 +58,7 @@ class PartitionLeader {
   TransactionDriver transaction_driver_;
   RenewalTimes lock_renewal_times_;
   RenewalTimes claim_renewal_times_;
+  std::set<uint64_t> releasing_holder_ids_;
 };
 
 }  // namespace quorumfs

@@ -123,6 +123,17 @@ Task<Result<proto::RenewLocksResponse>> handle_renew_locks(ServiceContext& conte
   PartitionLeader* leader = context.find_leader(replica.get_group_id());
   if (leader == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
   leader->renew_file_locks(request.client_id());
+  if (leader->is_releasing_holder(request.client_id())) {
+    co_return make_error(ErrorCode::kUnavailable, "the locks of client_id={:x} are expiring",
+                         request.client_id());
+  }
+  for (const proto::RequiredFileLock& lock : request.required_locks()) {
+    if (partition.get_tables().file_locks.has_lock(request.client_id(), lock)) continue;
+    co_return make_error(
+        ErrorCode::kLockLost,
+        "a lock on inode_id={} has expired; unlock or close that file before changing any other",
+        lock.inode_id());
+  }
   proto::RenewLocksResponse response;
   response.set_timeout_ms(context.options.lock_timeout / 1ms);
   co_return response;

@@ -1,5 +1,6 @@
 #include "client/lock_manager.h"
 #include "client_fixture.h"
+#include "metadata/file_lock_table.h"
 
 namespace quorumfs {
 namespace {
@@ -48,12 +49,101 @@ TEST_F(ClientLockTest, UnlockThatFailsDuringAnOutageIsCompletedLater) {
                                                                    {.type = LockType::kShared}))));
   ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
   for (int index = 0; index < kMetadataNodeCount; ++index) cluster.crash_node(index);
-  EXPECT_TRUE(is_error(set_lock(*first, LockType::kUnlocked), ErrorCode::kUnavailable));
+  EXPECT_TRUE(is_error(set_lock(*first, LockType::kUnlocked), ErrorCode::kOutcomeUnknown));
   for (int index = 0; index < kMetadataNodeCount; ++index) {
     ASSERT_TRUE(is_ok(cluster.start_node(index)));
   }
   simulator.run_for(5s);
   EXPECT_TRUE(is_ok(set_lock(*second, LockType::kExclusive)));
+}
+
+TEST_F(ClientLockTest, UnlockThatWouldExceedTheRangeLimitFailsAndKeepsTheLock) {
+  LockManager& locks = first->get_lock_manager();
+  for (uint64_t index = 0; index < FileLockTable::kMaxLocksPerInode; ++index) {
+    const FileLock lock{.type = LockType::kExclusive, .begin = 4 * index, .end = 4 * index + 3};
+    ASSERT_TRUE(is_ok(run(*first, locks.set_lock(file.inode_id, lock))));
+  }
+  EXPECT_TRUE(is_error(run(*first, locks.set_lock(file.inode_id, {.begin = 1, .end = 2})),
+                       ErrorCode::kTooManyLocks));
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kUnlocked, 0)));
+  EXPECT_TRUE(is_ok(set_lock(*second, LockType::kExclusive)));
+}
+
+TEST_F(ClientLockTest, LockSurvivesEveryPauseBelowTheTimeout) {
+  simulator.run_for(3s);
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
+  for (const Duration renewal_age : {400ms, 950ms, 2400ms}) {
+    simulator.run_for(renewal_age);
+    simulator.get_host("first").set_paused(true);
+    simulator.run_for(lock_timeout - 50ms);
+    simulator.get_host("first").set_paused(false);
+    ASSERT_TRUE(is_error(set_lock(*second, LockType::kShared), ErrorCode::kWouldBlock));
+  }
+}
+
+TEST_F(ClientLockTest, ExpiryDoesNotReleaseALockThatIsAcquiredDuringIt) {
+  simulator.run_for(3s);
+  const FileHandle new_file = create_file("new");
+  // Those with higher ids expire later.
+  std::map<uint64_t, std::unique_ptr<Client>> holders;
+  const auto find_holder = [&](FileHandle handle, uint64_t offset) {
+    proto::TestFileLockRequest request;
+    request.set_inode_id(handle.inode_id);
+    request.mutable_lock()->set_type(proto::LOCK_TYPE_EXCLUSIVE);
+    request.mutable_lock()->set_begin(offset);
+    request.mutable_lock()->set_end(offset + 1);
+    GroupClient group_client(second->get_rpc_client(), second->get_cluster_view());
+    return get_value(
+               run(*second, group_client.call(get_inode_partition(handle.inode_id), kTestFileLock,
+                                              request, simulator.get_time() + 5s)))
+        .conflicting_lock()
+        .client_id();
+  };
+  for (const uint64_t offset : {0, 1}) {
+    std::unique_ptr<Client> client = cluster.connect_client(fmt::format("holder{}", offset));
+    const FileLock lock{.type = LockType::kExclusive, .begin = offset, .end = offset + 1};
+    ASSERT_TRUE(is_ok(run(*client, client->get_lock_manager().set_lock(file.inode_id, lock))));
+    holders[find_holder(file, offset)] = std::move(client);
+  }
+  for (const char* name : {"holder0", "holder1"}) simulator.get_host(name).set_paused(true);
+  for (int index = 0; index < kMetadataNodeCount; ++index) {
+    cluster.get_host(index).get_disk().set_injected_delay(50ms);
+  }
+  while (find_holder(file, 0) != 0 && find_holder(file, 1) != 0) simulator.run_for(10ms);
+
+  auto& [client_id, client] = *holders.rbegin();
+  dynamic_cast<SimulatedHost&>(client->get_runtime()).set_paused(false);
+  ASSERT_TRUE(is_ok(run(*client, client->get_lock_manager().set_lock(
+                                     new_file.inode_id, {.type = LockType::kExclusive}))));
+  simulator.run_for(1s);
+  EXPECT_EQ(find_holder(new_file, 0), client_id);
+}
+
+TEST_F(ClientLockTest, VerificationFindsALostLockAmongNewerOnesOfItsSession) {
+  LockManager& locks = first->get_lock_manager();
+  const auto lock_file = [&](FileHandle handle, LockType type, uint32_t session_id) {
+    ASSERT_TRUE(is_ok(run(
+        *first,
+        locks.set_lock(handle.inode_id,
+                       {.owner = session_id, .type = type, .process_session_id = session_id}))));
+  };
+  const auto verify_locks = [&](uint32_t session_id) {
+    return run(*first, locks.verify_locks(session_id, 0, simulator.get_time() + 1s));
+  };
+  const FileHandle middle_file = create_file("middle");
+  lock_file(middle_file, LockType::kShared, 1);
+  EXPECT_TRUE(is_ok(verify_locks(1)));
+  expire_first_client();
+  for (const FileHandle handle : {file, create_file("last")}) {
+    for (const uint32_t session_id : {1, 2}) lock_file(handle, LockType::kShared, session_id);
+  }
+  EXPECT_TRUE(is_error(verify_locks(1), ErrorCode::kLockLost));
+  EXPECT_TRUE(is_ok(verify_locks(2)));
+  lock_file(middle_file, LockType::kUnlocked, 1);
+  EXPECT_TRUE(is_ok(verify_locks(1)));
+  block_requests_to_metadata("first");
+  EXPECT_TRUE(is_error(verify_locks(1), ErrorCode::kUnavailable));
+  EXPECT_TRUE(is_ok(verify_locks(3)));
 }
 
 TEST_F(ClientLockTest, NewLockDoesNotHideTheLossOfAnOldOne) {
