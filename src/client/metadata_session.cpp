@@ -142,9 +142,10 @@ void MetadataSession::set_session_header(proto::MutationRequest& request,
 
 Task<Result<proto::MutationResponse>> MetadataSession::send_abort(PartitionId partition_id,
                                                                   uint64_t sequence, Epoch epoch,
-                                                                  Deadline deadline) {
+                                                                  Deadline deadline,
+                                                                  bool reports_decision) {
   proto::MutationRequest request;
-  request.mutable_abort_mutation();
+  request.mutable_abort_mutation()->set_reports_decision(reports_decision);
   set_session_header(request, partitions_[partition_id], sequence, epoch);
   return group_client_.call(partition_id, kAbort, std::move(request), deadline);
 }
@@ -163,18 +164,25 @@ Task<void> MetadataSession::settle_sequence(PartitionId partition_id, uint64_t s
   if (partition.unsettled_epochs.begin()->first != sequence) {
     co_await partition.became_settled.wait();
   }
-  while (true) {
-    Result<proto::MutationResponse> result =
-        co_await send_abort(partition_id, sequence, partition.unsettled_epochs.at(sequence),
-                            runtime_.get_time() + kAbortTimeout);
-    // Any other result proves that the sequence can no longer be applied.
-    if (!is_transient_failure(result)) {
+  const Epoch epoch = partition.unsettled_epochs.at(sequence);
+  bool reports_decision = true;
+  // Once the sequence is settled, only a caller that waits needs its result.
+  while (reports_decision || settlement.use_count() > 1) {
+    Result<proto::MutationResponse> result = co_await send_abort(
+        partition_id, sequence, epoch, runtime_.get_time() + kAbortTimeout, reports_decision);
+    if (is_transient_failure(result)) {
+      co_await runtime_.sleep_for(runtime_.add_jitter(kAbortRetryDelay));
+      continue;
+    }
+    // Any other result proves that the sequence can no longer start.
+    partition.unsettled_epochs.erase(sequence);
+    if (!result || !result->is_committing()) {
       *settlement = std::move(result);
       break;
     }
-    co_await runtime_.sleep_for(runtime_.add_jitter(kAbortRetryDelay));
+    reports_decision = false;
+    partition.became_settled.notify_all();
   }
-  partition.unsettled_epochs.erase(sequence);
   partition.unresolved_sequences.erase(sequence);
   partition.became_settled.notify_all();
 }

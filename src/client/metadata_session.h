@@ -19,7 +19,8 @@ bool is_transient_failure(const Result<T>& result) {
 
 // A client's requests to the metadata partitions. Each mutation applies at most once. One that was
 // cancelled or whose outcome is unknown is aborted in the background, and until that has settled
-// it, later requests to its partition wait. It must outlive its tasks.
+// it, later requests to its partition wait. A committing transaction counts as settled, because its
+// locks order those requests. It must outlive its tasks.
 class MetadataSession {
  public:
   // See ClientOptions::waits_for_settlement.
@@ -79,7 +80,8 @@ class MetadataSession {
                           uint64_t sequence, Epoch epoch) const;
   // Returns the result of the mutation, or kAborted if it was not applied.
   Task<Result<proto::MutationResponse>> send_abort(PartitionId partition_id, uint64_t sequence,
-                                                   Epoch epoch, Deadline deadline);
+                                                   Epoch epoch, Deadline deadline,
+                                                   bool reports_decision = false);
   Task<bool> wait_for_epoch_after(Epoch epoch, Deadline deadline);
   Task<void> settle_sequence(PartitionId partition_id, uint64_t sequence,
                              std::shared_ptr<Settlement> settlement);

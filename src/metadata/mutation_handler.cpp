@@ -70,6 +70,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
 
   request.set_retains_ended_generation(!find_mutated_handle(request));
   request.set_skips_lease_wait(request.retains_ended_generation() || request.has_set_attributes());
+  request.set_limits_last_branches(request.retains_ended_generation());
   if (request.has_commit_write()) get_removal_throttle(partition_id).record_commit();
   if (request.has_create_inode()) get_removal_throttle(partition_id).record_creation();
 
@@ -135,6 +136,12 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     may_be_pending = has_error(result, ErrorCode::kOutcomeUnknown);
     // Only a leader's state is certain to include the command.
     const bool has_applied_command = replica.is_leader();
+    // An abort ends any transaction that is not committing.
+    if (may_be_pending && mutation.abort_mutation().reports_decision()) {
+      proto::MutationResponse response;
+      response.set_is_committing(true);
+      co_return response;
+    }
     if (may_be_pending) {
       result = co_await wait_for_transaction(partition, mutation.session(), deadline);
       if (has_error(result, ErrorCode::kSessionExpired)) {

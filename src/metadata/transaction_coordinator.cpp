@@ -1,6 +1,7 @@
 #include "metadata/transaction_coordinator.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "metadata/command_codec.h"
 #include "metadata/transaction_plan.h"
@@ -184,10 +185,23 @@ std::string TransactionCoordinator::publish_result(Record& record, std::string r
   return result;
 }
 
+bool TransactionCoordinator::has_branch_capacity(const Record& record, PartitionId partition_id) {
+  if (active_branch_ids_[partition_id].size() < kMaxBranchCount) return true;
+  if (!record.transaction().request().limits_last_branches()) return !record.branches().empty();
+  // A transaction that has met a failed participant keeps its earlier branches, at healthy ones.
+  return std::cmp_less(std::ranges::count_if(records_,
+                                             [&](const auto& entry) {
+                                               const auto& branches = entry.second.branches();
+                                               return !branches.empty() &&
+                                                      branches.rbegin()->partition_id() ==
+                                                          partition_id;
+                                             }),
+                       kMaxBranchCount);
+}
+
 Result<void> TransactionCoordinator::add_branch(Record& record, PartitionId partition_id) {
   std::set<uint64_t>& branch_ids = active_branch_ids_[partition_id];
-  // A transaction that has started may add branches, or a deep directory move could never finish.
-  if (record.branches().empty() && branch_ids.size() >= kMaxBranchCount) {
+  if (!has_branch_capacity(record, partition_id)) {
     return make_error(ErrorCode::kConflict, "partition {} has {} unfinished branches", partition_id,
                       branch_ids.size());
   }

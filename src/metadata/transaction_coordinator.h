@@ -15,7 +15,7 @@ class TransactionCoordinator {
  public:
   using Records = std::map<uint64_t, proto::CoordinatorRecord>;
 
-  // Unfinished branches per participant, and unfinished transactions in all.
+  // Unfinished transactions whose last branch is at one participant, and in all.
   static constexpr size_t kMaxBranchCount = 1024;
   static constexpr size_t kMaxTransactionCount = 16384;
 
@@ -44,6 +44,7 @@ class TransactionCoordinator {
   std::string decide_abort(proto::CoordinatorRecord& record, const Error& error);
   std::string publish_result(proto::CoordinatorRecord& record, std::string result);
 
+  bool has_branch_capacity(const proto::CoordinatorRecord& record, PartitionId partition_id);
   Result<void> add_branch(proto::CoordinatorRecord& record, PartitionId partition_id);
   proto::CoordinatorRecord* find_record(uint64_t transaction_id,
                                         proto::CoordinatorRecord::State state);
