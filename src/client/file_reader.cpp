@@ -12,6 +12,34 @@ uint64_t get_read_ahead_budget(const ClientOptions& options) {
   return options.data_path.read_cache_bytes / 4;
 }
 
+using ExtentsByEnd = absl::btree_map<uint64_t, FileExtent>;
+
+void insert_extent(const FileExtent& extent, ExtentsByEnd& extents) {
+  if (extent.length > 0) extents.emplace(extent.get_end(), extent);
+}
+
+// Brings the extents of the preceding pages to the version of `page`. Errors: kConflict.
+Result<void> apply_extent_update(const proto::ExtentPage& page, ExtentsByEnd& extents) {
+  if (!page.has_update()) {
+    return make_error(ErrorCode::kConflict, "inode {} was rewritten between two extent pages",
+                      page.attributes().inode_id());
+  }
+  QFS_ASSIGN_OR_RETURN(const RangeSet ranges, RangeSet::from_proto(page.update().ranges()));
+  for (const Range range : ranges) {
+    for (auto entry = extents.upper_bound(range.begin);
+         entry != extents.end() && entry->second.file_offset < range.end;
+         entry = extents.upper_bound(range.begin)) {
+      const FileExtent extent = extents.extract(entry).mapped();
+      insert_extent(extent.get_slice({0, range.begin}), extents);
+      insert_extent(extent.get_slice({range.end, UINT64_MAX}), extents);
+    }
+  }
+  for (const proto::Extent& extent : page.update().extents()) {
+    insert_extent(FileExtent::from_proto(extent), extents);
+  }
+  return {};
+}
+
 }  // namespace
 
 FileReader::FileReader(Runtime& runtime, MetadataSession& session, MetadataCache& cache,
@@ -63,6 +91,7 @@ Task<Result<MappedRange>> FileReader::map_range(FileHandle handle, Range range, 
   if (auto cached = cache_.find_extents(handle, range)) co_return std::move(*cached);
   MappedRange mapped{.range = range};
   std::optional<uint64_t> rewrite_version;
+  ExtentsByEnd extents;
   uint64_t next_offset = range.begin;
   do {
     proto::ExtentQuery query;
@@ -70,21 +99,25 @@ Task<Result<MappedRange>> FileReader::map_range(FileHandle handle, Range range, 
     query.set_generation(handle.generation);
     query.set_offset(next_offset);
     query.set_length(mapped.range.end - next_offset);
-    QFS_CO_ASSIGN_OR_RETURN(proto::ExtentPage page,
+    if (rewrite_version) {
+      query.set_known_rewrite_version(*rewrite_version);
+      query.set_known_offset(range.begin);
+    }
+    QFS_CO_ASSIGN_OR_RETURN(const proto::ExtentPage page,
                             co_await batcher_.fetch_page(std::move(query), deadline));
-    if (!rewrite_version) {
+    if (rewrite_version != page.attributes().rewrite_version()) {
+      if (rewrite_version) QFS_CO_RETURN_IF_ERROR(apply_extent_update(page, extents));
       rewrite_version = page.attributes().rewrite_version();
       mapped.file_size = page.attributes().size();
       mapped.range.end = std::clamp(mapped.file_size, range.begin, range.end);
-    } else if (*rewrite_version != page.attributes().rewrite_version()) {
-      co_return make_error(ErrorCode::kConflict, "inode {} was rewritten between two extent pages",
-                           handle.inode_id);
     }
-    for (proto::Extent& extent : *page.mutable_extents()) {
-      mapped.extents.push_back(std::move(extent));
+    // Later pages do not report the appends beyond this version's size.
+    next_offset = std::min(std::max(next_offset, page.end_offset()), mapped.range.end);
+    for (const proto::Extent& extent : page.extents()) {
+      insert_extent(FileExtent::from_proto(extent).get_slice(mapped.range), extents);
     }
-    next_offset = std::max(next_offset, page.end_offset());
   } while (next_offset < mapped.range.end);
+  for (const auto& [end, extent] : extents) extent.copy_to_proto(mapped.extents.emplace_back());
   co_return mapped;
 }
 

@@ -17,7 +17,7 @@ class FileReader {
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length);
 
  private:
-  // Errors: kConflict if the file was rewritten between two pages.
+  // Errors: kConflict if the file was rewritten between two pages, and the second has no update.
   Task<Result<MappedRange>> map_range(FileHandle handle, Range range, Deadline deadline);
   Task<Result<Buffer>> read_one_version(FileHandle handle, Range range, Deadline deadline);
   void start_read_ahead(FileHandle handle, const MappedRange& mapped);

@@ -100,6 +100,9 @@ void ExtentMap::add_extent(proto::InodeRecord& inode, const FileExtent& extent) 
 }
 
 void ExtentMap::clear_range(proto::InodeRecord& inode, Range range, size_t removal_limit) {
+  if (const auto& attributes = inode.attributes(); range.begin < attributes.size()) {
+    rewrite_history_.record_rewrite(attributes.inode_id(), attributes.rewrite_version(), range);
+  }
   const uint64_t size = inode.attributes().size();
   if (range.begin >= size || inode.attributes().allocated_bytes() == 0) return;
   // Everything beyond the size is a hole already. Including it keeps the regions few.

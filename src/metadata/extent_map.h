@@ -7,6 +7,7 @@
 
 #include "metadata/extent_store.h"
 #include "metadata/inode_table.h"
+#include "metadata/rewrite_history.h"
 
 namespace quorumfs {
 
@@ -30,7 +31,9 @@ class ExtentMap {
   void scan_range(const proto::InodeRecord& inode, Range range,
                   absl::FunctionRef<bool(const FileExtent&)> visitor) const;
 
-  // Makes `range` a hole.
+  const RewriteHistory& get_rewrite_history() const { return rewrite_history_; }
+
+  // Makes `range` a hole. Call it before raising the inode's `rewrite_version`.
   void clear_range(proto::InodeRecord& inode, Range range, size_t removal_limit = kRemovalLimit);
   // The extent's range must be a hole.
   void add_extent(proto::InodeRecord& inode, const FileExtent& extent);
@@ -70,6 +73,7 @@ class ExtentMap {
   proto::PartitionStatistics& statistics_;
   // The begin of every garbage range. A scan of the store would pass over all finished ranges.
   std::map<GarbageKey, uint64_t> garbage_;
+  RewriteHistory rewrite_history_;
 };
 
 }  // namespace quorumfs

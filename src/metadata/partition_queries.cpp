@@ -36,9 +36,36 @@ void add_local_attributes(const PartitionTables& tables, proto::DirectoryEntry& 
   }
 }
 
+// Adds the present extents of what was rewritten in the query's preceding pages, unless they exceed
+// `extent_budget`, from which it subtracts those that it has visited.
+void add_extent_update(const ExtentMap& extent_map, const proto::InodeRecord& inode,
+                       const proto::ExtentQuery& query, int& extent_budget,
+                       proto::ExtentPage& page) {
+  const uint64_t rewrite_version = inode.attributes().rewrite_version();
+  if (!query.has_known_rewrite_version() || query.known_rewrite_version() == rewrite_version ||
+      query.known_offset() > query.offset())
+    return;
+  const std::optional<RangeSet> rewritten_ranges =
+      extent_map.get_rewrite_history().find_rewritten_ranges(
+          query.inode_id(), query.known_rewrite_version(), rewrite_version);
+  if (!rewritten_ranges) return;
+  const RangeSet ranges =
+      rewritten_ranges->get_intersection({query.known_offset(), query.offset()});
+  proto::ExtentUpdate update;
+  *update.mutable_ranges() = ranges.to_proto();
+  for (const Range range : ranges) {
+    extent_map.scan_range(inode, range, [&](const FileExtent& extent) {
+      extent.copy_to_proto(*update.add_extents());
+      return --extent_budget >= 0;
+    });
+    if (extent_budget < 0) return;
+  }
+  *page.mutable_update() = std::move(update);
+}
+
 Result<void> read_extent_page(const PartitionTables& tables, const proto::ExtentQuery& query,
-                              int extent_limit, const TimeSlice& time_slice,
-                              proto::ExtentPage& page) {
+                              int extent_limit, int& update_extent_budget,
+                              const TimeSlice& time_slice, proto::ExtentPage& page) {
   QFS_RETURN_IF_ERROR(validate_partition(query.inode_id(), tables.partition_id));
   proto::InodeRecord buffer;
   QFS_ASSIGN_OR_RETURN(const proto::InodeRecord* const inode,
@@ -49,6 +76,7 @@ Result<void> read_extent_page(const PartitionTables& tables, const proto::Extent
   page.set_end_offset(query.offset() + std::min(query.length(), UINT64_MAX - query.offset()));
   page.set_is_unchanged(query.known_version() == inode->attributes().version());
   if (page.is_unchanged()) return {};
+  add_extent_update(tables.extent_map, *inode, query, update_extent_budget, page);
   tables.extent_map.scan_range(
       *inode, {query.offset(), page.end_offset()}, [&](const FileExtent& extent) {
         if (page.extents_size() == extent_limit ||
@@ -133,11 +161,13 @@ Result<proto::ReadExtentsResponse> read_extents(const PartitionTables& tables,
   QFS_RETURN_IF_ERROR(validate_list_length("queries", request.queries_size(), kMaxPageLength));
   proto::ReadExtentsResponse response;
   int remaining_extent_count = 2 * kMaxExtentPageLength;
+  int update_extent_budget = RewriteHistory::kMaxRewriteCount;
   for (const proto::ExtentQuery& query : request.queries()) {
     const int extent_limit =
         std::clamp(remaining_extent_count, 1, get_page_length(query.limit(), kMaxExtentPageLength));
     proto::ExtentPage& page = *response.add_pages();
-    if (const Result<void> read = read_extent_page(tables, query, extent_limit, time_slice, page);
+    if (const Result<void> read =
+            read_extent_page(tables, query, extent_limit, update_extent_budget, time_slice, page);
         !read) {
       *page.mutable_error() = make_error_record(read.error());
     }

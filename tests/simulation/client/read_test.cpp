@@ -46,6 +46,42 @@ TEST_F(ClientReadTest, ReadOfSeveralExtentPagesIsNotTornByAnOverwrite) {
   EXPECT_EQ(get_value(*data).get_view().substr(kOverwriteOffset - 1, 4), "abba");
 }
 
+TEST_F(ClientReadTest, ReadOfSeveralExtentPagesReturnsOneVersionUnderContinuousRewrites) {
+  constexpr uint32_t kLength = 3 * kMaxExtentPageLength;
+  write_small_extents(kLength, 'a');
+  std::vector<std::string> versions{std::string(kLength, 'a')};
+  const auto rewrite_file = [&]() -> Task<void> {
+    Runtime& runtime = second->get_runtime();
+    while (true) {
+      co_await runtime.sleep_for(10ms);
+      std::string contents = versions.back();
+      if (versions.size() % 5 == 0) {
+        contents.resize(kLength - runtime.get_random_below(200));
+        versions.push_back(contents);
+        get_value(co_await second->set_attributes(file, {.size = contents.size()}));
+        continue;
+      }
+      const uint64_t offset =
+          versions.size() % 5 == 1 ? contents.size() : runtime.get_random_below(contents.size());
+      const std::string text = std::to_string(versions.size());
+      versions.push_back(contents.replace(offset, text.size(), text));
+      get_value(co_await second->write_file(file, offset, Buffer::copy_from(text)));
+    }
+  };
+  TaskScope scope(second->get_runtime());
+  scope.spawn(rewrite_file());
+  simulator.run_for(100ms);
+  simulator.get_host("first").set_network_delay(50ms);
+  for (int i = 0; i < 10; ++i) {
+    // The last version may not be acknowledged yet.
+    const size_t oldest_index = versions.size() - 2;
+    const Result<Buffer> data = run(*first, first->read_file(file, 0, 2 * kLength));
+    ASSERT_TRUE(is_ok(data));
+    EXPECT_NE(std::find(versions.begin() + oldest_index, versions.end(), data->get_view()),
+              versions.end());
+  }
+}
+
 TEST_F(ClientReadTest, ConcurrentReadsGetTheirOwnResults) {
   const FileHandle removed_file = create_file("removed");
   ASSERT_TRUE(is_ok(run(*second, second->remove_file(kRootInodeId, "removed"))));
