@@ -37,6 +37,9 @@ Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& contex
                                                           RequestContext request_context) {
   proto::PartitionCommand command;
   *command.mutable_prepare_branch() = std::move(request);
+  const auto turn =
+      co_await context.directory_move_queues[replica.get_group_id()].wait_for_move_lock(
+          partition, command, request_context.deadline);
   co_await recall_read_leases(context, partition, command, request_context.deadline);
   co_return co_await propose_command<proto::BranchResponse>(replica, std::move(command),
                                                             request_context.deadline);

@@ -114,11 +114,24 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(
         runtime, partition, handle->inode_id, InodeAccess::kChange, deadline - kMaxConflictDelay));
   }
+  DirectoryMoveQueue& move_queue = context_.directory_move_queues[partition_id];
+  std::shared_ptr<void> move_admission;
+  if (mutation.has_rename_entry()) {
+    // The recalls of queued moves overlap.
+    co_await recall_read_leases(context_, partition, command, deadline);
+    QFS_CO_ASSIGN_OR_RETURN(move_admission,
+                            co_await move_queue.admit_move(runtime, partition, mutation, deadline));
+  }
   const auto attempt =
       context_.mutation_deadlines.add_attempt(partition_id, mutation.session(), deadline);
   // Set while a transaction that this attempt started or joined may still commit.
   bool may_be_pending = false;
   for (Duration delay = kMinConflictDelay;; delay = std::min(2 * delay, kMaxConflictDelay)) {
+    DirectoryMoveQueue::Turn turn;
+    if (move_admission) {
+      turn =
+          co_await move_queue.wait_for_move_lock(partition, command, deadline - kMaxConflictDelay);
+    }
     co_await recall_read_leases(context_, partition, command, deadline);
     command.set_time_ns(runtime.get_wall_time_ns());
     if (mutation.has_create_inode()) {
@@ -128,6 +141,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     Result<std::string> applied =
         co_await (is_throttled ? propose_removal(replica, std::move(encoded_command), deadline)
                                : replica.propose(std::move(encoded_command), deadline));
+    turn.reset();
     if (!applied) {
       if (may_be_pending) applied.error().code = ErrorCode::kOutcomeUnknown;
       co_return Failure(std::move(applied.error()));

@@ -93,6 +93,15 @@ void Partition::handle_snapshot_installed() {
   write_leases_changed_.notify_all();
 }
 
+const proto::Transaction* Partition::find_continued_transaction(const Command& command) const {
+  if (command.has_prepare_branch()) return &command.prepare_branch().transaction();
+  if (!command.has_advance_transaction() || command.advance_transaction().has_error())
+    return nullptr;
+  const TransactionCoordinator::Records& records = get_coordinator().get_records();
+  const auto record = records.find(command.advance_transaction().transaction_id());
+  return record == records.end() ? nullptr : &record->second.transaction();
+}
+
 std::string Partition::apply_partition_command(const Command& command) {
   PartitionTables& tables = state_->tables;
   switch (command.command_case()) {

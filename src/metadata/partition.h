@@ -26,6 +26,9 @@ class Partition final : public StateMachine {
   // These references are valid until the caller suspends.
   const PartitionTables& get_tables() const { return state_->tables; }
   const TransactionCoordinator& get_coordinator() const { return state_->coordinator; }
+  // Returns the transaction of which `command` prepares further steps, or null.
+  const proto::Transaction* find_continued_transaction(
+      const proto::PartitionCommand& command) const;
 
   SegmentTable& get_segment_table() { return segment_table_; }
   // Segments of lower epochs accept no commits in this partition.

@@ -50,14 +50,9 @@ InodeIds predict_changed_inodes(const ReadLeaseGrantor& grantor, const Partition
                                 const proto::PartitionCommand& command) {
   if (command.has_mutation()) return predict_changed_inodes(grantor, command.mutation());
   if (command.has_swap_extents()) return {command.swap_extents().inode_id()};
-  const proto::Transaction* transaction = &command.prepare_branch().transaction();
+  const proto::Transaction* transaction = partition.find_continued_transaction(command);
+  if (transaction == nullptr) return {};
   const proto::AdvanceTransaction& advance = command.advance_transaction();
-  if (command.has_advance_transaction()) {
-    const TransactionCoordinator::Records& records = partition.get_coordinator().get_records();
-    const auto record = records.find(advance.transaction_id());
-    if (record == records.end() || advance.has_error()) return {};
-    transaction = &record->second.transaction();
-  }
   InodeIds inode_ids = predict_changed_inodes(grantor, transaction->request());
   for (const auto* steps : {&transaction->steps(), &advance.steps()}) {
     for (const proto::TransactionStep& step : *steps) {

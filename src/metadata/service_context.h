@@ -1,8 +1,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "cluster/cluster_view.h"
+#include "metadata/directory_move_queue.h"
 #include "metadata/mutation_deadlines.h"
 #include "metadata/options.h"
 #include "replication/group_client.h"
@@ -29,6 +31,7 @@ struct ServiceContext {
   absl::flat_hash_map<PartitionId, ReadLeaseGrantor*> read_lease_grantors;
   absl::flat_hash_map<PartitionId, WriteLeaseRecaller*> lease_recallers;
   MutationDeadlines mutation_deadlines;
+  absl::node_hash_map<PartitionId, DirectoryMoveQueue> directory_move_queues;
 
   // An epoch and when this node knew it at the latest. It outlasts changes of leadership.
   Epoch observed_epoch = 0;

@@ -63,8 +63,11 @@ Task<void> TransactionDriver::drive_transaction(uint64_t transaction_id) {
     const Record& record = found->second;
     proto::SessionHeader session = record.transaction().request().session();
     proto::PartitionCommand command;
+    DirectoryMoveQueue::Turn turn;
     if (record.state() == Record::PREPARING) {
       command = co_await prepare_last_branch(record);
+      turn = co_await context_.directory_move_queues[replica_.get_group_id()].wait_for_move_lock(
+          partition_, command, runtime_.get_time() + kPrepareTimeout);
       co_await recall_read_leases(context_, partition_, command, kNoDeadline);
     } else if (record.state() == Record::AWAITING_LEASES) {
       command.set_commit_transaction_id(transaction_id);

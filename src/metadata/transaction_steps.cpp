@@ -14,7 +14,7 @@ using Step = proto::TransactionStep;
 // Returns the key that must be unlocked when the step is prepared.
 std::string get_step_key(const Step& step) {
   if (step.kind() == Step::ENTRY) return keys::make_entry_key(step.inode_id(), step.name());
-  if (step.kind() == Step::LOCK_DIRECTORY_MOVES) return keys::get_tag_begin(keys::kHeaderTag);
+  if (step.kind() == Step::LOCK_DIRECTORY_MOVES) return make_directory_move_lock_key();
   return make_inode_lock_key(step.inode_id());
 }
 

@@ -26,6 +26,8 @@ void lock_steps(PartitionTables& tables, const StepList& steps, LockOwner owner,
 void commit_steps(PartitionTables& tables, proto::Transaction& transaction);
 void abort_steps(PartitionTables& tables, const StepList& steps);
 
+inline std::string make_directory_move_lock_key() { return keys::get_tag_begin(keys::kHeaderTag); }
+
 // The key that a step on the inode locks.
 inline std::string make_inode_lock_key(InodeId inode_id) {
   return encode_key(keys::kInodeTag, inode_id);
