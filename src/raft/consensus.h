@@ -115,6 +115,8 @@ class Consensus {
   // election.cpp
   Duration draw_duration(Duration minimum, Duration maximum);
   void reset_election_timer(Duration timeout);
+  // Call it after voting in a term, for this replica or another.
+  void extend_election_timer();
   void handle_election_timeout();
   LogPosition get_required_position() const;
   bool can_campaign() const;
@@ -144,6 +146,8 @@ class Consensus {
   TimePoint demotion_end_time_;
   bool has_postponed_election_ = false;
   int campaign_count_ = 0;
+  // The terms in which this replica has voted since it last knew a leader.
+  int vote_count_ = 0;
   uint64_t campaign_sequence_;
   std::set<NodeId> supporter_ids_;
 

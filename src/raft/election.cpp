@@ -5,6 +5,9 @@ namespace quorumfs::raft {
 namespace {
 // A campaign's timeout doubles with each failure, up to this many times.
 constexpr int kMaxBackoffExponent = 3;
+// After this many terms with votes and no leader, a necessary vote probably waits for a slow disk.
+constexpr int kMaxShortTermCount = 2;
+constexpr int kMaxTermExtensionExponent = 6;
 }  // namespace
 
 Duration Consensus::draw_duration(Duration minimum, Duration maximum) {
@@ -15,6 +18,13 @@ void Consensus::reset_election_timer(Duration timeout) {
   election_time_ = context_.now + draw_duration(timeout, timeout * 3 / 2);
   if (is_demoted()) election_time_ += timeout;
   has_postponed_election_ = false;
+}
+
+// Failed pre-votes do not count, so an election after a long outage is as fast as any.
+void Consensus::extend_election_timer() {
+  if (++vote_count_ <= kMaxShortTermCount) return;
+  reset_election_timer(context_.options.election_timeout *
+                       (1 << std::min(vote_count_ - 1, kMaxTermExtensionExponent)));
 }
 
 void Consensus::handle_election_timeout() {
@@ -57,6 +67,7 @@ void Consensus::start_campaign(Role role) {
     enter_term(get_term() + 1);
     context_.state.set_vote(get_term(), context_.node_id);
     election_time_ = std::max(election_time_, context_.now + context_.options.election_timeout / 2);
+    extend_election_timer();
   }
   if (std::exchange(role_, role) != role) ++campaign_sequence_;
   supporter_ids_ = {context_.node_id};
@@ -80,7 +91,7 @@ void Consensus::advance_campaign() {
   if (role_ == Role::kPreCandidate) return start_campaign(Role::kCandidate);
   role_ = Role::kLeader;
   leader_id_ = context_.node_id;
-  campaign_count_ = 0;
+  campaign_count_ = vote_count_ = 0;
   read_retry_time_ = {};
   recovery_poll_.reset();
   leader_.emplace(context_);
@@ -119,6 +130,7 @@ void Consensus::handle_vote(NodeId sender_id, const Message& request) {
     role_ = Role::kFollower;
     reset_election_timer(context_.options.election_timeout / 2 *
                          (1 << std::min(campaign_count_ / 2, kMaxBackoffExponent)));
+    extend_election_timer();
   }
   Message& response = context_.add_message(sender_id, proto::RAFT_VOTE_RESPONSE);
   response.set_sequence(request.sequence());

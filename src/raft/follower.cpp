@@ -13,7 +13,7 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
   if (leader_id_ != sender_id) read_retry_time_ = {};
   role_ = Role::kFollower;
   leader_id_ = sender_id;
-  campaign_count_ = 0;
+  campaign_count_ = vote_count_ = 0;
   recovery_poll_.reset();
   Timeouts& timeouts = context_.timeouts;
   timeouts.set_typical_round_trip(request.typical_round_trip_us() * 1us);

@@ -33,6 +33,23 @@ TEST(AvailabilityTest, RetriesDoNotGrowWithTheNumberOfWaitingCalls) {
   }
 }
 
+TEST(AvailabilityTest, QuorumWithSlowDisksElectsALeader) {
+  for (const auto& [slow_count, delay] : {std::pair{1, 1s}, {3, 1s}, {1, 5s}}) {
+    ReplicatedCluster cluster;
+    const std::string number = get_value(cluster.insert("a"));
+    ASSERT_TRUE(cluster.wait_until_converged());
+    const std::vector<NodeId> follower_ids = cluster.get_followers();
+    cluster.crash_node(cluster.find_leader());
+    for (int i = 0; i < 3; ++i) cluster.crash_node(follower_ids[i]);
+    for (int i = 0; i < slow_count; ++i) {
+      cluster.get_host(follower_ids[3 + i]).get_disk().set_injected_delay(delay);
+    }
+    ASSERT_TRUE(
+        cluster.simulator.run_until([&] { return cluster.find_leader() != 0; }, 20 * delay));
+    EXPECT_EQ(get_value(cluster.look_up("a")), number);
+  }
+}
+
 TEST(AvailabilityTest, InitialCommandIsAppliedFirstAndFoundingIsIdempotent) {
   ReplicatedCluster cluster;
   EXPECT_EQ(get_value(cluster.insert("a")), "2");
