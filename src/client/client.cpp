@@ -51,12 +51,13 @@ Task<Result<void>> Client::connect(Deadline deadline) {
 }
 
 Task<Result<WriteResult>> Client::write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                             SetIdBits set_id_bits, Event* commit_gate) {
+                                             SetIdBits set_id_bits, Event* commit_gate,
+                                             size_t part_length) {
   Components& client = *components_;
   const TimePoint start_time = client.runtime.get_time();
   const size_t byte_count = data.size();
-  Result<WriteResult> result =
-      co_await client.writer.write_file(handle, offset, std::move(data), set_id_bits, commit_gate);
+  Result<WriteResult> result = co_await client.writer.write_file(
+      handle, offset, std::move(data), set_id_bits, commit_gate, part_length);
   if (result) {
     client.activity_reporter.record_write(byte_count, client.runtime.get_time() - start_time);
   } else {

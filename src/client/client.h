@@ -42,10 +42,11 @@ class Client {
   // atomic write. Returns within ClientOptions::write_timeout. `data` must not change afterwards.
   // With `commit_gate`, the data is stored at once, but committed only after that event is set.
   // Until then a cancellation applies nothing. If it is set too late, the error is kOverloaded.
-  // Errors: kFileGone (final), kNoSpace, kFileTooLarge.
+  // Data longer than `part_length` is stored in parts, each with its own timeout, and then
+  // committed at once. Errors: kFileGone (final), kNoSpace, kFileTooLarge.
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
                                        SetIdBits set_id_bits = SetIdBits::kKeep,
-                                       Event* commit_gate = nullptr);
+                                       Event* commit_gate = nullptr, size_t part_length = SIZE_MAX);
   // Returns up to `length` (at most kMaxWriteLength) bytes of one version of the file that includes
   // every write acknowledged before the call. Short only at the end of the file.
   // Errors: kFileGone, kUnavailable.

@@ -10,6 +10,8 @@ constexpr int kResponseMarginDivisor = 20;
 // A leader's queue is shorter than a storage node's, because after an election the next leader must
 // execute it again before the same deadlines.
 constexpr int kCommitLatencyDivisor = 3;
+// How often a write stores its parts, if their segments are closed before the commit.
+constexpr int kMaxPartAttemptCount = 3;
 
 // Returns what a commit counts for in its partition's window. The storage window suffices to limit
 // those of large writes, whose latency is mostly the wait behind shards on the client's link.
@@ -27,6 +29,16 @@ SegmentId get_oldest_segment_id(const std::vector<proto::Extent>& extents) {
              extents, {},
              [](const proto::Extent& extent) { return get_segment_epoch(extent.segment_id()); })
       ->segment_id();
+}
+
+// The file_offset of each list's extents starts at 0.
+void append_extents(std::vector<proto::Extent>& extents, std::vector<proto::Extent> next_extents) {
+  const uint64_t length =
+      extents.empty() ? 0 : extents.back().file_offset() + extents.back().length();
+  for (proto::Extent& extent : next_extents) {
+    extent.set_file_offset(length + extent.file_offset());
+    extents.push_back(std::move(extent));
+  }
 }
 
 }  // namespace
@@ -55,20 +67,19 @@ FileWriter::Target::Target(Runtime& runtime, const ClientOptions& options, std::
              options.data_path.write_buffer_bytes) {}
 
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                                 SetIdBits set_id_bits, Event* commit_gate) {
+                                                 SetIdBits set_id_bits, Event* commit_gate,
+                                                 size_t part_length) {
   const TimePoint start_time = runtime_.get_time();
-  const Deadline deadline =
-      start_time + options_.write_timeout - options_.write_timeout / kResponseMarginDivisor;
-  const Write write{.handle = handle,
-                    .offset = offset,
-                    .data = std::move(data),
-                    .set_id_bits = set_id_bits,
-                    .commit_gate = commit_gate,
-                    .data_deadline = deadline - std::min(options_.commit_reserve,
-                                                         (deadline - start_time) * 3 / 4),
-                    .commit_deadline = deadline};
+  Write write{.handle = handle,
+              .offset = offset,
+              .data = std::move(data),
+              .set_id_bits = set_id_bits,
+              .commit_gate = commit_gate};
+  start_timeout(write);
 
-  Result<WriteResult> result = co_await execute_write(write);
+  Result<WriteResult> result =
+      co_await (write.data.size() > part_length ? execute_in_parts(write, part_length)
+                                                : execute_write(write));
   if (result) {
     latency_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
     written_bytes_counter_.Increment(static_cast<double>(write.data.size()));
@@ -80,6 +91,31 @@ Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t off
                    {{"error", std::string(get_error_name(result.error().code))}})
       .Increment();
   co_return result;
+}
+
+void FileWriter::start_timeout(Write& write) const {
+  const Duration timeout = options_.write_timeout - options_.write_timeout / kResponseMarginDivisor;
+  write.commit_deadline = runtime_.get_time() + timeout;
+  write.data_deadline = write.commit_deadline - std::min(options_.commit_reserve, timeout * 3 / 4);
+}
+
+Task<Result<WriteResult>> FileWriter::execute_in_parts(const Write& write, size_t part_length) {
+  QFS_CO_RETURN_IF_ERROR(validate_write(write));
+  for (int attempt = 1;; ++attempt) {
+    std::vector<proto::Extent> stored_extents;
+    Result<WriteResult> result;
+    for (size_t begin = 0; result && begin < write.data.size(); begin += part_length) {
+      Write part = write;
+      part.data = write.data.get_slice(begin, std::min(part_length, write.data.size() - begin));
+      part.stored_extents = &stored_extents;
+      part.is_last_part = begin + part_length >= write.data.size();
+      start_timeout(part);
+      result = co_await execute_write(part);
+    }
+    if (!has_error(result, ErrorCode::kSegmentClosed) || attempt == kMaxPartAttemptCount) {
+      co_return result;
+    }
+  }
 }
 
 Result<void> FileWriter::validate_write(const Write& write) const {
@@ -144,6 +180,11 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
       if (result) co_return *result;
     }
     if (!extents) co_return Failure(std::move(extents.error()));
+    if (write.stored_extents != nullptr) {
+      append_extents(*write.stored_extents, std::move(*extents));
+      if (!write.is_last_part) co_return WriteResult{};
+      extents = *write.stored_extents;
+    }
     if (write.commit_gate != nullptr && !co_await write.commit_gate->wait(write.data_deadline)) {
       co_return make_error(ErrorCode::kOverloaded, "the preceding write has not finished");
     }
@@ -151,7 +192,9 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
     QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
     // A commit would end a lease that was granted after this write had started.
     co_await leases_.wait_for_grant(write.handle.inode_id, write.data_deadline);
-    append = leases_.start_append(write.handle, write.offset, write.data.size());
+    if (write.stored_extents == nullptr) {
+      append = leases_.start_append(write.handle, write.offset, write.data.size());
+    }
     if (append != nullptr) {
       QFS_CO_ASSIGN_OR_RETURN(const auto result,
                               co_await finish_append(write, std::move(append), extents));
@@ -165,11 +208,13 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
     if (result) permit.record_success();
     if (!has_error(result, ErrorCode::kSegmentClosed)) co_return result;
     data_path_.abandon_segments(oldest_segment_id);
+    if (write.stored_extents != nullptr) co_return result;
   }
 }
 
 bool FileWriter::can_append_under_lease(const Write& write) const {
-  return (write.commit_gate == nullptr || write.commit_gate->is_set()) &&
+  return write.stored_extents == nullptr &&
+         (write.commit_gate == nullptr || write.commit_gate->is_set()) &&
          leases_.can_append_in_one_round(write.handle, write.offset, write.data.size());
 }
 

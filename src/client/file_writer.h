@@ -22,7 +22,8 @@ class FileWriter {
              LockManager& lock_manager, WriteLeaseSet& leases, const ClientOptions& options);
 
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                       SetIdBits set_id_bits, Event* commit_gate);
+                                       SetIdBits set_id_bits, Event* commit_gate,
+                                       size_t part_length);
   GoneFileTable& get_gone_files() { return gone_files_; }
 
  private:
@@ -32,6 +33,10 @@ class FileWriter {
     Buffer data;
     SetIdBits set_id_bits = SetIdBits::kKeep;
     Event* commit_gate = nullptr;
+    // Present in a part of a longer write, which starts at `offset`: the extents of the parts so
+    // far.
+    std::vector<proto::Extent>* stored_extents = nullptr;
+    bool is_last_part = true;
     // The last time at which the commit may be sent.
     Deadline data_deadline;
     Deadline commit_deadline;
@@ -46,6 +51,8 @@ class FileWriter {
     WriteWindow window;
   };
 
+  void start_timeout(Write& write) const;
+  Task<Result<WriteResult>> execute_in_parts(const Write& write, size_t part_length);
   Result<void> validate_write(const Write& write) const;
   Task<Result<WriteResult>> execute_write(const Write& write);
   Task<Result<WriteResult>> store_and_commit(const Write& write);

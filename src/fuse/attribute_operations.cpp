@@ -1,4 +1,5 @@
 // Requests on the attributes and extended attributes of an inode, and statfs.
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include "fuse/attribute_replies.h"
@@ -13,6 +14,7 @@ constexpr uint64_t kUsageBlockBytes = 4096;
 constexpr size_t kMaxStaleOpenerCount = 4096;
 // FileAttributes::is_buffered. It is not listed, so that `cp -a` and `rsync -X` do not copy it.
 constexpr std::string_view kBufferedAttributeName = "quorumfs.buffered";
+constexpr std::string_view kCapabilityAttributeName = "security.capability";
 
 KernelRequest::Handler handle_getattr(KernelRequest& request, fuse_ino_t node_id, fuse_file_info) {
   MountContext& context = request.get_context();
@@ -79,10 +81,9 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
 void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* status, int fields,
                     fuse_file_info* file) {
   MountNode& node = *KernelSession::get_context(request).nodes.get_node(node_id);
-  const pid_t thread_id = fuse_req_ctx(request)->pid;
-  if (file == nullptr || fields != FUSE_SET_ATTR_SIZE) {
-    node.truncation_filter.record_other_change(thread_id);
-  } else if (!node.truncation_filter.admit_truncation(thread_id)) {
+  const bool follows_removal =
+      node.truncation_filter.take_capability_removal(fuse_req_ctx(request)->pid);
+  if (file != nullptr && fields == FUSE_SET_ATTR_SIZE && !follows_removal) {
     // The failed call has no further parts.
     node.last_append.reset();
     fuse_reply_err(request, EIO);
@@ -123,12 +124,27 @@ Result<void> reply_with_value(KernelRequest& request, const std::string& value,
   return {};
 }
 
+// Reports a length, for TruncationFilter. No program sees it, because the kernel follows a
+// program's query of the length with one of the value.
+KernelRequest::Handler reply_to_capability_query(KernelRequest& request, size_t buffer_size) {
+  if (buffer_size == 0) {
+    const SystemCall call =
+        co_await request.get_context().caller_inspector.read_system_call(request.get_caller().pid);
+    // A removal would cost these calls a setattr.
+    if (call.number != SYS_copy_file_range && call.number != SYS_fallocate) {
+      fuse_reply_xattr(request.get_raw_request(), 1);
+      co_return Result<void>{};
+    }
+  }
+  co_return make_error(ErrorCode::kNoAttribute, "files have no capabilities");
+}
+
 KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_id, std::string name,
                                        size_t buffer_size) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
-  if (name == "security.capability" && node->open_count > 0) {
-    node->truncation_filter.record_privilege_check(request.get_caller().pid);
+  if (name == kCapabilityAttributeName && node->open_count > 0) {
+    co_return co_await reply_to_capability_query(request, buffer_size);
   }
   if (name == kBufferedAttributeName) {
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
@@ -202,6 +218,14 @@ void handle_setxattr(fuse_req_t request, fuse_ino_t node_id, const char* name, c
 }
 
 void handle_removexattr(fuse_req_t request, fuse_ino_t node_id, const char* name) {
+  if (name == kCapabilityAttributeName) {
+    KernelSession::get_context(request)
+        .nodes.get_node(node_id)
+        ->truncation_filter.record_capability_removal(fuse_req_ctx(request)->pid);
+    // The kernel ignores this error of its own removal.
+    fuse_reply_err(request, EOPNOTSUPP);
+    return;
+  }
   dispatch_request<change_extended_attribute>(request, node_id, name, std::nullopt, XATTR_REPLACE);
 }
 

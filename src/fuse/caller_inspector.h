@@ -4,10 +4,11 @@
 
 #include <array>
 #include <map>
+#include <memory>
 
-#include "common/buffer.h"
 #include "common/ids.h"
 #include "common/result.h"
+#include "fuse/isolated_call.h"
 #include "io/blocking_pool.h"
 #include "io/descriptor.h"
 
@@ -16,12 +17,16 @@ namespace quorumfs {
 // The system call in which a thread sleeps.
 struct SystemCall {
   static constexpr long kUnknown = -1;
+  // A kernel thread of the process, which runs requests of io_uring.
+  static constexpr long kRingWorker = -2;
 
   // Such a call sends one request at a time, and none after a failure.
   bool is_synchronous_write() const;
+  bool is_running_io_uring() const;
   // Returns whether it is known to fill the inode's page cache for another purpose than a mapping:
-  // sendfile(2), splice(2), readahead(2) or posix_fadvise(2).
+  // sendfile(2), splice(2), copy_file_range(2), readahead(2) or posix_fadvise(2).
   bool is_caching_without_mapping(InodeId inode_id) const;
+  bool operator==(const SystemCall&) const = default;
 
   pid_t thread_id = 0;
   long number = kUnknown;
@@ -32,31 +37,26 @@ struct SystemCall {
 // See journal/mount-system-calls.md.
 class CallerInspector {
  public:
-  struct Write {
-    InodeId inode_id = 0;
-    Buffer data;
-    // The descriptor's O_APPEND.
-    bool has_append_flag = false;
-    // The request starts where the thread's last append to the inode ended.
-    bool follows_append = false;
-  };
-
   explicit CallerInspector(EventLoop& loop);
 
   // Waits until the thread sleeps. The call is unknown if the thread keeps running, is in a page
-  // fault, is a worker of io_uring, is outside this process's PID namespace, or may not be traced
-  // by this process. After an asynchronous request, it can be a later call than the request's.
+  // fault or in execve(2), is outside this process's PID namespace, or may not be traced by this
+  // process. After an asynchronous request, it can be a later call than the request's.
   Task<SystemCall> read_system_call(pid_t thread_id);
-  // Returns `write.has_append_flag`, unless `write` belongs to `call` and that has RWF_APPEND or
-  // RWF_NOAPPEND. Errors: kNotSupported if an io_submit(2) has both kinds of write to the inode.
-  Task<Result<bool>> is_appending(SystemCall call, Write write);
+  // Returns the result of `call`, which reads a caller's memory on another thread.
+  template <typename Call>
+  auto run_memory_reader(Call call) {
+    return memory_readers_.run_call([call] { return run_without_descriptors(call); });
+  }
 
  private:
-  std::string read_system_call_file(pid_t thread_id);
+  Task<std::string> read_system_call_file(pid_t thread_id);
 
   EventLoop& loop_;
-  std::map<pid_t, Descriptor> system_call_files_;
-  // An access to the caller's memory can wait for a request to this mount.
+  std::map<pid_t, std::shared_ptr<Descriptor>> system_call_files_;
+  // The files `syscall` and `stat` cannot be read during an execve(2), which can wait for this
+  // mount.
+  BlockingPool file_readers_;
   BlockingPool memory_readers_;
 };
 

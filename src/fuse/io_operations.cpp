@@ -1,8 +1,10 @@
 // Requests that read or change the contents of an open file.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
 
 #include "fuse/mount_context.h"
+#include "fuse/request_matching.h"
 
 namespace quorumfs {
 namespace {
@@ -28,6 +30,13 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     if (call.is_caching_without_mapping(context.nodes.get_inode_id(node_id))) {
       co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
     }
+  } else if (std::exchange(context.open_files.at(file.fh).last_read_offset, offset) == offset) {
+    // io_uring with offset -1 reads the same bytes again and again.
+    const SystemCall call =
+        co_await context.caller_inspector.read_system_call(request.get_caller().pid);
+    const TransferRequest read{context.nodes.get_inode_id(node_id), static_cast<uint64_t>(offset),
+                               file.flags};
+    QFS_CO_RETURN_IF_ERROR(co_await check_read_offset(context.caller_inspector, call, read));
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
@@ -42,17 +51,19 @@ struct WriteArguments {
   bool may_be_buffered = true;
 };
 
-// Writes or buffers a prefix of the data, and returns its length.
-Task<Result<size_t>> write_first_part(MountContext& context, const OpenFile& file,
-                                      const WriteArguments& write) {
-  if (file.write_buffer && write.may_be_buffered) {
-    const Buffer part = file.write_buffer->get_sizer().get_first_part(write.data);
-    QFS_CO_ASSIGN_OR_RETURN(const bool is_buffered, co_await file.write_buffer->add_write(
-                                                        write.offset, part, write.set_id_bits));
+// Writes or buffers all of the data, or none.
+Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write) {
+  MountContext& context = request.get_context();
+  const OpenFile file = context.open_files.at(write.open_handle);
+  WriteSizer& sizer = file.write_buffer ? file.write_buffer->get_sizer() : context.write_sizer;
+  if (file.write_buffer && write.may_be_buffered && write.data.size() <= sizer.get_part_length()) {
+    QFS_CO_ASSIGN_OR_RETURN(
+        const bool is_buffered,
+        co_await file.write_buffer->add_write(write.offset, write.data, write.set_id_bits));
     if (is_buffered) {
       // The caller's next write follows at once.
       context.poller.start_polling();
-      co_return part.size();
+      co_return Result<void>{};
     }
   }
   if (!file.node->write_buffer.expired()) co_await wait_for_buffered_writes(*file.node);
@@ -61,78 +72,148 @@ Task<Result<size_t>> write_first_part(MountContext& context, const OpenFile& fil
     QFS_CO_RETURN_IF_ERROR(co_await file.write_buffer->flush_writes());
   }
   while (true) {
-    const Buffer part = context.write_sizer.get_first_part(write.data);
-    Result<WriteResult> result = co_await context.write_sizer.measure_write(
-        part.size(),
-        context.client.write_file(file.node->handle, write.offset, part, write.set_id_bits));
-    if (result) co_return part.size();
-    if (!has_error(result, ErrorCode::kOverloaded) || part.size() <= WriteSizer::kMinPartLength) {
+    const size_t part_length = std::min(write.data.size(), sizer.get_part_length());
+    Result<WriteResult> result = co_await sizer.measure_write(
+        write.data.size(), context.client.write_file(file.node->handle, write.offset, write.data,
+                                                     write.set_id_bits, nullptr, part_length));
+    if (result) co_return Result<void>{};
+    if (!has_error(result, ErrorCode::kOverloaded) || part_length <= WriteSizer::kMinPartLength) {
       co_return Failure(std::move(result.error()));
     }
   }
 }
 
-// Removes each part from `write` once it is written, so that another attempt continues after it.
-Task<Result<void>> write_parts(KernelRequest& request, WriteArguments* write) {
+// Returns the data of `first` and of the queued requests that continue it, which join `group`.
+Task<Buffer> gather_requests(KernelRequest& request, WriteSequencer& sequencer,
+                             const WriteSequencer::Ticket& ticket, TransferRequest first,
+                             bool is_overwrite, std::shared_ptr<WriteSequencer::Group> group) {
+  CallerInspector& inspector = request.get_context().caller_inspector;
+  co_await request.get_context().session.wait_for_queued_requests();
+  const auto entries = ticket.find_adjacent_entries();
+  if (entries.empty()) co_return first.data;
+  const SystemCall call = co_await inspector.read_system_call(request.get_caller().pid);
+  std::vector<Buffer> parts{first.data};
+  size_t length = first.data.size();
+  for (const std::shared_ptr<WriteSequencer::Entry>& entry : entries) {
+    // An overwrite does not block its thread, whose next call can be an append.
+    if (is_overwrite) {
+      TransferRequest next = entry->write;
+      // After a full request, the descriptor's flag is no evidence of a new call.
+      if (parts.back().size() + getpagesize() > WriteSizer::kMinPartLength)
+        next.file_flags &= ~O_APPEND;
+      const Result<bool> is_append = co_await is_appending(inspector, call, next, false);
+      if (!is_append || *is_append) break;
+    }
+    sequencer.add_to_group(entry, group);
+    length += parts.emplace_back(entry->write.data).size();
+  }
+  Buffer data = Buffer::allocate(length);
+  char* end = data.get_mutable_data();
+  for (const Buffer& part : parts) end = std::ranges::copy(part.get_view(), end).out;
+  co_return data;
+}
+
+// Removes and returns the record of the call that continues at `offset`, or returns a new one.
+OpenFile::SplitWrite take_split_write(OpenFile& file, const SystemCall& call, uint64_t offset) {
+  const auto entry = file.split_writes.extract(call.thread_id);
+  if (entry && entry.mapped().next_offset == offset &&
+      (call == entry.mapped().call || call.number == SystemCall::kUnknown)) {
+    return entry.mapped();
+  }
+  return {.call = call, .start_offset = offset, .written_offset = offset};
+}
+
+// Writes the request together with the rest of its call, and advances `split.written_offset`.
+Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
+                              TransferRequest transfer,
+                              std::optional<WriteSequencer::Ticket>& ticket,
+                              OpenFile::SplitWrite& split,
+                              std::shared_ptr<WriteSequencer::Group> group) {
   MountContext& context = request.get_context();
-  const OpenFile file = context.open_files.at(write->open_handle);
-  file.node->truncation_filter.record_other_change(request.get_caller().pid);
-  while (!write->data.empty()) {
-    QFS_CO_ASSIGN_OR_RETURN(const size_t length, co_await write_first_part(context, file, *write));
-    write->data = write->data.get_slice(length, write->data.size() - length);
-    if (write->offset != kAppendOffset) write->offset += length;
+  const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
+  const SystemCall& call = split.call;
+  const uint64_t position = transfer.offset - split.start_offset;
+  std::optional<MountNode::LastAppend>& last_append = node->last_append;
+  const bool follows_append = last_append && last_append->thread_id == call.thread_id &&
+                              last_append->end_offset == transfer.offset;
+  const Result<bool> is_append = co_await is_appending(context.caller_inspector, call, transfer,
+                                                       follows_append || position > 0);
+  const bool is_overwrite = is_append && !*is_append;
+
+  if (const std::optional<CallData> call_data = co_await read_call_data(
+          context.caller_inspector, call, transfer, !is_overwrite, position)) {
+    write.data = call_data->data;
+    split.end_offset = transfer.offset + call_data->remaining_length;
+  } else {
+    write.data = co_await gather_requests(request, *node->write_sequencer, *ticket, transfer,
+                                          is_overwrite, group);
   }
-  co_return Result<void>{};
+  QFS_CO_RETURN_IF_ERROR(is_append);
+  const uint64_t end_offset = transfer.offset + write.data.size();
+  write.data = write.data.get_slice(split.written_offset - transfer.offset,
+                                    end_offset - split.written_offset);
+  // The kernel's offset of an append is the size that it last saw, so the partition assigns it.
+  write.offset = is_overwrite ? split.written_offset : kAppendOffset;
+  // An append holds its ticket across the attempts.
+  if (is_overwrite) {
+    ticket.reset();
+  } else {
+    const bool follows_failed_part = follows_append && last_append &&
+                                     !last_append->allows_next_part && !call.is_synchronous_write();
+    last_append = {.thread_id = call.thread_id, .end_offset = end_offset};
+    if (follows_failed_part) {
+      co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
+    }
+  }
+  const Result<void> result = co_await request.run_attempts<write_atomically>(std::move(write));
+  // A failed synchronous call has no further parts, so a write at its end offset is a new call.
+  if (!is_overwrite && last_append)
+    last_append->allows_next_part = result || call.is_synchronous_write();
+  if (result) split.written_offset = end_offset;
+  co_return result;
 }
 
-// Replies with a short count if only the first parts succeed. `write` keeps the others.
-KernelRequest::Handler write_and_reply(KernelRequest& request, WriteArguments& write) {
-  const size_t length = write.data.size();
-  const Result<void> result = co_await request.run_attempts<write_parts>(&write);
-  if (!result) {
-    if (write.data.size() == length) co_return result;
-    request.get_context().failed_write_log.record_failure(request.get_origin(), result.error());
-  }
-  fuse_reply_write(request.get_raw_request(), length - write.data.size());
-  co_return Result<void>{};
-}
-
-KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments write,
-                                       bool has_append_flag) {
+// The kernel splits a large call into requests. The first one commits the data of all, so that the
+// call is atomic. Returns how many bytes of this request are written.
+Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write, int file_flags) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
   const std::shared_ptr<WriteSequencer> sequencer = node->write_sequencer;
   const pid_t thread_id = request.get_caller().pid;
-  std::optional<WriteSequencer::Ticket> ticket(std::in_place, *sequencer, thread_id);
+  const TransferRequest transfer{node->handle.inode_id, write.offset, file_flags, write.data};
+  std::optional<WriteSequencer::Ticket> ticket(
+      std::in_place, *sequencer, WriteSequencer::Entry{thread_id, write.open_handle, transfer});
   const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
-  co_await ticket->wait_until_first();
-
-  std::optional<MountNode::LastAppend>& last_append = node->last_append;
-  const bool follows_append =
-      last_append && last_append->thread_id == thread_id && last_append->end_offset == write.offset;
-  const CallerInspector::Write inspected_write{node->handle.inode_id, write.data, has_append_flag,
-                                               follows_append};
-  QFS_CO_ASSIGN_OR_RETURN(const bool is_append,
-                          co_await context.caller_inspector.is_appending(call, inspected_write));
-  if (!is_append) {
-    ticket.reset();
-    co_return co_await write_and_reply(request, write);
+  if (const std::shared_ptr<WriteSequencer::Group> group = co_await ticket->wait_until_first()) {
+    co_await group->finished.wait();
+    QFS_CO_RETURN_IF_ERROR(group->get_result());
+    co_return write.data.size();
   }
 
-  const bool follows_failed_part =
-      follows_append && !last_append->allows_next_part && !call.is_synchronous_write();
-  last_append = {.thread_id = thread_id, .end_offset = write.offset + write.data.size()};
-  if (follows_failed_part) {
-    co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
+  OpenFile::SplitWrite split =
+      take_split_write(context.open_files.at(write.open_handle), call, write.offset);
+  split.next_offset = transfer.get_end_offset();
+  if (split.written_offset < split.next_offset) {
+    const auto group = std::make_shared<WriteSequencer::Group>();
+    const absl::Cleanup finish_group = [&group] { group->finished.set(); };
+    group->result = co_await write_call(request, write, transfer, ticket, split, group);
+    if (const Result<void> result = group->get_result(); !result) {
+      if (split.written_offset == write.offset) co_return Failure(result.error());
+      context.failed_write_log.record_failure(request.get_origin(), result.error());
+      co_return split.written_offset - write.offset;
+    }
   }
-  // The kernel's offset of an append is the size that it last saw, so the partition assigns it.
-  write.offset = kAppendOffset;
-  // The ticket is held across the attempts.
-  Result<void> result = co_await write_and_reply(request, write);
-  // A failed synchronous call has no further parts, so a write at its end offset is a new call.
-  if (last_append)
-    last_append->allows_next_part = write.data.empty() || call.is_synchronous_write();
-  co_return result;
+  if (split.next_offset < split.end_offset) {
+    context.open_files.at(write.open_handle).split_writes[thread_id] = split;
+  }
+  co_return write.data.size();
+}
+
+KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments write,
+                                       int file_flags) {
+  QFS_CO_ASSIGN_OR_RETURN(const size_t length, co_await write_request(request, write, file_flags));
+  fuse_reply_write(request.get_raw_request(), length);
+  co_return Result<void>{};
 }
 
 // The kernel writes the pages of a shared mapping through any handle of the file.
@@ -163,7 +244,7 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t lengt
       .set_id_bits = clears_set_id_bits ? SetIdBits::kClear : SetIdBits::kKeep,
       .may_be_buffered = (file->flags & (O_DSYNC | O_DIRECT)) == 0};
   if (file->writepage) return dispatch_request<write_pages>(request, std::move(write));
-  dispatch_request<write_or_append>(request, std::move(write), (file->flags & O_APPEND) != 0);
+  dispatch_request<write_or_append>(request, std::move(write), file->flags);
 }
 
 // Without this, the kernel would copy in writes of 64 KiB.
@@ -176,11 +257,13 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
                           co_await read_open_file(request.get_context(), source.fh, source_offset,
                                                   std::min(length, kMaxCopyBytes)));
   // The request does not say whether the descriptor or the mount is synchronous.
-  WriteArguments write{.open_handle = target.fh,
-                       .offset = static_cast<uint64_t>(target_offset),
-                       .data = std::move(data),
-                       .may_be_buffered = false};
-  co_return co_await write_and_reply(request, write);
+  const WriteArguments write{.open_handle = target.fh,
+                             .offset = static_cast<uint64_t>(target_offset),
+                             .data = std::move(data),
+                             .may_be_buffered = false};
+  QFS_CO_RETURN_IF_ERROR(co_await write_atomically(request, write));
+  fuse_reply_write(request.get_raw_request(), write.data.size());
+  co_return Result<void>{};
 }
 
 KernelRequest::Handler handle_fsync(KernelRequest& request, fuse_ino_t, int, fuse_file_info file) {
@@ -201,7 +284,6 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   }
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
-  node->truncation_filter.record_other_change(request.get_caller().pid);
   co_await wait_for_buffered_writes(*node);
   QFS_CO_RETURN_IF_ERROR(
       co_await context.client.allocate_range(node->handle, offset, length,

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <poll.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -23,6 +24,10 @@ constexpr size_t kSharedWriteDivisor = 4;
 // With a larger count, all writers end up in one batch, and its stages no longer overlap.
 constexpr int kMaxRequestsPerWakeup = 24;
 constexpr unsigned kMaxBackgroundRequestCount = 256;
+// Bounds the wait for a queue that other callers keep filling. A wakeup receives at least one
+// request.
+constexpr int kMaxQueuePollCount = 128;
+constexpr Duration kQueuePollInterval = 20us;
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. Linux 6.6 added it; older kernels ignore it.
 constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
 // The limit of kernels before 6.13, and the default of later ones.
@@ -81,6 +86,15 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   receive_buffer_ = Buffer::allocate(max_write_bytes_ + kRequestHeaderBytes);
   watch_ = loop_.watch_descriptor(descriptor, [this] { receive_requests(); });
   return {};
+}
+
+Task<void> KernelSession::wait_for_queued_requests() {
+  pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
+  for (int i = 0; i < kMaxQueuePollCount && poll(&device, 1, 0) > 0; ++i) {
+    co_await loop_.sleep_for(kQueuePollInterval);
+  }
+  // The handlers of the received requests start first.
+  co_await loop_.yield();
 }
 
 Buffer KernelSession::take_write_data(const char* data, size_t size) {

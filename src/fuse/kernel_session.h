@@ -35,6 +35,8 @@ class KernelSession {
                      std::function<void()> unmount_handler);
   // Leaves further requests in the kernel's queue.
   void stop_receiving() { watch_.reset(); }
+  // Waits until the requests in the kernel's queue have been received.
+  Task<void> wait_for_queued_requests();
 
   // The header of the request whose callback is running.
   const fuse_in_header& get_request_header() const {

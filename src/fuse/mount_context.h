@@ -19,6 +19,16 @@
 namespace quorumfs {
 
 struct OpenFile {
+  // A synchronous write that the kernel splits, and whose first request has written ahead.
+  struct SplitWrite {
+    SystemCall call;
+    // The kernel's offsets of the call, of its next request, and of the end of the written data.
+    uint64_t start_offset = 0;
+    uint64_t end_offset = 0;
+    uint64_t next_offset = 0;
+    uint64_t written_offset = 0;
+  };
+
   std::shared_ptr<MountNode> node;
   // Of the open. Failures of buffered writes and of page writes are logged with it.
   RequestOrigin origin;
@@ -28,6 +38,9 @@ struct OpenFile {
   std::optional<Error> page_write_error;
   // Present if the handle can read. The kernel releases a handle only after its last mapping.
   FileClaim claim;
+  // Keyed by thread id.
+  std::map<pid_t, SplitWrite> split_writes;
+  std::optional<off_t> last_read_offset;
 };
 
 // The entries listed since the start of the directory. An offset is an index into them, so it keeps

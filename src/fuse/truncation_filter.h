@@ -1,7 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
+
+#include <optional>
+#include <utility>
 
 namespace quorumfs {
 
@@ -9,28 +11,23 @@ namespace quorumfs {
 //
 // When an AIO or io_uring write that extends a file fails, the kernel truncates the file to the
 // size that it last saw, which would delete the appends of other clients. The two requests are
-// identical, but only ftruncate(2) is preceded by a privilege check: a request of the same thread
-// for the attribute security.capability. See journal/mount-system-calls.md.
-//
-// All threads outside the mount's PID namespace share the id 0.
+// identical. But before ftruncate(2), the kernel asks for the length of security.capability. If
+// that is not 0, it removes the attribute, under the same hold of the inode's lock as the
+// truncation. See journal/bug-failed-aio-truncation.md.
 class TruncationFilter {
  public:
-  void record_privilege_check(pid_t thread_id) { ++check_counts_[thread_id]; }
-  // The thread's earlier checks were not for a truncation.
-  void record_other_change(pid_t thread_id) {
-    if (thread_id != 0) check_counts_.erase(thread_id);
+  void record_capability_removal(pid_t thread_id) { remover_id_ = thread_id; }
+  // A program can also remove the attribute itself.
+  void record_failed_write(pid_t thread_id) {
+    if (remover_id_ == thread_id) remover_id_.reset();
   }
-  void record_failed_write(pid_t thread_id) { check_counts_.erase(thread_id); }
-
-  // Returns whether a program asked for the thread's truncation through a descriptor.
-  bool admit_truncation(pid_t thread_id) {
-    const int check_count = check_counts_[thread_id]--;
-    if (thread_id != 0 || check_count <= 1) check_counts_.erase(thread_id);
-    return check_count > 0;
+  // Call it for every setattr. Returns whether that follows a removal.
+  bool take_capability_removal(pid_t thread_id) {
+    return std::exchange(remover_id_, {}) == thread_id;
   }
 
  private:
-  absl::flat_hash_map<pid_t, int> check_counts_;
+  std::optional<pid_t> remover_id_;
 };
 
 }  // namespace quorumfs

@@ -33,7 +33,7 @@ class WriteBuffer {
   // Errors: that of the first write that failed.
   Task<Result<void>> flush_writes();
   bool has_failed() const { return error_.has_value(); }
-  const WriteSizer& get_sizer() const { return sizer_; }
+  WriteSizer& get_sizer() { return sizer_; }
 
  private:
   // Adjacent writes, or successive appends.

@@ -9,16 +9,13 @@ namespace quorumfs {
 // deadline on a slow or busy link, so it is used only while recent large writes were fast.
 class WriteSizer {
  public:
-  // The longest request of a kernel with the default limit. Writes up to this length are atomic.
+  // The longest request of a kernel with the default limit.
   static constexpr size_t kMinPartLength = 1 << 20;
 
   explicit WriteSizer(Runtime& runtime) : runtime_(runtime) {}
 
   bool is_link_fast() const { return runtime_.get_time() < sample_expiry_time_; }
   size_t get_part_length() const { return is_link_fast() ? kMaxStripeLength : kMinPartLength; }
-  Buffer get_first_part(const Buffer& data) const {
-    return data.get_slice(0, std::min(data.size(), get_part_length()));
-  }
 
   // Runs `write`, which writes `length` bytes.
   Task<Result<WriteResult>> measure_write(size_t length, Task<Result<WriteResult>> write) {

@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import resource
 import signal
 
 import pytest
@@ -95,6 +96,26 @@ def test_callers_are_killable_during_an_outage(cluster, options):
         cluster.resume_nodes(range(14))
         with open_descriptor(mount_point / "close", os.O_RDWR) as descriptor:
             join_processes(start_process(fcntl.lockf, descriptor, fcntl.LOCK_EX))
+
+
+def test_every_fatal_signal_ends_a_waiting_write(cluster):
+    def write_with_sigint_handler(descriptor):
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        for signal_number in (signal.SIGQUIT, signal.SIGABRT, signal.SIGTERM):
+            signal.signal(signal_number, signal.SIG_DFL)
+        signal.signal(signal.SIGINT, lambda *_: None)
+        os.write(descriptor, b"data")
+
+    names = ["SIGQUIT", "SIGABRT", "SIGINT SIGTERM"]
+    with add_mount(cluster, "-o", "hard") as (mount_point, _):
+        calls = dict.fromkeys(names, write_with_sigint_handler)
+        processes = start_calls_in_outage(cluster, mount_point, calls)
+        for name, process in zip(names, processes):
+            for signal_name in name.split():
+                process.join(1)
+                os.kill(process.pid, signal.Signals[signal_name])
+            process.join(5)
+            assert process.exitcode == -signal.Signals[signal_name]
 
 
 def test_write_to_a_deleted_file_fails_while_storage_is_unavailable(cluster):

@@ -54,10 +54,10 @@ def submit_aio_writes(descriptor: int, writes: list[tuple[bytes, int, int]]) -> 
     ])
 
 
-def write_with_io_uring(descriptor: int, data: bytes, offset: int) -> int:
+def write_with_io_uring(descriptor: int, data: bytes, offset: int, flags: int = 0) -> int:
     buffer = ctypes.create_string_buffer(data, len(data))
     ring = _get_ring(threading.get_native_id())
-    return ring.run_request(_IORING_OP_WRITE, descriptor, buffer, offset)
+    return ring.run_request(_IORING_OP_WRITE, descriptor, buffer, offset, flags)
 
 
 def write_with_splice(descriptor: int, data: bytes, offset: int) -> int:
@@ -195,9 +195,11 @@ class _Ring:
         self._entry = mmap.mmap(self._descriptor, 64, offset=_IORING_OFF_SQES)
         self._request_count = 0
 
-    def run_request(self, opcode: int, descriptor: int, buffer: _Buffer, offset: int) -> int:
+    def run_request(
+        self, opcode: int, descriptor: int, buffer: _Buffer, offset: int, flags: int = 0
+    ) -> int:
         self._entry[:] = struct.pack(
-            "B3xiQQI36x", opcode, descriptor, offset, ctypes.addressof(buffer), len(buffer)
+            "B3xiqQII32x", opcode, descriptor, offset, ctypes.addressof(buffer), len(buffer), flags
         )
         completion_index = self._request_count % self._completion_entry_count
         self._request_count += 1

@@ -1,0 +1,102 @@
+#include "fuse/call_transfers.h"
+
+#include <absl/strings/str_split.h>
+#include <linux/aio_abi.h>
+#include <linux/io_uring.h>
+#include <sys/syscall.h>
+
+#include <sstream>
+
+#include "fuse/thread_files.h"
+
+namespace quorumfs {
+namespace {
+
+// The default of fs.aio-max-nr.
+constexpr uint64_t kMaxControlBlockCount = 65536;
+
+std::vector<io_uring_sqe> read_submission_entries(pid_t thread_id) {
+  std::vector<io_uring_sqe> entries;
+  const std::vector<std::string> lines = absl::StrSplit(read_thread_file(thread_id, "maps"), '\n');
+  for (const std::string& line : lines) {
+    if (!line.ends_with(" anon_inode:[io_uring]") || line.find('/') != std::string::npos) continue;
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    uint64_t offset = 0;
+    char separator = 0;
+    std::string permissions;
+    std::istringstream(line) >> std::hex >> begin >> separator >> end >> permissions >> offset;
+    if (offset != IORING_OFF_SQES) continue;
+    std::ranges::copy(
+        read_array<io_uring_sqe>(thread_id, begin, (end - begin) / sizeof(io_uring_sqe)),
+        std::back_inserter(entries));
+  }
+  return entries;
+}
+
+}  // namespace
+
+Transfer get_synchronous_transfer(const SystemCall& call) {
+  const bool has_offset = call.number != SYS_write && call.number != SYS_writev;
+  return {.descriptor = call.arguments[0],
+          .address = call.arguments[1],
+          .count = call.arguments[2],
+          .is_vectored = call.number != SYS_write && call.number != SYS_pwrite64,
+          .offset = has_offset ? call.arguments[3] : Transfer::kFileOffset,
+          .flags = call.number == SYS_pwritev2 ? static_cast<uint32_t>(call.arguments[5]) : 0};
+}
+
+std::vector<Transfer> read_aio_writes(const SystemCall& call) {
+  std::vector<Transfer> transfers;
+  for (const uint64_t address : read_array<uint64_t>(
+           call.thread_id, call.arguments[2], std::min(call.arguments[1], kMaxControlBlockCount))) {
+    for (const iocb& block : read_array<iocb>(call.thread_id, address, 1)) {
+      const bool is_vectored = block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+      if (!is_vectored && block.aio_lio_opcode != IOCB_CMD_PWRITE) continue;
+      transfers.push_back({.descriptor = block.aio_fildes,
+                           .address = block.aio_buf,
+                           .count = block.aio_nbytes,
+                           .is_vectored = is_vectored,
+                           .offset = static_cast<uint64_t>(block.aio_offset),
+                           .flags = static_cast<uint32_t>(block.aio_rw_flags)});
+    }
+  }
+  return transfers;
+}
+
+std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection direction) {
+  const auto [vectored_opcode, plain_opcode, fixed_opcode] =
+      direction == TransferDirection::kRead
+          ? std::array{IORING_OP_READV, IORING_OP_READ, IORING_OP_READ_FIXED}
+          : std::array{IORING_OP_WRITEV, IORING_OP_WRITE, IORING_OP_WRITE_FIXED};
+  std::vector<Transfer> transfers;
+  for (const io_uring_sqe& entry : read_submission_entries(thread_id)) {
+    const bool is_vectored = entry.opcode == vectored_opcode;
+    if (!is_vectored && entry.opcode != plain_opcode && entry.opcode != fixed_opcode) continue;
+    transfers.push_back({.address = entry.addr,
+                         .count = entry.len,
+                         .is_vectored = is_vectored,
+                         .offset = entry.off,
+                         .flags = static_cast<uint32_t>(entry.rw_flags)});
+    if ((entry.flags & IOSQE_FIXED_FILE) == 0) transfers.back().descriptor = entry.fd;
+  }
+  return transfers;
+}
+
+void filter_by_inode(pid_t thread_id, InodeId inode_id, std::vector<Transfer>& transfers) {
+  std::map<uint32_t, InodeId> inode_ids;
+  std::erase_if(transfers, [&](const Transfer& transfer) {
+    if (!transfer.descriptor) return false;
+    const auto [entry, is_new] = inode_ids.try_emplace(*transfer.descriptor);
+    if (is_new) entry->second = read_descriptor_state(thread_id, entry->first).inode_id;
+    return entry->second != inode_id;
+  });
+}
+
+std::vector<iovec> read_buffer_list(pid_t thread_id, const Transfer& transfer) {
+  if (!transfer.is_vectored) return {{std::bit_cast<void*>(transfer.address), transfer.count}};
+  return read_array<iovec>(thread_id, transfer.address,
+                           std::min<uint64_t>(transfer.count, UIO_MAXIOV));
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,45 @@
+// Matches read and write requests with the transfers that their callers have submitted, to learn
+// what the requests leave out. Without a match, a request stands for itself.
+#pragma once
+
+#include "common/buffer.h"
+#include "fuse/caller_inspector.h"
+
+namespace quorumfs {
+
+struct TransferRequest {
+  uint64_t get_end_offset() const { return offset + data.size(); }
+
+  InodeId inode_id = 0;
+  // In an append, this is the size that the kernel last saw.
+  uint64_t offset = 0;
+  // The descriptor's O_* flags.
+  int file_flags = 0;
+  // Empty in a read.
+  Buffer data;
+};
+
+// Returns the descriptor's O_APPEND, unless `write` was submitted with RWF_APPEND or RWF_NOAPPEND.
+// `follows_append` says that it starts where the thread's last append to the inode ended.
+// Errors: kNotSupported if an io_submit(2) has both kinds of write to the inode, or for a write of
+// io_uring at a file offset that the kernel would not advance.
+Task<Result<bool>> is_appending(CallerInspector& inspector, SystemCall call, TransferRequest write,
+                                bool follows_append);
+
+// Errors: kNotSupported for a read of io_uring at a file offset that the kernel would not advance.
+Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,
+                                     TransferRequest read);
+
+struct CallData {
+  // The bytes of a request and of the call's next ones, up to kMaxWriteLength.
+  Buffer data;
+  // From the start of the request to the end of the call.
+  uint64_t remaining_length = 0;
+};
+
+// Returns nullopt unless `write` has the bytes at `position` of a synchronous `call`.
+Task<std::optional<CallData>> read_call_data(CallerInspector& inspector, SystemCall call,
+                                             TransferRequest write, bool is_append,
+                                             uint64_t position);
+
+}  // namespace quorumfs

@@ -1,0 +1,72 @@
+#include "fuse/thread_files.h"
+
+#include <array>
+#include <filesystem>
+
+namespace quorumfs {
+namespace {
+
+// After `unshare --pid` without a new /proc, a request's thread id names another process there.
+bool has_own_process_directory() {
+  std::error_code error;
+  static const bool result =
+      std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+  return result;
+}
+
+}  // namespace
+
+Result<Descriptor> open_thread_file(pid_t thread_id, std::string_view name) {
+  if (!has_own_process_directory()) {
+    return make_error(ErrorCode::kNotSupported, "/proc belongs to another PID namespace");
+  }
+  return Descriptor::open_path(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name), O_RDONLY);
+}
+
+std::string read_text(const Descriptor& file) {
+  std::string text;
+  std::array<char, 4096> chunk;
+  while (true) {
+    const ssize_t length = pread(file.get_number(), chunk.data(), chunk.size(), text.size());
+    if (length <= 0) return text;
+    text.append(chunk.data(), length);
+  }
+}
+
+std::string read_thread_file(pid_t thread_id, std::string_view name) {
+  const Result<Descriptor> file = open_thread_file(thread_id, name);
+  return file ? read_text(*file) : std::string();
+}
+
+uint64_t parse_field(const std::string& text, std::string_view label, int base) {
+  const size_t position = text.find(label);
+  if (position == std::string::npos) return 0;
+  return std::strtoull(text.c_str() + position + label.size(), nullptr, base);
+}
+
+DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor) {
+  const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
+  return {.inode_id = parse_field(text, "\nino:"), .offset = parse_field(text, "pos:")};
+}
+
+Buffer read_memory(pid_t thread_id, std::span<const iovec> buffers, size_t position,
+                   size_t length) {
+  std::vector<iovec> ranges;
+  size_t total_length = 0;
+  for (const iovec& buffer : buffers) {
+    const size_t skipped_length = std::min(position, buffer.iov_len);
+    const size_t range_length = std::min(buffer.iov_len - skipped_length, length - total_length);
+    position -= skipped_length;
+    total_length += range_length;
+    if (range_length == 0) continue;
+    ranges.push_back({static_cast<char*>(buffer.iov_base) + skipped_length, range_length});
+  }
+  if (total_length == 0) return {};
+  Buffer bytes = Buffer::allocate(total_length);
+  const iovec destination{bytes.get_mutable_data(), total_length};
+  const ssize_t read_length =
+      process_vm_readv(thread_id, &destination, 1, ranges.data(), ranges.size(), 0);
+  return bytes.get_slice(0, std::max<ssize_t>(read_length, 0));
+}
+
+}  // namespace quorumfs

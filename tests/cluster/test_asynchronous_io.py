@@ -1,0 +1,137 @@
+"""AIO and io_uring calls whose requests look like those of other calls."""
+
+import contextlib
+import ctypes
+import errno
+import os
+import signal
+import threading
+import time
+
+import pytest
+
+from history_checker import system_calls
+from isolated_mounts import add_container_mount
+from mount_support import expect_errno, join_processes, open_descriptor, start_process
+from test_system_calls import APPEND_FLAGS, requires_io_uring
+
+requires_noappend = pytest.mark.skipif(
+    not system_calls.has_kernel_version(6, 9), reason="RWF_NOAPPEND needs Linux 6.9"
+)
+
+
+@pytest.fixture
+def paths(shared_directories):
+    (shared_directories[0] / "file").touch()
+    return [directory / "file" for directory in shared_directories]
+
+
+def pause_mount_briefly(cluster):
+    pid = cluster.get_pid(0, role="client")
+    os.kill(pid, signal.SIGSTOP)
+    threading.Timer(0.3, os.kill, [pid, signal.SIGCONT]).start()
+
+
+@pytest.mark.parametrize("is_in_container", [False, True], ids=["host", "container"])
+def test_failed_write_after_a_capability_query_truncates_nothing(
+    shared_cluster, paths, is_in_container
+):
+    unmapped_buffer = (ctypes.c_char * 10).from_address(8)
+    with contextlib.ExitStack() as stack:
+        path = paths[0]
+        if is_in_container:
+            mount_point = stack.enter_context(add_container_mount(shared_cluster))
+            path = mount_point / path.relative_to(shared_cluster.mounts[0])
+        descriptor = stack.enter_context(open_descriptor(path, os.O_WRONLY | os.O_TRUNC))
+        paths[1].write_bytes(b"second")
+        assert ctypes.CDLL(None).fgetxattr(descriptor, b"security.capability", None, 0) == -1
+        results = system_calls.run_aio(
+            system_calls.IOCB_CMD_PWRITE, descriptor, [(unmapped_buffer, 0, 0)]
+        )
+        assert results == [-errno.EFAULT]
+        assert paths[1].read_bytes() == b"second"
+        os.ftruncate(descriptor, 3)
+        os.posix_fallocate(descriptor, 0, 4)
+        assert paths[1].read_bytes() == b"sec\0"
+
+
+def test_ftruncate_succeeds_beside_an_overwrite_of_its_thread(paths):
+    paths[1].write_bytes(b"old")
+    requests = [(ctypes.create_string_buffer(b"new", 3), 0, 0)]
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        for size in range(3, 500):
+            with system_calls.start_aio(system_calls.IOCB_CMD_PWRITE, descriptor, requests):
+                os.ftruncate(descriptor, size)
+    assert paths[1].read_bytes() == b"new".ljust(size, b"\0")
+
+
+@requires_io_uring
+@pytest.mark.parametrize("length", [10, (2 << 20) + 100])
+def test_io_uring_rwf_append_follows_the_appends_of_another_mount(paths, length):
+    data = os.urandom(length)
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        paths[1].write_bytes(b"second")
+        assert system_calls.write_with_io_uring(descriptor, data, 0, os.RWF_APPEND) == length
+        system_calls.write_with_io_uring(descriptor, b"S", 0)
+    assert paths[1].read_bytes() == b"Second" + data
+
+
+@requires_io_uring
+@requires_noappend
+def test_io_uring_rwf_noappend_writes_at_its_offset(paths):
+    with open_descriptor(paths[0], APPEND_FLAGS) as descriptor:
+        os.write(descriptor, b"0123")
+        system_calls.write_with_io_uring(descriptor, b"HH", 0, system_calls.RWF_NOAPPEND)
+    assert paths[1].read_bytes() == b"HH23"
+
+
+@requires_noappend
+def test_aio_rwf_noappend_of_a_sleeping_thread_writes_at_its_offset(shared_cluster, paths):
+    requests = [(ctypes.create_string_buffer(b"HH", 2), 0, system_calls.RWF_NOAPPEND)]
+    with open_descriptor(paths[0], APPEND_FLAGS) as descriptor:
+        os.write(descriptor, b"0123")
+        pause_mount_briefly(shared_cluster)
+        with system_calls.start_aio(system_calls.IOCB_CMD_PWRITE, descriptor, requests):
+            time.sleep(1)
+    assert paths[1].read_bytes() == b"HH23"
+
+
+@requires_io_uring
+def test_io_uring_at_the_file_offset_is_refused(paths):
+    paths[1].write_bytes(b"abcd")
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor:
+        for length in (2, 3 << 20):
+            with expect_errno(errno.EOPNOTSUPP):
+                system_calls.write_with_io_uring(descriptor, os.urandom(length), -1)
+        assert system_calls.read_with_io_uring(descriptor, 2, -1) == b"ab"
+        with expect_errno(errno.EOPNOTSUPP):
+            system_calls.read_with_io_uring(descriptor, 2, -1)
+    with open_descriptor(paths[0], APPEND_FLAGS) as descriptor:
+        for data in (b"e", b"f"):
+            system_calls.write_with_io_uring(descriptor, data, -1)
+    assert paths[1].read_bytes() == b"abcdef"
+
+
+def test_execve_with_a_write_in_progress_does_not_block_the_mount(start_cluster):
+    cluster = start_cluster(node_count=14)
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"old")
+    mount_pid = cluster.get_pid(0, role="client")
+
+    def write_and_execute():
+        descriptor = os.open(path, os.O_WRONLY)
+        os.set_inheritable(descriptor, True)
+        os.kill(mount_pid, signal.SIGSTOP)
+        requests = [(ctypes.create_string_buffer(b"new", 3), 0, 0)]
+        with system_calls.start_aio(system_calls.IOCB_CMD_PWRITE, descriptor, requests):
+            os.execvp("true", ["true"])
+
+    process = start_process(write_and_execute)
+    for _ in range(15):
+        process.join(1)
+        os.kill(mount_pid, signal.SIGCONT)
+    if process.is_alive():
+        cluster.kill_mount(0)
+        pytest.fail("the mount and the process wait for each other")
+    join_processes(process)
+    assert path.read_bytes() == b"new"

@@ -1,0 +1,143 @@
+"""Writes that the kernel splits into several requests."""
+
+import ctypes
+import errno
+import mmap
+import os
+import resource
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from history_checker import system_calls
+from local_cluster import kill_process
+from mount_support import add_mount, join_processes, open_descriptor, start_process
+from test_system_calls import ASYNCHRONOUS_WRITES
+
+LENGTH = (4 << 20) + 100
+CREATE_FLAGS = os.O_RDWR | os.O_CREAT
+
+
+def count_torn_files(directories, write, length, flags):
+    """Let one thread per directory call write(descriptor, data, 0) on each of several files."""
+    barrier = threading.Barrier(2, timeout=60)
+
+    def write_once(path, value):
+        with open_descriptor(path, CREATE_FLAGS | flags) as descriptor:
+            barrier.wait()
+            assert write(descriptor, value * length, 0) == length
+
+    first_data, second_data = b"a" * length, b"b" * length
+    expected = [first_data + second_data, second_data + first_data] if flags & os.O_APPEND else [
+        first_data, second_data
+    ]
+    torn_count = 0
+    with ThreadPoolExecutor(2) as executor:
+        for index in range(8):
+            paths = [directory / str(index) for directory in directories]
+            list(executor.map(write_once, paths, [b"a", b"b"]))
+            torn_count += paths[0].read_bytes() not in expected
+            paths[0].unlink()
+    return torn_count
+
+
+def write_small_buffers(descriptor, data, _):
+    return os.writev(descriptor, [data[begin:begin + 10] for begin in range(0, len(data), 10)])
+
+
+@pytest.mark.parametrize("write, length, flags", [
+    (os.pwrite, LENGTH, 0),
+    (lambda descriptor, data, _: os.write(descriptor, data), LENGTH, 0),
+    (os.pwrite, LENGTH, os.O_APPEND),
+    (write_small_buffers, 3000, os.O_APPEND),
+    (system_calls.write_with_aio, LENGTH, os.O_APPEND),
+], ids=["pwrite", "write", "append", "writev", "aio"])
+def test_concurrent_writes_of_two_mounts_are_not_torn(shared_directories, write, length, flags):
+    assert count_torn_files(shared_directories, write, length, flags) == 0
+
+
+def test_concurrent_appends_of_a_buffering_mount_are_not_torn(shared_cluster, shared_directories):
+    with add_mount(shared_cluster, "-o", "writeback") as (mount_point, _):
+        directories = [mount_point / shared_directories[0].name, shared_directories[1]]
+        assert count_torn_files(directories, os.pwrite, LENGTH, os.O_APPEND) == 0
+
+
+@pytest.mark.parametrize("flags", [0, os.RWF_APPEND], ids=["overwrite", "append"])
+def test_vector_above_the_atomic_limit_is_stored_once(shared_directories, flags):
+    buffers = [os.urandom(length) for length in (7, 0, (3 << 20) + 1, 63 << 20)]
+    first_path, second_path = (directory / "file" for directory in shared_directories)
+    with open_descriptor(first_path, CREATE_FLAGS) as descriptor:
+        second_path.write_bytes(b"old")
+        assert os.pwritev(descriptor, buffers, 3, flags) == sum(map(len, buffers))
+    is_equal = second_path.read_bytes() == b"".join([b"old", *buffers])
+    first_path.unlink()
+    assert is_equal
+
+
+def test_repeated_call_with_the_same_arguments_is_written_again(shared_directories):
+    buffer, expected = bytearray(LENGTH), b""
+    with open_descriptor(shared_directories[0] / "file", CREATE_FLAGS) as descriptor:
+        for _ in range(3):
+            buffer[:] = os.urandom(LENGTH)
+            expected += buffer
+            assert os.write(descriptor, buffer) == LENGTH
+    assert (shared_directories[1] / "file").read_bytes() == expected
+
+
+def test_short_count_covers_exactly_the_applied_bytes(shared_directories):
+    short_length = 3 << 20
+
+    def write_beyond_size_limit(descriptor):
+        resource.setrlimit(resource.RLIMIT_FSIZE, (short_length, short_length))
+        assert os.write(descriptor, bytes(LENGTH)) == short_length
+
+    def write_partly_unreadable_buffer(descriptor):
+        buffer = mmap.mmap(-1, LENGTH)
+        page = ctypes.byref(ctypes.c_char.from_buffer(buffer, short_length))
+        assert ctypes.CDLL(None).mprotect(page, ctypes.c_size_t(mmap.PAGESIZE), 0) == 0
+        assert os.write(descriptor, buffer) == short_length
+
+    for write in (write_beyond_size_limit, write_partly_unreadable_buffer):
+        with open_descriptor(shared_directories[0] / write.__name__, CREATE_FLAGS) as descriptor:
+            join_processes(start_process(write, descriptor))
+        assert (shared_directories[1] / write.__name__).stat().st_size == short_length
+
+
+def test_mount_can_be_killed_while_it_reads_a_buffer_that_maps_its_own_file(start_cluster):
+    cluster = start_cluster(node_count=14)
+    data = os.urandom(LENGTH)
+    (cluster.mounts[0] / "source").write_bytes(data)
+    (cluster.mounts[0] / "unread").write_bytes(data)
+
+    def copy_through_mapping(mount_point, name, should_pause):
+        mapping = mmap.mmap(os.open(mount_point / name, os.O_RDONLY), 0, mmap.MAP_PRIVATE)
+        target = os.open(mount_point / "target", CREATE_FLAGS)
+        if should_pause:
+            cluster.pause_nodes(range(14))
+        os.writev(target, [bytes(1 << 20), mapping])
+
+    with add_mount(cluster, "-o", "hard") as (mount_point, pid):
+        join_processes(start_process(copy_through_mapping, mount_point, "source", False))
+        assert (cluster.mounts[0] / "target").read_bytes() == bytes(1 << 20) + data
+        process = start_process(copy_through_mapping, mount_point, "unread", True)
+        process.join(2)
+        assert process.is_alive()
+        kill_process(pid)
+        process.join(60)
+        cluster.resume_nodes(range(14))
+        cluster.run_command("mount", mount_point, "--pid-file", mount_point.with_suffix(".pid"))
+
+
+@pytest.mark.parametrize("write", [os.pwrite, *ASYNCHRONOUS_WRITES])
+def test_overwrite_that_fills_the_cluster_applies_nothing(start_cluster, write):
+    cluster = start_cluster(
+        node_count=14,
+        settings={"storage.capacity_bytes": 14_000_000, "storage.journal_bytes": 4 << 20},
+    )
+    path, length = cluster.mounts[0] / "file", 8 << 20
+    with open_descriptor(path, CREATE_FLAGS) as descriptor, pytest.raises(OSError) as caught:
+        for value in range(100):
+            assert write(descriptor, bytes([value]) * length, 0) == length
+    assert caught.value.errno in (errno.ENOSPC, errno.EIO)
+    assert path.read_bytes().count(value - 1) == length
