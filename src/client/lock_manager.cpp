@@ -164,7 +164,8 @@ std::map<PartitionId, std::vector<LockManager::RequiredLock>> LockManager::list_
   for (const auto& [inode_id, locks] : inodes_) {
     if (inode_id == excluded_inode_id) continue;
     for (const auto& [owner_key, grant] : locks->grants) {
-      if (grant.process_session_id != process_session_id) continue;
+      if (grant.process_session_id != process_session_id || grant.exclusive_ranges.empty())
+        continue;
       std::vector<RequiredLock>& listed = required_locks[get_inode_partition(inode_id)];
       if (std::ranges::none_of(listed, [&](const RequiredLock& lock) {
             return lock.response_index < grant.request_index;
@@ -215,6 +216,8 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
   locks.granted_ranges[owner_key].add(range);
   locks.grants.try_emplace(owner_key,
                            Grant{lock.process_session_id, request_index, ++grant_event_count_});
+  RangeSet& exclusive_ranges = locks.grants.at(owner_key).exclusive_ranges;
+  lock.type == LockType::kExclusive ? exclusive_ranges.add(range) : exclusive_ranges.remove(range);
   co_return Result<void>{};
 }
 
@@ -258,6 +261,9 @@ Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock,
     release->result = Failure(response.error());
   } else {
     remove_range(locks.requested_ranges, lock);
+    if (const auto found = locks.grants.find(owner_key); found != locks.grants.end()) {
+      found->second.exclusive_ranges.remove(Range{lock.begin, lock.end});
+    }
   }
 }
 

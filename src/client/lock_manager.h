@@ -37,9 +37,9 @@ class LockManager {
                                                       GroupCallOptions options = {});
 
   bool has_locks() const { return !inodes_.empty(); }
-  // Renews the locks with that FileLock::process_session_id, and confirms that they are held. They
-  // then outlast a mutation that starts now, in any partition. Those on `excluded_inode_id` are
-  // left to send_mutation(). Errors: kLockLost, kUnavailable, kOverloaded.
+  // Renews the exclusive locks with that FileLock::process_session_id, and confirms that they are
+  // held. They then outlast a mutation that starts now, in any partition. Those on
+  // `excluded_inode_id` are left to send_mutation(). Errors: kLockLost, kUnavailable, kOverloaded.
   Task<Result<void>> verify_locks(uint32_t process_session_id, InodeId excluded_inode_id,
                                   Deadline deadline);
 
@@ -53,6 +53,8 @@ class LockManager {
     // Values of `grant_event_count_`. The partition applied the request between them.
     uint64_t request_index = 0;
     uint64_t response_index = 0;
+    // Where the owner's present locks are exclusive.
+    RangeSet exclusive_ranges;
   };
   struct RequiredLock {
     InodeId inode_id = 0;

@@ -6,6 +6,7 @@
 
 #include "client/overload_retry.h"
 #include "common/result.h"
+#include "fuse/caller_locks.h"
 #include "fuse/failure_log.h"
 #include "fuse/kernel_session.h"
 #include "io/task_scope.h"
@@ -40,7 +41,9 @@ class KernelRequest final : private WorkItem {
   Handler run_attempts(Arguments... arguments) {
     return retry_operation(
         runtime_,
-        [this, ... arguments = std::move(arguments)] { return kHandler(*this, arguments...); },
+        [this, ... arguments = std::move(arguments)] {
+          return add_lock_verification(*this, opcode_, kHandler(*this, arguments...));
+        },
         [this](const Error& error) { return should_retry(error); });
   }
 

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "client/lock_manager.h"
+#include "fuse/caller_locks.h"
 #include "fuse/mount_context.h"
 
 namespace quorumfs {
@@ -82,6 +83,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   const InodeId inode_id = node->handle.inode_id;
   co_await context.pending_unlocks.wait_for_unlocks(inode_id, lock.owner);
+  lock.process_session_id = get_process_session_id(request.get_caller().pid);
   // The next holder must see what this one wrote.
   co_await wait_for_buffered_writes(*node);
   while (true) {

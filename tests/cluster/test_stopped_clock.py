@@ -25,7 +25,7 @@ int clock_gettime(clockid_t clock_id, struct timespec *time) {
   return 0;
 }
 """
-# Stops its clock and itself, with its leases renewed. It receives no recall, because its connections
+# Stops its clock and itself, with its leases renewed. It gets no recall, because its connections
 # are replaced by a silent one, which closes after the next operation has started.
 READER_PROGRAM = """
 import contextlib, ctypes, os, signal, socket, sys, threading, time, quorumfs

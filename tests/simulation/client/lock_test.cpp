@@ -122,20 +122,23 @@ TEST_F(ClientLockTest, ExpiryDoesNotReleaseALockThatIsAcquiredDuringIt) {
 TEST_F(ClientLockTest, VerificationFindsALostLockAmongNewerOnesOfItsSession) {
   LockManager& locks = first->get_lock_manager();
   const auto lock_file = [&](FileHandle handle, LockType type, uint32_t session_id) {
-    ASSERT_TRUE(is_ok(run(
-        *first,
-        locks.set_lock(handle.inode_id,
-                       {.owner = session_id, .type = type, .process_session_id = session_id}))));
+    ASSERT_TRUE(
+        is_ok(run(*first, locks.set_lock(handle.inode_id, {.owner = session_id,
+                                                           .type = type,
+                                                           .begin = session_id,
+                                                           .end = session_id + 1,
+                                                           .process_session_id = session_id}))));
   };
   const auto verify_locks = [&](uint32_t session_id) {
     return run(*first, locks.verify_locks(session_id, 0, simulator.get_time() + 1s));
   };
   const FileHandle middle_file = create_file("middle");
-  lock_file(middle_file, LockType::kShared, 1);
+  lock_file(middle_file, LockType::kExclusive, 1);
+  lock_file(middle_file, LockType::kShared, 3);
   EXPECT_TRUE(is_ok(verify_locks(1)));
   expire_first_client();
   for (const FileHandle handle : {file, create_file("last")}) {
-    for (const uint32_t session_id : {1, 2}) lock_file(handle, LockType::kShared, session_id);
+    for (const uint32_t session_id : {1, 2}) lock_file(handle, LockType::kExclusive, session_id);
   }
   EXPECT_TRUE(is_error(verify_locks(1), ErrorCode::kLockLost));
   EXPECT_TRUE(is_ok(verify_locks(2)));

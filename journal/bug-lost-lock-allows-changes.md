@@ -1,0 +1,29 @@
+# A former lock holder renamed, deleted and overwrote files
+
+**Found by** a model that tried the limits in [the record of lock fencing](lock-fencing.md) on a real cluster.
+
+**Symptom.** A mount was paused for 13 s, and another took its locks and wrote. The first holder then renamed over one locked file, deleted a second, and
+overwrote a file that a third protected, all without an error.
+
+**Cause.** Only mutations that name the locked inode were checked. A lock says nothing about the files that it protects, and those can be in any partition.
+
+| Fence | Verdict |
+|---|---|
+| Renames and deletes of the locked inode | Misses every lock file |
+| The whole mount | One idle process with a lost lock would stop all jobs of its machine |
+| The process that took the lock | Misses `flock file command` and `(flock 9; ...) 9>file`, where other processes make the changes |
+| Its process group | Misses `flock file timeout ...` |
+| **Its session** | Chosen. One system call finds it, and a service or terminal has its own |
+
+**Fix.** Before each attempt of a change, the mount renews the exclusive locks of the caller's session, and their leaders confirm that they are held.
+A renewed lock lasts 11 s, and [a mutation cannot start after its deadline](bug-late-write.md) of at most 10 s. The request lists few locks however many
+the session has: an expiry releases them in inode order, so an older lock on a lower inode stands for the others.
+Trusting a recent renewal would save the request, but not for a machine whose clock stops during the pause.
+
+**Cost.** A session with an exclusive lock pays one more round trip for each change, except for writes to its only locked file. Its changes are refused
+while a lock's partition is unavailable. After a loss, unrelated processes of the same session get `EIO` too, until the holder unlocks or closes.
+
+**Not covered.** Shared locks fence only their own file. Page writes of mappings belong to no process, and buffered writes are checked when they enter the buffer.
+A change that is under way when a pause begins can pass if the machine's clock stops, or if `metadata.lock_timeout_ms` is below `client.operation_timeout_ms`.
+
+**Tests.** `tests/cluster/test_lost_locks.py` and `ClientLockTest.VerificationFindsALostLockAmongNewerOnesOfItsSession`.

@@ -1,0 +1,53 @@
+#include "fuse/caller_locks.h"
+
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "client/lock_manager.h"
+#include "fuse/mount_context.h"
+
+namespace quorumfs {
+namespace {
+
+// Covers a failover of a lock's partition, and is below a lock's renewal interval, by which the
+// renewed lock outlasts the timeout of the change.
+constexpr Duration kVerificationTimeout = 900ms;
+
+constexpr std::array kVerifiedOpcodes{FUSE_CREATE,   FUSE_MKNOD,   FUSE_MKDIR,    FUSE_SYMLINK,
+                                      FUSE_LINK,     FUSE_UNLINK,  FUSE_RMDIR,    FUSE_RENAME,
+                                      FUSE_RENAME2,  FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR,
+                                      FUSE_FALLOCATE};
+
+Task<Result<void>> run_after_verification(KernelRequest& request, Task<Result<void>> attempt) {
+  QFS_CO_RETURN_IF_ERROR(co_await verify_locks_before_write(request, /*written_inode_id=*/0));
+  co_return co_await attempt;
+}
+
+}  // namespace
+
+uint32_t get_process_session_id(pid_t thread_id) {
+  return thread_id == 0 ? 0 : std::max(::getsid(thread_id), 0);
+}
+
+Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id) {
+  MountContext& context = request.get_context();
+  LockManager& locks = context.client.get_lock_manager();
+  if (!locks.has_locks()) co_return Result<void>{};
+  co_return co_await locks.verify_locks(get_process_session_id(request.get_caller().pid),
+                                        written_inode_id,
+                                        context.get_time() + kVerificationTimeout);
+}
+
+Task<Result<void>> add_lock_verification(KernelRequest& request, uint32_t opcode,
+                                         Task<Result<void>> attempt) {
+  if (!request.get_context().client.get_lock_manager().has_locks() ||
+      std::ranges::count(kVerifiedOpcodes, static_cast<fuse_opcode>(opcode)) == 0) {
+    return attempt;
+  }
+  return run_after_verification(request, std::move(attempt));
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,27 @@
+// Fences the processes that have lost a lock. A lock can protect any file, and is often taken by
+// another process than the one that makes the changes, as with flock(1). So it is attributed to the
+// whole session of the process that took it.
+#pragma once
+
+#include <sys/types.h>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "io/task.h"
+
+namespace quorumfs {
+
+class KernelRequest;
+
+// All threads outside the mount's PID namespace have session 0.
+uint32_t get_process_session_id(pid_t thread_id);
+
+// Succeeds if the caller's session still holds its exclusive locks. The commit of a write checks
+// those on its own inode. Errors: kLockLost, kUnavailable, kOverloaded.
+Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id);
+
+// Returns `attempt`, after the same check if the opcode is a change other than a write.
+Task<Result<void>> add_lock_verification(KernelRequest& request, uint32_t opcode,
+                                         Task<Result<void>> attempt);
+
+}  // namespace quorumfs
