@@ -33,17 +33,15 @@ TEST_F(DelayedMutationTest, WriteThatArrivesAfterItsDeadlineIsNotApplied) {
   simulator.run_for(3s);
   get_value(append_text(*first, "b"));
   block_requests_to_metadata("first");
-  ASSERT_TRUE(is_error(append_text(*first, "late"), ErrorCode::kOutcomeUnknown));
+  std::optional<Result<WriteResult>> result;
+  TaskScope scope(first->get_runtime());
+  scope.spawn(detail::store_result(first->write_file(file, 0, Buffer::copy_from("late")), result));
+  // The client stops before it sends an abort, which could overtake the commit.
+  simulator.run_for(1s);
   simulator.get_host("first").set_paused(true);
+  simulator.run_for(1s);
   create_file("file", CreateMode::kTruncate);
-
-  // A follower would forward the abort.
   simulator.unblock_all_links();
-  for (int index = 0; index < kMetadataNodeCount; ++index) {
-    const auto replica = cluster.find_node(index)->find_group_host()->find_replica(
-        get_inode_partition(file.inode_id));
-    if (!replica->is_leader()) simulator.block_link("first", cluster.get_host(index).get_name());
-  }
   simulator.run_for(5s);
   EXPECT_EQ(read_text(*second), "");
 }

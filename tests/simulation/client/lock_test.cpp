@@ -84,6 +84,7 @@ TEST_F(ClientLockTest, LockSurvivesEveryPauseBelowTheTimeout) {
 TEST_F(ClientLockTest, ExpiryDoesNotReleaseALockThatIsAcquiredDuringIt) {
   simulator.run_for(3s);
   const FileHandle new_file = create_file("new");
+  const std::vector<uint64_t> offsets{0, 1, 2, 3};
   // Those with higher ids expire later.
   std::map<uint64_t, std::unique_ptr<Client>> holders;
   const auto find_holder = [&](FileHandle handle, uint64_t offset) {
@@ -99,17 +100,20 @@ TEST_F(ClientLockTest, ExpiryDoesNotReleaseALockThatIsAcquiredDuringIt) {
         .conflicting_lock()
         .client_id();
   };
-  for (const uint64_t offset : {0, 1}) {
+  for (const uint64_t offset : offsets) {
     std::unique_ptr<Client> client = cluster.connect_client(fmt::format("holder{}", offset));
     const FileLock lock{.type = LockType::kExclusive, .begin = offset, .end = offset + 1};
     ASSERT_TRUE(is_ok(run(*client, client->get_lock_manager().set_lock(file.inode_id, lock))));
     holders[find_holder(file, offset)] = std::move(client);
   }
-  for (const char* name : {"holder0", "holder1"}) simulator.get_host(name).set_paused(true);
+  for (const uint64_t offset : offsets) {
+    simulator.get_host(fmt::format("holder{}", offset)).set_paused(true);
+  }
   for (int index = 0; index < kMetadataNodeCount; ++index) {
     cluster.get_host(index).get_disk().set_injected_delay(50ms);
   }
-  while (find_holder(file, 0) != 0 && find_holder(file, 1) != 0) simulator.run_for(10ms);
+  const auto is_locked = [&](uint64_t offset) { return find_holder(file, offset) != 0; };
+  while (std::ranges::all_of(offsets, is_locked)) simulator.run_for(10ms);
 
   auto& [client_id, client] = *holders.rbegin();
   dynamic_cast<SimulatedHost&>(client->get_runtime()).set_paused(false);
