@@ -22,6 +22,7 @@ using asio::use_awaitable;
 using asio::ip::tcp;
 
 constexpr int kMaxConnectionCount = 32;
+constexpr size_t kMaxBufferedBytes = 16 << 10;
 constexpr Duration kConnectionTimeout = 10s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
@@ -61,7 +62,7 @@ class HttpServer {
     const absl::Cleanup release_slot = [this] { --connection_count_; };
     boost::beast::tcp_stream stream(std::move(socket));
     stream.expires_after(kConnectionTimeout);
-    boost::beast::flat_buffer buffer;
+    boost::beast::flat_buffer buffer(kMaxBufferedBytes);
     http::request<http::empty_body> request;
     co_await http::async_read(stream, buffer, request, use_awaitable);
 
