@@ -7,6 +7,7 @@
 #include <map>
 
 #include "cli/command.h"
+#include "cli/verbatim_arguments.h"
 #include "io/descriptor_table.h"
 
 namespace quorumfs {
@@ -27,6 +28,24 @@ void retain_freed_memory() {
   mi_option_set(mi_option_decommit_delay, kDecommitDelayMs);
   mi_option_set(mi_option_segment_decommit_delay, kDecommitDelayMs);
 #endif
+}
+
+// fmt::print() throws if its stream fails, and an exception cannot leave a coroutine.
+void exit_on_uncaught_system_errors() {
+  static const std::terminate_handler default_handler = std::get_terminate();
+  std::set_terminate([] {
+    try {
+      if (const std::exception_ptr exception = std::current_exception()) {
+        std::rethrow_exception(exception);
+      }
+    } catch (const std::system_error& error) {
+      std::fprintf(stderr, "quorumfs: fatal system error: %s\n", error.what());
+      std::_Exit(1);
+    } catch (...) {
+      default_handler();
+    }
+    default_handler();
+  });
 }
 
 // Returns the parser of `definition`. A nested command's parent lists its children as description.
@@ -61,14 +80,20 @@ int run_program(int argument_count, char** arguments) {
     CLI::App& parser = add_subcommand(app, parents, definition);
     commands.emplace_back(&parser, definition.create()).second->add_options(parser);
   }
-  CLI11_PARSE(app, argument_count, arguments);
+  try {
+    parse_verbatim_arguments(app, std::span(arguments, argument_count).subspan(1));
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
 
   // The last match is the most deeply nested one.
   const auto selected = std::find_if(commands.rbegin(), commands.rend(),
                                      [](const auto& entry) { return entry.first->parsed(); });
-  const Result<void> result = selected->second->run();
+  Result<void> result = selected->second->run();
+  if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && result) {
+    result = make_system_error(errno, "write to standard output");
+  }
   if (result) return 0;
-  std::fflush(stdout);
   fmt::print(stderr, "quorumfs: {}\n", format_error(result.error()));
   return 1;
 }
@@ -77,6 +102,7 @@ int run_program(int argument_count, char** arguments) {
 }  // namespace quorumfs
 
 int main(int argument_count, char** arguments) {
+  quorumfs::exit_on_uncaught_system_errors();
   quorumfs::raise_open_file_limit();
   quorumfs::reserve_descriptor_table();
   quorumfs::retain_freed_memory();

@@ -31,10 +31,15 @@ Task<Result<FileAttributes>> look_up_or_create(Client& client, InodeId directory
 Task<Result<FileAttributes>> walk_components(Client& client, const std::string& path,
                                              std::vector<std::string> components,
                                              WalkOptions options) {
+  if (path.empty()) co_return make_error(ErrorCode::kNotFound, "the path is empty");
   std::vector<FileAttributes> ancestors{{.handle = {kRootInodeId, 0}, .mode = S_IFDIR}};
   std::vector<std::string> remaining(components.rbegin(), components.rend());
+  // The others in `remaining` come from symlinks, whose targets are never created.
+  size_t own_component_count = remaining.size();
   int symlink_count = 0;
   while (!remaining.empty()) {
+    const bool is_own_component = remaining.size() == own_component_count;
+    if (is_own_component) --own_component_count;
     const std::string name = std::move(remaining.back());
     remaining.pop_back();
     if (!ancestors.back().is_directory()) {
@@ -43,8 +48,8 @@ Task<Result<FileAttributes>> walk_components(Client& client, const std::string& 
     if (name == ".." && ancestors.size() > 1) ancestors.pop_back();
     if (name == "." || name == "..") continue;
 
-    Result<FileAttributes> entry =
-        co_await look_up_or_create(client, ancestors.back().handle.inode_id, name, options);
+    Result<FileAttributes> entry = co_await look_up_or_create(
+        client, ancestors.back().handle.inode_id, name, is_own_component ? options : WalkOptions{});
     if (!entry) co_return make_error(entry.error().code, "{}: {}", path, entry.error().message);
     if (!entry->is_symlink() ||
         (remaining.empty() && options.final_symlink == FinalSymlink::kDoNotFollow)) {
@@ -58,6 +63,7 @@ Task<Result<FileAttributes>> walk_components(Client& client, const std::string& 
     const std::string& target = entry->symlink_target;
     if (target.starts_with('/')) ancestors.resize(1);
     components = split_path(target);
+    if (target.ends_with('/')) components.emplace_back(".");
     remaining.insert(remaining.end(), components.rbegin(), components.rend());
   }
   co_return ancestors.back();
@@ -79,21 +85,45 @@ Task<Result<FileAttributes>> resolve_path(Client& client, std::string path,
   return walk_path(client, std::move(path), {.final_symlink = final_symlink});
 }
 
-Task<Result<EntryLocation>> resolve_parent(Client& client, std::string path) {
+Task<Result<EntryLocation>> resolve_parent(Client& client, std::string path,
+                                           ErrorCode no_name_code) {
   std::vector<std::string> components = split_path(path);
-  if (components.empty() || components.back() == "." || components.back() == "..") {
-    co_return make_error(ErrorCode::kInvalidArgument, "path '{}' does not end in an entry name",
-                         path);
-  }
-  std::string name = std::exchange(components.back(), ".");
+  std::string name = components.empty() ? "." : std::exchange(components.back(), ".");
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes parent,
                           co_await walk_components(client, path, std::move(components), {}));
-  co_return EntryLocation{parent.handle.inode_id, std::move(name)};
+  if (name == "." || name == "..") {
+    co_return make_error(no_name_code, "path '{}' does not end in an entry name", path);
+  }
+  co_return EntryLocation{parent.handle.inode_id, std::move(name), path.ends_with('/')};
+}
+
+Task<Result<void>> rename_path(Client& client, std::string old_path, std::string new_path,
+                               RenameMode mode) {
+  QFS_CO_ASSIGN_OR_RETURN(const EntryLocation source,
+                          co_await resolve_parent(client, old_path, ErrorCode::kBusy));
+  QFS_CO_ASSIGN_OR_RETURN(const EntryLocation target,
+                          co_await resolve_parent(client, new_path, ErrorCode::kBusy));
+  const auto make_rename_error = [&](const Error& error) {
+    return make_error(error.code, "{} to {}: {}", old_path, new_path, error.message);
+  };
+  if (source.requires_directory || target.requires_directory) {
+    const auto attributes = co_await client.look_up_entry(source.directory_id, source.name);
+    if (!attributes) co_return make_rename_error(attributes.error());
+    if (!attributes->is_directory()) {
+      co_return make_rename_error(
+          {ErrorCode::kNotDirectory, "a trailing slash requires a directory as the source"});
+    }
+  }
+  const Result<void> result = co_await client.rename_entry(source.directory_id, source.name,
+                                                           target.directory_id, target.name, mode);
+  if (!result) co_return make_rename_error(result.error());
+  co_return result;
 }
 
 Task<Result<FileAttributes>> create_directories(Client& client, std::string path,
                                                 InodeTemplate inode) {
-  return walk_path(client, std::move(path) + "/.", {.missing_directory = inode});
+  if (!path.empty()) path += "/.";
+  return walk_path(client, std::move(path), {.missing_directory = inode});
 }
 
 }  // namespace quorumfs

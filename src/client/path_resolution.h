@@ -13,18 +13,31 @@ inline constexpr int kMaxSymlinkCount = 40;
 
 enum class FinalSymlink { kFollow, kDoNotFollow };
 
-// Errors: kNotFound, kNotDirectory, kNameTooLong, kSymlinkLoop.
+// Errors: kNotFound (also for an empty path), kNotDirectory, kNameTooLong, kSymlinkLoop.
 Task<Result<FileAttributes>> resolve_path(Client& client, std::string path,
                                           FinalSymlink final_symlink = FinalSymlink::kFollow);
+
+// True if `error` of resolve_path() proves that the path leads to no inode.
+inline bool is_unresolvable_path(const Error& error) {
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kNotDirectory ||
+         error.code == ErrorCode::kSymlinkLoop;
+}
 
 // The last component of a path, which need not exist, and its directory.
 struct EntryLocation {
   InodeId directory_id = 0;
   std::string name;
+  // The path ends in a slash.
+  bool requires_directory = false;
 };
 
-// Errors: as resolve_path(); kInvalidArgument if `path` is the root or ends in "." or "..".
-Task<Result<EntryLocation>> resolve_parent(Client& client, std::string path);
+// Errors: as resolve_path(); `no_name_code` if `path` is the root or ends in "." or "..".
+Task<Result<EntryLocation>> resolve_parent(Client& client, std::string path,
+                                           ErrorCode no_name_code = ErrorCode::kInvalidArgument);
+
+// Has the errors of rename(2).
+Task<Result<void>> rename_path(Client& client, std::string old_path, std::string new_path,
+                               RenameMode mode);
 
 // Creates the directory `path` and its missing ancestors. Succeeds if it exists.
 Task<Result<FileAttributes>> create_directories(Client& client, std::string path,

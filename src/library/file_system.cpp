@@ -49,15 +49,30 @@ CreateMode get_create_mode(IfExists if_exists) {
 }
 
 // Runs `operation(client, entry)` for the last component of `path`, and names `path` in errors.
+// `no_name_code` is as for resolve_parent().
 template <typename Operation>
-auto run_on_entry(Session& session, const std::string& path, Operation operation) {
+auto run_on_entry(Session& session, const std::string& path, ErrorCode no_name_code,
+                  Operation operation) {
   using OperationTask = std::invoke_result_t<Operation, Client&, const EntryLocation&>;
   return session.run_operation([&](Client& client) -> OperationTask {
-    QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
+    QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry,
+                            co_await resolve_parent(client, path, no_name_code));
     auto result = co_await operation(client, entry);
     if (!result) co_return make_error(result.error().code, "{}: {}", path, result.error().message);
     co_return result;
   });
+}
+
+// Creates a symlink or hard link with `create(client, entry)`.
+template <typename Creator>
+void create_link_entry(Session& session, const std::string& path, Creator create) {
+  run_on_entry(
+      session, path, ErrorCode::kAlreadyExists,
+      [&](Client& client, const EntryLocation& entry) -> Task<Result<FileAttributes>> {
+        if (!entry.requires_directory) co_return co_await create(client, entry);
+        QFS_CO_RETURN_IF_ERROR(co_await client.look_up_entry(entry.directory_id, entry.name));
+        co_return make_error(ErrorCode::kAlreadyExists, "the entry exists");
+      });
 }
 
 FileAttributes get_attributes(Session& session, const std::string& path,
@@ -112,14 +127,21 @@ File FileSystem::create_file(const std::string& path, IfExists if_exists,
   std::string target_path = path;
   for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount; ++symlink_count) {
     FileClaim claim;
-    const FileAttributes attributes =
-        run_on_entry(*session_, target_path, [&](Client& client, const EntryLocation& entry) {
-          return claim_result(
-              client,
-              client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
-                                 make_inode_template(permissions)),
-              claim);
-        });
+    const auto create_entry = [&](Client& client,
+                                  const EntryLocation& entry) -> Task<Result<FileAttributes>> {
+      if (entry.requires_directory) {
+        co_return make_error(ErrorCode::kIsDirectory, "a trailing slash requires a directory");
+      }
+      co_return co_await claim_result(
+          client,
+          client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
+                             make_inode_template(permissions)),
+          claim);
+    };
+    const FileAttributes attributes = run_on_entry(
+        *session_, target_path,
+        if_exists == IfExists::kFail ? ErrorCode::kAlreadyExists : ErrorCode::kIsDirectory,
+        create_entry);
     if (!attributes.is_symlink()) {
       const FileHandle handle = get_regular_file_handle(attributes, path);
       return {attach_claim(session_, std::move(claim)), handle.inode_id, handle.generation};
@@ -132,21 +154,25 @@ File FileSystem::create_file(const std::string& path, IfExists if_exists,
 }
 
 void FileSystem::remove_file(const std::string& path) const {
-  run_on_entry(*session_, path, [](Client& client, const EntryLocation& entry) {
-    return client.remove_file(entry.directory_id, entry.name);
-  });
+  const auto remove_entry = [](Client& client, const EntryLocation& entry) -> Task<Result<void>> {
+    if (!entry.requires_directory) {
+      co_return co_await client.remove_file(entry.directory_id, entry.name);
+    }
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            co_await client.look_up_entry(entry.directory_id, entry.name));
+    co_return attributes.is_directory()
+        ? make_error(ErrorCode::kIsDirectory, "the entry is a directory")
+        : make_error(ErrorCode::kNotDirectory, "a trailing slash requires a directory");
+  };
+  run_on_entry(*session_, path, ErrorCode::kIsDirectory, remove_entry);
 }
 
 void FileSystem::rename(const std::string& old_path, const std::string& new_path,
                         bool replace) const {
-  run_on_entry(*session_, old_path,
-               [&](Client& client, const EntryLocation& source) -> Task<Result<void>> {
-                 QFS_CO_ASSIGN_OR_RETURN(const EntryLocation destination,
-                                         co_await resolve_parent(client, new_path));
-                 co_return co_await client.rename_entry(
-                     source.directory_id, source.name, destination.directory_id, destination.name,
-                     replace ? RenameMode::kReplace : RenameMode::kNoReplace);
-               });
+  session_->run_operation([&](Client& client) {
+    return rename_path(client, old_path, new_path,
+                       replace ? RenameMode::kReplace : RenameMode::kNoReplace);
+  });
 }
 
 FileStatus FileSystem::get_status(const std::string& path, bool follow_symlink) const {
@@ -161,10 +187,11 @@ void FileSystem::set_permissions(const std::string& path, uint32_t permissions) 
 }
 
 void FileSystem::create_directory(const std::string& path, uint32_t permissions) const {
-  run_on_entry(*session_, path, [&](Client& client, const EntryLocation& entry) {
-    return client.create_directory(entry.directory_id, entry.name,
-                                   make_inode_template(permissions));
-  });
+  run_on_entry(*session_, path, ErrorCode::kAlreadyExists,
+               [&](Client& client, const EntryLocation& entry) {
+                 return client.create_directory(entry.directory_id, entry.name,
+                                                make_inode_template(permissions));
+               });
 }
 
 void FileSystem::create_directories(const std::string& path, uint32_t permissions) const {
@@ -174,9 +201,10 @@ void FileSystem::create_directories(const std::string& path, uint32_t permission
 }
 
 void FileSystem::remove_directory(const std::string& path) const {
-  run_on_entry(*session_, path, [](Client& client, const EntryLocation& entry) {
-    return client.remove_directory(entry.directory_id, entry.name);
-  });
+  run_on_entry(*session_, path, ErrorCode::kInvalidArgument,
+               [](Client& client, const EntryLocation& entry) {
+                 return client.remove_directory(entry.directory_id, entry.name);
+               });
 }
 
 std::vector<DirectoryEntry> FileSystem::list_directory(const std::string& path) const {
@@ -187,7 +215,7 @@ std::vector<DirectoryEntry> FileSystem::list_directory(const std::string& path) 
 
 void FileSystem::visit_directory(const std::string& path,
                                  const std::function<void(const DirectoryEntry&)>& visitor) const {
-  DirectoryReader reader(get_attributes(*session_, path + "/").handle.inode_id);
+  DirectoryReader reader(get_attributes(*session_, path).handle.inode_id);
   while (reader.has_more()) {
     for (auto& entry :
          session_->run_operation([&](Client& client) { return reader.read_page(client); })) {
@@ -197,7 +225,7 @@ void FileSystem::visit_directory(const std::string& path,
 }
 
 void FileSystem::create_symlink(const std::string& target, const std::string& path) const {
-  run_on_entry(*session_, path, [&](Client& client, const EntryLocation& entry) {
+  create_link_entry(*session_, path, [&](Client& client, const EntryLocation& entry) {
     return client.create_symlink(entry.directory_id, entry.name, target, make_inode_template(0777));
   });
 }
@@ -212,7 +240,7 @@ void FileSystem::create_hard_link(const std::string& existing_path,
                                   const std::string& new_path) const {
   const InodeId inode_id =
       get_attributes(*session_, existing_path, FinalSymlink::kDoNotFollow).handle.inode_id;
-  run_on_entry(*session_, new_path, [&](Client& client, const EntryLocation& entry) {
+  create_link_entry(*session_, new_path, [&](Client& client, const EntryLocation& entry) {
     return client.create_hard_link(inode_id, entry.directory_id, entry.name);
   });
 }

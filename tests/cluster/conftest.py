@@ -8,7 +8,8 @@ import pytest
 
 from local_cluster import LocalCluster
 
-CRASH_MARKERS = ("invariant violated", "terminate called", "Sanitizer", "runtime error:")
+CRASH_MARKERS = ("invariant violated", "terminate called", "fatal system error", "Sanitizer",
+                 "runtime error:")
 
 
 @contextlib.contextmanager

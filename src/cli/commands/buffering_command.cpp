@@ -1,5 +1,5 @@
 #include "cli/files/file_command.h"
-#include "cli/files/tree_operation.h"
+#include "cli/files/visited_entry.h"
 #include "client/path_resolution.h"
 
 namespace quorumfs {
@@ -17,11 +17,8 @@ class BufferingCommand final : public FileCommand {
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
-    for (const std::string& path : paths_) {
-      const Result<void> result = co_await change_path(client, operation, path);
-      if (!result) co_return operation.finish(result);
-    }
-    co_return operation.finish({});
+    co_return operation.finish(co_await process_all_paths(
+        paths_, [&](const std::string& path) { return change_path(client, operation, path); }));
   }
 
   Task<Result<void>> change_path(Client& client, TreeOperation& operation, std::string path) {
@@ -31,25 +28,25 @@ class BufferingCommand final : public FileCommand {
       co_return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file or a directory",
                            path);
     }
-    co_return co_await change_inode(client, operation, attributes.handle.inode_id, attributes.mode,
-                                    path);
+    co_return co_await change_inode(
+        client, operation,
+        {.entry = {.inode_id = attributes.handle.inode_id, .file_type = attributes.mode & S_IFMT},
+         .path = path});
   }
 
   // A directory changes before it is listed, so that no concurrently created entry is missed.
-  Task<Result<void>> change_inode(Client& client, TreeOperation& operation, InodeId inode_id,
-                                  uint32_t mode, std::string path) {
+  Task<Result<void>> change_inode(Client& client, TreeOperation& operation, VisitedEntry visited) {
+    const uint32_t mode = visited.entry.file_type;
     if (!S_ISDIR(mode) && !S_ISREG(mode)) co_return Result<void>{};
     const AttributeChanges changes{.is_buffered = state_ == "on"};
-    const Result<FileAttributes> result = co_await client.set_attributes({inode_id, 0}, changes);
+    const Result<FileAttributes> result =
+        co_await client.set_attributes({visited.entry.inode_id, 0}, changes);
     if (has_error(result, ErrorCode::kFileGone)) co_return Result<void>{};
-    QFS_CO_RETURN_IF_ERROR(add_path_to_error(path, result));
+    QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited.path, result));
     if (!S_ISDIR(mode) || !options_.is_recursive) co_return Result<void>{};
-    co_return co_await operation.visit_entries(
-        make_page_reader(client, path, DirectoryReader(inode_id)),
-        [&](const DirectoryEntry& child) {
-          return change_inode(client, operation, child.inode_id, child.file_type,
-                              join_path(path, child.name));
-        });
+    co_return co_await visit_unmoved_entries(
+        client, operation, visited,
+        [&](const VisitedEntry& child) { return change_inode(client, operation, child); });
   }
 
   std::string state_;

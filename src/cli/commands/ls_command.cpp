@@ -34,7 +34,11 @@ class ListCommand final : public FileCommand {
   }
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
-    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, co_await resolve_path(client, path_));
+    Result<FileAttributes> target = co_await resolve_path(client, path_);
+    if (!target && is_unresolvable_path(target.error())) {
+      target = co_await resolve_path(client, path_, FinalSymlink::kDoNotFollow);
+    }
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, std::move(target));
     if (is_json_) fmt::print("[");
     if (attributes.is_directory()) {
       QFS_CO_RETURN_IF_ERROR(

@@ -14,16 +14,11 @@ class MoveCommand final : public FileCommand {
   }
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
-    const std::string new_path =
-        co_await resolve_destination(client, source_path_, destination_path_);
-    QFS_CO_ASSIGN_OR_RETURN(const EntryLocation from,
-                            co_await resolve_parent(client, source_path_));
-    QFS_CO_ASSIGN_OR_RETURN(const EntryLocation to, co_await resolve_parent(client, new_path));
-    co_return add_path_to_error(
-        fmt::format("{} to {}", source_path_, new_path),
-        co_await client.rename_entry(
-            from.directory_id, from.name, to.directory_id, to.name,
-            must_not_replace_ ? RenameMode::kNoReplace : RenameMode::kReplace));
+    QFS_CO_ASSIGN_OR_RETURN(const std::string new_path,
+                            co_await resolve_destination(client, source_path_, destination_path_));
+    co_return co_await rename_path(
+        client, source_path_, new_path,
+        must_not_replace_ ? RenameMode::kNoReplace : RenameMode::kReplace);
   }
 
   std::string source_path_;

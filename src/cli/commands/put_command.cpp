@@ -28,13 +28,18 @@ class PutCommand final : public FileCommand {
   }
 
   Task<Result<void>> copy_root(Client& client, TreeCopy& copy, SourceEntry root) {
-    const std::string path = co_await resolve_destination(client, source_path_, path_);
+    QFS_CO_ASSIGN_OR_RETURN(const std::string path,
+                            co_await resolve_destination(client, source_path_, path_));
     if (root.attributes.is_directory()) {
       // `path` may be a symlink to the directory, or the root, which has no parent.
-      const auto existing = co_await resolve_path(client, path + "/");
-      const auto entry = co_await resolve_path(client, path, FinalSymlink::kDoNotFollow);
-      if (existing && (!has_base_name(source_path_) || (entry && entry->is_symlink()))) {
-        co_return co_await copy.copy_children(root, path, existing->handle.inode_id);
+      const auto existing = co_await resolve_path(client, path);
+      if (!existing && !is_unresolvable_path(existing.error())) co_return Failure(existing.error());
+      if (existing && existing->is_directory()) {
+        QFS_CO_ASSIGN_OR_RETURN(const FileAttributes entry,
+                                co_await resolve_path(client, path, FinalSymlink::kDoNotFollow));
+        if (!has_base_name(source_path_) || entry.is_symlink()) {
+          co_return co_await copy.copy_children(root, path, existing->handle.inode_id);
+        }
       }
     }
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));

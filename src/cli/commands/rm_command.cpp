@@ -1,27 +1,25 @@
 #include "cli/files/file_command.h"
-#include "cli/files/tree_operation.h"
+#include "cli/files/visited_entry.h"
 #include "client/path_resolution.h"
 
 namespace quorumfs {
 namespace {
 
 // An entry that another client has removed meanwhile is no error.
-Task<Result<void>> remove_entry(Client& client, TreeOperation& operation, InodeId parent_id,
-                                DirectoryEntry entry, std::string path) {
+Task<Result<void>> remove_entry(Client& client, TreeOperation& operation, VisitedEntry visited) {
   Result<void> result;
-  if (S_ISDIR(entry.file_type)) {
-    QFS_CO_RETURN_IF_ERROR(co_await operation.visit_entries(
-        make_page_reader(client, path, DirectoryReader(entry.inode_id)),
-        [&](const DirectoryEntry& child) {
-          return remove_entry(client, operation, entry.inode_id, child,
-                              join_path(path, child.name));
-        }));
-    result = co_await client.remove_directory(parent_id, entry.name);
+  if (S_ISDIR(visited.entry.file_type)) {
+    QFS_CO_RETURN_IF_ERROR(co_await visit_unmoved_entries(
+        client, operation, visited,
+        [&](const VisitedEntry& child) { return remove_entry(client, operation, child); }));
+    QFS_CO_ASSIGN_OR_RETURN(const bool has_moved, co_await has_moved_directory(client, visited));
+    if (has_moved) co_return Result<void>{};
+    result = co_await client.remove_directory(visited.directory_id, visited.entry.name);
   } else {
-    result = co_await client.remove_file(parent_id, entry.name);
+    result = co_await client.remove_file(visited.directory_id, visited.entry.name);
   }
   if (has_error(result, ErrorCode::kNotFound)) co_return Result<void>{};
-  co_return add_path_to_error(path, result);
+  co_return add_path_to_error(visited.path, result);
 }
 
 class RemoveCommand final : public FileCommand {
@@ -33,12 +31,12 @@ class RemoveCommand final : public FileCommand {
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
-    for (const std::string& path : paths_) {
-      const Result<void> result = co_await remove_path(client, operation, path);
-      if (result || (ignore_missing_ && result.error().code == ErrorCode::kNotFound)) continue;
-      co_return operation.finish(result);
-    }
-    co_return operation.finish({});
+    co_return operation.finish(
+        co_await process_all_paths(paths_, [&](const std::string& path) -> Task<Result<void>> {
+          const Result<void> result = co_await remove_path(client, operation, path);
+          co_return ignore_missing_&& has_error(result, ErrorCode::kNotFound) ? Result<void>{}
+                                                                              : result;
+        }));
   }
 
   Task<Result<void>> remove_path(Client& client, TreeOperation& operation, std::string path) {
@@ -49,12 +47,15 @@ class RemoveCommand final : public FileCommand {
     if (attributes.is_directory() && !options_.is_recursive) {
       co_return make_error(ErrorCode::kIsDirectory, "{} is a directory; use -r", path);
     }
-    if (!attributes.is_directory() && path.ends_with('/')) {
+    if (!attributes.is_directory() && entry.requires_directory) {
       co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", path);
     }
     co_return co_await remove_entry(
-        client, operation, entry.directory_id,
-        {entry.name, attributes.handle.inode_id, attributes.mode & S_IFMT}, path);
+        client, operation,
+        {nullptr,
+         entry.directory_id,
+         {entry.name, attributes.handle.inode_id, attributes.mode & S_IFMT},
+         path});
   }
 
   std::vector<std::string> paths_;

@@ -45,10 +45,19 @@ Task<Result<InodeId>> replace_entry(Client& client, const DestinationEntry& entr
   if (initialize) result = co_await initialize(inode->handle);
   if (result && name != entry.name) {
     result = co_await client.rename_entry(entry.directory_id, name, entry.directory_id, entry.name);
+    if (has_error(result, ErrorCode::kOutcomeUnknown)) {
+      // The lookup waits until the rename is settled.
+      const auto current = co_await client.look_up_entry(entry.directory_id, entry.name);
+      if (current && current->handle.inode_id == inode->handle.inode_id) result = {};
+    }
   }
-  // After kFileGone the name may belong to another client's file.
+  // After kFileGone the inode is deleted, or another client has recreated it.
   if (!result && result.error().code != ErrorCode::kFileGone) {
-    (void)co_await client.remove_file(entry.directory_id, name);
+    const Result<void> removal =
+        co_await client.remove_file(entry.directory_id, name, inode->handle.inode_id);
+    if (!removal && removal.error().code != ErrorCode::kNotFound) {
+      result.error().message += fmt::format("; the partial file {} could not be removed", name);
+    }
   }
   QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, result));
   co_return inode->handle.inode_id;

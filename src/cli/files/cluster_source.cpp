@@ -5,7 +5,8 @@
 namespace quorumfs {
 namespace {
 
-// Has the size that the file had when it was listed.
+// The last chunk and the end of the file come from one read, so a file of one chunk without holes
+// is copied from one version.
 class ClusterSourceFile final : public SourceFile {
  public:
   ClusterSourceFile(Client& client, GroupClient& group_client, SourceEntry file)
@@ -13,8 +14,10 @@ class ClusterSourceFile final : public SourceFile {
 
   Task<Result<DataRangePage>> list_data_ranges(uint64_t offset) override {
     const FileAttributes& attributes = file_.attributes;
-    const Range range{offset, attributes.size};
-    if (range.get_length() == 0 || attributes.allocated_bytes >= attributes.size) {
+    const bool has_holes = attributes.allocated_bytes < attributes.size;
+    const Range range{offset,
+                      attributes.size - (has_holes ? 0 : attributes.size % kCopyChunkBytes)};
+    if (range.get_length() == 0 || !has_holes) {
       co_return DataRangePage{RangeSet(range), range.end};
     }
     const auto page = co_await read_extent_page(group_client_, attributes.handle, range);
@@ -26,6 +29,15 @@ class ClusterSourceFile final : public SourceFile {
     Result<Buffer> chunk =
         co_await client_.read_file(file_.attributes.handle, range.begin, range.get_length());
     if (chunk && chunk->size() < range.get_length()) co_return make_truncation_error();
+    co_return add_path_to_error(file_.path, std::move(chunk));
+  }
+
+  Task<Result<Buffer>> read_tail(Range range) override {
+    Result<Buffer> chunk =
+        co_await client_.read_file(file_.attributes.handle, range.begin, range.get_length());
+    if (chunk && range.begin > 0 && range.begin + chunk->size() < file_.attributes.size) {
+      co_return make_truncation_error();
+    }
     co_return add_path_to_error(file_.path, std::move(chunk));
   }
 
@@ -51,18 +63,12 @@ DataRangePage get_data_ranges(const proto::ExtentPage& page) {
 }
 
 EntryPageReader ClusterSource::open_directory(const SourceEntry& directory) {
-  return make_page_reader(
-      client_, directory.path,
-      DirectoryReader(directory.attributes.handle.inode_id, /*include_attributes=*/true));
+  return make_page_reader(client_, directory.path,
+                          DirectoryReader(directory.attributes.handle.inode_id));
 }
 
 Task<Result<FileAttributes>> ClusterSource::get_attributes(std::string path, DirectoryEntry entry) {
-  if (!entry.attributes) {
-    QFS_CO_ASSIGN_OR_RETURN(
-        entry.attributes,
-        add_path_to_error(path, co_await client_.get_attributes({entry.inode_id, 0})));
-  }
-  co_return std::move(*entry.attributes);
+  co_return add_path_to_error(path, co_await client_.get_attributes({entry.inode_id, 0}));
 }
 
 Task<Result<ExtendedAttributes>> ClusterSource::read_extended_attributes(SourceEntry entry) {

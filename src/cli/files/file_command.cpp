@@ -59,16 +59,45 @@ std::string join_path(std::string_view directory, std::string_view name) {
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
 }
 
-Task<std::string> resolve_destination(Client& client, std::string source, std::string destination) {
+Task<Result<std::string>> resolve_destination(Client& client, std::string source,
+                                              std::string destination) {
   const Result<FileAttributes> attributes = co_await resolve_path(client, destination);
+  if (!attributes && !is_unresolvable_path(attributes.error())) {
+    co_return Failure(attributes.error());
+  }
   const bool is_directory = attributes ? attributes->is_directory() : destination.ends_with('/');
   if (!is_directory || !has_base_name(source)) co_return destination;
   co_return join_path(destination, get_base_name(source));
 }
 
+Task<Result<void>> process_all_paths(
+    const std::vector<std::string>& paths,
+    std::function<Task<Result<void>>(const std::string&)> process_path) {
+  Result<void> last_failure;
+  for (const std::string& path : paths) {
+    Result<void> result = co_await process_path(path);
+    if (result) continue;
+    if (!last_failure) print_entry_error(last_failure.error());
+    last_failure = std::move(result);
+  }
+  co_return last_failure;
+}
+
+void print_entry_error(const Error& error) {
+  fmt::print(stderr, "quorumfs: {}\n", escape_name(format_error(error)));
+}
+
 std::string escape_name(std::string_view name) {
-  return absl::StrReplaceAll(absl::Utf8SafeCHexEscape(std::string(name)),
-                             {{"\\'", "'"}, {"\\\"", "\""}, {"\\\\", "\\\\"}});
+  std::string text = absl::StrReplaceAll(absl::Utf8SafeCHexEscape(std::string(name)),
+                                         {{"\\'", "'"}, {"\\\"", "\""}, {"\\\\", "\\\\"}});
+  // In UTF-8, the control characters U+0080 to U+009F are 0xc2 and a byte of the same value.
+  for (size_t index = 0; index + 1 < text.size(); ++index) {
+    const auto next_byte = static_cast<uint8_t>(text[index + 1]);
+    if (text[index] == '\xc2' && next_byte >= 0x80 && next_byte <= 0x9f) {
+      text.replace(index, 2, fmt::format("\\xc2\\x{:02x}", next_byte));
+    }
+  }
+  return text;
 }
 
 }  // namespace quorumfs

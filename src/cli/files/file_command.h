@@ -37,9 +37,18 @@ std::string get_base_name(std::string_view path);
 bool has_base_name(std::string_view path);
 std::string join_path(std::string_view directory, std::string_view name);
 // As cp and mv do: returns `destination`, or if that is a directory, the base name of `source` in
-// it.
-Task<std::string> resolve_destination(Client& client, std::string source, std::string destination);
+// it. Fails if the type of `destination` is unknown.
+Task<Result<std::string>> resolve_destination(Client& client, std::string source,
+                                              std::string destination);
 
+// Runs `process_path` for each of `paths`, whatever the earlier results. Returns the last error and
+// prints the others.
+Task<Result<void>> process_all_paths(
+    const std::vector<std::string>& paths,
+    std::function<Task<Result<void>>(const std::string&)> process_path);
+
+// Prints an error that does not end the command.
+void print_entry_error(const Error& error);
 // Escapes control characters and backslashes for a terminal.
 std::string escape_name(std::string_view name);
 

@@ -1,9 +1,18 @@
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <linux/openat2.h>
+#include <sys/statfs.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <filesystem>
+
+#include "cli/files/file_command.h"
 #include "cli/files/local_file.h"
+#include "cli/files/local_replacement.h"
 #include "cli/files/local_tree.h"
+#include "io/descriptor.h"
 
 namespace quorumfs {
 namespace {
@@ -44,13 +53,61 @@ Result<void> apply_metadata(const std::string& path, const CopiedMetadata& metad
   return result;
 }
 
-Result<std::shared_ptr<LocalFile>> create_file(const std::string& path,
-                                               const CopiedMetadata& metadata) {
-  if (!metadata.is_preserved) {
-    return LocalFile::open_for_writing(path, O_TRUNC, metadata.attributes.mode & ACCESSPERMS);
+// A mount shows the cluster's inode numbers. The access time, which reads do not change, separates
+// equal numbers of other FUSE file systems.
+Result<void> check_not_source(const std::string& path, const FileAttributes& source) {
+  const Result<Descriptor> entry = Descriptor::open_path(path, O_PATH | O_NOFOLLOW);
+  struct stat status{};
+  struct statfs file_system{};
+  const timespec atime = to_timespec(source.atime_ns);
+  if (entry && fstat(entry->get_number(), &status) == 0 &&
+      status.st_ino == source.handle.inode_id && status.st_atim.tv_sec == atime.tv_sec &&
+      status.st_atim.tv_nsec == atime.tv_nsec && fstatfs(entry->get_number(), &file_system) == 0 &&
+      file_system.f_type == FUSE_SUPER_MAGIC) {
+    return make_error(ErrorCode::kInvalidArgument, "{} and its source are the same file", path);
   }
-  QFS_RETURN_IF_ERROR(remove_existing_entry(path));
-  return LocalFile::open_for_writing(path, O_EXCL, S_IRUSR | S_IWUSR);
+  return {};
+}
+
+// True for a path such as /dev/stdout, which leads to an open file instead of a name.
+bool is_descriptor_link(const std::string& path) {
+  open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
+  const Descriptor entry(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how));
+  return entry.get_number() < 0 && errno == ELOOP;
+}
+
+// Sets `replacement` unless the file is written in place.
+Result<std::shared_ptr<LocalFile>> create_file(std::string path, const CopiedMetadata& metadata,
+                                               std::optional<LocalReplacement>& replacement) {
+  mode_t mode = metadata.is_preserved ? S_IRUSR | S_IWUSR : metadata.attributes.mode & ACCESSPERMS;
+  if (path == "-") return LocalFile::open_for_writing(path, 0, mode);
+  struct stat status{};
+  const bool keeps_permissions = !metadata.is_preserved && lstat(path.c_str(), &status) == 0;
+  if (keeps_permissions) {
+    if (stat(path.c_str(), &status) != 0) return make_system_error(errno, "stat " + path);
+    if (!S_ISREG(status.st_mode) || is_descriptor_link(path)) {
+      return LocalFile::open_for_writing(path, O_TRUNC, mode);
+    }
+    if (eaccess(path.c_str(), W_OK) != 0) return make_system_error(errno, "open " + path);
+    std::error_code error;
+    const std::string target_path = std::filesystem::canonical(path, error);
+    if (error) return make_system_error(error.value(), "resolve " + path);
+    path = target_path;
+    mode = S_IRUSR | S_IWUSR;
+  }
+  QFS_RETURN_IF_ERROR(check_not_source(path, metadata.attributes));
+  const std::string& temporary_path = replacement.emplace(path).get_temporary_path();
+  QFS_ASSIGN_OR_RETURN(auto file, LocalFile::open_for_writing(temporary_path, O_EXCL, mode));
+  if (keeps_permissions) {
+    if (chown(temporary_path.c_str(), status.st_uid, status.st_gid) != 0 &&
+        chown(temporary_path.c_str(), -1, status.st_gid) != 0) {
+      status.st_mode &= ~S_IRWXG;
+    }
+    if (chmod(temporary_path.c_str(), status.st_mode & ACCESSPERMS) != 0) {
+      return make_system_error(errno, "chmod " + temporary_path);
+    }
+  }
+  return file;
 }
 
 Result<void> create_writable_directory(const std::string& path) {
@@ -69,24 +126,26 @@ Result<void> create_writable_directory(const std::string& path) {
 
 }  // namespace
 
-// The file is opened with its first chunk, so that a failure to read that changes nothing.
 Task<Result<InodeId>> LocalDestination::store_file(DestinationEntry entry, CopiedMetadata metadata,
                                                    ContentsWriter write_contents) {
-  std::shared_ptr<LocalFile> file;
-  const auto write_bytes = [&](uint64_t offset, std::string_view bytes) -> Result<void> {
-    if (!file) {
-      QFS_ASSIGN_OR_RETURN(file, create_file(entry.path, metadata));
-    }
-    return file->write_bytes(offset, bytes);
-  };
+  std::optional<LocalReplacement> replacement;
+  QFS_CO_ASSIGN_OR_RETURN(const std::shared_ptr<LocalFile> file, co_await pool_.run_call([&] {
+    return create_file(entry.path, metadata, replacement);
+  }));
   const auto write_chunk = [&](uint64_t offset, Buffer data) -> Task<Result<void>> {
-    co_return co_await pool_.run_call([&] { return write_bytes(offset, data.get_view()); });
+    co_return co_await pool_.run_call([&] { return file->write_bytes(offset, data.get_view()); });
   };
   QFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await write_contents(write_chunk));
   co_return co_await pool_.run_call([&]() -> Result<InodeId> {
-    QFS_RETURN_IF_ERROR(write_bytes(size, {}));
+    QFS_RETURN_IF_ERROR(file->write_bytes(size, {}));
     QFS_RETURN_IF_ERROR(file->close());
-    if (metadata.is_preserved) QFS_RETURN_IF_ERROR(apply_metadata(entry.path, metadata));
+    if (!replacement) return 0;
+    // The contents are kept if only their metadata cannot be set.
+    Result<void> result;
+    if (metadata.is_preserved) result = apply_metadata(replacement->get_temporary_path(), metadata);
+    QFS_RETURN_IF_ERROR(replacement->commit_entry());
+    replacement.reset();
+    QFS_RETURN_IF_ERROR(add_path_to_error(entry.path, result));
     return 0;
   });
 }
@@ -98,10 +157,13 @@ Task<Result<InodeId>> LocalDestination::store_special_file(DestinationEntry entr
                          "the source of {} is not a file, directory or symlink", entry.path);
   }
   co_return co_await pool_.run_call([&]() -> Result<InodeId> {
-    QFS_RETURN_IF_ERROR(remove_existing_entry(entry.path));
-    if (symlink(metadata.attributes.symlink_target.c_str(), entry.path.c_str()) != 0) {
+    QFS_RETURN_IF_ERROR(check_not_source(entry.path, metadata.attributes));
+    const LocalReplacement replacement(entry.path);
+    if (symlink(metadata.attributes.symlink_target.c_str(),
+                replacement.get_temporary_path().c_str()) != 0) {
       return make_system_error(errno, "symlink " + entry.path);
     }
+    QFS_RETURN_IF_ERROR(replacement.commit_entry());
     QFS_RETURN_IF_ERROR(apply_metadata(entry.path, metadata));
     return 0;
   });
@@ -110,9 +172,11 @@ Task<Result<InodeId>> LocalDestination::store_special_file(DestinationEntry entr
 Task<Result<void>> LocalDestination::store_hard_link(DestinationEntry entry,
                                                      std::string target_path, InodeId target_id) {
   co_return co_await pool_.run_call([&]() -> Result<void> {
-    QFS_RETURN_IF_ERROR(remove_existing_entry(entry.path));
-    if (link(target_path.c_str(), entry.path.c_str()) == 0) return {};
-    return make_system_error(errno, "link " + entry.path);
+    const LocalReplacement replacement(entry.path);
+    if (link(target_path.c_str(), replacement.get_temporary_path().c_str()) != 0) {
+      return make_system_error(errno, "link " + entry.path);
+    }
+    return replacement.commit_entry();
   });
 }
 

@@ -30,7 +30,9 @@ class LocalSource final : public TreeSource {
   std::set<std::string> skipped_attribute_names_;
 };
 
-// Without preserved metadata, a file is written in place, so it may be "-", a pipe or a device.
+// An entry is replaced by rename, so that a failure leaves it intact. Without preserved metadata, a
+// symlink is followed, a replaced file passes on its permissions, and "-", a pipe or a device is
+// written in place.
 // Like cp, it keeps owners only if the process may change them, and otherwise clears the setuid and
 // setgid bits of files.
 class LocalDestination final : public TreeDestination {

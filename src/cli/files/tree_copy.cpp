@@ -8,7 +8,6 @@
 namespace quorumfs {
 namespace {
 
-constexpr uint64_t kChunkBytes = 4 << 20;
 // Chunks of one file in progress.
 constexpr size_t kChunkConcurrency = 8;
 
@@ -23,14 +22,26 @@ class ContentsCopy {
         operation_(operation) {}
 
   // Returns the size of the file.
-  Task<Result<uint64_t>> copy_chunks(TreeDestination::ChunkSink sink, size_t concurrency) {
+  Task<Result<uint64_t>> copy_chunks(TreeDestination::ChunkSink sink, size_t concurrency,
+                                     uint64_t expected_size) {
     co_await run_concurrently(concurrency, [&](size_t) -> Task<void> {
       while (result_ && !size_) {
         if (Result<void> copied = co_await copy_chunk(sink); !copied) result_ = std::move(copied);
         chunk_ended_.notify_all();
       }
     });
-    co_return result_.map([this] { return *size_; });
+    QFS_CO_RETURN_IF_ERROR(result_);
+    uint64_t size = *size_;
+    const auto memory = co_await memory_limit_.acquire(
+        std::clamp(expected_size, size + 1, size + kCopyChunkBytes) - size);
+    while (true) {
+      QFS_CO_ASSIGN_OR_RETURN(const Buffer chunk,
+                              co_await source_.read_tail({size, size + kCopyChunkBytes}));
+      if (!chunk.empty()) QFS_CO_RETURN_IF_ERROR(co_await sink(size, chunk));
+      operation_.add_bytes(chunk.size());
+      size += chunk.size();
+      if (chunk.size() < kCopyChunkBytes) co_return size;
+    }
   }
 
  private:
@@ -44,7 +55,7 @@ class ContentsCopy {
       listed_offset_ = page.end_offset;
     }
     Range& range = pending_ranges_.front();
-    const Range chunk{range.begin, range.begin + std::min(range.get_length(), kChunkBytes)};
+    const Range chunk{range.begin, range.begin + std::min(range.get_length(), kCopyChunkBytes)};
     range.begin = chunk.end;
     if (range.get_length() == 0) pending_ranges_.pop_front();
     co_return chunk;
@@ -98,7 +109,7 @@ TreeCopy::TreeCopy(TreeSource& source, TreeDestination& destination, TreeOperati
       destination_(destination),
       operation_(operation),
       preserves_metadata_(preserves_metadata),
-      memory_limit_(kChunkConcurrency * kChunkBytes) {}
+      memory_limit_(kChunkConcurrency * kCopyChunkBytes) {}
 
 Task<Result<void>> TreeCopy::copy_entry(SourceEntry source, DestinationEntry destination) {
   if (!source.attributes.is_directory() && source.attributes.link_count > 1) {
@@ -164,11 +175,11 @@ Task<Result<InodeId>> TreeCopy::copy_inode(SourceEntry source, DestinationEntry 
                           co_await source_.open_file(source));
   // Only the root entry can be a pipe, whose size is reported as 0.
   const uint64_t size = source.attributes.size;
-  const bool is_small = size < kChunkBytes && (size > 0 || preserves_metadata_);
+  const bool is_small = size < kCopyChunkBytes && (size > 0 || preserves_metadata_);
   ContentsCopy contents(*file, destination_.needs_ordered_writes(), memory_limit_, operation_);
   co_return co_await destination_.store_file(
       destination, metadata, [&](TreeDestination::ChunkSink sink) {
-        return contents.copy_chunks(std::move(sink), is_small ? 1 : kChunkConcurrency);
+        return contents.copy_chunks(std::move(sink), is_small ? 1 : kChunkConcurrency, size);
       });
 }
 

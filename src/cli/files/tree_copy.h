@@ -11,6 +11,8 @@
 
 namespace quorumfs {
 
+inline constexpr uint64_t kCopyChunkBytes = 4 << 20;
+
 using ExtendedAttributes = std::map<std::string, std::string>;
 
 struct SourceEntry {
@@ -33,6 +35,9 @@ class SourceFile {
   virtual Task<Result<DataRangePage>> list_data_ranges(uint64_t offset) = 0;
   // Calls start in the order of their offsets, and may overlap in time.
   virtual Task<Result<Buffer>> read_range(Range range) = 0;
+  // A file that can grow continues after its listed ranges, until this returns fewer bytes than
+  // `range` has. Called after all other reads have ended.
+  virtual Task<Result<Buffer>> read_tail(Range range) { co_return Buffer(); }
 };
 
 class TreeSource {

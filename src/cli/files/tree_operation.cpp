@@ -64,7 +64,7 @@ Task<void> TreeOperation::run_entry(Task<Result<void>> task,
   }
   ++error_count_;
   last_error_code_ = result.error().code;
-  fmt::print(stderr, "quorumfs: {}\n", escape_name(format_error(result.error())));
+  print_entry_error(result.error());
 }
 
 Task<void> TreeOperation::print_progress_periodically() {

@@ -1,0 +1,39 @@
+#include "cli/files/visited_entry.h"
+
+#include "cli/files/file_command.h"
+
+namespace quorumfs {
+
+Task<Result<bool>> has_moved_directory(Client& client, const VisitedEntry& innermost) {
+  for (const VisitedEntry* visited = &innermost; visited != nullptr; visited = visited->parent) {
+    if (!S_ISDIR(visited->entry.file_type) || visited->directory_id == 0) continue;
+    const auto current = co_await client.look_up_entry(visited->directory_id, visited->entry.name);
+    if (has_error(current, ErrorCode::kNotFound)) co_return true;
+    QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited->path, current));
+    if (current->handle.inode_id != visited->entry.inode_id) co_return true;
+  }
+  co_return false;
+}
+
+Task<Result<void>> visit_unmoved_entries(
+    Client& client, TreeOperation& operation, const VisitedEntry& directory,
+    std::function<Task<Result<void>>(const VisitedEntry&)> process_entry) {
+  const EntryPageReader read_page =
+      make_page_reader(client, directory.path, DirectoryReader(directory.entry.inode_id));
+  const auto read_unless_moved = [&]() -> Task<Result<std::vector<DirectoryEntry>>> {
+    Result<std::vector<DirectoryEntry>> entries = co_await read_page();
+    QFS_CO_ASSIGN_OR_RETURN(const bool has_moved, co_await has_moved_directory(client, directory));
+    if (has_moved) co_return std::vector<DirectoryEntry>();
+    co_return entries;
+  };
+  const auto process_unless_moved = [&](DirectoryEntry entry) -> Task<Result<void>> {
+    const VisitedEntry child{&directory, directory.entry.inode_id, entry,
+                             join_path(directory.path, entry.name)};
+    QFS_CO_ASSIGN_OR_RETURN(const bool has_moved, co_await has_moved_directory(client, child));
+    if (has_moved) co_return Result<void>{};
+    co_return co_await process_entry(child);
+  };
+  co_return co_await operation.visit_entries(read_unless_moved, process_unless_moved);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "cli/files/tree_operation.h"
+
+namespace quorumfs {
+
+// An entry that a recursive command has reached. Other clients can move it or its ancestors out of
+// the tree at any time, after which the command must not change it.
+struct VisitedEntry {
+  // Null for an argument of the command.
+  const VisitedEntry* parent = nullptr;
+  // 0 if the command follows this inode wherever it moves.
+  InodeId directory_id = 0;
+  DirectoryEntry entry;
+  std::string path;
+};
+
+// Returns true if a directory on the path of `innermost`, including itself, has moved or was
+// removed. Directory leases answer this without a request.
+Task<Result<bool>> has_moved_directory(Client& client, const VisitedEntry& innermost);
+
+// Like TreeOperation::visit_entries() for the entries of `directory`, but skips those for which
+// has_moved_directory() holds when their turn comes.
+Task<Result<void>> visit_unmoved_entries(
+    Client& client, TreeOperation& operation, const VisitedEntry& directory,
+    std::function<Task<Result<void>>(const VisitedEntry&)> process_entry);
+
+}  // namespace quorumfs

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <span>
+
+#include "cli/command.h"
+
+namespace quorumfs {
+
+// Like CLI::App::parse(), which also throws CLI::ParseError, but no value has a special meaning.
+// `arguments` excludes the program's name.
+void parse_verbatim_arguments(CLI::App& app, std::span<char*> arguments);
+
+}  // namespace quorumfs
