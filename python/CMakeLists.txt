@@ -4,7 +4,7 @@ find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 CONFIG REQUIRED)
 
 set(package_directory ${CMAKE_CURRENT_BINARY_DIR}/quorumfs)
-pybind11_add_module(quorumfs_python NO_EXTRAS native_module.cpp)
+pybind11_add_module(quorumfs_python NO_EXTRAS file_cursor.cpp native_module.cpp)
 set_target_properties(quorumfs_python PROPERTIES OUTPUT_NAME _native
                       LIBRARY_OUTPUT_DIRECTORY ${package_directory})
 target_compile_options(quorumfs_python PRIVATE ${quorumfs_warnings})

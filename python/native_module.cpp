@@ -5,30 +5,15 @@
 
 #include <algorithm>
 
+#include "file_cursor.h"
+#include "interpreter_access.h"
 #include "quorumfs/file_system.h"
 
 namespace quorumfs::api {
 namespace {
 
 namespace py = pybind11;
-using ReleaseGil = py::call_guard<py::gil_scoped_release>;
-
-// Exports the memory of a contiguous bytes-like object, which cannot be resized meanwhile.
-class ExportedBuffer {
- public:
-  ExportedBuffer(const py::object& object, int flags) {
-    if (PyObject_GetBuffer(object.ptr(), &view_, flags) != 0) throw py::error_already_set();
-  }
-  ExportedBuffer(const ExportedBuffer&) = delete;
-  ~ExportedBuffer() { PyBuffer_Release(&view_); }
-
-  char* get_data() const { return static_cast<char*>(view_.buf); }
-  size_t get_size() const { return view_.len; }
-  std::string_view get_view() const { return {get_data(), get_size()}; }
-
- private:
-  Py_buffer view_{};
-};
+using ReleaseGil = py::call_guard<GilRelease>;
 
 void translate_error(std::exception_ptr exception) try {
   std::rethrow_exception(std::move(exception));
@@ -37,20 +22,29 @@ void translate_error(std::exception_ptr exception) try {
       py::module_::import("quorumfs.errors")
           .attr("create_error")(error.code().value(), error.get_name(), py::bytes(error.what()));
   PyErr_SetObject(py::type::handle_of(python_error).ptr(), python_error.ptr());
+} catch (const PartialWrite& write) {
+  const py::object python_error =
+      py::module_::import("quorumfs.errors")
+          .attr("create_partial_write_error")(write.written_bytes, py::bytes(write.cause.what()));
+  PyErr_SetObject(py::type::handle_of(python_error).ptr(), python_error.ptr());
 }
 
 py::bytes read_bytes(const File& file, uint64_t offset, size_t length) {
   length = std::min(length, kMaxTransferBytes);
-  py::bytes result(nullptr, length);
-  char* const destination = PyBytes_AS_STRING(result.ptr());
-  {
-    const py::gil_scoped_release release;
-    length = file.read(offset, destination, length);
-  }
-  PyObject* resized = result.release().ptr();
-  if (_PyBytes_Resize(&resized, static_cast<Py_ssize_t>(length)) != 0)
-    throw py::error_already_set();
-  return py::reinterpret_steal<py::bytes>(resized);
+  return read_new_bytes(length,
+                        [&](char* destination) { return file.read(offset, destination, length); });
+}
+
+// Defines a function that becomes a method when it is assigned in the class quorumfs.File.
+template <typename Value, typename... Arguments, typename... Annotations>
+void define_file_method(py::module_& module, const char* name,
+                        Value (FileCursor::*method)(Arguments...), Annotations... annotations) {
+  const py::cpp_function function(
+      [method](const py::object& file, Arguments... arguments) {
+        return (file.attr("_cursor").cast<FileCursor&>().*method)(arguments...);
+      },
+      py::name(name), annotations...);
+  module.attr(name) = py::reinterpret_steal<py::object>(PyInstanceMethod_New(function.ptr()));
 }
 
 void bind_file(py::module_& module) {
@@ -58,31 +52,40 @@ void bind_file(py::module_& module) {
       .def("write",
            [](const File& file, uint64_t offset, const py::object& data) {
              const ExportedBuffer buffer(data, PyBUF_SIMPLE);
-             const py::gil_scoped_release release;
+             const GilRelease release;
              file.write(offset, buffer.get_view());
            })
       .def("append",
            [](const File& file, const py::object& data) {
              const ExportedBuffer buffer(data, PyBUF_SIMPLE);
-             const py::gil_scoped_release release;
+             const GilRelease release;
              return file.append(buffer.get_view());
            })
       .def("read", read_bytes)
-      .def("read_into",
-           [](const File& file, uint64_t offset, const py::object& destination) {
-             const ExportedBuffer buffer(destination, PyBUF_WRITABLE);
-             const py::gil_scoped_release release;
-             return file.read(offset, buffer.get_data(), buffer.get_size());
-           })
       .def("truncate", &File::truncate, ReleaseGil())
       .def("get_status", &File::get_status, ReleaseGil());
+  py::class_<FileCursor>(module, "FileCursor")
+      .def(py::init<File, std::string>())
+      .def("is_readable", &FileCursor::is_readable)
+      .def("is_writable", &FileCursor::is_writable)
+      .def("get_file", &FileCursor::get_file)
+      .def("get_readable_file", &FileCursor::get_readable_file)
+      .def("get_writable_file", &FileCursor::get_writable_file)
+      .def("close_file", &FileCursor::close_file)
+      .def("read_bytes", &FileCursor::read_bytes)
+      .def("get_position", &FileCursor::get_position)
+      .def("advance_position", &FileCursor::advance_position);
+  define_file_method(module, "write_data", &FileCursor::write_data);
+  define_file_method(module, "read_into", &FileCursor::read_into);
+  define_file_method(module, "seek_position", &FileCursor::seek_position, py::arg("file"),
+                     py::arg("offset"), py::arg("whence") = SEEK_SET);
 }
 
 void bind_file_system(py::module_& module) {
   py::class_<FileSystem>(module, "FileSystem")
       .def(py::init(
           [](const std::string& config_path, const std::map<std::string, std::string>& overrides) {
-            const py::gil_scoped_release release;
+            const GilRelease release;
             return FileSystem(config_path, overrides);
           }))
       .def("open_file", &FileSystem::open_file, ReleaseGil())
@@ -100,7 +103,7 @@ void bind_file_system(py::module_& module) {
       .def("read_symlink", [](const FileSystem& file_system, const std::string& path) {
         std::string target;
         {
-          const py::gil_scoped_release release;
+          const GilRelease release;
           target = file_system.read_symlink(path);
         }
         return py::bytes(target);

@@ -6,7 +6,7 @@
 """
 
 from quorumfs._native import MAX_TRANSFER_BYTES, FileStatus
-from quorumfs.errors import FileGoneError, OutcomeUnknownError, UnavailableError
+from quorumfs.errors import FileGoneError, OutcomeUnknownError, PartialWriteError, UnavailableError
 from quorumfs.file import File
 from quorumfs.file_system import FileSystem
 
@@ -17,5 +17,6 @@ __all__ = [
     "FileStatus",
     "FileSystem",
     "OutcomeUnknownError",
+    "PartialWriteError",
     "UnavailableError",
 ]
