@@ -16,7 +16,8 @@ spdlog::level::level_enum convert_level(LogLevel level) {
 }
 
 spdlog::logger& get_logger() {
-  static const std::shared_ptr<spdlog::logger> logger = [] {
+  // Never destroyed, because loops may run during exit().
+  [[clang::no_destroy]] static const std::shared_ptr<spdlog::logger> logger = [] {
     auto new_logger = spdlog::create<spdlog::sinks::dist_sink_mt>(
         "quorumfs",
         std::vector<spdlog::sink_ptr>{std::make_shared<spdlog::sinks::stderr_sink_mt>()});

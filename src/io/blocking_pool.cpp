@@ -1,5 +1,7 @@
 #include "io/blocking_pool.h"
 
+#include <utility>
+
 namespace quorumfs {
 
 BlockingPool::~BlockingPool() {
@@ -18,8 +20,13 @@ void BlockingPool::submit(std::function<void()> call) {
   lock.unlock();
   if (has_idle_thread || threads_.size() == max_thread_count_) {
     call_added_.notify_one();
-  } else {
+    return;
+  }
+  try {
     threads_.emplace_back([this] { run_calls(); });
+  } catch (const std::system_error&) {
+    // At the process's limit of threads, the call waits for an existing one or runs on this one.
+    if (threads_.empty()) std::exchange(calls_, {}).front()();
   }
 }
 

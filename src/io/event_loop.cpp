@@ -8,9 +8,11 @@
 #include <atomic>
 #include <csignal>
 #include <mutex>
+#include <shared_mutex>
 #include <span>
 
 #include "io/descriptor.h"
+#include "io/fork_lock.h"
 #include "io/local_disk.h"
 #include "io/loop_threads.h"
 #include "io/tcp_network.h"
@@ -143,6 +145,7 @@ bool EventLoop::run_as_leader() {
       dispatch_events();
     }
     state_->wakeup_time = kNoDeadline;
+    const std::shared_lock fork_lock(event_loop_fork_lock);
     run_due_work();
   }
   delegate_offered_call();
@@ -195,6 +198,7 @@ bool EventLoop::poll_events(bool may_block) {
 }
 
 void EventLoop::dispatch_events() {
+  const std::shared_lock fork_lock(event_loop_fork_lock);
   std::span<epoll_event>& events = state_->undispatched_events;
   while (!events.empty()) {
     const epoll_event event = events.front();

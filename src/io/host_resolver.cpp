@@ -71,13 +71,19 @@ Task<void> HostResolver::wait_for_lookup(EventLoop& loop, std::string address,
   std::unique_lock lock(mutex_);
   Entry& entry = entries_[address];
   if (!entry.lookup_start_time) {
+    try {
+      if (thread_count_ < kMaxThreadCount) {
+        std::thread([self = shared_from_this()] { self->run_queued_lookups(); }).detach();
+        ++thread_count_;
+      }
+    } catch (const std::system_error& error) {
+      entry.error =
+          Error{ErrorCode::kNotSent, fmt::format("no thread for a DNS lookup: {}", error.what())};
+      co_return;
+    }
     entry.lookup_start_time = loop.get_time();
     queued_addresses_.insert(
         entry.addresses.empty() ? queued_addresses_.begin() : queued_addresses_.end(), address);
-    if (thread_count_ < kMaxThreadCount) {
-      ++thread_count_;
-      std::thread([self = shared_from_this()] { self->run_queued_lookups(); }).detach();
-    }
   }
   const Deadline deadline = timeout ? *entry.lookup_start_time + *timeout : kNoDeadline;
   const auto lookup_ended = std::make_shared<Event>();

@@ -6,6 +6,8 @@
 #include <thread>
 #include <vector>
 
+#include "common/log.h"
+
 namespace quorumfs {
 namespace {
 
@@ -261,7 +263,12 @@ class ThreadedNetwork final : public Network {
   Task<Result<std::unique_ptr<Stream>>> connect_for_bulk(std::string address) override {
     if (workers_.empty()) co_return co_await network_->connect(std::move(address));
     std::unique_ptr<NetworkWorker>& worker = workers_[stream_count_++ % workers_.size()];
-    if (!worker) worker = std::make_unique<NetworkWorker>(create_network_);
+    try {
+      if (!worker) worker = std::make_unique<NetworkWorker>(create_network_);
+    } catch (const std::system_error& error) {
+      QFS_LOG_DEBUG("no network thread for {}: {}", address, error.what());
+    }
+    if (!worker) co_return co_await network_->connect(std::move(address));
     auto stream = std::make_unique<ThreadedStream>(loop_, *worker, std::move(address));
     QFS_CO_RETURN_IF_ERROR(co_await stream->wait_until_connected());
     co_return std::move(stream);

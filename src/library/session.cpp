@@ -1,9 +1,12 @@
 #include "library/session.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
+
+#include "library/session_registry.h"
 
 namespace quorumfs::api::detail {
 namespace {
@@ -37,10 +40,15 @@ FileStatus make_file_status(const FileAttributes& attributes) {
 }
 
 std::shared_ptr<Session> Session::connect(const ClientConfig& config) {
-  // The child of a fork() has no thread to join, and shares the parent's sockets and epoll
-  // instance, so it must not run the destructor.
-  std::shared_ptr<Session> session(new Session(config), [](Session* unused_session) {
-    if (unused_session->process_id_ == getpid()) delete unused_session;
+  std::shared_ptr<Session> session = register_session([&] {
+    try {
+      return new Session(config);
+    } catch (const api::Error&) {
+      throw;
+    } catch (const std::system_error& error) {
+      throw_error(
+          {ErrorCode::kUnavailable, fmt::format("cannot start a client: {}", error.what())});
+    }
   });
   session->run_operation([](Client& client) {
     return client.connect(client.get_runtime().get_time() + kConnectTimeout);
@@ -61,13 +69,25 @@ Session::Session(const ClientConfig& config)
   thread_ = std::thread([this] { loop_.run(); });
 }
 
-Session::~Session() {
+Session::~Session() { stop_client(); }
+
+void Session::stop_client() {
+  if (const std::lock_guard lock(mutex_); std::exchange(is_stopped_, true)) return;
   const auto stop_loop = [this]() -> Task<void> {
     co_await client_->shut_down(loop_.get_time() + kShutdownTimeout);
     loop_.stop();
   };
-  loop_.post([&] { scope_.spawn(stop_loop()); });
+  loop_.post([&] { scope_->spawn(stop_loop()); });
   thread_.join();
+  scope_.reset();
+  client_.reset();
+  network_.reset();
+}
+
+void Session::post_to_loop(std::function<void()> function) {
+  const std::lock_guard lock(mutex_);
+  if (is_stopped_) throw_error({ErrorCode::kUnavailable, "the process is exiting"});
+  loop_.post(std::move(function));
 }
 
 void Session::check_process() const {

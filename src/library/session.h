@@ -4,6 +4,8 @@
 
 #include <future>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <thread>
 
 #include "client/client.h"
@@ -30,6 +32,8 @@ class Session {
   // Throws if no node answers.
   static std::shared_ptr<Session> connect(const ClientConfig& config);
   ~Session();
+  // Ends all threads and connections. Calls in progress and later ones throw.
+  void stop_client();
 
   // Runs the Task<Result<T>> `operation(client)` on the client's thread, and blocks until it ends.
   // Returns its value or throws its error. Thread-safe.
@@ -39,10 +43,14 @@ class Session {
     check_process();
     std::promise<OperationResult> promise;
     std::future<OperationResult> future = promise.get_future();
-    loop_.post([this, &operation, &promise] {
-      scope_.spawn(fulfill_promise(operation(*client_), std::move(promise)));
+    post_to_loop([this, &operation, &promise] {
+      scope_->spawn(fulfill_promise(operation(*client_), std::move(promise)));
     });
-    return get_value_or_throw(future.get());
+    try {
+      return get_value_or_throw(future.get());
+    } catch (const std::future_error&) {
+      throw_error({ErrorCode::kOutcomeUnknown, "the process began to exit during the call"});
+    }
   }
 
  private:
@@ -53,13 +61,17 @@ class Session {
     promise.set_value(co_await task);
   }
   void check_process() const;
+  void post_to_loop(std::function<void()> function);
 
   const pid_t process_id_;
   EventLoop loop_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Client> client_;
-  TaskScope scope_{loop_};
+  std::optional<TaskScope> scope_{std::in_place, loop_};
   std::thread thread_;
+  std::mutex mutex_;
+  // Guarded by `mutex_`.
+  bool is_stopped_ = false;
 };
 
 }  // namespace quorumfs::api::detail

@@ -1,0 +1,63 @@
+#include "library/session_registry.h"
+
+#include <openssl/ssl.h>
+
+#include <cstdlib>
+#include <set>
+
+#include "io/fork_lock.h"
+
+namespace quorumfs::api::detail {
+namespace {
+
+// Held while a session is created or stopped. It guards the two variables below.
+std::mutex registry_mutex;
+[[clang::no_destroy]] std::set<Session*> sessions;
+bool is_exiting = false;
+
+void stop_all_sessions() {
+  const std::lock_guard lock(registry_mutex);
+  is_exiting = true;
+  for (Session* session : sessions) session->stop_client();
+}
+
+void prepare_fork() {
+  registry_mutex.lock();
+  event_loop_fork_lock.lock_before_fork();
+}
+
+void finish_fork_in_parent() {
+  event_loop_fork_lock.unlock_in_parent();
+  registry_mutex.unlock();
+}
+
+// The child has no thread to join, and shares the parent's sockets and epoll instances.
+void finish_fork_in_child() {
+  event_loop_fork_lock.reset_in_child();
+  sessions.clear();
+  registry_mutex.unlock();
+}
+
+[[maybe_unused]] const int kForkHandlerStatus =
+    pthread_atfork(prepare_fork, finish_fork_in_parent, finish_fork_in_child);
+
+void destroy_session(Session* session) {
+  const std::lock_guard lock(registry_mutex);
+  if (sessions.erase(session) > 0) delete session;
+}
+
+}  // namespace
+
+std::shared_ptr<Session> register_session(const std::function<Session*()>& create_session) {
+  std::unique_lock lock(registry_mutex);
+  if (is_exiting) throw_error({ErrorCode::kUnavailable, "the process is exiting"});
+  // OpenSSL registers its cleanup first, so that it runs after stop_all_sessions().
+  static const bool has_exit_handler =
+      OPENSSL_init_ssl(0, nullptr) == 1 && std::atexit(stop_all_sessions) == 0;
+  if (!has_exit_handler) throw_error({ErrorCode::kUnavailable, "OpenSSL cannot be initialized"});
+  Session* const session = *sessions.insert(create_session()).first;
+  lock.unlock();
+  return {session, destroy_session};
+}
+
+}  // namespace quorumfs::api::detail

@@ -1,0 +1,117 @@
+"""The library never ends or hangs its application."""
+
+import subprocess
+import uuid
+
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
+from library_support import quorumfs, run_python_program
+from local_cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
+
+
+@pytest.fixture
+def path():
+    return f"/process-{uuid.uuid4().hex}"
+
+
+def test_python_exits_while_a_daemon_thread_writes(shared_cluster, path):
+    program = """
+import sys, threading, time, quorumfs
+log = quorumfs.FileSystem().open(sys.argv[1], "ab")
+def append_records():
+    while True:
+        log.write(b"progress")
+class SlowFinalizer:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.1)
+sys.finalizer = SlowFinalizer()
+threading.Thread(target=append_records, daemon=True).start()
+time.sleep(0.2)
+"""
+    for _ in range(5):
+        run_python_program(shared_cluster, program, path)
+
+
+def test_exit_ends_the_client_threads_before_openssl(shared_cluster, path, tmp_path):
+    program = """
+#include <openssl/crypto.h>
+#include <quorumfs/file_system.h>
+#include <unistd.h>
+#include <filesystem>
+int main(int, char** arguments) {
+  OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG, nullptr);
+  OPENSSL_atexit([] {
+    // The kernel lists a joined thread for a moment longer.
+    for (int attempt = 0; attempt < 500; ++attempt, usleep(10000)) {
+      if (std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}) == 1) return;
+    }
+    _exit(1);
+  });
+  quorumfs::api::FileSystem file_system;
+  file_system.create_file(arguments[1]).append(std::string(1000000, 'x'));
+  std::exit(0);
+}
+"""
+    subprocess.run(["clang++-19", "-std=c++17", f"-I{REPOSITORY_DIRECTORY}/include", "-xc++", "-",
+                    f"-L{BUILD_DIRECTORY}", f"-Wl,-rpath,{BUILD_DIRECTORY}", "-lquorumfs",
+                    "-lcrypto", "-o", tmp_path / "program"], input=program, text=True, check=True)
+    subprocess.run([tmp_path / "program", path], check=True, timeout=60,
+                   env={"QUORUMFS_CONFIG": shared_cluster.config_path})
+
+
+def test_fork_during_handshakes_does_not_hang_the_child(shared_cluster):
+    program = """
+import os, signal, threading, time, quorumfs
+def connect_repeatedly():
+    while True:
+        quorumfs.FileSystem().stat("/")
+for _ in range(3):
+    threading.Thread(target=connect_repeatedly, daemon=True).start()
+end_time = time.monotonic() + 20
+while time.monotonic() < end_time:
+    if os.fork() == 0:
+        signal.alarm(30)
+        quorumfs.FileSystem()
+        os._exit(0)
+    assert os.wait()[1] == 0
+"""
+    run_python_program(shared_cluster, program)
+
+
+LIMITED_READ = """
+import contextlib, os, resource, sys, quorumfs
+file = quorumfs.FileSystem().open(sys.argv[1], "rb")
+destination = bytearray(32 << 20)
+if sys.argv[2] == "descriptors":
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+elif sys.argv[2] == "threads":
+    if os.geteuid() == 0:
+        os.setuid(65534)
+    resource.setrlimit(resource.RLIMIT_NPROC, (0, 0))
+else:
+    resource.setrlimit(resource.RLIMIT_DATA, (1, 1))
+with contextlib.suppress(OSError, MemoryError):
+    file.readinto(destination)
+os._exit(0)
+"""
+
+
+def read_at_limit(cluster, path, resource_name):
+    with quorumfs.FileSystem(cluster.config_path).open(path, "wb") as file:
+        file.writelines([bytes(1 << 20)] * 32)
+    run_python_program(cluster, LIMITED_READ, path, resource_name)
+
+
+@pytest.mark.parametrize("resource_name", ["descriptors", "threads"])
+def test_read_at_a_resource_limit_does_not_abort(shared_cluster, path, resource_name):
+    read_at_limit(shared_cluster, path, resource_name)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a failed allocation aborts the process")
+def test_read_at_the_memory_limit_does_not_abort(shared_cluster, path):
+    try:
+        read_at_limit(shared_cluster, path, "memory")
+    except subprocess.CalledProcessError as error:
+        check_known_issue(error.returncode > 0, f"the reader died of signal {-error.returncode}")
+        raise
