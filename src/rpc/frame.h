@@ -13,7 +13,7 @@
 namespace quorumfs {
 
 inline constexpr uint32_t kFrameMagic = 0x31534651;  // "QFS1"
-inline constexpr uint8_t kProtocolVersion = 2;
+inline constexpr uint8_t kProtocolVersion = 3;
 
 enum class FrameKind : uint8_t { kRequest = 1, kOneWayRequest = 2, kResponse = 3, kError = 4 };
 
