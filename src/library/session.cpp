@@ -60,6 +60,10 @@ Session::Session(const ClientConfig& config)
     : process_id_(getpid()),
       network_(get_value_or_throw(create_configured_network(loop_, config))),
       client_(std::make_unique<Client>(loop_, *network_, config.seeds, config.options)) {
+  // The other half of the descriptors is the application's.
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  client_->get_rpc_client().set_socket_limit(descriptor_limit.rlim_cur / 2);
   // The thread inherits the mask, which leaves signals to the application's threads.
   sigset_t all_signals;
   sigset_t previous_mask;

@@ -101,6 +101,7 @@ class RpcClient::Channel {
     if (runtime_.get_time() >= reconnect_time_) record_use(runtime_.get_time());
   }
 
+  TimePoint get_last_use_time() const { return last_use_time_; }
   bool is_idle(TimePoint now) const { return now - last_use_time_ >= kIdleTimeout; }
 
  private:
@@ -225,12 +226,41 @@ struct RpcClient::State {
     runtime.schedule_at(idle_timer, runtime.get_time() + kIdleTimeout / 2);
   }
 
+  // A channel has a connection, and on the datagram lane a second socket.
+  size_t count_sockets() const {
+    size_t socket_count = datagram_lane ? lanes[static_cast<int>(*datagram_lane)].size() : 0;
+    for (const Channels& channels : lanes) socket_count += channels.size();
+    return socket_count;
+  }
+
+  void close_excess_channels() {
+    while (count_sockets() > socket_limit) {
+      Channels* oldest_lane = nullptr;
+      Channels::iterator oldest;
+      for (Channels& channels : lanes) {
+        for (auto entry = channels.begin(); entry != channels.end(); ++entry) {
+          if (entry->second.use_count() == 1 &&
+              (oldest_lane == nullptr ||
+               entry->second->get_last_use_time() < oldest->second->get_last_use_time())) {
+            oldest_lane = &channels;
+            oldest = entry;
+          }
+        }
+      }
+      if (oldest_lane == nullptr) return;
+      oldest_lane->erase(oldest);
+    }
+  }
+
   Runtime& runtime;
   Network& network;
+  size_t socket_limit = SIZE_MAX;
   NotificationHandlers notification_handlers;
   // Indexed by Lane.
   std::array<Channels, kLaneCount> lanes;
   std::optional<Lane> datagram_lane;
+  // Deferred, because a request can start within a handler of the channel that would be closed.
+  Callback limit_check{[this] { close_excess_channels(); }};
   Callback idle_timer{[this] { close_idle_channels(); }};
 };
 
@@ -242,6 +272,8 @@ RpcClient::RpcClient(Runtime& runtime, Network& network)
 RpcClient::~RpcClient() = default;
 
 void RpcClient::enable_datagrams(Lane lane) { state_->datagram_lane = lane; }
+
+void RpcClient::set_socket_limit(size_t socket_limit) { state_->socket_limit = socket_limit; }
 
 Network& RpcClient::get_network() { return state_->network; }
 
@@ -283,6 +315,7 @@ std::shared_ptr<RpcClient::Channel> RpcClient::get_channel(const Peer& peer, Lan
   if (!channel) {
     channel = std::make_shared<Channel>(runtime_, state_->network, state_->notification_handlers,
                                         peer.address, lane, lane == state_->datagram_lane);
+    if (state_->count_sockets() > state_->socket_limit) runtime_.schedule(state_->limit_check);
   }
   return channel;
 }

@@ -115,3 +115,23 @@ def test_read_at_the_memory_limit_does_not_abort(shared_cluster, path):
     except subprocess.CalledProcessError as error:
         check_known_issue(error.returncode > 0, f"the reader died of signal {-error.returncode}")
         raise
+
+
+def test_reads_from_many_nodes_leave_descriptors_for_the_application(start_cluster):
+    """Scales 1,024 descriptors for 600 nodes, with 25 that do not depend on the cluster."""
+    cluster = start_cluster(node_count=40, mount_count=0, settings={
+        "storage.journal_bytes": 4 << 20, "replication.journal_bytes": 4 << 20})
+    for index in range(25):
+        client = quorumfs.FileSystem(cluster.config_path)
+        for length in (20_000, 300_000):
+            client.open(f"/{index}-{length}", "wb").write(bytes(length))
+    program = """
+import os, resource, quorumfs
+resource.setrlimit(resource.RLIMIT_NOFILE, (25 + 40 * 1000 // 600,) * 2)
+client = quorumfs.FileSystem()
+for name in client.listdir():
+    assert len(client.open(name, "rb").read()) == int(name.split("-")[1])
+for _ in range(5):
+    os.open(os.devnull, os.O_RDONLY)
+"""
+    run_python_program(cluster, program)
