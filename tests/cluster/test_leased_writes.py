@@ -19,7 +19,7 @@ WRITE_COUNT = 100
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(node_count=14, mount_count=2)
+    return start_cluster(node_count=14, mount_count=2, settings={"client.use_write_leases": True})
 
 
 def count_commits(cluster):

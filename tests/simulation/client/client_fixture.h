@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
+
 #include "common/stripe_geometry.h"
 #include "support/result_assertions.h"
 #include "support/simulated_cluster.h"
@@ -20,11 +22,17 @@ class ClientFixture : public testing::Test {
             .partition_count = 2};
   }
 
+  // CMakeLists.txt runs each test with and without this variable.
+  static ClientOptions select_write_leases(ClientOptions options) {
+    if (std::getenv("QUORUMFS_TEST_WRITE_LEASES") != nullptr) options.use_write_leases = true;
+    return options;
+  }
+
   explicit ClientFixture(SimulatedCluster::Options options = get_default_options(),
                          const ClientOptions& client_options = {})
       : cluster(simulator, std::move(options)),
-        first(cluster.connect_client("first", client_options)),
-        second(cluster.connect_client("second", client_options)),
+        first(cluster.connect_client("first", select_write_leases(client_options))),
+        second(cluster.connect_client("second", select_write_leases(client_options))),
         file(create_file("file")) {}
 
   // Runs an operation of `client`, and sets `elapsed` to its duration.
