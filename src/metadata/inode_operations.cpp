@@ -111,17 +111,23 @@ Result<proto::MutationResponse> allocate_range(PartitionTables& tables,
   return make_attributes_response(*inode);
 }
 
+Result<void> check_required_owner(const proto::SetAttributes& request,
+                                  const proto::InodeAttributes& attributes) {
+  if ((request.has_required_uid() && request.required_uid() != attributes.uid()) ||
+      (request.has_required_gid() && request.required_gid() != attributes.gid())) {
+    return make_error(ErrorCode::kNotPermitted, "inode_id={} now has uid={} and gid={}",
+                      request.inode_id(), attributes.uid(), attributes.gid());
+  }
+  return {};
+}
+
 Result<proto::MutationResponse> set_attributes(PartitionTables& tables,
                                                const proto::SetAttributes& request,
                                                int64_t time_ns) {
   proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
   QFS_RETURN_IF_ERROR(check_writable(inode, request.inode_id(), request.generation()));
   proto::InodeAttributes& attributes = *inode->mutable_attributes();
-  if ((request.has_required_uid() && request.required_uid() != attributes.uid()) ||
-      (request.has_required_gid() && request.required_gid() != attributes.gid())) {
-    return make_error(ErrorCode::kNotPermitted, "inode_id={} now has uid={} and gid={}",
-                      request.inode_id(), attributes.uid(), attributes.gid());
-  }
+  QFS_RETURN_IF_ERROR(check_required_owner(request, attributes));
   if (request.has_size()) {
     QFS_RETURN_IF_ERROR(check_regular_file(*inode));
     resize_file(tables, *inode, request.size(), time_ns);

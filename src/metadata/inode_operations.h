@@ -15,6 +15,8 @@ Result<proto::MutationResponse> commit_write(PartitionTables& tables,
 Result<proto::MutationResponse> allocate_range(PartitionTables& tables,
                                                const proto::AllocateRange& request,
                                                int64_t time_ns);
+Result<void> check_required_owner(const proto::SetAttributes& request,
+                                  const proto::InodeAttributes& attributes);
 Result<proto::MutationResponse> set_attributes(PartitionTables& tables,
                                                const proto::SetAttributes& request,
                                                int64_t time_ns);

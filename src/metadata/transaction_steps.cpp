@@ -96,6 +96,9 @@ Result<void> prepare_step(PartitionTables& tables, const proto::MutationRequest&
   if (step.kind() == Step::ADD_LINK)
     QFS_RETURN_IF_ERROR(check_may_add_link(inode, step.inode_id()));
   QFS_RETURN_IF_ERROR(check_readable(inode, step.inode_id(), 0));
+  if (step.kind() == Step::SET_ATTRIBUTES) {
+    QFS_RETURN_IF_ERROR(check_required_owner(request.set_attributes(), inode->attributes()));
+  }
   if (step.kind() == Step::DROP_LINK && is_directory(*inode)) {
     QFS_RETURN_IF_ERROR(check_directory_empty(tables, *inode, step));
   }

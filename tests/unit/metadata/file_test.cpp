@@ -114,6 +114,19 @@ TEST_F(FileTest, SetAttributesChangesOnlyTheGivenFields) {
   EXPECT_EQ(get_inode(file.inode_id()).mode(), S_IFREG | 0755);
 }
 
+TEST_F(FileTest, SetAttributesFailsIfTheRequiredOwnerOrGroupDiffers) {
+  proto::MutationRequest request = make_chmod(file.inode_id(), 06777);
+  proto::SetAttributes& change = *request.mutable_set_attributes();
+  change.set_required_uid(file.uid() + 1);
+  EXPECT_TRUE(is_error(mutate(request), ErrorCode::kNotPermitted));
+  change.set_required_uid(file.uid());
+  change.set_required_gid(file.gid() + 1);
+  EXPECT_TRUE(is_error(mutate(request), ErrorCode::kNotPermitted));
+  EXPECT_EQ(get_inode(file.inode_id()).mode(), file.mode());
+  change.set_required_gid(file.gid());
+  EXPECT_EQ(mutate_inode(request).mode(), S_IFREG | 06777);
+}
+
 TEST_F(FileTest, AllocateExtendsTheFileOrPunchesAHole) {
   get_value(mutate(make_append(file, make_extent(100))));
   proto::MutationRequest request;
