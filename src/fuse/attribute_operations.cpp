@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
+#include "fuse/attribute_change.h"
 #include "fuse/attribute_replies.h"
 #include "fuse/mount_context.h"
 #include "metadata/methods.h"
@@ -10,21 +11,60 @@ namespace quorumfs {
 namespace {
 
 constexpr uint64_t kUsageBlockBytes = 4096;
-// A repetition that finds no file leaves its thread's record behind.
-constexpr size_t kMaxStaleOpenerCount = 4096;
 // FileAttributes::is_buffered. It is not listed, so that `cp -a` and `rsync -X` do not copy it.
 constexpr std::string_view kBufferedAttributeName = "quorumfs.buffered";
 constexpr std::string_view kCapabilityAttributeName = "security.capability";
 
-KernelRequest::Handler handle_getattr(KernelRequest& request, fuse_ino_t node_id, fuse_file_info) {
+Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode& node) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  const bool may_follow_create = node.creator_thread_id == thread_id;
+  // Other threads can have the id 0. With a timeout, the open may have needed no getattr.
+  if (may_follow_create && thread_id != 0) {
+    node.creator_thread_id.reset();
+    if (context.options.attribute_timeout == 0s) co_return node.kernel_attributes.get_latest();
+  }
+  if (take_recent_lookup(request, node)) co_return node.kernel_attributes.get_latest();
+  const TimePoint request_time = context.get_time();
+  co_await wait_for_buffered_writes(node);
+  Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);
+  if (attributes) co_return record_attributes(context, node, *attributes, request_time);
+  // The cluster retains only regular files, but the kernel can still be using any other inode.
+  if (has_error(attributes, ErrorCode::kFileGone) && !S_ISREG(node.mode)) {
+    attributes = node.kernel_attributes.get_latest();
+    attributes->link_count = 0;
+    attributes->lease_expiry = {};
+    co_return attributes;
+  }
+  // EIO from an open would mean that it has created no file.
+  if (may_follow_create && get_errno(attributes.error().code) == EIO && !context.options.is_hard) {
+    attributes.error().code = ErrorCode::kOutcomeUnknown;
+  }
+  co_return attributes;
+}
+
+KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node_id,
+                                         bool follows_lookup) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
-  std::optional<FileAttributes> attributes = take_recent_lookup(request, *node);
-  if (!attributes) {
-    co_await wait_for_buffered_writes(*node);
-    QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.get_attributes(node->handle));
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await fetch_attributes(request, *node));
+  if (attributes.is_regular_file()) {
+    QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
+  } else if (attributes.is_directory()) {
+    co_await context.directory_relocator.update_parent(node, attributes.parent_id,
+                                                       request.get_caller().pid, follows_lookup);
   }
-  co_return reply_with_attributes(request, *node, *attributes);
+  co_return reply_with_attributes(request, attributes);
+}
+
+void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file) {
+  MountContext& context = KernelSession::get_context(request);
+  if (context.attribute_refresher.answer_own_request(request, "")) return;
+  // Only lseek(2) names its descriptor.
+  if (file != nullptr) context.nodes.get_node(node_id)->kernel_attributes.record_inode_lock();
+  const bool follows_lookup = context.node_selector.record_use(fuse_req_ctx(request)->pid, node_id);
+  dispatch_request<report_attributes>(request, node_id, follows_lookup);
 }
 
 // Timestamps outside the years 1678 to 2261 are clamped.
@@ -32,20 +72,6 @@ int64_t to_nanoseconds(timespec time) {
   constexpr int64_t kNanosecondsPerSecond = Duration(1s).count();
   constexpr int64_t kMaxSeconds = INT64_MAX / kNanosecondsPerSecond - 1;
   return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond + time.tv_nsec;
-}
-
-// After kFileGone from the truncation of an open, the kernel resolves the path again, but only
-// once. Returns whether this is that repetition. It must succeed, and the descriptor's writes then
-// fail.
-bool limit_stale_opens(KernelRequest& request, bool is_file_gone) {
-  absl::flat_hash_set<pid_t>& thread_ids = request.get_context().stale_opener_ids;
-  if (thread_ids.erase(request.get_caller().pid) > 0) return true;
-  // A cached entry may name a file that was gone before the call.
-  if (is_file_gone && request.get_context().options.attribute_timeout == 0s) {
-    if (thread_ids.size() >= kMaxStaleOpenerCount) thread_ids.clear();
-    thread_ids.insert(request.get_caller().pid);
-  }
-  return false;
 }
 
 KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node_id,
@@ -63,19 +89,13 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   node->recent_lookup.reset();
+  const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(*node);
-  bool follows_lookup = node->open_count == 0 && context.options.attribute_timeout == 0s;
-  Result<FileAttributes> attributes = co_await context.client.set_attributes(node->handle, changes);
-  const bool is_file_gone = has_error(attributes, ErrorCode::kFileGone);
-  if (!follows_lookup && !has_descriptor && changes.size == 0) {
-    follows_lookup = limit_stale_opens(request, is_file_gone);
-  }
-  // The file was replaced after this call's lookup, so the change counts as made just before that.
-  if (is_file_gone && follows_lookup) {
-    attributes = co_await context.client.get_attributes(node->handle);
-  }
-  if (!attributes) co_return Failure(std::move(attributes.error()));
-  co_return reply_with_attributes(request, *node, *attributes);
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes attributes,
+      co_await apply_attribute_changes(request, *node, changes, has_descriptor));
+  co_await context.attribute_refresher.wait_for_sent_attributes(*node);
+  co_return reply_to_setattr(request, *node, attributes, request_time);
 }
 
 void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* status, int fields,
@@ -144,6 +164,7 @@ KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_i
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   if (name == kCapabilityAttributeName && node->open_count > 0) {
+    co_await context.attribute_refresher.wait_for_refresh(*node);
     co_return co_await reply_to_capability_query(request, buffer_size);
   }
   if (name == kBufferedAttributeName) {
@@ -232,7 +253,7 @@ void handle_removexattr(fuse_req_t request, fuse_ino_t node_id, const char* name
 }  // namespace
 
 void register_attribute_operations(fuse_lowlevel_ops& operations) {
-  operations.getattr = dispatch_request<handle_getattr>;
+  operations.getattr = handle_getattr;
   operations.setattr = handle_setattr;
   operations.statfs = dispatch_request<handle_statfs>;
   operations.getxattr = dispatch_request<handle_getxattr>;

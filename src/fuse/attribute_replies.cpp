@@ -13,6 +13,22 @@ timespec to_timespec(int64_t time_ns) {
   return {seconds.count(), (Duration(time_ns) - seconds).count()};
 }
 
+double get_cache_seconds(MountContext& context, const FileAttributes& attributes,
+                         TimePoint fetch_time) {
+  const TimePoint expiry =
+      std::max(attributes.lease_expiry, fetch_time + context.options.attribute_timeout);
+  return std::max(to_seconds(expiry - context.get_time()), 0.0);
+}
+
+// AttributeRefresher takes the caller's next sleep as proof that it has applied the reply.
+void prepare_unconditional_reply(KernelRequest& request, MountNode& node) {
+  MountContext& context = request.get_context();
+  node.kernel_attributes.record_unconditional_reply(request.get_caller().pid, context.get_time());
+  context.session.write_next_reply_immediately();
+}
+
+}  // namespace
+
 struct stat to_stat(const FileAttributes& attributes) {
   struct stat status{};
   status.st_ino = attributes.handle.inode_id;
@@ -30,27 +46,44 @@ struct stat to_stat(const FileAttributes& attributes) {
   return status;
 }
 
-double get_cache_seconds(MountContext& context, const FileAttributes& attributes,
-                         TimePoint fetch_time) {
-  const TimePoint expiry =
-      std::max(attributes.lease_expiry, fetch_time + context.options.attribute_timeout);
-  return std::max(to_seconds(expiry - context.get_time()), 0.0);
+FileAttributes record_attributes(MountContext& context, MountNode& node,
+                                 const FileAttributes& attributes, TimePoint request_time) {
+  node.kernel_attributes.record_attributes(attributes, request_time, context.get_time());
+  const FileAttributes& latest = node.kernel_attributes.get_latest();
+  node.mode = latest.mode;
+  node.is_buffered = latest.is_buffered;
+  // A directory's `lease_expiry` is valid only for the request that got it.
+  return attributes.is_directory() ? attributes : latest;
 }
 
-}  // namespace
-
-fuse_entry_param make_entry_parameters(MountContext& context, const FileAttributes& attributes,
-                                       TimePoint fetch_time) {
-  const double cache_seconds = get_cache_seconds(context, attributes, fetch_time);
-  return {.ino = context.nodes.add_reference(attributes)->node_id,
-          .attr = to_stat(attributes),
+fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Selection selection,
+                                       const FileAttributes& attributes, TimePoint request_time) {
+  const FileAttributes latest = record_attributes(
+      context, *context.nodes.get_node(selection.node_id), attributes, request_time);
+  const double cache_seconds = selection.is_cacheable && latest.ctime_ns == attributes.ctime_ns
+                                   ? get_cache_seconds(context, latest, request_time)
+                                   : 0;
+  return {.ino = selection.node_id,
+          .attr = to_stat(latest),
           .attr_timeout = cache_seconds,
           .entry_timeout = cache_seconds};
 }
 
-Result<void> reply_with_entry(KernelRequest& request, const FileAttributes& attributes) {
+fuse_entry_param make_created_entry(KernelRequest& request, EntryKey entry,
+                                    const FileAttributes& attributes, TimePoint request_time) {
   MountContext& context = request.get_context();
-  return send_entry(request, make_entry_parameters(context, attributes, context.get_time()));
+  MountNode& node = *context.nodes.add_reference(attributes);
+  context.nodes.set_entry(node, entry);
+  const fuse_entry_param parameters =
+      make_entry_parameters(context, {node.node_id}, attributes, request_time);
+  if (node.lookup_count > 1) prepare_unconditional_reply(request, node);
+  return parameters;
+}
+
+Result<void> reply_with_entry(KernelRequest& request, EntryKey entry,
+                              const FileAttributes& attributes) {
+  return send_entry(
+      request, make_created_entry(request, entry, attributes, request.get_context().get_time()));
 }
 
 Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry) {
@@ -58,32 +91,36 @@ Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry) {
   return {};
 }
 
-Result<void> reply_with_attributes(KernelRequest& request, MountNode& node,
-                                   const FileAttributes& attributes) {
+Result<void> reply_with_attributes(KernelRequest& request, const FileAttributes& attributes) {
   MountContext& context = request.get_context();
-  node.mode = attributes.mode;
-  node.is_buffered = attributes.is_buffered;
   const struct stat status = to_stat(attributes);
   fuse_reply_attr(request.get_raw_request(), &status,
                   get_cache_seconds(context, attributes, context.get_time()));
   return {};
 }
 
-void remember_lookup(const KernelRequest& request, MountNode& node,
-                     const FileAttributes& attributes) {
+Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
+                              const FileAttributes& attributes, TimePoint request_time) {
+  const fuse_entry_param parameters =
+      make_entry_parameters(request.get_context(), {node.node_id}, attributes, request_time);
+  prepare_unconditional_reply(request, node);
+  fuse_reply_attr(request.get_raw_request(), &parameters.attr, parameters.attr_timeout);
+  return {};
+}
+
+void remember_lookup(const KernelRequest& request, MountNode& node) {
   const MountContext& context = request.get_context();
   const pid_t thread_id = request.get_caller().pid;
   // A thread outside the mount's PID namespace has id 0. With a timeout, no getattr follows.
-  if (thread_id == 0 || attributes.is_directory() || context.options.attribute_timeout > 0s) return;
-  node.recent_lookup =
-      std::make_unique<MountNode::RecentLookup>(thread_id, context.get_time(), attributes);
+  if (thread_id == 0 || S_ISDIR(node.mode) || context.options.attribute_timeout > 0s) return;
+  node.recent_lookup = {thread_id, context.get_time()};
 }
 
-std::optional<FileAttributes> take_recent_lookup(const KernelRequest& request, MountNode& node) {
-  if (!node.recent_lookup || node.recent_lookup->thread_id != request.get_caller().pid) return {};
-  const std::unique_ptr<MountNode::RecentLookup> lookup = std::move(node.recent_lookup);
-  if (request.get_context().get_time() - lookup->time > kRecentLookupLifetime) return {};
-  return std::move(lookup->attributes);
+bool take_recent_lookup(const KernelRequest& request, MountNode& node) {
+  if (!node.recent_lookup || node.recent_lookup->thread_id != request.get_caller().pid)
+    return false;
+  const TimePoint lookup_time = std::exchange(node.recent_lookup, std::nullopt)->time;
+  return request.get_context().get_time() - lookup_time <= kRecentLookupLifetime;
 }
 
 InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode) {

@@ -7,21 +7,34 @@
 
 namespace quorumfs {
 
-// Counts a reference of the kernel to the node. `fetch_time` is when `attributes` were requested.
-fuse_entry_param make_entry_parameters(MountContext& context, const FileAttributes& attributes,
-                                       TimePoint fetch_time);
+struct stat to_stat(const FileAttributes& attributes);
 
-Result<void> reply_with_entry(KernelRequest& request, const FileAttributes& attributes);
+// Records `attributes`, which were requested at `request_time` or later. Returns those to pass to
+// the kernel, which are newer if the result of a later request has overtaken them.
+FileAttributes record_attributes(MountContext& context, MountNode& node,
+                                 const FileAttributes& attributes, TimePoint request_time);
+
+// Records `attributes` for the node of `selection`.
+fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Selection selection,
+                                       const FileAttributes& attributes, TimePoint request_time);
+// The same for the entry that `request` has created. Send the reply next.
+fuse_entry_param make_created_entry(KernelRequest& request, EntryKey entry,
+                                    const FileAttributes& attributes, TimePoint request_time);
+
+// For a new inode.
+Result<void> reply_with_entry(KernelRequest& request, EntryKey entry,
+                              const FileAttributes& attributes);
 Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry);
-Result<void> reply_with_attributes(KernelRequest& request, MountNode& node,
-                                   const FileAttributes& attributes);
+// `attributes` are a result of record_attributes().
+Result<void> reply_with_attributes(KernelRequest& request, const FileAttributes& attributes);
+Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
+                              const FileAttributes& attributes, TimePoint request_time);
 
-// The kernel follows a create, and nearly every lookup of a file, with a getattr in the same system
-// call. These two answer that getattr without a metadata request. Call the first before the reply,
+// The kernel follows nearly every lookup of a file with a getattr in the same system call. These
+// two let that getattr be answered without a metadata request. Call the first before the reply,
 // and not for the lookup of an open file, whose next getattr may be that of a later fstat(2).
-void remember_lookup(const KernelRequest& request, MountNode& node,
-                     const FileAttributes& attributes);
-std::optional<FileAttributes> take_recent_lookup(const KernelRequest& request, MountNode& node);
+void remember_lookup(const KernelRequest& request, MountNode& node);
+bool take_recent_lookup(const KernelRequest& request, MountNode& node);
 
 InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode);
 

@@ -47,11 +47,13 @@ Task<Result<void>> load_entries(Client& client, InodeId directory_id, OpenDirect
   co_return Result<void>{};
 }
 
-// Attributes of a file with buffered writes would lack those.
-bool has_usable_attributes(const MountContext& context, const OpenDirectory::Entry& entry) {
+// Attributes of a file with buffered writes would lack those. Only a lookup can choose the node id
+// of an inode that another client has renamed.
+bool has_usable_attributes(const MountContext& context, const OpenDirectory::Entry& entry,
+                           EntryKey key) {
   if (!entry.attributes) return false;
   const std::shared_ptr<MountNode> node = context.nodes.find_node(entry.attributes->handle);
-  return !node || node->open_count == 0;
+  return !node || (node->open_count == 0 && node->is_at_entry(key));
 }
 
 template <Listing kListing>
@@ -79,10 +81,15 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
     };
     const size_t entry_size = add_entry(0);
     if (entry_size > buffer_size - used_size) break;
-    if (kListing == Listing::kNamesAndAttributes &&
+    if (const EntryKey key(node_id, entry.name);
+        kListing == Listing::kNamesAndAttributes &&
         std::cmp_greater_equal(offset, directory->page_index) &&
-        has_usable_attributes(context, entry)) {
-      parameters = make_entry_parameters(context, *entry.attributes, directory->fetch_time);
+        directory->fetch_time > context.last_mutation_time &&
+        has_usable_attributes(context, entry, key)) {
+      MountNode& node = *context.nodes.add_reference(*entry.attributes);
+      context.nodes.set_entry(node, key);
+      parameters =
+          make_entry_parameters(context, {node.node_id}, *entry.attributes, directory->fetch_time);
     }
     entry.attributes.reset();
     used_size += add_entry(entry_size);

@@ -3,12 +3,40 @@
 
 #include "fuse/attribute_replies.h"
 #include "fuse/mount_context.h"
+#include "fuse/path_calls.h"
 
 namespace quorumfs {
 namespace {
 
-KernelRequest::Handler handle_lookup(KernelRequest& request, fuse_ino_t parent, std::string name) {
+Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryKey entry,
+                                                  const FileAttributes& attributes) {
   MountContext& context = request.get_context();
+  NodeSelector& selector = context.node_selector;
+  const NodeSelector::Lookup lookup{request.get_caller().pid, entry, attributes,
+                                    context.get_time()};
+  if (const auto directory = context.directory_relocator.find_directory(lookup.thread_id);
+      directory && directory->handle == attributes.handle) {
+    co_return selector.offer_move(lookup, *directory);
+  }
+  if (!selector.may_have_other_name(lookup)) co_return selector.select_node(lookup);
+
+  const SystemCall call = co_await context.caller_inspector.read_system_call(lookup.thread_id);
+  const std::optional<uint64_t> rename_flags = find_rename_flags(call);
+  const bool has_one_name = attributes.is_directory() || attributes.link_count == 1;
+  if (rename_flags == RENAME_NOREPLACE && has_one_name && selector.report_other_name(lookup)) {
+    // The kernel would give EEXIST. It now repeats both lookups.
+    co_return make_error(ErrorCode::kFileGone, "the inode was renamed during a rename");
+  }
+  // A second kernel inode of a FIFO or socket would not connect to the first.
+  const bool may_be_rename = call.number == SystemCall::kUnknown && has_one_name &&
+                             !S_ISFIFO(attributes.mode) && !S_ISSOCK(attributes.mode);
+  co_return rename_flags || may_be_rename ? selector.select_new_node(lookup)
+                                          : selector.select_node(lookup);
+}
+
+KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, std::string name) {
+  MountContext& context = request.get_context();
+  const TimePoint request_time = context.get_time();
   const InodeId directory_id = context.nodes.get_inode_id(parent);
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
                           co_await context.client.look_up_entry(directory_id, name));
@@ -17,11 +45,20 @@ KernelRequest::Handler handle_lookup(KernelRequest& request, fuse_ino_t parent, 
     co_await wait_for_buffered_writes(*node);
     QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.look_up_entry(directory_id, name));
   }
-  const fuse_entry_param entry = make_entry_parameters(context, attributes, context.get_time());
+  QFS_CO_ASSIGN_OR_RETURN(const NodeSelector::Selection selection,
+                          co_await select_node(request, {parent, name}, attributes));
+  const fuse_entry_param entry =
+      make_entry_parameters(context, selection, attributes, request_time);
   node = context.nodes.get_node(entry.ino);
   node->recent_lookup.reset();
-  if (node->open_count == 0) remember_lookup(request, *node, attributes);
+  if (node->open_count == 0) remember_lookup(request, *node);
   co_return send_entry(request, entry);
+}
+
+void handle_lookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  if (KernelSession::get_context(request).attribute_refresher.answer_own_request(request, name))
+    return;
+  dispatch_request<look_up_entry>(request, parent, name);
 }
 
 void handle_forget(fuse_req_t request, fuse_ino_t node_id, uint64_t count) {
@@ -35,15 +72,22 @@ void handle_readlink(fuse_req_t request, fuse_ino_t node_id) {
   fuse_reply_readlink(request, node->symlink_target.c_str());
 }
 
-KernelRequest::Handler handle_mknod(KernelRequest& request, fuse_ino_t parent, std::string name,
-                                    mode_t mode, dev_t device_number) {
+KernelRequest::Handler create_special_file(KernelRequest& request, fuse_ino_t parent,
+                                           std::string name, mode_t mode, dev_t device_number) {
   MountContext& context = request.get_context();
   InodeTemplate inode = make_inode_template(request, mode);
   inode.device_number = device_number;
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                          co_await context.client.create_special_file(
-                              context.nodes.get_inode_id(parent), std::move(name), inode));
-  co_return reply_with_entry(request, attributes);
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes attributes,
+      co_await context.client.create_special_file(context.nodes.get_inode_id(parent), name, inode));
+  co_return reply_with_entry(request, {parent, name}, attributes);
+}
+
+void handle_mknod(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                  dev_t device_number) {
+  if (KernelSession::get_context(request).attribute_refresher.answer_own_request(request, name))
+    return;
+  dispatch_request<create_special_file>(request, parent, name, mode, device_number);
 }
 
 KernelRequest::Handler handle_mkdir(KernelRequest& request, fuse_ino_t parent, std::string name,
@@ -51,9 +95,9 @@ KernelRequest::Handler handle_mkdir(KernelRequest& request, fuse_ino_t parent, s
   MountContext& context = request.get_context();
   QFS_CO_ASSIGN_OR_RETURN(
       const FileAttributes attributes,
-      co_await context.client.create_directory(context.nodes.get_inode_id(parent), std::move(name),
+      co_await context.client.create_directory(context.nodes.get_inode_id(parent), name,
                                                make_inode_template(request, mode)));
-  co_return reply_with_entry(request, attributes);
+  co_return reply_with_entry(request, {parent, name}, attributes);
 }
 
 KernelRequest::Handler handle_symlink(KernelRequest& request, std::string target, fuse_ino_t parent,
@@ -61,21 +105,23 @@ KernelRequest::Handler handle_symlink(KernelRequest& request, std::string target
   MountContext& context = request.get_context();
   QFS_CO_ASSIGN_OR_RETURN(
       const FileAttributes attributes,
-      co_await context.client.create_symlink(context.nodes.get_inode_id(parent), std::move(name),
+      co_await context.client.create_symlink(context.nodes.get_inode_id(parent), name,
                                              std::move(target), make_inode_template(request, 0)));
-  co_return reply_with_entry(request, attributes);
+  co_return reply_with_entry(request, {parent, name}, attributes);
 }
 
 KernelRequest::Handler handle_link(KernelRequest& request, fuse_ino_t node_id, fuse_ino_t parent,
                                    std::string name) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(*node);
-  QFS_CO_ASSIGN_OR_RETURN(
-      const FileAttributes attributes,
-      co_await context.client.create_hard_link(
-          node->handle.inode_id, context.nodes.get_inode_id(parent), std::move(name)));
-  co_return reply_with_entry(request, attributes);
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await context.client.create_hard_link(
+                              node->handle.inode_id, context.nodes.get_inode_id(parent), name));
+  co_await context.attribute_refresher.wait_for_sent_attributes(*node);
+  co_return send_entry(request,
+                       make_created_entry(request, {parent, name}, attributes, request_time));
 }
 
 KernelRequest::Handler handle_unlink(KernelRequest& request, fuse_ino_t parent, std::string name) {
@@ -100,19 +146,20 @@ KernelRequest::Handler handle_rename(KernelRequest& request, fuse_ino_t old_pare
   }
   MountContext& context = request.get_context();
   QFS_CO_RETURN_IF_ERROR(co_await context.client.rename_entry(
-      context.nodes.get_inode_id(old_parent), std::move(old_name),
-      context.nodes.get_inode_id(new_parent), std::move(new_name),
-      flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace));
+      context.nodes.get_inode_id(old_parent), old_name, context.nodes.get_inode_id(new_parent),
+      new_name, flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace));
+  context.node_selector.record_rename({old_parent, old_name}, {new_parent, new_name},
+                                      context.get_time());
   co_return request.reply_success();
 }
 
 }  // namespace
 
 void register_entry_operations(fuse_lowlevel_ops& operations) {
-  operations.lookup = dispatch_request<handle_lookup>;
+  operations.lookup = handle_lookup;
   operations.forget = handle_forget;
   operations.readlink = handle_readlink;
-  operations.mknod = dispatch_request<handle_mknod>;
+  operations.mknod = handle_mknod;
   operations.mkdir = dispatch_request<handle_mkdir>;
   operations.symlink = dispatch_request<handle_symlink>;
   operations.link = dispatch_request<handle_link>;

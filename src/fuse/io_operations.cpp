@@ -209,11 +209,22 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
   co_return write.data.size();
 }
 
+// `write.offset` is the offset in the request, also for an append.
+KernelRequest::Handler reply_to_write(KernelRequest& request, const WriteArguments& write,
+                                      size_t length) {
+  MountContext& context = request.get_context();
+  if (length > 0) {
+    co_await context.attribute_refresher.record_write(
+        *context.open_files.at(write.open_handle).node, write.offset + length);
+  }
+  fuse_reply_write(request.get_raw_request(), length);
+  co_return Result<void>{};
+}
+
 KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments write,
                                        int file_flags) {
   QFS_CO_ASSIGN_OR_RETURN(const size_t length, co_await write_request(request, write, file_flags));
-  fuse_reply_write(request.get_raw_request(), length);
-  co_return Result<void>{};
+  co_return co_await reply_to_write(request, write, length);
 }
 
 // The kernel writes the pages of a shared mapping through any handle of the file.
@@ -257,13 +268,14 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
                           co_await read_open_file(request.get_context(), source.fh, source_offset,
                                                   std::min(length, kMaxCopyBytes)));
   // The request does not say whether the descriptor or the mount is synchronous.
-  const WriteArguments write{.open_handle = target.fh,
-                             .offset = static_cast<uint64_t>(target_offset),
-                             .data = std::move(data),
-                             .may_be_buffered = false};
+  const WriteArguments write{
+      .open_handle = target.fh,
+      .offset = static_cast<uint64_t>(target_offset),
+      .data = std::move(data),
+      .set_id_bits = request.get_caller().uid != 0 ? SetIdBits::kClear : SetIdBits::kKeep,
+      .may_be_buffered = false};
   QFS_CO_RETURN_IF_ERROR(co_await write_atomically(request, write));
-  fuse_reply_write(request.get_raw_request(), write.data.size());
-  co_return Result<void>{};
+  co_return co_await reply_to_write(request, write, write.data.size());
 }
 
 KernelRequest::Handler handle_fsync(KernelRequest& request, fuse_ino_t, int, fuse_file_info file) {
@@ -285,10 +297,14 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   co_await wait_for_buffered_writes(*node);
-  QFS_CO_RETURN_IF_ERROR(
-      co_await context.client.allocate_range(node->handle, offset, length,
-                                             {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
-                                              .clears_range = (flags & kClearingFlags) != 0}));
+  QFS_CO_RETURN_IF_ERROR(co_await context.client.allocate_range(
+      node->handle, offset, length,
+      {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
+       .clears_range = (flags & kClearingFlags) != 0,
+       .clears_set_id_bits = request.get_caller().uid != 0}));
+  if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {
+    co_await context.attribute_refresher.record_write(*node, offset + length);
+  }
   co_return request.reply_success();
 }
 

@@ -36,6 +36,16 @@ bool belongs_to_caller(const fuse_in_header& header) {
   return (reinterpret_cast<const fuse_write_in*>(&header + 1)->write_flags & FUSE_WRITE_CACHE) == 0;
 }
 
+// A mutation that has failed may have been applied too.
+void record_mutation(MountContext& context, uint32_t opcode) {
+  if (std::ranges::count(std::array{FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR, FUSE_LINK,
+                                    FUSE_UNLINK, FUSE_RMDIR, FUSE_RENAME, FUSE_RENAME2, FUSE_CREATE,
+                                    FUSE_MKNOD, FUSE_MKDIR, FUSE_SYMLINK},
+                         static_cast<fuse_opcode>(opcode)) > 0) {
+    context.last_mutation_time = context.get_time();
+  }
+}
+
 bool is_cluster_failure(const Error& error) {
   return std::ranges::count(std::array{EIO, ETIMEDOUT, EPROTO}, get_errno(error.code)) > 0;
 }
@@ -74,6 +84,7 @@ void KernelRequest::start_handler(Handler handler) {
 
 void KernelRequest::abort_handler(const Error& error) {
   scope_.cancel_all();
+  record_mutation(context_, opcode_);
   reply_error(error);
   delete this;
 }
@@ -147,6 +158,7 @@ void KernelRequest::record_timeout() {
 Task<void> KernelRequest::run_handler(Handler handler) {
   if (should_poll(opcode_)) context_.poller.start_polling();
   const Result<void> result = co_await handler;
+  record_mutation(context_, opcode_);
   if (should_poll(opcode_)) context_.poller.start_polling();
   if (!result) {
     if (belongs_to_caller_ && is_cluster_failure(result.error())) record_timeout();

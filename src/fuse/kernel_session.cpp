@@ -1,5 +1,6 @@
 #include "fuse/kernel_session.h"
 
+#include <absl/debugging/leak_check.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -45,8 +46,13 @@ KernelSession::~KernelSession() {
   stop_receiving();
   reply_writer_.reset();
   if (session_ == nullptr) return;
-  fuse_session_unmount(session_);
+  const bool is_attached = identity_.open_root().has_value();
   fuse_session_destroy(session_);
+  // fuse_session_unmount() would detach whichever mount is at the path.
+  if (!is_attached && !covers_dead_mount_) return;
+  if (const Result<void> result = detach_dead_mounts(identity_.path); !result) {
+    QFS_LOG_ERROR("{}", result.error().message);
+  }
 }
 
 Result<void> KernelSession::mount(const std::string& mount_point, const MountOptions& options,
@@ -69,11 +75,18 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   if (session_ == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "libfuse refused the options {}", option_list);
   }
-  if (fuse_session_mount(session_, mount_point.c_str()) != 0) {
+  const auto mount_at_path = [&](const std::string& path) -> Result<void> {
+    // Only fuse_session_unmount() frees libfuse's copy of the path.
+    const absl::LeakCheckDisabler disabler;
+    if (fuse_session_mount(session_, path.c_str()) == 0) return {};
     return make_error(ErrorCode::kNotSupported,
                       "FUSE is unavailable: the kernel or fusermount3 refused to mount {}",
                       mount_point);
-  }
+  };
+  covers_dead_mount_ = is_dead_mount(mount_point);
+  QFS_RETURN_IF_ERROR(covers_dead_mount_ ? replace_dead_mount(mount_point, mount_at_path)
+                                         : mount_at_path(mount_point));
+  QFS_ASSIGN_OR_RETURN(identity_, MountIdentity::read_from_path(mount_point));
 
   const int descriptor = fuse_session_fd(session_);
   const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
@@ -136,7 +149,7 @@ ssize_t KernelSession::read_request(int descriptor, void* bytes, size_t, void* s
   return read(descriptor, bytes, static_cast<KernelSession*>(session)->receive_buffer_.size());
 }
 
-ssize_t KernelSession::write_reply(int, iovec* parts, int part_count, void* session) {
+ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count, void* session) {
   auto& self = *static_cast<KernelSession*>(session);
   const ReplyKind kind = std::exchange(self.next_reply_kind_, ReplyKind::kOther);
   const iovec& body = parts[part_count - 1];
@@ -151,6 +164,8 @@ ssize_t KernelSession::write_reply(int, iovec* parts, int part_count, void* sess
     char* end = static_cast<char*>(body.iov_base) + body.iov_len;
     reinterpret_cast<fuse_open_out*>(end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
   }
+  if (std::exchange(self.is_next_reply_immediate_, false))
+    return writev(descriptor, parts, part_count);
   Buffer payload = std::exchange(self.next_reply_payload_, {});
   const size_t copied_part_count = payload.empty() ? part_count : part_count - 1;
   self.reply_writer_->add_reply({parts, copied_part_count}, std::move(payload));

@@ -10,6 +10,7 @@
 
 #include "common/buffer.h"
 #include "fuse/mount_options.h"
+#include "fuse/mount_point.h"
 #include "fuse/reply_writer.h"
 #include "io/event_loop.h"
 
@@ -18,7 +19,7 @@ namespace quorumfs {
 struct MountContext;
 
 // A libfuse session whose requests are read and dispatched on an EventLoop. Destroying it
-// unmounts.
+// unmounts, unless the path leads to another mount by then.
 class KernelSession {
  public:
   KernelSession(EventLoop& loop, MountContext& context) : loop_(loop), context_(context) {}
@@ -33,6 +34,7 @@ class KernelSession {
   Result<void> mount(const std::string& mount_point, const MountOptions& options,
                      size_t max_page_count, const fuse_lowlevel_ops& operations,
                      std::function<void()> unmount_handler);
+  const MountIdentity& get_identity() const { return identity_; }
   // Leaves further requests in the kernel's queue.
   void stop_receiving() { watch_.reset(); }
   // Waits until the requests in the kernel's queue have been received.
@@ -52,6 +54,8 @@ class KernelSession {
   void reply_with_data(fuse_req_t request, Buffer data);
   // Makes the next reply, which ends in fuse_open_out, allow concurrent writes within the size.
   void allow_parallel_writes_in_next_reply() { next_reply_kind_ = ReplyKind::kOpen; }
+  // Makes the next reply wake its caller before it returns.
+  void write_next_reply_immediately() { is_next_reply_immediate_ = true; }
 
   static MountContext& get_context(fuse_req_t request) {
     return static_cast<KernelSession*>(fuse_req_userdata(request))->context_;
@@ -69,11 +73,14 @@ class KernelSession {
   EventLoop& loop_;
   MountContext& context_;
   fuse_session* session_ = nullptr;
+  MountIdentity identity_;
+  bool covers_dead_mount_ = false;
   bool uses_readdirplus_ = false;
   size_t max_write_bytes_ = 0;
   Buffer receive_buffer_;
   bool is_receive_buffer_shared_ = false;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;
+  bool is_next_reply_immediate_ = false;
   Buffer next_reply_payload_;
   std::optional<ReplyWriter> reply_writer_;
   std::function<void()> unmount_handler_;

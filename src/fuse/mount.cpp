@@ -28,6 +28,8 @@ MountContext::MountContext(EventLoop& loop, Client& mount_client, MountOptions m
       failed_write_log(loop, "a write failed"),
       failed_request_log(loop, "a request failed"),
       repeated_request_log(loop, "a request is being repeated"),
+      attribute_refresher(loop, *this),
+      directory_relocator(loop, *this),
       session(loop, *this) {}
 
 Mount::Mount(EventLoop& loop, Client& client, MountOptions options)
@@ -57,6 +59,7 @@ Result<void> Mount::start(const std::string& mount_point) {
 Task<void> Mount::run_until_stopped() {
   co_await stop_requested_.wait();
   context_->session.stop_receiving();
+  context_->attribute_refresher.stop_refreshes();
   Runtime& runtime = context_->client.get_runtime();
   if (!co_await run_with_deadline(finish_work(), runtime.get_time() + kShutdownTimeout)) {
     QFS_LOG_WARNING("stopping with unfinished requests or buffered writes");

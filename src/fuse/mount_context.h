@@ -6,11 +6,14 @@
 
 #include "client/client.h"
 #include "common/circuit_breaker.h"
+#include "fuse/attribute_refresher.h"
 #include "fuse/busy_poller.h"
 #include "fuse/caller_inspector.h"
+#include "fuse/directory_relocator.h"
 #include "fuse/kernel_request.h"
 #include "fuse/kernel_session.h"
 #include "fuse/mount_options.h"
+#include "fuse/node_selector.h"
 #include "fuse/node_table.h"
 #include "fuse/page_writer.h"
 #include "fuse/pending_unlocks.h"
@@ -77,6 +80,9 @@ struct MountContext {
   // Of the writes that are not buffered.
   WriteSizer write_sizer{client.get_runtime()};
   NodeTable nodes;
+  NodeSelector node_selector{nodes, options.attribute_timeout > 0s};
+  // When this mount last changed an entry or inode, other than a file that is still open.
+  TimePoint last_mutation_time;
   // Keyed by the handle in fuse_file_info::fh.
   uint64_t next_open_handle = 1;
   absl::flat_hash_map<uint64_t, OpenFile> open_files;
@@ -94,6 +100,9 @@ struct MountContext {
   FailureLog failed_write_log;
   FailureLog failed_request_log;
   FailureLog repeated_request_log;
+  AttributeRefresher attribute_refresher;
+  DirectoryRelocator directory_relocator;
+  // Last, because its destruction ends the system calls that other members wait for.
   KernelSession session;
 };
 

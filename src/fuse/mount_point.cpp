@@ -1,11 +1,13 @@
 #include "fuse/mount_point.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <mntent.h>
 #include <spawn.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -33,7 +35,37 @@ Result<void> run_unmount_helper(const std::string& path) {
   return {};
 }
 
+Result<void> detach_top_mount(const std::string& path) {
+  const std::string mount_point = normalize_mount_point(path);
+  if (umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0) return {};
+  const int error = errno;
+  // The mount process may have unmounted meanwhile.
+  if (!is_mounted(path)) return {};
+  if (error == EPERM) return run_unmount_helper(mount_point);
+  return make_system_error(error, "unmount " + mount_point);
+}
+
+Result<dev_t> read_device_number(const Descriptor& file) {
+  struct statx status{};
+  if (statx(file.get_number(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0) {
+    return make_system_error(errno, "statx of the mount point");
+  }
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
 }  // namespace
+
+Result<MountIdentity> MountIdentity::read_from_path(const std::string& path) {
+  QFS_ASSIGN_OR_RETURN(const Descriptor root, Descriptor::open_path(path, O_PATH));
+  QFS_ASSIGN_OR_RETURN(const dev_t device_number, read_device_number(root));
+  return MountIdentity{path, device_number};
+}
+
+Result<Descriptor> MountIdentity::open_root() const {
+  Result<Descriptor> root = Descriptor::open_path(path, O_PATH);
+  if (root && read_device_number(*root) == device_number) return root;
+  return make_error(ErrorCode::kNotSupported, "this mount is no longer at {}", path);
+}
 
 Result<void> check_fuse_available() {
   const int descriptor = open("/dev/fuse", O_RDWR | O_CLOEXEC);
@@ -69,24 +101,43 @@ bool is_mounted(const std::string& path) {
 }
 
 Result<void> detach_mount(const std::string& path) {
-  if (!is_mounted(path)) return {};
-  const std::string mount_point = normalize_mount_point(path);
-  if (umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0) return {};
-  const int error = errno;
-  // The mount process may have unmounted meanwhile.
-  if (!is_mounted(path)) return {};
-  if (error == EPERM) return run_unmount_helper(mount_point);
-  return make_system_error(error, "unmount " + mount_point);
+  while (is_mounted(path)) QFS_RETURN_IF_ERROR(detach_top_mount(path));
+  return {};
+}
+
+bool is_dead_mount(const std::string& path) {
+  struct statvfs usage{};
+  return is_mounted(path) && statvfs(path.c_str(), &usage) != 0 && errno == ENOTCONN;
+}
+
+Result<void> detach_dead_mounts(const std::string& path) {
+  while (is_dead_mount(path)) QFS_RETURN_IF_ERROR(detach_top_mount(path));
+  return {};
+}
+
+Result<void> replace_dead_mount(
+    const std::string& path, const std::function<Result<void>(const std::string&)>& mount_at_path) {
+  if (geteuid() != 0) {
+    QFS_RETURN_IF_ERROR(detach_dead_mounts(path));
+    return mount_at_path(path);
+  }
+  // libfuse refuses a mount point that it cannot stat.
+  std::string temporary_path = P_tmpdir "/quorumfs-mount-XXXXXX";
+  if (mkdtemp(temporary_path.data()) == nullptr) {
+    return make_system_error(errno, "create a temporary mount point in " P_tmpdir);
+  }
+  const absl::Cleanup remove_temporary_path = [&] {
+    umount2(temporary_path.c_str(), MNT_DETACH);
+    rmdir(temporary_path.c_str());
+  };
+  QFS_RETURN_IF_ERROR(mount_at_path(temporary_path));
+  if (mount(temporary_path.c_str(), path.c_str(), nullptr, MS_BIND, nullptr) == 0) return {};
+  return make_system_error(errno, "mount over the dead mount");
 }
 
 Result<void> prepare_mount_point(const std::string& path) {
-  if (is_mounted(path)) {
-    struct statvfs usage{};
-    if (statvfs(path.c_str(), &usage) == 0 || errno != ENOTCONN) {
-      return make_error(ErrorCode::kBusy, "{} is mounted already", path);
-    }
-    QFS_RETURN_IF_ERROR(detach_mount(path));
-  }
+  if (is_dead_mount(path)) return {};
+  if (is_mounted(path)) return make_error(ErrorCode::kBusy, "{} is mounted already", path);
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return make_system_error(errno, "mount point " + path);
   if (!S_ISDIR(status.st_mode)) {

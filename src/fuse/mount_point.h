@@ -1,12 +1,25 @@
-// Operations on a mount point from outside its mount process. None sends a request to the mount
-// unless it says so, so they work while that process is paused or dead.
+// Operations on a mount point. None sends a request to the mount unless it says so, so they work
+// while its process is paused or dead.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "common/result.h"
+#include "io/descriptor.h"
 
 namespace quorumfs {
+
+// Tells one mount from whatever its path leads to later.
+struct MountIdentity {
+  // Identifies the mount that is at `path` now.
+  static Result<MountIdentity> read_from_path(const std::string& path);
+  // Returns an O_PATH descriptor. Errors: kNotSupported if the mount is detached or covered.
+  Result<Descriptor> open_root() const;
+
+  std::string path;
+  dev_t device_number = 0;
+};
 
 // Errors: kNotSupported, with the cause, if this process cannot use FUSE.
 Result<void> check_fuse_available();
@@ -17,11 +30,21 @@ std::string normalize_mount_point(const std::string& path);
 // Returns whether a quorumfs mount, live or dead, is attached at `path`.
 bool is_mounted(const std::string& path);
 
-// Detaches the quorumfs mount at `path`, even if files are open. Succeeds if there is none.
+// Detaches the quorumfs mounts at `path`, even if files are open. Succeeds if there is none.
 Result<void> detach_mount(const std::string& path);
 
-// Checks that `path` is a directory, after detaching a mount whose process has died. It calls
-// statvfs(2) on `path`. Errors: kBusy if a live mount is there.
+// The functions below call statvfs(2) on `path`.
+
+// Returns whether `path` leads to a quorumfs mount whose process has ended.
+bool is_dead_mount(const std::string& path);
+// Detaches such mounts until `path` leads to something else.
+Result<void> detach_dead_mounts(const std::string& path);
+// Puts the mount that `mount_at_path` creates over the dead one at `path`, so that no program ever
+// reaches the local directory. Only root can; for other users, it detaches the dead one first.
+Result<void> replace_dead_mount(
+    const std::string& path, const std::function<Result<void>(const std::string&)>& mount_at_path);
+
+// Checks that `path` is a directory or a dead mount. Errors: kBusy if a live mount is there.
 Result<void> prepare_mount_point(const std::string& path);
 
 }  // namespace quorumfs

@@ -1,26 +1,43 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <fuse_lowlevel.h>
 
 #include <map>
 #include <memory>
 
 #include "client/file_types.h"
+#include "fuse/kernel_attributes.h"
 #include "fuse/truncation_filter.h"
 #include "fuse/write_buffer.h"
 #include "fuse/write_sequencer.h"
 
 namespace quorumfs {
 
+// Identifies a dentry of the kernel.
+struct EntryKey {
+  EntryKey() = default;
+  EntryKey(fuse_ino_t parent_node_id, std::string_view name)
+      : parent_id(parent_node_id), name_hash(absl::HashOf(name)) {}
+
+  bool operator==(const EntryKey&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const EntryKey& key) {
+    return State::combine(std::move(state), key.parent_id, key.name_hash);
+  }
+
+  fuse_ino_t parent_id = 0;
+  size_t name_hash = 0;
+};
+
 // One generation of an inode that the kernel knows. A new generation gets a new node id, because
 // the kernel would otherwise turn the old handles' errors into EIO.
 struct MountNode {
-  // The result of a lookup or create, kept for the getattr that follows it in the same system call.
+  // A lookup whose result can answer the getattr that follows it in the same system call.
   struct RecentLookup {
     pid_t thread_id = 0;
     TimePoint time;
-    FileAttributes attributes;
   };
 
   // The kernel lets one call at a time append to a file. Its next part starts at `end_offset`.
@@ -30,6 +47,8 @@ struct MountNode {
     bool allows_next_part = false;
   };
 
+  bool is_at_entry(EntryKey key) const { return entry == key && !may_have_moved; }
+
   fuse_ino_t node_id = 0;
   FileHandle handle;
   uint64_t lookup_count = 0;
@@ -38,7 +57,18 @@ struct MountNode {
   uint32_t mode = 0;
   bool is_buffered = false;
   std::string symlink_target;
-  std::unique_ptr<RecentLookup> recent_lookup;
+  KernelAttributes kernel_attributes;
+  // Where the kernel last found the node, or moved it to.
+  EntryKey entry;
+  // The kernel has been told of another parent, and may have moved the directory there.
+  bool may_have_moved = false;
+  // A parent to which DirectoryRelocator cannot move the directory.
+  InodeId unreachable_parent_id = 0;
+  // Of the last rename by this mount.
+  TimePoint rename_time;
+  std::optional<RecentLookup> recent_lookup;
+  // Present while the getattr of the open(2) that created the file may still arrive.
+  std::optional<pid_t> creator_thread_id;
   // For each (owner, is_flock) that may hold locks, the open file through which it last locked.
   std::map<std::pair<uint64_t, bool>, uint64_t> lock_owners;
   // Present while the file is open for buffered writes.
@@ -59,20 +89,39 @@ class NodeTable {
 
   // Counts one more reference of the kernel to the node of `attributes`.
   std::shared_ptr<MountNode> add_reference(const FileAttributes& attributes);
+  // Adds a node without references. Only a directory may have several nodes.
+  std::shared_ptr<MountNode> add_node(const FileAttributes& attributes);
+  // Returns another id of `node`, for one reply. The kernel makes a separate inode for it.
+  fuse_ino_t add_alias(const std::shared_ptr<MountNode>& node, EntryKey entry);
   void remove_references(fuse_ino_t node_id, uint64_t count);
+  void set_entry(MountNode& node, EntryKey entry);
 
   // The kernel names only nodes that it holds references to.
   std::shared_ptr<MountNode> get_node(fuse_ino_t node_id) const { return nodes_by_id_.at(node_id); }
   InodeId get_inode_id(fuse_ino_t node_id) const {
     return nodes_by_id_.at(node_id)->handle.inode_id;
   }
-  // Returns null if the kernel does not know `handle`.
+  // Returns the newest node of `handle`, or null if the kernel does not know `handle`.
   std::shared_ptr<MountNode> find_node(FileHandle handle) const;
+  // The same, but it prefers the node at `entry`.
+  std::shared_ptr<MountNode> find_node(FileHandle handle, EntryKey entry) const;
+  std::shared_ptr<MountNode> find_node_at_entry(EntryKey entry) const;
+  std::optional<EntryKey> find_alias_entry(fuse_ino_t node_id) const;
+  // Returns whether the dentry of `directory` is known to be below the inode `parent_id`.
+  bool has_parent(const MountNode& directory, InodeId parent_id) const;
+  // Returns whether `node_id` is `directory` or one of its descendants in the kernel.
+  bool is_within(fuse_ino_t node_id, const MountNode& directory) const;
 
  private:
+  using NodeList = absl::InlinedVector<std::shared_ptr<MountNode>, 1>;
+
+  void erase_entry(const MountNode& node);
+
   fuse_ino_t next_node_id_;
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<MountNode>> nodes_by_id_;
-  absl::flat_hash_map<FileHandle, std::shared_ptr<MountNode>> nodes_by_handle_;
+  absl::flat_hash_map<FileHandle, NodeList> nodes_by_handle_;
+  absl::flat_hash_map<EntryKey, fuse_ino_t> node_ids_by_entry_;
+  absl::flat_hash_map<fuse_ino_t, EntryKey> alias_entries_;
 };
 
 }  // namespace quorumfs

@@ -48,13 +48,13 @@ void remove_open_file(MountContext& context, uint64_t open_handle) {
   const std::shared_ptr<MountNode> node = context.open_files.extract(open_handle).mapped().node;
   if (--node->open_count > 0) return;
   context.client.close_file(node->handle);
+  node->creator_thread_id.reset();
   node->truncation_filter = {};
   node->write_sequencer.reset();
   node->last_append.reset();
 }
 
-Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle handle,
-                                              uint32_t mode) {
+Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle handle) {
   MountContext& context = request.get_context();
   if (const std::shared_ptr<MountNode> node = context.nodes.find_node(handle)) {
     // Only the kernel can order a truncation with its page writes, so it must open the file again.
@@ -63,9 +63,7 @@ Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle
     }
     co_await wait_for_buffered_writes(*node);
   }
-  AttributeChanges changes{.size = 0};
-  const uint32_t set_id_bits = mode & (mode & S_IXGRP ? S_ISUID | S_ISGID : S_ISUID);
-  if (set_id_bits != 0 && request.get_caller().uid != 0) changes.mode = mode & ~set_id_bits;
+  const AttributeChanges changes{.size = 0, .clears_set_id_bits = request.get_caller().uid != 0};
   Result<FileAttributes> truncated = co_await context.client.set_attributes(handle, changes);
   if (!has_error(truncated, ErrorCode::kFileGone)) co_return truncated;
   co_return make_error(ErrorCode::kNotFound, "the file was removed before its truncation");
@@ -76,6 +74,10 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
                                    fuse_file_info file) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  // The kernel's inode of an alias has its own size and pages. The next lookup gives the node's id.
+  if (node_id != node->node_id) {
+    co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
+  }
   add_open_file(request, node, file);
   fuse_reply_open(request.get_raw_request(), &file);
   co_return Result<void>{};
@@ -105,7 +107,7 @@ Task<Result<FileAttributes>> open_existing_file(KernelRequest& request, InodeId 
     co_return make_error(ErrorCode::kFileGone, "the entry appeared after its lookup");
   }
   if ((flags & O_TRUNC) == 0) co_return file;
-  co_return co_await truncate_on_open(request, file.handle, file.mode);
+  co_return co_await truncate_on_open(request, file.handle);
 }
 
 Task<Result<FileAttributes>> create_or_open_file(KernelRequest& request, InodeId directory_id,
@@ -124,13 +126,15 @@ Task<Result<FileAttributes>> create_or_open_file(KernelRequest& request, InodeId
 KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, std::string name,
                                      mode_t mode, fuse_file_info file) {
   MountContext& context = request.get_context();
+  const TimePoint request_time = context.get_time();
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                           co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
                                                        name, mode, file.flags));
-  const fuse_entry_param entry = make_entry_parameters(context, attributes, context.get_time());
+  const fuse_entry_param entry =
+      make_created_entry(request, {parent, name}, attributes, request_time);
   const std::shared_ptr<MountNode> node = context.nodes.get_node(entry.ino);
   add_open_file(request, node, file);
-  remember_lookup(request, *node, attributes);
+  node->creator_thread_id = request.get_caller().pid;
   fuse_reply_create(request.get_raw_request(), &entry, &file);
   co_return Result<void>{};
 }
@@ -153,6 +157,7 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   MountContext& context = request.get_context();
   const OpenFile open_file = context.open_files.at(file.fh);
   remove_open_file(context, file.fh);
+  if (is_writable(file.flags)) context.last_mutation_time = context.get_time();
   std::list<PendingUnlocks::Unlock> unlocks;
   for (const auto& [key, open_handle] : open_file.node->lock_owners) {
     if (open_handle != file.fh) continue;

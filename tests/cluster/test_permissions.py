@@ -6,7 +6,8 @@ import stat
 
 import pytest
 
-from mount_support import expect_errno, run_as_user
+from mount_support import expect_errno, open_descriptor, run_as_user
+from mount_variants import mount_directory
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="switching users needs root")
 
@@ -74,3 +75,67 @@ def test_unprivileged_modification_clears_set_id_bits(directories, flags, data):
     first.chmod(0o6777)
     run_as_user(OTHER_ID, lambda: os.write(os.open(first, os.O_WRONLY | flags), data))
     assert stat.S_IMODE(second.stat().st_mode) == 0o777
+
+
+@pytest.mark.parametrize("create", [os.mknod, os.mkdir])
+@pytest.mark.parametrize("change", [
+    lambda descriptor: os.fchmod(descriptor, 0o4777),
+    lambda descriptor: os.fchown(descriptor, OWNER_ID, -1),
+    lambda descriptor: os.fchown(descriptor, -1, OWNER_ID),
+    lambda descriptor: os.utime(descriptor, (1, 1)),
+], ids=["chmod", "chown", "chgrp", "utime"])
+def test_former_owner_cannot_change_attributes(directories, create, change):
+    first, second = (directory / "entry" for directory in directories)
+    run_as_user(OWNER_ID, lambda: create(first))
+    with open_descriptor(first, os.O_RDONLY) as descriptor:
+        os.chown(second, OTHER_ID, OTHER_ID)
+        expected_status = second.stat()
+        expect_user_error(OWNER_ID, errno.EPERM, lambda: change(descriptor))
+    assert second.stat() == expected_status
+
+
+def test_owner_cannot_set_the_setgid_bit_for_a_new_foreign_group(directories):
+    first, second = (directory / "file" for directory in directories)
+    run_as_user(OWNER_ID, first.touch)
+    with open_descriptor(first, os.O_RDONLY) as descriptor:
+        os.chown(second, -1, GROUP_ID)
+        expect_user_error(OWNER_ID, errno.EPERM, lambda: os.fchmod(descriptor, 0o2755))
+    assert not second.stat().st_mode & stat.S_ISGID
+
+
+@pytest.mark.parametrize("is_mode_cached", [False, True])
+@pytest.mark.parametrize("change", [
+    lambda descriptor: os.ftruncate(descriptor, 5),
+    lambda descriptor: os.posix_fallocate(descriptor, 0, 500),
+    lambda descriptor: os.copy_file_range(descriptor, descriptor, 3, 0, 4),
+], ids=["ftruncate", "fallocate", "copy_file_range"])
+def test_change_of_contents_clears_set_id_bits_from_another_mount(
+    directories, change, is_mode_cached
+):
+    first, second = (directory / "file" for directory in directories)
+    run_as_user(OWNER_ID, lambda: first.write_bytes(b"program"))
+    with open_descriptor(first, os.O_RDWR) as descriptor:
+        os.chown(second, OTHER_ID, OTHER_ID)
+        second.chmod(0o6755)
+        if is_mode_cached:
+            os.fstat(descriptor)
+        run_as_user(OWNER_ID, lambda: change(descriptor))
+    assert stat.S_IMODE(second.stat().st_mode) == 0o755
+
+
+def test_chown_clears_set_id_bits_from_another_mount(directories):
+    first, second = (directory / "file" for directory in directories)
+    with open_descriptor(first, os.O_RDONLY | os.O_CREAT) as descriptor:
+        second.chmod(0o4755)
+        os.fchown(descriptor, OTHER_ID, -1)
+    assert stat.S_IMODE(second.stat().st_mode) == 0o755
+
+
+def test_truncation_does_not_restore_a_cached_mode(shared_cluster, directories):
+    variant = "attribute_timeout_ms=600000"
+    with mount_directory(shared_cluster, directories[0], variant) as cached_directory:
+        (cached_directory / "file").touch()
+        (cached_directory / "file").chmod(0o2777)
+        (directories[1] / "file").chmod(0o666)
+        run_as_user(OTHER_ID, lambda: (cached_directory / "file").write_bytes(b""))
+    assert stat.S_IMODE((directories[1] / "file").stat().st_mode) == 0o666

@@ -41,6 +41,8 @@ Result<int> fork_daemon() {
   _exit(WIFEXITED(status) && WEXITSTATUS(status) != 0 ? WEXITSTATUS(status) : 1);
 }
 
+std::string format_process_id() { return fmt::format("{}\n", getpid()); }
+
 class MountCommand final : public Command {
  public:
   void add_options(CLI::App& app) override {
@@ -95,7 +97,10 @@ class MountCommand final : public Command {
         loop.run_task(client.connect(loop.get_time() + from_seconds(connect_timeout_seconds_))));
 
     const absl::Cleanup remove_pid_file = [this] {
-      if (has_pid_file_) unlink(pid_path_.c_str());
+      // A later mount may have replaced the file.
+      if (has_pid_file_ && read_text_file(pid_path_) == format_process_id()) {
+        unlink(pid_path_.c_str());
+      }
     };
     Mount mount(loop, client, std::move(options));
     loop.handle_termination_signals([&mount] { mount.request_stop(); });
@@ -108,10 +113,12 @@ class MountCommand final : public Command {
     return {};
   }
 
-  // The process leaves its working directory, and must never access its own mount.
+  // The process leaves its working directory, and its loop must never access its own mount.
   Result<void> resolve_paths() {
     std::error_code error;
-    const std::string mount_point = std::filesystem::canonical(mount_point_, error);
+    const std::string mount_point = is_mounted(mount_point_)
+                                        ? normalize_mount_point(mount_point_)
+                                        : std::filesystem::canonical(mount_point_, error).string();
     if (error) return make_system_error(error.value(), "mount point " + mount_point_);
     mount_point_ = mount_point;
     for (std::string* path : {&pid_path_, &log_path_}) {
@@ -130,7 +137,7 @@ class MountCommand final : public Command {
   // Until here, errors go to the caller's standard error.
   Result<void> report_ready() {
     if (!pid_path_.empty()) {
-      QFS_RETURN_IF_ERROR(write_text_file(pid_path_, fmt::format("{}\n", getpid())));
+      QFS_RETURN_IF_ERROR(write_text_file(pid_path_, format_process_id()));
       has_pid_file_ = true;
     }
     if (chdir("/") != 0) return make_system_error(errno, "chdir /");

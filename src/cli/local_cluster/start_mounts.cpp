@@ -17,8 +17,7 @@ Result<void> start_mounts(const LocalClusterLayout& layout, int mount_count) {
       // It was unmounted lazily, and the new process takes over its pid file.
       process->send_signal(SIGKILL);
     }
-    QFS_RETURN_IF_ERROR(detach_mount(path));
-    QFS_RETURN_IF_ERROR(create_directory_tree(path));
+    if (!is_mounted(path)) QFS_RETURN_IF_ERROR(create_directory_tree(path));
     const std::string log_path = layout.get_mount_log_path(index);
     QFS_ASSIGN_OR_RETURN(Process launcher,
                          Process::spawn({"mount", "--config", layout.get_client_config_path(), path,

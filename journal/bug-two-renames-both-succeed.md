@@ -1,0 +1,19 @@
+# Two mounts' renames of one source both succeeded
+
+**Found by** a model testing the mount. Another measured the candidates.
+
+**How it showed.** Two workers claimed jobs with `rename("queue/N", "running/N")`, and both won 226 of 1,000. With `RENAME_NOREPLACE`, the loser got `EEXIST` instead of `ENOENT`.
+
+**Cause.** The other rename committed between the kernel's lookups of the source and the target. Both gave one inode, which `vfs_rename` treats as two hard links: it returns 0 without a request.
+
+**What failed.** `ESTALE` for the second lookup failed 82 of 200 times over a cached target, because the revalidation consumes the error. `ENOENT` wrongly fails a rename of the new name, because a lookup does not say
+whether it is for the source or the target.
+
+**Fix.** The second lookup gets another node id, so the kernel sends the rename and the partition decides. That is correct for either role, and for real hard links.
+[The design](../docs/design/kernel-caches.md#renames) has the rules, also for callers that cannot be inspected.
+
+**Cost.** One read of `/proc` when a known inode appears under another name.
+
+**Still open.** A caller that cannot be inspected, if the inode has several links or is a FIFO or socket.
+
+**Tests.** `tests/cluster/test_renames_across_mounts.py`, and the history checker's rule `repeated_rename`.

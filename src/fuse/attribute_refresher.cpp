@@ -1,0 +1,223 @@
+#include "fuse/attribute_refresher.h"
+
+#include "fuse/attribute_replies.h"
+#include "fuse/mount_context.h"
+#include "metadata/methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr const char* kCreatedName = "created";
+constexpr const char* kVerifiedName = "verified";
+constexpr double kDirectoryCacheSeconds = 1e6;
+// The first lookup of a directory needs the root's lock, which the waiting caller may hold.
+constexpr Duration kAccessTimeout = 2s;
+constexpr Duration kRefreshTimeout = 10s;
+constexpr Duration kRetryDelay = 1ms;
+// Keeps a stalled refresh from making a write miss its deadline.
+constexpr Duration kMaxReplyDelay = 250ms;
+// How long a caller may take to run after its reply.
+constexpr Duration kMaxSchedulingDelay = 10s;
+
+bool is_same_time(statx_timestamp stored, timespec sent) {
+  return stored.tv_sec == sent.tv_sec && stored.tv_nsec == sent.tv_nsec;
+}
+
+// The ctime stands for the owner and group, which a user namespace may hide.
+bool has_sent_values(const struct statx& stored, const struct stat& sent) {
+  return std::cmp_equal(stored.stx_size, sent.st_size) && stored.stx_mode == sent.st_mode &&
+         is_same_time(stored.stx_ctime, sent.st_ctim) &&
+         is_same_time(stored.stx_mtime, sent.st_mtim);
+}
+
+Result<void> store_and_read_attributes(const Descriptor& root, const std::string& directory_name,
+                                       struct statx& status) {
+  const Descriptor directory(
+      openat(root.get_number(), directory_name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (directory.get_number() < 0) return make_system_error(errno, "open the refresh directory");
+  // It fails on a read-only mount. That has no writes, so the reply to the lookup below suffices.
+  mknodat(directory.get_number(), kCreatedName, S_IFREG, 0);
+  if (statx(directory.get_number(), kVerifiedName, AT_STATX_DONT_SYNC, STATX_BASIC_STATS,
+            &status) != 0) {
+    return make_system_error(errno, "statx in the refresh directory");
+  }
+  return {};
+}
+
+}  // namespace
+
+AttributeRefresher::AttributeRefresher(EventLoop& loop, MountContext& context)
+    : context_(context),
+      loop_(loop),
+      // Too long for an entry of the cluster.
+      directory_name_prefix_(fmt::format(".quorumfs-{:0{}x}-", loop.get_random(), kMaxNameLength)),
+      failure_log_(loop, "the kernel's attributes were not refreshed"),
+      accessor_(loop),
+      scope_(loop) {}
+
+Task<Result<void>> AttributeRefresher::refresh_attributes(std::shared_ptr<MountNode> node) {
+  const uint64_t change_count = node->kernel_attributes.get_change_count();
+  while (!node->kernel_attributes.is_confirmed(change_count)) {
+    std::shared_ptr<Refresh> refresh = find_refresh(*node);
+    if (!refresh) refresh = start_refresh(node, 0);
+    Result<void> result = co_await wait_for_result(std::move(refresh));
+    if (has_error(result, ErrorCode::kNotSupported)) break;
+    if (!result) co_return result;
+  }
+  co_return Result<void>{};
+}
+
+Task<Result<void>> AttributeRefresher::discard_cached_pages(std::shared_ptr<MountNode> node) {
+  while (std::shared_ptr<Refresh> earlier_refresh = find_refresh(*node)) {
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_result(std::move(earlier_refresh)));
+  }
+  co_return co_await wait_for_result(start_refresh(node, ++discard_count_));
+}
+
+Task<void> AttributeRefresher::record_write(MountNode& node, uint64_t end_offset) {
+  // First, so that every later reply of a refresh includes it.
+  node.kernel_attributes.record_write(end_offset, loop_.get_time());
+  const std::shared_ptr<Refresh> refresh = find_refresh(node);
+  if (!refresh || end_offset <= refresh->sent_size.value_or(UINT64_MAX)) co_return;
+  co_await wait_for_sent_attributes(node);
+}
+
+Task<void> AttributeRefresher::wait_for_sent_attributes(const MountNode& node) {
+  const std::shared_ptr<Refresh> refresh = find_refresh(node);
+  if (refresh && !co_await refresh->progressed.wait_until([&] { return !refresh->sent_size; },
+                                                          refresh->send_time + kMaxReplyDelay)) {
+    refresh->node->kernel_attributes.record_change();
+  }
+}
+
+Task<void> AttributeRefresher::wait_for_refresh(const MountNode& node) {
+  if (const std::shared_ptr<Refresh> refresh = find_refresh(node)) {
+    co_await refresh->progressed.wait_until([&] { return refresh->result.has_value(); },
+                                            loop_.get_time() + kMaxReplyDelay);
+  }
+}
+
+void AttributeRefresher::stop_refreshes() {
+  is_stopped_ = true;
+  for (const auto& [node_id, refresh] : refreshes_) refresh->progressed.notify_all();
+}
+
+std::shared_ptr<AttributeRefresher::Refresh> AttributeRefresher::find_refresh(
+    const MountNode& node) const {
+  const auto found = refreshes_.find(node.node_id);
+  return found == refreshes_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<AttributeRefresher::Refresh> AttributeRefresher::start_refresh(
+    const std::shared_ptr<MountNode>& node, int64_t mtime_offset_ns) {
+  auto refresh = std::make_shared<Refresh>(node, loop_.get_time(), mtime_offset_ns);
+  refreshes_[node->node_id] = refresh;
+  scope_.spawn(run_refresh(refresh));
+  return refresh;
+}
+
+Task<Result<void>> AttributeRefresher::wait_for_result(std::shared_ptr<Refresh> refresh) {
+  const auto has_ended = [&] { return refresh->result || is_stopped_; };
+  co_await refresh->progressed.wait_until(has_ended, refresh->start_time + kAccessTimeout);
+  // The kernel may be writing dirty pages, for which the caller would otherwise wait itself.
+  if (refresh->has_reached_mount) co_await refresh->progressed.wait_until(has_ended);
+  if (refresh->result) co_return *refresh->result;
+  co_return make_error(ErrorCode::kNotSupported, "the mount is stopping, or its root is locked");
+}
+
+Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
+  MountNode& node = *refresh->node;
+  const uint64_t change_count = node.kernel_attributes.get_change_count();
+  co_await wait_for_outdated_reply(node);
+  Result<void> result = co_await attempt_refresh(*refresh);
+  const Deadline deadline = loop_.get_time() + kRefreshTimeout;
+  while (has_error(result, ErrorCode::kUnavailable) && loop_.get_time() < deadline) {
+    co_await loop_.sleep_for(kRetryDelay);
+    result = co_await attempt_refresh(*refresh);
+  }
+  if (result) {
+    node.kernel_attributes.confirm_changes(change_count);
+  } else if (result.error().code != ErrorCode::kUnavailable) {
+    failure_log_.record_failure({.inode_id = node.handle.inode_id}, result.error());
+    result.error().code = ErrorCode::kNotSupported;
+  }
+  refreshes_.erase(node.node_id);
+  refresh->result = std::move(result);
+  refresh->progressed.notify_all();
+}
+
+// A thread has applied its reply once it sleeps again, or has run for a while.
+Task<void> AttributeRefresher::wait_for_outdated_reply(MountNode& node) {
+  const auto reply = node.kernel_attributes.take_outdated_reply();
+  if (!reply || loop_.get_time() >= reply->time + kMaxSchedulingDelay) co_return;
+  co_await run_with_deadline(context_.caller_inspector.read_system_call(reply->thread_id),
+                             reply->time + kMaxSchedulingDelay);
+}
+
+Task<Result<void>> AttributeRefresher::attempt_refresh(Refresh& refresh) {
+  const auto status = std::make_shared<struct statx>();
+  Result<void> result = co_await accessor_.run_call(
+      context_.session.get_identity(), refresh.node->node_id,
+      [status, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
+        return store_and_read_attributes(root, prefix + std::to_string(index), *status);
+      });
+  refresh.sent_size.reset();
+  refresh.progressed.notify_all();
+  // A node that the kernel has forgotten needs no refresh.
+  if (refresh.node->lookup_count == 0) co_return Result<void>{};
+  if (!result || has_sent_values(*status, refresh.sent_status)) co_return result;
+  co_return make_error(ErrorCode::kUnavailable, "the kernel keeps size={} and mode={:o}",
+                       status->stx_size, status->stx_mode);
+}
+
+bool AttributeRefresher::answer_own_request(fuse_req_t request, std::string_view name) {
+  const auto access = accessor_.find_access(fuse_req_ctx(request)->pid);
+  if (!access) return false;
+  const uint32_t opcode = context_.session.get_request_header().opcode;
+  if (opcode == FUSE_GETATTR) {
+    const MountNode& node = *context_.nodes.get_node(context_.session.get_request_header().nodeid);
+    const struct stat status = to_stat(node.kernel_attributes.get_latest());
+    fuse_reply_attr(request, &status, node.node_id == FUSE_ROOT_ID ? 0 : kDirectoryCacheSeconds);
+  } else if (name.starts_with(directory_name_prefix_)) {
+    reply_with_directory(request, access->index);
+  } else if (Refresh& refresh = *refreshes_.at(access->node_id);
+             refresh.node->lookup_count > 0 && (opcode == FUSE_MKNOD || name == kVerifiedName)) {
+    reply_with_file(request, refresh);
+  } else {
+    fuse_reply_err(request, ENOENT);
+  }
+  return true;
+}
+
+// mknod(2) locks its directory, so each concurrent call has its own. No inode has the id 0, so the
+// cluster refuses the requests of any other thread on it.
+void AttributeRefresher::reply_with_directory(fuse_req_t request, size_t index) {
+  const FileAttributes attributes{.handle = {.inode_id = 0, .generation = index},
+                                  .mode = S_IFDIR | S_IWUSR | S_IXUSR,
+                                  .uid = fuse_req_ctx(request)->uid,
+                                  .gid = fuse_req_ctx(request)->gid,
+                                  .link_count = 2};
+  MountNode& node = *context_.nodes.add_reference(attributes);
+  node.kernel_attributes.record_attributes(attributes, loop_.get_time(), loop_.get_time());
+  const fuse_entry_param entry{.ino = node.node_id,
+                               .attr = to_stat(attributes),
+                               .attr_timeout = kDirectoryCacheSeconds,
+                               .entry_timeout = kDirectoryCacheSeconds};
+  fuse_reply_entry(request, &entry);
+}
+
+void AttributeRefresher::reply_with_file(fuse_req_t request, Refresh& refresh) {
+  MountNode& node = *refresh.node;
+  FileAttributes attributes = node.kernel_attributes.get_latest();
+  attributes.size = node.kernel_attributes.get_expected_size();
+  attributes.mtime_ns -= refresh.mtime_offset_ns;
+  refresh.has_reached_mount = true;
+  refresh.sent_size = attributes.size;
+  refresh.send_time = loop_.get_time();
+  refresh.sent_status = to_stat(attributes);
+  ++node.lookup_count;
+  const fuse_entry_param entry{.ino = node.node_id, .attr = refresh.sent_status};
+  fuse_reply_entry(request, &entry);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fuse/failure_log.h"
+#include "fuse/mount_accessor.h"
+#include "fuse/node_table.h"
+#include "io/task_scope.h"
+
+namespace quorumfs {
+
+struct MountContext;
+
+// Stores a file's KernelAttributes in the kernel's inode, which an ordinary reply may fail to do.
+//
+// The kernel applies the reply to a MKNOD without a version check. So a thread of this process
+// calls mknod(2) in a directory that exists only for it, the reply names the file's node, and
+// statx(2) shows what the kernel has stored. None of this needs the cluster or the file's lock.
+// See docs/design/kernel-caches.md.
+class AttributeRefresher {
+ public:
+  AttributeRefresher(EventLoop& loop, MountContext& context);
+
+  // Waits until the kernel has the changes that are recorded for `node`. It also succeeds if the
+  // mount cannot be reached by its path. Errors: kUnavailable if the kernel keeps other values.
+  Task<Result<void>> refresh_attributes(std::shared_ptr<MountNode> node);
+  // The same, and the kernel writes the file's dirty pages and drops all of its pages.
+  // Errors: also kNotSupported if the mount cannot be reached by its path.
+  Task<Result<void>> discard_cached_pages(std::shared_ptr<MountNode> node);
+
+  // Call it directly before a reply after which the kernel raises its size to `end_offset`.
+  Task<void> record_write(MountNode& node, uint64_t end_offset);
+  // Waits until a refresh can no longer undo the effect of the next reply.
+  Task<void> wait_for_sent_attributes(const MountNode& node);
+  // The kernel ignores attributes during a truncation and an extending copy or fallocate. Call this
+  // before one starts, so that a series of them cannot starve a refresh.
+  Task<void> wait_for_refresh(const MountNode& node);
+
+  // Answers the LOOKUP, GETATTR or MKNOD if a refresh has caused it, and returns whether it did.
+  bool answer_own_request(fuse_req_t request, std::string_view name);
+  // Ends all waits. Call it when the session stops receiving.
+  void stop_refreshes();
+
+ private:
+  struct Refresh {
+    std::shared_ptr<MountNode> node;
+    TimePoint start_time;
+    // Subtracted from the mtime. The kernel drops a file's pages when that changes.
+    int64_t mtime_offset_ns = 0;
+    bool has_reached_mount = false;
+    // Present from a reply with attributes until the end of that attempt.
+    std::optional<uint64_t> sent_size;
+    TimePoint send_time;
+    struct stat sent_status{};
+    std::optional<Result<void>> result;
+    WaitQueue progressed;
+  };
+
+  std::shared_ptr<Refresh> find_refresh(const MountNode& node) const;
+  std::shared_ptr<Refresh> start_refresh(const std::shared_ptr<MountNode>& node,
+                                         int64_t mtime_offset_ns);
+  Task<Result<void>> wait_for_result(std::shared_ptr<Refresh> refresh);
+  Task<void> run_refresh(std::shared_ptr<Refresh> refresh);
+  Task<void> wait_for_outdated_reply(MountNode& node);
+  Task<Result<void>> attempt_refresh(Refresh& refresh);
+  void reply_with_directory(fuse_req_t request, size_t index);
+  void reply_with_file(fuse_req_t request, Refresh& refresh);
+
+  MountContext& context_;
+  EventLoop& loop_;
+  const std::string directory_name_prefix_;
+  FailureLog failure_log_;
+  absl::flat_hash_map<fuse_ino_t, std::shared_ptr<Refresh>> refreshes_;
+  int64_t discard_count_ = 0;
+  bool is_stopped_ = false;
+  MountAccessor accessor_;
+  TaskScope scope_;
+};
+
+}  // namespace quorumfs

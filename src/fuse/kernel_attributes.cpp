@@ -1,0 +1,54 @@
+#include "fuse/kernel_attributes.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace quorumfs {
+
+void KernelAttributes::record_attributes(const FileAttributes& attributes, TimePoint request_time,
+                                         TimePoint now) {
+  if (!owner_ids_.empty()) {
+    // The results of overlapping requests arrive in any order.
+    if (request_time < response_time_ &&
+        std::pair(attributes.version, request_time) < std::pair(latest_.version, request_time_)) {
+      return;
+    }
+    if (attributes.size != expected_size_ || attributes.mode != latest_.mode ||
+        attributes.uid != latest_.uid || attributes.gid != latest_.gid) {
+      record_change();
+    }
+  }
+  if (request_time > last_write_time_) written_end_offset_ = 0;
+  expected_size_ = std::max(attributes.size, written_end_offset_);
+  latest_ = attributes;
+  request_time_ = std::max(request_time_, request_time);
+  response_time_ = now;
+  if (!may_have_owner(attributes.uid)) owner_ids_.push_back(attributes.uid);
+}
+
+void KernelAttributes::record_write(uint64_t end_offset, TimePoint now) {
+  record_inode_lock();
+  last_write_time_ = now;
+  written_end_offset_ = std::max(written_end_offset_, end_offset);
+  expected_size_ = std::max(expected_size_, end_offset);
+}
+
+void KernelAttributes::record_unconditional_reply(pid_t thread_id, TimePoint now) {
+  unconditional_reply_ = {.thread_id = thread_id, .time = now, .change_count = change_count_};
+  owner_ids_ = {latest_.uid};
+}
+
+void KernelAttributes::confirm_changes(uint64_t change_count) {
+  confirmed_count_ = std::max(confirmed_count_, change_count);
+}
+
+std::optional<KernelAttributes::UnconditionalReply> KernelAttributes::take_outdated_reply() {
+  if (!unconditional_reply_ || unconditional_reply_->change_count == change_count_) return {};
+  return std::exchange(unconditional_reply_, std::nullopt);
+}
+
+bool KernelAttributes::may_have_owner(uid_t uid) const {
+  return std::ranges::count(owner_ids_, uid) > 0;
+}
+
+}  // namespace quorumfs

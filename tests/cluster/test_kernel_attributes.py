@@ -1,0 +1,170 @@
+"""The kernel's own size and mode of a file follow the changes of another mount."""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import time
+
+import pytest
+
+from history_checker import system_calls
+from local_cluster import kill_process, wait_until
+from mount_support import (
+    add_mount, expect_errno, is_process_running, join_processes, open_descriptor, run_as_user,
+    start_process,
+)
+from mount_variants import mount_directory, repeat_in_background, repeat_with_scheduling_delays
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+@pytest.fixture
+def remote(shared_directories):
+    """A descriptor of "file" on the second mount. Its size of 9,000 bytes ends within a page."""
+    shared_directories[1].chmod(0o755)
+    with open_descriptor(shared_directories[1] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        os.write(descriptor, b"x" * 9000)
+        yield descriptor
+
+
+@pytest.fixture(params=["writeback", "rw", "pid_namespace"])
+def written_path(request, shared_cluster, shared_directories, remote):
+    """The file on a mount whose processes keep overwriting its first byte."""
+    with mount_directory(shared_cluster, shared_directories[0], request.param) as directory, \
+            open_descriptor(directory / "file", os.O_WRONLY) as descriptor, \
+            repeat_in_background(lambda: os.pwrite(descriptor, b"x", 0), 8):
+        yield directory / "file"
+
+
+def test_copy_after_open_has_the_appends_of_another_mount(written_path, remote):
+    with open_descriptor(written_path.with_name("copy"), os.O_WRONLY | os.O_CREAT) as target:
+        for offset in range(9000, 10_000, 100):
+            os.write(remote, b"y" * 100)
+            with open_descriptor(written_path, os.O_RDONLY) as source:
+                assert os.copy_file_range(source, target, 1000, offset) == 100
+
+
+@pytest.mark.skipif(not system_calls.has_kernel_version(6, 6), reason="needs Linux 6.6")
+def test_store_to_the_append_of_another_mount_is_written(written_path, remote):
+    for size in range(9100, 10_100, 100):
+        os.write(remote, b"y" * 100)
+        with open(written_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[-3:] = b"new"
+            mapping.flush()
+        assert os.pread(remote, 4, size - 4) == b"ynew"
+
+
+@requires_root
+def test_open_is_checked_against_the_mode_from_another_mount(written_path, remote):
+    def expect_refusal():
+        with expect_errno(errno.EACCES):
+            os.open(written_path, os.O_RDONLY)
+
+    for _ in range(10):
+        written_path.chmod(0o644)
+        os.fchmod(remote, 0o600)
+        run_as_user(5001, expect_refusal)
+    os.fchmod(remote, 0o644)
+    run_as_user(5001, lambda: os.open(written_path, os.O_RDONLY))
+
+
+@pytest.mark.parametrize("variant", ["rw", "ro", "pid_namespace"])
+def test_seek_end_is_current_beside_a_delayed_fstat(
+    shared_cluster, shared_directories, remote, variant
+):
+    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
+            open_descriptor(directory / "file", os.O_RDONLY) as descriptor, \
+            repeat_with_scheduling_delays(lambda: os.fstat(descriptor), 4):
+        for index in range(150):
+            for size in (100_000 + index, index):
+                os.ftruncate(remote, size)
+                assert os.lseek(descriptor, 0, os.SEEK_END) == size
+
+
+def test_delayed_setattr_reply_does_not_shrink_the_file(shared_directories, remote):
+    directory = shared_directories[0]
+    with open_descriptor(directory / "file", os.O_RDONLY) as descriptor, \
+            repeat_with_scheduling_delays(lambda: os.utime(descriptor)):
+        for size in range(9001, 9200):
+            os.write(remote, b"y")
+            assert os.fstat(descriptor).st_size == size
+            time.sleep(0.002)
+            assert system_calls.read_with_aio(descriptor, 1, size - 1) == b"y"
+
+
+def test_locked_writes_at_seek_end_overwrite_nothing(shared_directories):
+    paths = [directory / "log" for directory in shared_directories]
+
+    def append_records(path):
+        with open_descriptor(path, os.O_WRONLY) as descriptor:
+            for _ in range(200):
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
+                os.lseek(descriptor, 0, os.SEEK_END)
+                os.write(descriptor, b"x")
+                fcntl.flock(descriptor, fcntl.LOCK_UN)
+                time.sleep(0.002)
+
+    with open_descriptor(paths[0], os.O_RDONLY | os.O_CREAT) as observer, \
+            repeat_with_scheduling_delays(lambda: os.fstat(observer), 4):
+        join_processes(*(start_process(append_records, path) for path in paths), timeout=300)
+    assert paths[1].stat().st_size == 400
+
+
+def test_stat_of_the_target_of_a_running_copy_succeeds(shared_directories):
+    source_path, target_path = (shared_directories[0] / name for name in ("source", "target"))
+    source_path.write_bytes(bytes(10_000))
+    with open(source_path, "rb") as source, open(target_path, "wb") as target, repeat_in_background(
+        lambda: os.copy_file_range(source.fileno(), target.fileno(), 10_000, 0)
+    ):
+        sizes = [target_path.stat().st_size for _ in range(100)]
+    assert sizes == sorted(sizes)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_mount_exits_during_refreshes(shared_cluster, shared_directories, remote, signal_number):
+    with add_mount(shared_cluster) as (mount_point, pid):
+        def append_and_stat():
+            os.write(remote, b"y")
+            with contextlib.suppress(OSError):
+                (mount_point / shared_directories[0].name / "file").stat()
+
+        with repeat_in_background(append_and_stat, 8):
+            if signal_number == signal.SIGKILL:
+                kill_process(pid)
+                mount_point.with_suffix(".pid").unlink()
+                os.spawnlp(os.P_WAIT, "fusermount3", "fusermount3", "-uz", mount_point)
+            else:
+                os.kill(pid, signal_number)
+            wait_until(lambda: not is_process_running(pid))
+        assert os.listdir(mount_point) == []
+
+
+@requires_root
+def test_directory_of_refreshes_is_unusable_by_other_processes(shared_directories, remote):
+    path, libc = shared_directories[0] / "file", ctypes.CDLL(None)
+    handle = ctypes.create_string_buffer((128).to_bytes(4, "little"), 136)
+    assert libc.name_to_handle_at(-1, bytes(path), handle, ctypes.byref(ctypes.c_int()), 0) == 0
+    os.write(remote, b"y")
+    path.stat()
+    # The kernel opens a handle through the inode's newest dentry, which reveals the name.
+    with open_descriptor(path.parent, os.O_RDONLY) as mount_descriptor:
+        descriptor = libc.open_by_handle_at(mount_descriptor, handle, os.O_RDONLY)
+    if descriptor < 0:
+        pytest.skip("open_by_handle_at needs CAP_DAC_READ_SEARCH")
+    hidden_path = os.readlink(f"/proc/self/fd/{descriptor}")
+    os.close(descriptor)
+    directory = os.path.dirname(hidden_path)
+    assert os.path.basename(directory).startswith(".quorumfs-")
+    assert os.listdir(directory) == []
+    for call in (
+        lambda: os.stat(hidden_path), lambda: os.mknod(f"{directory}/created"),
+        lambda: os.rename(path, f"{directory}/moved"), lambda: os.rmdir(directory),
+    ):
+        with pytest.raises(OSError):
+            call()
+        os.write(remote, b"y")
+        assert path.stat().st_size == os.fstat(remote).st_size
