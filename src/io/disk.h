@@ -77,11 +77,16 @@ class Disk {
   // Like run(), for a short read that must not queue behind other work.
   Task<void> run_urgent_read(std::function<void()> function);
 
-  // Errors: kNotFound if the file is absent and `options.create` is false.
+  // Errors: kNotFound if the file is absent and `options.create` is false; kUnavailable for lack of
+  // descriptors or memory.
   virtual Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) = 0;
   // Succeeds if the file is absent.
   virtual Result<void> remove_file(const std::string& path) = 0;
+  // `old_path` may be a directory if `new_path` is absent.
   virtual Result<void> rename_file(const std::string& old_path, const std::string& new_path) = 0;
+  // Renames `old_path` over the existing directory `new_path`, atomically and durably.
+  virtual Result<void> replace_directory(const std::string& old_path,
+                                         const std::string& new_path) = 0;
   // Succeeds if the directory exists. Durable on return. Errors: those of sync_directory().
   virtual Result<void> create_directory(const std::string& path) = 0;
   // Returns the sorted entry names.

@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/result.h"
 
@@ -62,6 +63,11 @@ class KeyValueStore : public KeyValueReader {
   virtual std::unique_ptr<KeyValueReader> create_snapshot() = 0;
   // Makes all earlier writes durable. Blocks; call it inside Disk::run().
   virtual Result<void> flush() = 0;
+  // Returns the arguments for verify_file() that together cover what a restart depends on.
+  virtual std::vector<std::string> list_files() = 0;
+  // Verifies the checksums on the device, bypassing all caches, and returns the file's size. A file
+  // that the store has deleted since list_files() has size 0. Errors: kCorruption, kIoError.
+  virtual Result<uint64_t> verify_file(const std::string& name) = 0;
 };
 
 }  // namespace quorumfs

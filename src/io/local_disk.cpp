@@ -34,6 +34,16 @@ Result<void> check_system_call(ssize_t return_value, std::string_view operation,
   return make_system_error(errno_value, fmt::format("{} {}", operation, path));
 }
 
+// Errors: kUnavailable for lack of descriptors or memory, which says nothing about the disk.
+Result<Descriptor> open_descriptor(const std::string& path, int flags) {
+  const int number = ::open(path.c_str(), flags | O_CLOEXEC, 0600);
+  if (number >= 0) return Descriptor(number);
+  const bool lacks_resources = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
+  Error error = check_system_call(number, "open", path).error();
+  if (lacks_resources) error.code = ErrorCode::kUnavailable;
+  return Failure(std::move(error));
+}
+
 // Creates `path` and its missing ancestors durably.
 Result<void> create_directory_path(const fs::path& path, mode_t mode) {
   std::error_code ignored;
@@ -63,6 +73,20 @@ class LocalDisk final : public Disk {
     const std::string source = root_ / old_path;
     const std::string destination = root_ / new_path;
     return check_system_call(::rename(source.c_str(), destination.c_str()), "rename", source);
+  }
+
+  Result<void> replace_directory(const std::string& old_path,
+                                 const std::string& new_path) override {
+    const std::string source = root_ / old_path;
+    const std::string destination = root_ / new_path;
+    QFS_RETURN_IF_ERROR(check_system_call(
+        ::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_EXCHANGE),
+        "rename", source));
+    QFS_RETURN_IF_ERROR(sync_directory(get_parent_path(new_path)));
+    std::error_code error;
+    fs::remove_all(source, error);
+    if (error) return make_system_error(error.value(), "remove " + source);
+    return {};
   }
 
   Result<void> create_directory(const std::string& path) override {
@@ -195,19 +219,14 @@ class LocalFile final : public File {
 
 Result<std::shared_ptr<File>> LocalDisk::open_file(const std::string& path, OpenOptions options) {
   const int flags = O_RDWR | (options.create ? O_CREAT : 0) | (options.is_direct ? O_DIRECT : 0);
-  QFS_ASSIGN_OR_RETURN(Descriptor descriptor, Descriptor::open_path(root_ / path, flags));
+  QFS_ASSIGN_OR_RETURN(Descriptor descriptor, open_descriptor(root_ / path, flags));
   return std::make_shared<LocalFile>(*this, root_ / path, std::move(descriptor), options.is_direct);
 }
 
 }  // namespace
 
 Result<void> sync_directory_path(const std::string& path) {
-  const Descriptor descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const bool is_open = descriptor.get_number() >= 0;
-  const bool lacks_resources = !is_open && (errno == EMFILE || errno == ENFILE || errno == ENOMEM);
-  Result<void> result = check_system_call(descriptor.get_number(), "open", path);
-  if (lacks_resources) result.error().code = ErrorCode::kUnavailable;
-  QFS_RETURN_IF_ERROR(result);
+  QFS_ASSIGN_OR_RETURN(const Descriptor descriptor, open_descriptor(path, O_RDONLY | O_DIRECTORY));
   return check_system_call(::fsync(descriptor.get_number()), "fsync", path);
 }
 

@@ -17,6 +17,7 @@
 
 #include "io/rocksdb_cached_reads.h"
 #include "io/rocksdb_environment.h"
+#include "io/rocksdb_verification.h"
 
 namespace quorumfs {
 namespace {
@@ -221,6 +222,12 @@ class RocksDbStore final : public KeyValueStore {
 
   Result<void> flush() override {
     return convert_status(database_->Flush({}), database_->GetName());
+  }
+
+  std::vector<std::string> list_files() override { return list_rocksdb_files(*database_); }
+
+  Result<uint64_t> verify_file(const std::string& name) override {
+    return verify_rocksdb_file(*database_, name);
   }
 
  private:

@@ -14,13 +14,17 @@ SegmentDamageReporter::SegmentDamageReporter(Runtime& runtime, GroupClient& grou
 
 void SegmentDamageReporter::report_damage(SegmentId segment_id, bool needs_rewrite) {
   const auto [queue, is_new] = queues_.try_emplace({get_segment_owner(segment_id), needs_rewrite});
-  if (queue->second.size() < kMaxSegmentBatchLength) queue->second.insert(segment_id);
+  queue->second.insert(segment_id);
   if (is_new) tasks_.spawn(deliver_reports(queue->first));
 }
 
 Task<void> SegmentDamageReporter::deliver_reports(QueueKey key) {
   while (!queues_[key].empty()) {
-    const std::set<SegmentId> segment_ids = std::exchange(queues_[key], {});
+    std::set<SegmentId>& queue = queues_[key];
+    std::set<SegmentId> segment_ids;
+    while (!queue.empty() && segment_ids.size() < kMaxSegmentBatchLength) {
+      segment_ids.insert(queue.extract(queue.begin()));
+    }
     proto::ReportDamageRequest request;
     request.mutable_segment_ids()->Add(segment_ids.begin(), segment_ids.end());
     request.set_needs_rewrite(key.second);

@@ -14,8 +14,7 @@ class SegmentDamageReporter {
  public:
   SegmentDamageReporter(Runtime& runtime, GroupClient& group_client);
 
-  // Returns at once. Beyond a limit on undelivered reports it drops this one; the owner's periodic
-  // sweep then finds the damage. `needs_rewrite` is as in ReportDamageRequest.
+  // Returns at once. `needs_rewrite` is as in ReportDamageRequest.
   void report_damage(SegmentId segment_id, bool needs_rewrite = false);
 
  private:

@@ -107,6 +107,7 @@ class LeaseRecovery {
     fragment.has_unavailable_disk = response->has_unavailable_disk();
     fragment.state = response->incarnation() == fragment.leased_incarnation ? State::kContinuous
                                                                             : State::kDiscontinuous;
+    fragment.is_dead = fragment.may_hold_unlisted_ranges() && response->has_dead_disk();
     for (const proto::Extent& extent : response->extents()) {
       segment.copies[extent.file_offset()][extent.fragment_offset()] = extent;
     }

@@ -16,12 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_mount_point(const fs::path& path) {
-  struct statx status{};
-  return statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 &&
-         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-}
-
 Result<void> check_fstab(const fs::path& directory, const std::string& fstab_path) {
   const std::unique_ptr<FILE, decltype(&endmntent)> file(setmntent(fstab_path.c_str(), "r"),
                                                          endmntent);
@@ -39,6 +33,12 @@ Result<void> check_fstab(const fs::path& directory, const std::string& fstab_pat
 }
 
 }  // namespace
+
+bool is_mount_point(const std::string& path) {
+  struct statx status{};
+  return statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
 
 Result<void> check_disk_is_mounted(const std::string& directory,
                                    const std::vector<std::string>& directories,

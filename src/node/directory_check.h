@@ -7,6 +7,8 @@
 
 namespace quorumfs {
 
+bool is_mount_point(const std::string& path);
+
 // Refuses `directory`, one of the node's `directories`, if its disk may not be mounted: the node
 // would store data on the file system below the mount point. An absent directory is accepted only
 // for a new node. Blocks.

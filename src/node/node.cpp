@@ -6,6 +6,7 @@
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "common/log.h"
+#include "node/record_file.h"
 
 namespace quorumfs {
 namespace {
@@ -46,9 +47,14 @@ Node::~Node() { rpc_server_.stop(); }
 Task<Result<void>> Node::start_roles() {
   QFS_CO_RETURN_IF_ERROR(map_cache_.load_map());
   if (options_.has_storage_role) {
+    std::vector<Disk*> disks = identity_.disks;
+    disks.resize(environment_.disks.size(), nullptr);
+    StorageOptions storage_options = options_.storage;
+    storage_options.dead_timeout = options_.controller.dead_timeout;
+    storage_options.has_replaced_disk = identity_.has_replaced_disk;
     QFS_CO_ASSIGN_OR_RETURN(
         storage_, StorageService::open(environment_.runtime, rpc_server_, rpc_client_, view_,
-                                       get_node_id(), identity_.disks, options_.storage));
+                                       get_node_id(), disks, storage_options));
     storage_->set_damage_handler(
         std::bind_front(&SegmentDamageReporter::report_damage, &damage_reporter_));
     storage_->set_parity_checker(
@@ -56,7 +62,10 @@ Task<Result<void>> Node::start_roles() {
     extent_copier_.emplace(rpc_server_, rpc_client_, group_client_, view_,
                            storage_->get_background_pacer());
   }
-  if (options_.has_metadata_role) {
+  if (options_.has_metadata_role && identity_.may_lack_replica_disk) {
+    // With replicas on two disks, a later start could not tell which are current.
+    QFS_LOG_ERROR("running without replicas until all disks are mounted or replaced");
+  } else if (options_.has_metadata_role) {
     metadata_.emplace(get_metadata_disk(), rpc_client_, rpc_server_, group_client_, view_,
                       get_node_id(), options_);
     const Result<void> started = co_await metadata_->get_host().start();
@@ -77,6 +86,7 @@ Task<Result<void>> Node::start_roles() {
       rpc_client_, view_, options_.controller, [this] { return create_report(); },
       [this] { stop_roles(); });
   seed_check_.spawn(report_foreign_seeds());
+  for (size_t i = 0; i < identity_.disks.size(); ++i) scrub_tasks_.spawn(rewrite_identity(i));
   QFS_LOG_INFO("node {} ({:016x}) listens on {}{}", options_.name, get_node_id(),
                options_.listen_address,
                view_.get_map()->version() == 0 ? " and waits for a cluster map" : "");
@@ -106,6 +116,19 @@ Task<void> Node::report_foreign_seeds() {
         "of the two if they are from an earlier cluster",
         cluster_id, seeds.front());
     co_return;
+  }
+}
+
+// Only a start reads the file, so damage to it would accumulate unnoticed.
+Task<void> Node::rewrite_identity(size_t disk_index) {
+  Disk& disk = *identity_.disks[disk_index];
+  while (options_.storage.scrub_bytes_per_second != 0) {
+    co_await environment_.runtime.sleep_for(
+        std::max<Duration>(options_.storage.scrub_interval, 1s));
+    const Result<void> result = co_await disk.run([&] {
+      return write_record_file(disk, kIdentityPath, identity_.disk_identities[disk_index]);
+    });
+    if (!result) QFS_LOG_WARNING("cannot rewrite an identity: {}", format_error(result.error()));
   }
 }
 

@@ -65,6 +65,7 @@ class Node {
   Task<Result<void>> start_roles();
   void stop_roles();
   Task<void> report_foreign_seeds();
+  Task<void> rewrite_identity(size_t disk_index);
   void register_handlers();
   bool has_working_replicas();
   // Returns why `disk`, one of those of the environment, counts as failed.
@@ -96,6 +97,7 @@ class Node {
   std::optional<MapSubscriber> map_subscriber_;
   std::optional<HeartbeatSender> heartbeat_sender_;
   TaskScope seed_check_{environment_.runtime};
+  TaskScope scrub_tasks_{environment_.runtime};
 };
 
 }  // namespace quorumfs

@@ -1,6 +1,7 @@
 #include "node/node_identity.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/log.h"
 #include "node/record_file.h"
@@ -8,6 +9,8 @@
 
 namespace quorumfs {
 namespace {
+
+constexpr char kReplicaDirectory[] = "replication";
 
 struct DiskContents {
   const NodeDisk* source = nullptr;
@@ -20,7 +23,7 @@ Result<DiskContents> read_disk_contents(const NodeDisk& source) {
   if (source.disk == nullptr) return make_error(ErrorCode::kIoError, "cannot be opened");
   QFS_ASSIGN_OR_RETURN(const std::vector<std::string> names, source.disk->list_directory(""));
   const auto has_entry = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
-  DiskContents contents{.source = &source, .has_replicas = has_entry("replication")};
+  DiskContents contents{.source = &source, .has_replicas = has_entry(kReplicaDirectory)};
   if (has_entry(kIdentityPath)) {
     QFS_RETURN_IF_ERROR(read_record_file(*source.disk, kIdentityPath, contents.identity.emplace()));
   } else if (contents.has_replicas || has_entry("storage")) {
@@ -54,6 +57,56 @@ Result<NodeId> find_common_node_id(const std::vector<DiskContents>& disks,
   return first == nullptr ? 0 : first->identity->node_id();
 }
 
+// Returns the directories that were mount points in an earlier run.
+std::set<std::string> collect_mount_points(const std::vector<DiskContents>& disks) {
+  std::set<std::string> mount_points;
+  for (const DiskContents& disk : disks) {
+    if (!disk.identity) continue;
+    mount_points.insert(disk.identity->mount_points().begin(), disk.identity->mount_points().end());
+  }
+  return mount_points;
+}
+
+// Gives each of `disks` an identity with a disk id, and adds the node's disks to `common`. Returns
+// true if a recorded disk is missing that `unusable_count` directories cannot account for.
+bool assign_disk_ids(Runtime& runtime, std::vector<DiskContents>& disks, size_t unusable_count,
+                     proto::DiskIdentity& common) {
+  std::set<uint64_t> missing_ids;
+  for (DiskContents& disk : disks) {
+    if (!disk.identity) disk.identity.emplace();
+    if (disk.identity->disk_id() == 0) disk.identity->set_disk_id(runtime.get_random() | 1);
+    common.add_node_disk_ids(disk.identity->disk_id());
+    missing_ids.insert(disk.identity->node_disk_ids().begin(),
+                       disk.identity->node_disk_ids().end());
+  }
+  for (const uint64_t disk_id : common.node_disk_ids()) missing_ids.erase(disk_id);
+  if (unusable_count > 0)
+    common.mutable_node_disk_ids()->Add(missing_ids.begin(), missing_ids.end());
+  return missing_ids.size() > unusable_count;
+}
+
+// Another order or absence of disks would otherwise select this older state.
+Result<void> abandon_replicas(Runtime& runtime, const NodeDisk& source) {
+  const std::string path =
+      fmt::format("{}.abandoned.{:016x}", kReplicaDirectory, runtime.get_random());
+  QFS_RETURN_IF_ERROR(source.disk->rename_file(kReplicaDirectory, path));
+  QFS_LOG_WARNING("{}/{} holds obsolete replicas and may be deleted", source.name, path);
+  return source.disk->sync_directory("");
+}
+
+// Merges `common` into the identity of `disk`, and stores it if that changes it.
+Result<void> store_identity(DiskContents& disk, proto::DiskIdentity common) {
+  const bool is_new = disk.identity->node_id() == 0;
+  common.set_disk_id(disk.identity->disk_id());
+  if (common.SerializeAsString() == disk.identity->SerializeAsString()) return {};
+  disk.identity = common;
+  if (is_new) QFS_LOG_INFO("formatting {} for node {:016x}", disk.source->name, common.node_id());
+  Result<void> result = write_record_file(*disk.source->disk, kIdentityPath, common);
+  // A full disk must open, so that its fragments can be read and deleted.
+  if (!is_new && has_error(result, ErrorCode::kNoSpace)) return {};
+  return result;
+}
+
 }  // namespace
 
 Result<NodeIdentity> establish_identity(Runtime& runtime, const std::vector<NodeDisk>& disks,
@@ -71,6 +124,20 @@ Result<NodeIdentity> establish_identity(Runtime& runtime, const std::vector<Node
     if (has_error(contents, ErrorCode::kUnsupportedVersion)) return Failure(errors.back());
   }
 
+  std::set<std::string> mount_points = collect_mount_points(readable_disks);
+  std::erase_if(readable_disks, [&](const DiskContents& disk) {
+    const NodeDisk& source = *disk.source;
+    if (source.is_mount_point) {
+      mount_points.insert(source.name);
+    } else if (disk.identity) {
+      mount_points.erase(source.name);
+    } else if (mount_points.contains(source.name)) {
+      errors.push_back(add_disk_name(source, {ErrorCode::kNotFound, "its disk is not mounted"}));
+      return true;
+    }
+    return false;
+  });
+
   NodeIdentity result;
   QFS_ASSIGN_OR_RETURN(result.node_id, find_common_node_id(readable_disks, cluster_name));
   // The disk that failed may hold the identity.
@@ -82,16 +149,28 @@ Result<NodeIdentity> establish_identity(Runtime& runtime, const std::vector<Node
   identity.set_cluster_name(cluster_name);
   const auto replica_disk = std::ranges::find_if(readable_disks, &DiskContents::has_replicas);
   if (replica_disk != readable_disks.end()) std::swap(*replica_disk, readable_disks.front());
-  for (const DiskContents& disk : readable_disks) {
-    if (!disk.identity) {
-      QFS_LOG_INFO("formatting {} for node {:016x}", disk.source->name, result.node_id);
-      if (auto written = write_record_file(*disk.source->disk, kIdentityPath, identity); !written) {
-        errors.push_back(add_disk_name(*disk.source, written.error()));
-        continue;
-      }
-    }
-    result.disks.push_back(disk.source->disk);
+  identity.mutable_mount_points()->Add(mount_points.begin(), mount_points.end());
+  result.has_replaced_disk = assign_disk_ids(runtime, readable_disks, errors.size(), identity);
+  if (result.has_replaced_disk) {
+    QFS_LOG_WARNING("a disk of the previous run is gone, so its fragments will be rebuilt");
   }
+
+  bool has_replicas = false;
+  for (DiskContents& disk : readable_disks) {
+    Result<void> outcome = store_identity(disk, identity);
+    if (outcome && disk.has_replicas && &disk != &readable_disks.front()) {
+      outcome = abandon_replicas(runtime, *disk.source);
+      disk.has_replicas = false;
+    }
+    if (!outcome) {
+      errors.push_back(add_disk_name(*disk.source, outcome.error()));
+      continue;
+    }
+    has_replicas |= disk.has_replicas;
+    result.disks.push_back(disk.source->disk);
+    result.disk_identities.push_back(*disk.identity);
+  }
+  result.may_lack_replica_disk = !has_replicas && !errors.empty();
   if (result.disks.empty()) return Failure(errors.front());
   for (const Error& error : errors) QFS_LOG_ERROR("running without {}", error.message);
   return result;

@@ -152,7 +152,8 @@ Result<void> run_node_process(const NodeConfig& config) {
     if (!disk) QFS_LOG_ERROR("{}", format_error(disk.error()));
     const Result<void> open_result = disk.map([](const auto&) {});
     disks.push_back(disk ? std::move(*disk) : nullptr);
-    environment.disks.push_back({disks.back().get(), directory, open_result});
+    environment.disks.push_back(
+        {disks.back().get(), directory, open_result, open_result && is_mount_point(directory)});
   }
   return loop.run_task(serve_until_stopped(std::move(environment), config, signals));
 }

@@ -7,18 +7,22 @@ namespace quorumfs {
 namespace {
 
 constexpr std::string_view kMagic = "QFSR";
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kVersionOffset = 4;
 constexpr size_t kChecksumOffset = 8;
 constexpr size_t kHeaderLength = 12;
+
+uint32_t compute_record_checksum(uint32_t version, std::string_view message) {
+  return version == 1 ? compute_crc32c(message) : compute_crc32c(encode_key(version, message));
+}
 
 }  // namespace
 
 Result<void> write_record_file(Disk& disk, const std::string& path,
                                const google::protobuf::MessageLite& record) {
   const std::string message = record.SerializeAsString();
-  return disk.replace_file(path,
-                           encode_key(kMagic, kFormatVersion, compute_crc32c(message), message));
+  const uint32_t checksum = compute_record_checksum(kFormatVersion, message);
+  return disk.replace_file(path, encode_key(kMagic, kFormatVersion, checksum, message));
 }
 
 Result<void> read_record_file(Disk& disk, const std::string& path,
@@ -27,15 +31,16 @@ Result<void> read_record_file(Disk& disk, const std::string& path,
   if (contents.size() < kHeaderLength || !contents.starts_with(kMagic)) {
     return make_error(ErrorCode::kCorruption, "the file \"{}\" has no quorumfs header", path);
   }
-  if (const auto version = decode_key_integer<uint32_t>(contents, kVersionOffset);
-      version != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "the file \"{}\" has format version {}; this release reads version {}", path,
-                      version, kFormatVersion);
-  }
+  const auto version = decode_key_integer<uint32_t>(contents, kVersionOffset);
   const std::string message = contents.substr(kHeaderLength);
-  if (compute_crc32c(message) != decode_key_integer<uint32_t>(contents, kChecksumOffset) ||
-      !record.ParseFromString(message)) {
+  const bool is_intact = compute_record_checksum(version, message) ==
+                         decode_key_integer<uint32_t>(contents, kChecksumOffset);
+  if (is_intact && version > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the file \"{}\" has format version {}; this release reads versions up to {}",
+                      path, version, kFormatVersion);
+  }
+  if (!is_intact || !record.ParseFromString(message)) {
     return make_error(ErrorCode::kCorruption, "the file \"{}\" fails its checksum", path);
   }
   return {};

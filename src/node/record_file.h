@@ -1,5 +1,6 @@
 // Files that hold one Protocol Buffers message: the magic "QFSR", a format version and the CRC32C
-// of the message, four bytes each and big-endian, then the message. These calls block.
+// of the version and the message, four bytes each and big-endian, then the message. In version 1
+// the checksum covers only the message. These calls block.
 #pragma once
 
 #include <google/protobuf/message_lite.h>

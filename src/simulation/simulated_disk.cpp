@@ -28,6 +28,26 @@ Failure make_not_found_error(const std::string& path) {
   return make_error(ErrorCode::kNotFound, "'{}': No such file or directory", path);
 }
 
+Failure make_inaccessible_error(const std::string& path) {
+  return make_error(ErrorCode::kIoError, "'{}': Structure needs cleaning", path);
+}
+
+// Replaces the entries below `new_path` with those below `old_path`. `entries` is keyed by path.
+template <typename Container>
+void move_entries(Container& entries, const std::string& old_path, const std::string& new_path) {
+  // The character '0' follows '/'.
+  entries.erase(entries.lower_bound(new_path + '/'), entries.lower_bound(new_path + '0'));
+  while (entries.lower_bound(old_path + '/') != entries.lower_bound(old_path + '0')) {
+    auto entry = entries.extract(entries.lower_bound(old_path + '/'));
+    if constexpr (requires { entry.key(); }) {
+      entry.key().replace(0, old_path.size(), new_path);
+    } else {
+      entry.value().replace(0, old_path.size(), new_path);
+    }
+    entries.insert(std::move(entry));
+  }
+}
+
 void overwrite_bytes(std::string& contents, uint64_t offset, std::string_view bytes) {
   if (contents.size() < offset + bytes.size()) contents.resize(offset + bytes.size());
   std::ranges::copy(bytes, contents.begin() + offset);
@@ -178,6 +198,7 @@ bool SimulatedDisk::flip_random_bit(const std::string& path_prefix) {
 
 Result<std::shared_ptr<File>> SimulatedDisk::open_file(const std::string& path,
                                                        OpenOptions options) {
+  if (inaccessible_paths_.contains(path)) return make_inaccessible_error(path);
   if (!contents_.files.contains(path)) {
     if (!options.create || !contents_.directories.contains(get_parent_path(path))) {
       return make_not_found_error(path);
@@ -189,6 +210,7 @@ Result<std::shared_ptr<File>> SimulatedDisk::open_file(const std::string& path,
 }
 
 Result<void> SimulatedDisk::remove_file(const std::string& path) {
+  if (inaccessible_paths_.contains(path)) return make_inaccessible_error(path);
   QFS_RETURN_IF_ERROR(count_operation());
   const auto entry = contents_.files.extract(path);
   if (entry && runtime_.get_time() < removal_stall_end_time_) {
@@ -199,9 +221,26 @@ Result<void> SimulatedDisk::remove_file(const std::string& path) {
 
 Result<void> SimulatedDisk::rename_file(const std::string& old_path, const std::string& new_path) {
   QFS_RETURN_IF_ERROR(count_operation());
+  if (contents_.directories.contains(old_path)) return replace_directory(old_path, new_path);
   const auto entry = contents_.files.extract(old_path);
   if (!entry) return make_not_found_error(old_path);
   contents_.files[new_path] = entry.mapped();
+  return {};
+}
+
+Result<void> SimulatedDisk::replace_directory(const std::string& old_path,
+                                              const std::string& new_path) {
+  QFS_RETURN_IF_ERROR(count_operation());
+  if (contents_.directories.erase(old_path) == 0) return make_not_found_error(old_path);
+  contents_.directories.insert(new_path);
+  contents_.stores.erase(new_path);
+  if (const auto store = contents_.stores.extract(old_path)) {
+    contents_.stores[new_path] = store.mapped();
+  }
+  move_entries(contents_.directories, old_path, new_path);
+  move_entries(contents_.stores, old_path, new_path);
+  move_entries(contents_.files, old_path, new_path);
+  move_entries(synced_files_, old_path, new_path);
   return {};
 }
 

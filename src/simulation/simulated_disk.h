@@ -47,6 +47,8 @@ class SimulatedDisk final : public Disk {
   }
   // Reads that overlap [begin, end) of the file at `path` fail with kIoError, until the next call.
   void fail_file_reads(const std::string& path, uint64_t begin, uint64_t end);
+  // Opening or removing the file at `path` fails with kIoError, as with a corrupt inode.
+  void make_file_inaccessible(const std::string& path) { inaccessible_paths_.insert(path); }
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // Every operation, and the bytes of every write, wait in this queue.
   SimulatedResource& get_queue() { return queue_; }
@@ -66,6 +68,7 @@ class SimulatedDisk final : public Disk {
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) override;
   Result<void> remove_file(const std::string& path) override;
   Result<void> rename_file(const std::string& old_path, const std::string& new_path) override;
+  Result<void> replace_directory(const std::string& old_path, const std::string& new_path) override;
   Result<void> create_directory(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<void> sync_directory(const std::string& path) override;
@@ -85,6 +88,7 @@ class SimulatedDisk final : public Disk {
   Contents contents_;
   // The directory entries that are durable.
   std::map<std::string, std::shared_ptr<SimulatedFileData>> synced_files_;
+  std::set<std::string> inaccessible_paths_;
   uint64_t remaining_operations_ = UINT64_MAX;
   uint64_t capacity_bytes_ = uint64_t{64} << 30;
   std::function<bool(std::string_view key)> is_key_uncached_;

@@ -78,6 +78,13 @@ class SimulatedStore final : public KeyValueStore {
     return {};
   }
 
+  std::vector<std::string> list_files() override { return {"table"}; }
+
+  Result<uint64_t> verify_file(const std::string&) override {
+    for (const auto& [key, value] : data_->durable) QFS_RETURN_IF_ERROR(check_readable(key));
+    return 0;
+  }
+
  private:
   void load_key(std::string_view key) const {
     if (runner_ && is_key_uncached_(key)) runner_([] {});

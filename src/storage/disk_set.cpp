@@ -19,10 +19,10 @@ std::vector<FragmentKey> select_keys(const std::vector<FragmentKey>& keys,
 }  // namespace
 
 Result<void> DiskSet::open_disk(Disk& disk, size_t disk_index, NodeId node_id,
-                                const StorageOptions& options,
                                 FragmentStore::DamageHandler damage_handler) {
-  QFS_ASSIGN_OR_RETURN(auto store, FragmentStore::open(runtime_, disk, disk_index, node_id, options,
-                                                       directory_, std::move(damage_handler)));
+  QFS_ASSIGN_OR_RETURN(
+      auto store, FragmentStore::open(runtime_, disk, disk_index, node_id, options_, directory_,
+                                      std::move(damage_handler)));
   disks_[disk_index] = std::make_unique<StorageDisk>(runtime_, disk, std::move(store));
   return {};
 }
@@ -37,6 +37,24 @@ Result<void> DiskSet::check_health() const {
   QFS_CHECK(failed_disk != nullptr);
   return make_error(ErrorCode::kIoError, "no disk works: {}",
                     failed_disk->check_health().error().message);
+}
+
+UnlistedRanges DiskSet::find_unlisted_ranges(FragmentKey key) const {
+  const auto has_timed_out = [&](TimePoint outage_start_time) {
+    return runtime_.get_time() - outage_start_time >= options_.dead_timeout;
+  };
+  UnlistedRanges result = options_.has_replaced_disk && !has_timed_out(start_time_)
+                              ? UnlistedRanges::kOnDeadDisk
+                              : UnlistedRanges::kNone;
+  for (size_t i = 0; i < disks_.size(); ++i) {
+    const StorageDisk* disk = disks_[i].get();
+    if (disk != nullptr && (disk->is_working() || !directory_.has_entry(key, i))) continue;
+    if (!has_timed_out(disk != nullptr ? disk->get_outage_start_time() : start_time_)) {
+      return UnlistedRanges::kOnUnavailableDisk;
+    }
+    result = UnlistedRanges::kOnDeadDisk;
+  }
+  return result;
 }
 
 StorageDisk* DiskSet::find_working_disk(size_t disk_index) const {
@@ -182,10 +200,10 @@ Task<Result<std::vector<std::optional<RangeSet>>>> DiskSet::get_durable_ranges(
           co_await disks_[disk_index]->get_durable_ranges(select_keys(keys, batch), deadline);
       for (size_t i = 0; i < batch.size(); ++i) {
         std::optional<RangeSet>& answer = answers[batch[i]];
-        if (!ranges) answer.reset();
+        if (!ranges || !(*ranges)[i]) answer.reset();
         if (!answer) continue;
-        answer->add((*ranges)[i]);
-        range_count += (*ranges)[i].get_ranges().size();
+        answer->add(*(*ranges)[i]);
+        range_count += (*ranges)[i]->get_ranges().size();
       }
     }
   });

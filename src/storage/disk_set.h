@@ -10,19 +10,31 @@
 
 namespace quorumfs {
 
-// The disks of one node. An operation waits only for the disks that hold its fragments. A disk that
-// is not working holds nothing, so its fragments are written to another. If it returns, such a
+// Whether a disk that is not working may hold ranges of a fragment. The highest value applies.
+enum class UnlistedRanges {
+  kNone,
+  // The disk was replaced, or has been unavailable for the dead timeout.
+  kOnDeadDisk,
+  kOnUnavailableDisk,
+};
+
+// The disks of one node. An operation waits only for the disks that hold its fragments. It omits a
+// disk that is not working, whose fragments are written to another. If that disk returns, such a
 // fragment has two copies, and consists of the ranges of both.
 class DiskSet {
  public:
-  DiskSet(Runtime& runtime, size_t disk_count) : runtime_(runtime), disks_(disk_count) {}
+  // `options` must outlive the set.
+  DiskSet(Runtime& runtime, size_t disk_count, const StorageOptions& options)
+      : runtime_(runtime), options_(options), disks_(disk_count) {}
 
   // Calls FragmentStore::open(). At least one call must succeed before the first operation.
   Result<void> open_disk(Disk& disk, size_t disk_index, NodeId node_id,
-                         const StorageOptions& options,
                          FragmentStore::DamageHandler damage_handler);
   // By disk index. Null for a disk that could not be opened.
   const std::vector<std::unique_ptr<StorageDisk>>& get_disks() const { return disks_; }
+
+  // Unless this is kNone, a range that the node does not list may still exist.
+  UnlistedRanges find_unlisted_ranges(FragmentKey key) const;
 
   // Returns the disk that a write to the fragment would use. For a new fragment it is drawn by
   // available space, from the disks that are not stalled if they have any.
@@ -60,6 +72,8 @@ class DiskSet {
                                         Deadline deadline);
 
   Runtime& runtime_;
+  const StorageOptions& options_;
+  const TimePoint start_time_ = runtime_.get_time();
   FragmentDirectory directory_;
   std::vector<std::unique_ptr<StorageDisk>> disks_;
 };

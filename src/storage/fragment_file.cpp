@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/log.h"
+
 namespace quorumfs {
 namespace {
 
@@ -74,9 +76,11 @@ Result<std::shared_ptr<File>> FragmentFileWriter::open_file(FragmentKey key, boo
   Result<std::shared_ptr<File>> file = result.and_then(
       [&] { return disk_.open_file(get_file_path(key), {.create = true, .is_direct = true}); });
   if (has_error(file, ErrorCode::kNotFound) && !is_new_file) return open_file(key, true);
-  if (file || has_error(file, ErrorCode::kNoSpace)) return file;
-  // The process may only have run out of descriptors or memory.
-  if (files_.empty()) return make_error(ErrorCode::kUnavailable, "{}", file.error().message);
+  if (!has_error(file, ErrorCode::kUnavailable) || files_.empty()) {
+    if (file || is_retryable_write_error(file.error())) return file;
+    QFS_LOG_WARNING("{}", format_error(file.error()));
+    return nullptr;
+  }
   QFS_RETURN_IF_ERROR(sync_and_close_files());
   return open_file(key, is_new_file);
 }
@@ -87,6 +91,8 @@ Result<RangeSet> FragmentFileWriter::write_blocks(FragmentKey key, const RangeSe
   if (blocks.empty()) return {};
   QFS_CHECK(blocks.get_difference(get_piece_ranges(pieces)).empty());
   QFS_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_file(key, is_new_file));
+  // If the whole disk has failed, the journal record that drops the blocks fails too.
+  if (file == nullptr) return blocks;
   files_.push_back(file);
   constexpr uint64_t kMaxLength = kMaxWritePageCount * kBlockLength;
   const size_t buffer_size = get_page_offset(std::min(blocks.get_total_length(), kMaxLength));
@@ -144,7 +150,10 @@ Result<void> remove_fragment_files(Disk& disk, std::span<const FragmentKey> keys
   std::set<std::string> directories;
   for (const FragmentKey key : keys) {
     if (has_error(disk.open_file(get_file_path(key), {}), ErrorCode::kNotFound)) continue;
-    QFS_RETURN_IF_ERROR(disk.remove_file(get_file_path(key)));
+    if (const Result<void> result = disk.remove_file(get_file_path(key)); !result) {
+      QFS_LOG_WARNING("the next scrub pass repeats a removal: {}", format_error(result.error()));
+      continue;
+    }
     directories.insert(get_directory_path(key));
   }
   for (const std::string& directory : directories) {

@@ -25,13 +25,15 @@ class FragmentFileWriter {
 
   // Writes `blocks`, which the sorted `pieces` cover. One free descriptor suffices.
   // `is_new_file` is true unless an earlier sync_files() has made the file's name durable.
-  // Stops before a piece that fails its checksum, and returns the blocks of that piece.
+  // Stops before a piece that fails its checksum, and returns the blocks of that piece. Returns
+  // all of `blocks` if the file cannot be opened, although space and descriptors suffice.
   Result<RangeSet> write_blocks(FragmentKey key, const RangeSet& blocks,
                                 std::span<const DataPiece> pieces, bool is_new_file);
   // Makes all written blocks durable. Errors: kUnavailable (no free descriptor), kIoError.
   Result<void> sync_files();
 
  private:
+  // Returns null if the file is damaged.
   Result<std::shared_ptr<File>> open_file(FragmentKey key, bool is_new_file);
   Result<void> sync_and_close_files();
 
@@ -56,7 +58,7 @@ Result<RangeSet> find_absent_blocks(Disk& disk, FragmentKey key, const RangeSet&
 // Makes whatever an earlier process wrote to the file durable. Succeeds if there is no file.
 Result<void> sync_fragment_file(Disk& disk, FragmentKey key);
 
-// Durably removes the files that exist.
+// Durably removes the files that exist. One that cannot be removed is logged and skipped.
 Result<void> remove_fragment_files(Disk& disk, std::span<const FragmentKey> keys);
 
 // Returns the owner partitions that have a directory, and the fragments that have a file in one.

@@ -19,10 +19,23 @@ std::string encode_partial_block_key(FragmentKey key, uint64_t block_offset) {
   return encode_key('p', key.segment_id, key.shard_index, block_offset);
 }
 
-// Returns the default message for an absent row.
+}  // namespace
+
+template <typename Function>
+std::invoke_result_t<Function, KeyValueStore&> FragmentIndex::access_store(
+    Function function) const {
+  const std::shared_lock lock(store_mutex_);
+  if (!store_) return Failure(store_.error());
+  return function(**store_);
+}
+
+Result<std::optional<std::string>> FragmentIndex::read_row(std::string_view key) const {
+  return access_store([&](const KeyValueStore& store) { return store.get(key); });
+}
+
 template <typename Message>
-Result<Message> read_message(const KeyValueStore& store, std::string_view key) {
-  QFS_ASSIGN_OR_RETURN(const std::optional<std::string> value, store.get(key));
+Result<Message> FragmentIndex::read_message(std::string_view key) const {
+  QFS_ASSIGN_OR_RETURN(const std::optional<std::string> value, read_row(key));
   Message message;
   if (value && !message.ParseFromString(*value)) {
     return make_error(ErrorCode::kCorruption, "malformed {} in the fragment index",
@@ -30,8 +43,6 @@ Result<Message> read_message(const KeyValueStore& store, std::string_view key) {
   }
   return message;
 }
-
-}  // namespace
 
 void FragmentIndex::Batch::put_ranges(FragmentKey key, const RangeSet& ranges) {
   changes_.emplace_back(encode_fragment_key(key), std::nullopt);
@@ -58,8 +69,8 @@ void FragmentIndex::Batch::put_scrub_progress(const proto::ScrubProgress& progre
 
 Result<proto::StorageDiskState> FragmentIndex::load_or_format(NodeId node_id) {
   // Recovery relies on the rows that it reads, and a killed process may not have flushed them.
-  QFS_RETURN_IF_ERROR(store_->flush());
-  QFS_ASSIGN_OR_RETURN(auto state, read_message<proto::StorageDiskState>(*store_, kDiskStateKey));
+  QFS_RETURN_IF_ERROR(access_store([](KeyValueStore& store) { return store.flush(); }));
+  QFS_ASSIGN_OR_RETURN(auto state, read_message<proto::StorageDiskState>(kDiskStateKey));
   if (state.format_version() == 0) {
     state.set_format_version(kStorageFormatVersion);
     state.set_node_id(node_id);
@@ -82,13 +93,12 @@ Result<proto::StorageDiskState> FragmentIndex::load_or_format(NodeId node_id) {
 }
 
 Result<RangeSet> FragmentIndex::get_ranges(FragmentKey key) const {
-  return read_message<proto::RangeList>(*store_, encode_fragment_key(key))
-      .and_then(RangeSet::from_proto);
+  return read_message<proto::RangeList>(encode_fragment_key(key)).and_then(RangeSet::from_proto);
 }
 
 Result<std::optional<Buffer>> FragmentIndex::get_partial_block(FragmentKey key,
                                                                uint64_t block_offset) const {
-  auto row = store_->get(encode_partial_block_key(key, block_offset));
+  auto row = read_row(encode_partial_block_key(key, block_offset));
   if (has_error(row, ErrorCode::kCorruption)) return std::nullopt;
   QFS_ASSIGN_OR_RETURN(std::optional<std::string> value, std::move(row));
   if (!value || value->size() < sizeof(uint32_t)) return std::nullopt;
@@ -101,16 +111,18 @@ Result<std::optional<Buffer>> FragmentIndex::get_partial_block(FragmentKey key,
 }
 
 Result<proto::ScrubProgress> FragmentIndex::get_scrub_progress() const {
-  return read_message<proto::ScrubProgress>(*store_, kScrubProgressKey);
+  return read_message<proto::ScrubProgress>(kScrubProgressKey);
 }
 
 Result<void> FragmentIndex::visit_fragments(SegmentId first, SegmentId last,
                                             const std::function<bool(FragmentKey)>& visitor) const {
-  return store_->scan(encode_fragment_key({first, 0}), encode_fragment_key({last, kShardCount}),
+  return access_store([&](const KeyValueStore& store) {
+    return store.scan(encode_fragment_key({first, 0}), encode_fragment_key({last, kShardCount}),
                       [&](std::string_view key, std::string_view) {
                         return visitor({decode_key_integer<SegmentId>(key, 1),
                                         decode_key_integer<uint8_t>(key, 1 + sizeof(SegmentId))});
                       });
+  });
 }
 
 Result<void> FragmentIndex::commit_batch(const Batch& batch) {
@@ -120,8 +132,27 @@ Result<void> FragmentIndex::commit_batch(const Batch& batch) {
     updates.push_back(value ? KeyValueUpdate{KeyValueUpdate::Kind::kPut, key, *value}
                             : KeyValueUpdate{KeyValueUpdate::Kind::kErase, key, {}});
   }
-  QFS_RETURN_IF_ERROR(store_->write(updates));
-  return store_->flush();
+  return access_store([&](KeyValueStore& store) {
+    return store.write(updates).and_then([&] { return store.flush(); });
+  });
+}
+
+std::vector<std::string> FragmentIndex::list_files() {
+  const std::shared_lock lock(store_mutex_);
+  return store_ ? (*store_)->list_files() : std::vector<std::string>();
+}
+
+Result<uint64_t> FragmentIndex::verify_file(const std::string& name) {
+  return access_store([&](KeyValueStore& store) { return store.verify_file(name); });
+}
+
+Result<void> FragmentIndex::replace_store(Disk& disk, const std::string& path) {
+  const std::unique_lock lock(store_mutex_);
+  store_ = nullptr;
+  store_ = disk.replace_directory(path, kIndexPath).and_then([&] {
+    return disk.open_key_value_store(kIndexPath);
+  });
+  return store_.map([](const auto&) {});
 }
 
 }  // namespace quorumfs

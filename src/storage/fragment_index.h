@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <shared_mutex>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,7 @@
 namespace quorumfs {
 
 inline constexpr uint32_t kStorageFormatVersion = 1;
+inline constexpr char kIndexPath[] = "storage/index";
 
 // One disk's key-value store. Thread-safe; every method blocks.
 //   'd'                             StorageDiskState
@@ -56,8 +58,24 @@ class FragmentIndex {
   // Applies `batch` and makes it durable.
   Result<void> commit_batch(const Batch& batch);
 
+  // As in KeyValueStore.
+  std::vector<std::string> list_files();
+  Result<uint64_t> verify_file(const std::string& name);
+  // Closes the store, and continues with the closed one in the directory `path` of `disk`.
+  Result<void> replace_store(Disk& disk, const std::string& path);
+
  private:
-  std::unique_ptr<KeyValueStore> store_;
+  // Returns `function(store)`, or the error of a failed replace_store().
+  template <typename Function>
+  std::invoke_result_t<Function, KeyValueStore&> access_store(Function function) const;
+  // Returns the default message for an absent row.
+  template <typename Message>
+  Result<Message> read_message(std::string_view key) const;
+  Result<std::optional<std::string>> read_row(std::string_view key) const;
+
+  // Held exclusively only by replace_store().
+  mutable std::shared_mutex store_mutex_;
+  Result<std::unique_ptr<KeyValueStore>> store_;
 };
 
 }  // namespace quorumfs

@@ -80,6 +80,7 @@ Result<void> FragmentStore::check_health() const {
 
 void FragmentStore::record_failure(const Error& error) {
   if (failure_) return;
+  failure_time_ = runtime_.get_time();
   failure_ = Error{ErrorCode::kIoError,
                    fmt::format("disk {} has failed: {}", disk_index_, format_error(error))};
   QFS_LOG_ERROR("{}", failure_->message);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "io/journal.h"
+#include "io/store_scrub.h"
 #include "storage/disk_space.h"
 #include "storage/fragment_cache.h"
 #include "storage/fragment_directory.h"
@@ -56,8 +58,9 @@ class FragmentStore {
   // Takes as long as a small write and fails like one, but stores nothing.
   Task<Result<void>> probe_write_path(SpaceClass space_class, Deadline deadline);
   RangeSet get_durable_ranges(const Fragment& fragment) const;
-  // Drops the blocks that a deleted or truncated file lacks, and reports them as damaged.
-  Task<Result<void>> verify_file_lengths(std::vector<FragmentPointer> fragments);
+  // Drops the blocks that a deleted or truncated file lacks, and reports them as damaged. Returns
+  // the fragments whose file could not be examined.
+  Task<std::map<FragmentKey, Error>> verify_file_lengths(std::vector<FragmentPointer> fragments);
   // Returns the number of deleted or truncated files that were found since open().
   uint64_t get_lost_file_count() const { return lost_file_count_; }
 
@@ -74,9 +77,17 @@ class FragmentStore {
   Task<Result<std::vector<FragmentKey>>> list_fragments(SegmentId first, SegmentId last,
                                                         size_t limit);
 
+  // Errors: those of KeyValueStore::verify_file().
+  Task<Result<void>> verify_index(ScrubThrottle throttle);
+  // Rewrites the index, and drops the partial blocks that are unreadable. The disk fails if a range
+  // set is unreadable.
+  Task<void> repair_index();
+
   Task<Result<proto::ScrubProgress>> load_scrub_progress();
   Task<Result<void>> store_scrub_progress(proto::ScrubProgress progress);
 
+  // Absent until the store has noticed get_failure().
+  std::optional<TimePoint> get_failure_time() const { return failure_time_; }
   size_t get_disk_index() const { return disk_index_; }
   const DiskSpace& get_space() const { return space_; }
   const std::optional<Error>& get_failure() const {
@@ -125,6 +136,9 @@ class FragmentStore {
   void drop_absent_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
   Task<void> verify_files_periodically();
 
+  // fragment_store_index_repair.cpp
+  Task<Result<void>> replace_index();
+
   // fragment_store_recovery.cpp
   Result<void> recover(NodeId node_id);
   Result<void> replay_record(const JournalRecord& record, std::set<FragmentKey>& synced_files);
@@ -143,6 +157,7 @@ class FragmentStore {
   DiskSpace space_{options_};
   FragmentCache cache_;
   std::optional<Error> failure_;
+  std::optional<TimePoint> failure_time_;
   // The fragments for which report_if_still_unreadable() runs.
   std::set<FragmentKey> unreadable_fragments_;
   uint64_t lost_file_count_ = 0;

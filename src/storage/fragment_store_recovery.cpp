@@ -33,7 +33,7 @@ Result<std::unique_ptr<FragmentStore>> FragmentStore::open(Runtime& runtime, Dis
   QFS_RETURN_IF_ERROR(create_storage_directories(disk));
   QFS_RETURN_IF_ERROR(update_restart_reserve(disk, "storage/reserve",
                                              options.journal_bytes / kRestartReserveDivisor));
-  QFS_ASSIGN_OR_RETURN(auto key_value_store, disk.open_key_value_store("storage/index"));
+  QFS_ASSIGN_OR_RETURN(auto key_value_store, disk.open_key_value_store(kIndexPath));
   std::unique_ptr<FragmentStore> store(new FragmentStore(runtime, disk, disk_index, options,
                                                          std::move(key_value_store), directory,
                                                          std::move(damage_handler)));

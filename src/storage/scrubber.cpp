@@ -132,13 +132,33 @@ Task<void> run_scrubber(Runtime& runtime, FragmentStore& store, ScrubThrottle th
   if (const Result<void> result = co_await scrubber.sample_fragments(); !result) {
     QFS_LOG_WARNING("sampling of fragments was interrupted: {}", format_error(result.error()));
   }
-  // Leaves the disk to recovery and backfill after a start.
-  co_await runtime.sleep_for(runtime.add_jitter(std::min<Duration>(interval, 10min)));
+  co_await runtime.sleep_for(runtime.add_jitter(std::min(interval, kFirstScrubDelay)));
   while (!store.get_failure()) {
     if (const Result<void> result = co_await scrubber.run_next_pass(interval); !result) {
       QFS_LOG_WARNING("scrub pass was interrupted: {}", format_error(result.error()));
       co_await runtime.sleep_for(kRetryInterval);
     }
+  }
+}
+
+Task<void> run_index_scrubber(Runtime& runtime, FragmentStore& store, ScrubThrottle throttle,
+                              Duration interval) {
+  prometheus::Counter& repair_counter = runtime.get_metrics().get_counter(
+      "storage_index_repairs_total", "Indexes that were rewritten after the scrub found damage.");
+  for (Duration delay = std::min(interval, kFirstScrubDelay);; delay = interval) {
+    co_await runtime.sleep_for(delay);
+    if (store.get_failure()) co_return;
+    Result<void> result = co_await store.verify_index(throttle);
+    // An I/O error may be temporary, such as a lack of descriptors.
+    if (has_error(result, ErrorCode::kIoError)) {
+      co_await runtime.sleep_for(kRetryInterval);
+      result = co_await store.verify_index(throttle);
+    }
+    if (result) continue;
+    QFS_LOG_WARNING("disk {}: rewriting the index: {}", store.get_disk_index(),
+                    format_error(result.error()));
+    co_await store.repair_index();
+    if (!store.get_failure()) repair_counter.Increment();
   }
 }
 

@@ -6,14 +6,13 @@
 #include "common/ids.h"
 #include "common/range_set.h"
 #include "io/runtime.h"
+#include "io/store_scrub.h"
 #include "io/task.h"
 
 namespace quorumfs {
 
 class FragmentStore;
 
-// Waits until the scrub may read this many more bytes.
-using ScrubThrottle = std::function<Task<void>(uint64_t byte_count)>;
 // Checks that the fragments of a segment form a codeword, and charges the reads to the throttle.
 using ParityChecker = std::function<Task<void>(SegmentId, ScrubThrottle)>;
 
@@ -27,5 +26,10 @@ uint64_t get_scrub_charge(const RangeSet& ranges);
 // For each segment, the node of one shard index calls `parity_checker`.
 Task<void> run_scrubber(Runtime& runtime, FragmentStore& store, ScrubThrottle throttle,
                         Duration interval, ParityChecker parity_checker);
+
+// Verifies the index of `store` once per `interval`, however long a pass over the fragments takes,
+// and repairs it. Returns only if the disk fails.
+Task<void> run_index_scrubber(Runtime& runtime, FragmentStore& store, ScrubThrottle throttle,
+                              Duration interval);
 
 }  // namespace quorumfs

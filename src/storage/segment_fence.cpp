@@ -71,8 +71,9 @@ Task<Result<proto::FenceFragmentResponse>> SegmentFence::fence_fragment(Fragment
                          format_fragment_key(key));
   }
   response.set_incarnation(initial_incarnation);
-  response.set_has_unavailable_disk(std::ranges::any_of(
-      disks_.get_disks(), [](const auto& disk) { return !disk || !disk->is_working(); }));
+  const UnlistedRanges unlisted_ranges = disks_.find_unlisted_ranges(key);
+  response.set_has_unavailable_disk(unlisted_ranges != UnlistedRanges::kNone);
+  response.set_has_dead_disk(unlisted_ranges == UnlistedRanges::kOnDeadDisk);
   co_return response;
 }
 

@@ -23,14 +23,16 @@ Task<void> complete_operation(Task<Result<T>> operation, Semaphore::Permit permi
   outcome->finished.set();
 }
 
-Task<Result<std::vector<RangeSet>>> load_durable_ranges(FragmentStore& store,
-                                                        std::vector<FragmentKey> keys) {
+Task<Result<std::vector<std::optional<RangeSet>>>> load_durable_ranges(
+    FragmentStore& store, std::vector<FragmentKey> keys) {
   QFS_CO_ASSIGN_OR_RETURN(const auto fragments, co_await store.load_fragments(std::move(keys)));
-  QFS_CO_RETURN_IF_ERROR(co_await store.verify_file_lengths(fragments));
-  std::vector<RangeSet> ranges;
+  const auto errors = co_await store.verify_file_lengths(fragments);
+  if (store.get_failure()) co_return Failure(*store.get_failure());
+  std::vector<std::optional<RangeSet>> ranges;
   ranges.reserve(fragments.size());
   for (const FragmentPointer& fragment : fragments) {
-    ranges.push_back(store.get_durable_ranges(*fragment));
+    ranges.emplace_back();
+    if (!errors.contains(fragment->get_key())) ranges.back() = store.get_durable_ranges(*fragment);
   }
   co_return ranges;
 }
@@ -54,6 +56,7 @@ void StorageDisk::start_scrubber(const StorageOptions& options, BackgroundPacer&
   };
   tasks_.spawn(
       run_scrubber(runtime_, *store_, throttle, options.scrub_interval, std::move(parity_checker)));
+  tasks_.spawn(run_index_scrubber(runtime_, *store_, throttle, options.scrub_interval));
 }
 
 // Cancelling a Disk::run() would block the event loop until the disk responds.
@@ -101,8 +104,8 @@ Task<Result<Buffer>> StorageDisk::read_ranges(FragmentKey key, RangeSet ranges,
       deadline);
 }
 
-Task<Result<std::vector<RangeSet>>> StorageDisk::get_durable_ranges(std::vector<FragmentKey> keys,
-                                                                    Deadline deadline) {
+Task<Result<std::vector<std::optional<RangeSet>>>> StorageDisk::get_durable_ranges(
+    std::vector<FragmentKey> keys, Deadline deadline) {
   return run_detached(load_durable_ranges(*store_, std::move(keys)), operation_slots_, 1, deadline);
 }
 
@@ -117,12 +120,18 @@ Result<void> StorageDisk::check_health() const {
                     store_->get_disk_index(), StallDetector::kTimeout / 1s);
 }
 
+TimePoint StorageDisk::get_outage_start_time() const {
+  return store_->get_failure_time().value_or(stall_detector_.has_timed_out() ? timeout_change_time_
+                                                                             : runtime_.get_time());
+}
+
 uint64_t StorageDisk::get_change_count() const {
   return timeout_change_count_ + store_->get_lost_file_count() + (store_->get_failure() ? 1 : 0);
 }
 
 void StorageDisk::handle_timeout_change() {
   ++timeout_change_count_;
+  timeout_change_time_ = runtime_.get_time();
   if (const Result<void> health = check_health(); !health) {
     QFS_LOG_ERROR("{}", health.error().message);
   } else {

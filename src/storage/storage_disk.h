@@ -28,9 +28,9 @@ class StorageDisk {
   Task<Result<Buffer>> read_ranges(FragmentKey key, RangeSet ranges, CacheMode cache_mode,
                                    Deadline deadline);
   Task<Result<FragmentPointer>> load_fragment(FragmentKey key, Deadline deadline);
-  // Verifies the lengths of the files first.
-  Task<Result<std::vector<RangeSet>>> get_durable_ranges(std::vector<FragmentKey> keys,
-                                                         Deadline deadline);
+  // Verifies the lengths of the files first. Has nullopt for a fragment for which that fails.
+  Task<Result<std::vector<std::optional<RangeSet>>>> get_durable_ranges(
+      std::vector<FragmentKey> keys, Deadline deadline);
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys, Deadline deadline);
 
   FragmentStore& get_store() const { return *store_; }
@@ -38,6 +38,8 @@ class StorageDisk {
   bool is_working() const { return !store_->get_failure() && !stall_detector_.has_timed_out(); }
   // Returns why the disk is not working.
   Result<void> check_health() const;
+  // Requires that the disk is not working.
+  TimePoint get_outage_start_time() const;
   bool is_stalled() const { return stall_detector_.is_stalled(); }
   // Increases whenever fragments disappear or reappear without a request.
   uint64_t get_change_count() const;
@@ -51,6 +53,7 @@ class StorageDisk {
   Runtime& runtime_;
   std::unique_ptr<FragmentStore> store_;
   uint64_t timeout_change_count_ = 0;
+  TimePoint timeout_change_time_;
   StallDetector stall_detector_;
   Semaphore read_memory_;
   Semaphore operation_slots_;

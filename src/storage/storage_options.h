@@ -32,6 +32,9 @@ struct StorageOptions {
   Duration scrub_interval = 24h;
   // Of the machine, for WritePacer. Not a key: the node process sets it.
   int core_count = 1;
+  // Not keys: the node sets them from ControllerOptions and NodeIdentity.
+  Duration dead_timeout = 5min;
+  bool has_replaced_disk = false;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {

@@ -87,7 +87,7 @@ class DiskStorageService final : public StorageService {
         options_(options),
         first_incarnation_(runtime.get_random() | 1),
         pacer_(runtime, disk_count),
-        disks_(runtime, disk_count),
+        disks_(runtime, disk_count, options_),
         rebuilder_(runtime, disks_, pacer_, options.repair_bytes_per_second),
         write_counter_(runtime.get_metrics().get_counter("storage_shard_writes_total",
                                                          "Shard writes that were acknowledged.")),
@@ -99,9 +99,12 @@ class DiskStorageService final : public StorageService {
 
   Result<void> open_disks(NodeId node_id, const std::vector<Disk*>& disks) {
     for (size_t i = 0; i < disks.size(); ++i) {
-      const Result<void> result =
-          disks_.open_disk(*disks[i], i, node_id, options_,
-                           std::bind_front(&DiskStorageService::handle_damage, this));
+      if (disks[i] == nullptr) {
+        open_errors_[i] = {ErrorCode::kIoError, "it was unusable when the node started"};
+        continue;
+      }
+      const Result<void> result = disks_.open_disk(
+          *disks[i], i, node_id, std::bind_front(&DiskStorageService::handle_damage, this));
       if (result) continue;
       Error error{result.error().code,
                   fmt::format("storage disk {}: {}", i, result.error().message)};
@@ -265,11 +268,21 @@ class DiskStorageService final : public StorageService {
     QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKey> keys, parse_keys(request.fragments()));
     // The caller must receive the answers of the other disks if one hangs.
     const Deadline disk_deadline = context.deadline - (context.deadline - runtime_.get_time()) / 4;
+    // Evaluated twice, because a disk can fail or return during the query.
+    std::vector<bool> is_partial(keys.size());
+    const auto mark_partial_answers = [&] {
+      for (size_t i = 0; i < keys.size(); ++i) {
+        if (disks_.find_unlisted_ranges(keys[i]) != UnlistedRanges::kNone) is_partial[i] = true;
+      }
+    };
+    mark_partial_answers();
     QFS_CO_ASSIGN_OR_RETURN(const auto answers, co_await disks_.get_durable_ranges(
                                                     keys, kMaxResponseRangeCount, disk_deadline));
+    mark_partial_answers();
     proto::GetDurableRangesResponse response;
     for (const std::optional<RangeSet>& ranges : answers) {
       if (!ranges) response.add_unanswered_indexes(response.ranges_size());
+      if (is_partial[response.ranges_size()]) response.add_partial_indexes(response.ranges_size());
       *response.add_ranges() = ranges ? ranges->to_proto() : proto::RangeList();
     }
     co_return response;
@@ -320,6 +333,7 @@ class DiskStorageService final : public StorageService {
     const SegmentId first = std::max(request.start_segment_id(), make_segment_id(owner, 0, 0));
     const SegmentId last = make_segment_id(owner, 0, 0) + (make_segment_id(1, 0, 0) - 1);
     proto::ListFragmentsResponse response;
+    response.set_is_partial(get_status().failed_disk_count > 0);
     if (first > last) co_return response;
     const size_t limit = request.limit() == 0 ? kMaxListingLimit
                                               : std::min<size_t>(request.limit(), kMaxListingLimit);

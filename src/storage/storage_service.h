@@ -40,8 +40,8 @@ class StorageService {
  public:
   using DamageHandler = std::function<void(SegmentId segment_id, bool needs_rewrite)>;
 
-  // Formats empty disks, recovers the others and registers the handlers. A disk that cannot be
-  // recovered counts as failed. Blocks.
+  // Formats empty disks, recovers the others and registers the handlers. A disk that is null or
+  // cannot be recovered counts as failed. Blocks.
   // Errors: kInvalidArgument (an option, or a disk of another node); kUnsupportedVersion; the
   // error of the first disk if none works.
   static Result<std::unique_ptr<StorageService>> open(Runtime& runtime, RpcServer& server,

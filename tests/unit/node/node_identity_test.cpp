@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "common/checksum.h"
+#include "common/key_encoding.h"
 #include "simulation/simulator.h"
 #include "support/result_assertions.h"
 
@@ -57,8 +59,54 @@ TEST_F(NodeIdentityTest, DiskOfAnotherClusterOrNodeIsRefused) {
 
 TEST_F(NodeIdentityTest, UnknownFormatIsRefusedEvenWithAnotherGoodDisk) {
   get_value(open_disks({&first_, &second_}));
-  flip_identity_byte(second_, 7);
+  const uint32_t version = 3;
+  get_value(second_.replace_file("identity", encode_key(std::string_view("QFSR"), version,
+                                                        compute_crc32c(encode_key(version)))));
   EXPECT_TRUE(is_error(open_disks({&first_, &second_}), ErrorCode::kUnsupportedVersion));
+}
+
+TEST_F(NodeIdentityTest, DamagedVersionFieldFailsOnlyItsDisk) {
+  get_value(open_disks({&first_, &second_}));
+  flip_identity_byte(second_, 6);
+  EXPECT_THAT(get_value(open_disks({&first_, &second_})).disks, ElementsAre(&first_));
+}
+
+TEST_F(NodeIdentityTest, EmptyDirectoryInPlaceOfADiskIsNoticed) {
+  EXPECT_FALSE(get_value(open_disks({&first_})).has_replaced_disk);
+  EXPECT_FALSE(get_value(open_disks({&first_, &second_})).has_replaced_disk);
+  EXPECT_FALSE(get_value(open_disks({&first_, nullptr})).has_replaced_disk);
+  second_.erase_contents();
+  EXPECT_TRUE(get_value(open_disks({&first_, &second_})).has_replaced_disk);
+}
+
+TEST_F(NodeIdentityTest, MountPointWithoutItsDiskIsNotFormatted) {
+  std::vector<NodeDisk> disks{{&first_, "first"}, {&second_, "second", {}, true}};
+  get_value(establish_identity(host_, disks, "a"));
+  second_.erase_contents();
+  disks[1].is_mount_point = false;
+  for (int start = 0; start < 2; ++start) {
+    EXPECT_THAT(get_value(establish_identity(host_, disks, "a")).disks, ElementsAre(&first_));
+  }
+  disks[1].is_mount_point = true;
+  EXPECT_EQ(get_value(establish_identity(host_, disks, "a")).disks.size(), 2);
+}
+
+TEST_F(NodeIdentityTest, ReplicasAreNotCreatedWhileTheirDiskMayBeAbsent) {
+  get_value(open_disks({&first_, &second_}));
+  get_value(first_.create_directory("replication"));
+  EXPECT_TRUE(get_value(open_disks({nullptr, &second_})).may_lack_replica_disk);
+  EXPECT_FALSE(get_value(open_disks({&first_, nullptr})).may_lack_replica_disk);
+  first_.erase_contents();
+  EXPECT_FALSE(get_value(open_disks({&first_, &second_})).may_lack_replica_disk);
+}
+
+TEST_F(NodeIdentityTest, UnusedReplicasOfAnEarlierReleaseAreNeverSelected) {
+  get_value(open_disks({&first_, &second_}));
+  for (Disk* disk : {&first_, &second_}) get_value(disk->create_directory("replication"));
+  get_value(open_disks({&first_, &second_}));
+  second_.lose_power();
+  EXPECT_THAT(get_value(open_disks({&second_, &first_})).disks, ElementsAre(&first_, &second_));
+  EXPECT_TRUE(get_value(open_disks({nullptr, &second_})).may_lack_replica_disk);
 }
 
 TEST_F(NodeIdentityTest, DamagedDiskIsLeftOutAndNeverReformatted) {
