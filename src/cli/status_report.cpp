@@ -149,6 +149,8 @@ Json describe_maintenance(const MaintenanceSummary& summary) {
           {"unavailable_segment_count", total.unavailable_segment_count()},
           {"is_redundancy_known", total.is_redundancy_known()},
           {"lowest_shard_count", total.lowest_shard_count()},
+          {"misplaced_segment_count", total.misplaced_segment_count()},
+          {"unreachable_fragment_count", total.unreachable_fragment_count()},
           {"segment_count", total.segment_count()},
           {"unchecked_segment_count", total.unchecked_segment_count()},
           {"unknown_partition_count", summary.unknown_partition_count}};
@@ -209,6 +211,7 @@ std::vector<std::string> list_problems(const Json& report) {
        {std::pair{"unknown_partition_count", "partitions did not report their backfill debt"},
         {"unavailable_segment_count", "segments have data with fewer than 10 reachable shards"},
         {"unchecked_segment_count", "segments have not been checked since a fault or restart"},
+        {"misplaced_segment_count", "segments have too many fragments in one rack"},
         {"repair_segment_count", "segments await repair"}}) {
     if (backfill[key] != 0) problems.push_back(fmt::format("{} {}", backfill[key].dump(), text));
   }

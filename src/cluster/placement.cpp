@@ -8,12 +8,12 @@
 #include <tuple>
 #include <vector>
 
+#include "cluster/capacity.h"
 #include "cluster/map_records.h"
 
 namespace quorumfs {
 namespace {
 
-constexpr int kPreferredRackLimit = kShardCount - kWriteQuorum;
 // Bounds on a node's weight relative to the mean, so that a new node does not get every write.
 constexpr double kMinRelativeWeight = 0.05;
 constexpr double kMaxRelativeWeight = 2;
@@ -65,7 +65,12 @@ std::vector<Candidate> score_storage_nodes(const proto::ClusterMap& map, uint64_
     const double weight = std::clamp(relative_free_space, kMinRelativeWeight, kMaxRelativeWeight);
     // Some of this node's space becomes unusable with each stripe that omits it.
     const bool is_required = weight * kShardCount >= static_cast<double>(candidates.size());
-    candidate.score = is_required ? -uniform : -std::log(uniform) / weight;
+    // `used_percent` is rounded, so that can begin one percent earlier than the map shows.
+    const double rounding_bytes = static_cast<double>(candidate.node->capacity_bytes()) / 100;
+    const bool may_be_required =
+        (get_free_bytes(*candidate.node) + rounding_bytes) * kShardCount > total_free_bytes;
+    candidate.score = may_be_required ? -uniform : -std::log(uniform) / weight;
+    if (is_required) candidate.score = -1 - uniform;
   }
   return candidates;
 }
@@ -105,6 +110,11 @@ bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve) {
          !(may_use_reserve ? node.is_reserve_exhausted() : node.is_full());
 }
 
+bool can_receive_fragment(const proto::NodeRecord& node, bool may_be_draining) {
+  return node.has_storage_role() && node.state() == proto::NODE_STATE_UP &&
+         (may_be_draining || !node.is_draining()) && !node.is_reserve_exhausted();
+}
+
 uint64_t get_segment_byte_limit(const proto::ClusterMap& map) {
   // The default reserve is 5%.
   constexpr uint64_t kCompactionCapacityPercent = 4;
@@ -139,10 +149,17 @@ Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
                         (request.overlapping_nodes.contains(node_id) ? 1 : 0);
   }
   std::sort(candidates.begin(), candidates.end());
-  if (candidates[kWriteQuorum - 1].tier == Tier::kFull) {
-    return make_error(ErrorCode::kNoSpace, "{} of {} storage nodes are full; a write needs {}",
-                      std::ranges::count(candidates, Tier::kFull, &Candidate::tier),
-                      candidates.size(), kWriteQuorum);
+  int live_count = 0;
+  int full_count = 0;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.node->state() == proto::NODE_STATE_DEAD) continue;
+    ++live_count;
+    full_count += candidate.tier == Tier::kFull ? 1 : 0;
+  }
+  if (full_count > 0 && live_count - full_count < kShardCount) {
+    return make_error(ErrorCode::kNoSpace,
+                      "{} of {} storage nodes are full; a write needs space on {}", full_count,
+                      live_count, kShardCount);
   }
 
   SegmentNodes nodes;
@@ -162,14 +179,15 @@ Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
 
 Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
                                         std::span<const NodeId> member_nodes,
-                                        const NodeIdSet& excluded_nodes, uint64_t seed) {
+                                        const NodeIdSet& excluded_nodes, uint64_t seed,
+                                        bool may_be_draining) {
   RackCounter racks;
   std::vector<Candidate> candidates;
   for (const Candidate& candidate : score_storage_nodes(map, seed)) {
     const proto::NodeRecord& node = *candidate.node;
     if (std::ranges::count(member_nodes, node.node_id()) > 0) {
       if (node.state() != proto::NODE_STATE_DEAD && !node.is_draining()) racks.add_node(node);
-    } else if (is_node_writable(node, /*may_use_reserve=*/true) &&
+    } else if (can_receive_fragment(node, may_be_draining) &&
                !excluded_nodes.contains(node.node_id())) {
       candidates.push_back(candidate);
     }
@@ -205,6 +223,33 @@ std::optional<NodeId> choose_rebalancing_target(const proto::ClusterMap& map,
     }
   }
   return std::nullopt;
+}
+
+int get_rack_limit(const proto::ClusterMap& map) {
+  // For each node, the limit that its use requires if the earlier ones of its rack are used.
+  std::vector<int> required_limits;
+  RackCounter racks;
+  for (const proto::NodeRecord& node : map.nodes()) {
+    if (!is_capacity_counted(node)) continue;
+    racks.add_node(node);
+    required_limits.push_back(racks.get_count(node));
+  }
+  if (required_limits.size() < kShardCount) return kShardCount;
+  std::ranges::sort(required_limits);
+  return std::max(required_limits[kShardCount - 1], kPreferredRackLimit);
+}
+
+int compute_rack_excess(const proto::ClusterMap& map, std::span<const NodeId> member_nodes,
+                        int rack_limit) {
+  int excess = 0;
+  RackCounter racks;
+  for (const NodeId node_id : member_nodes) {
+    const proto::NodeRecord* node = find_node_record(map, node_id);
+    if (node == nullptr) continue;
+    racks.add_node(*node);
+    excess += std::max(racks.get_count(*node) - rack_limit, 0);
+  }
+  return excess;
 }
 
 }  // namespace quorumfs

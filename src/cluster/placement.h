@@ -22,9 +22,15 @@ using NodeIdSet = absl::flat_hash_set<NodeId>;
 // combinations whose simultaneous loss destroys data.
 inline constexpr uint64_t kCopysetCount = 4096;
 
+// A write then survives the loss of a rack.
+inline constexpr int kPreferredRackLimit = kShardCount - kWriteQuorum;
+
 // Returns true if `node` is up and accepts new fragments: a storage node that is not draining,
 // and is not full or, with `may_use_reserve`, has some reserve left.
 bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve = false);
+
+// Returns true if a fragment may be relocated to `node`.
+bool can_receive_fragment(const proto::NodeRecord& node, bool may_be_draining = false);
 
 // Returns the most data that a segment should hold, so that the reserve of a full cluster has room
 // for every partition to compact one segment at once. With up to 4 partitions per 14 nodes, it is
@@ -46,19 +52,21 @@ struct PlacementRequest {
 };
 
 // Returns 14 distinct storage nodes, spread evenly over racks and weighted by free space. If
-// fewer than 14 are writable, draining, full or down nodes fill the set.
-// Errors: kNoSpace if fewer than 12 nodes have space; kUnavailable if the map has fewer than 14
+// fewer than 14 are writable, draining or down nodes fill the set.
+// Errors: kNoSpace if full nodes leave fewer than 14 that are not dead, so that backfill could not
+// finish; kUnavailable if the map has fewer than 14
 // storage nodes.
 Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
                                           const PlacementRequest& request);
 
-// Returns a node for a fragment that must move: up, not draining and not in `excluded_nodes`,
+// Returns a node for a fragment that must move: one that can receive it, not in `excluded_nodes`,
 // preferably not full and in the rack that holds the fewest `member_nodes` (the segment's other
 // locations, which are never returned). Use the segment id as `seed` to spread repairs.
 // Errors: kUnavailable if there is no such node.
 Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
                                         std::span<const NodeId> member_nodes,
-                                        const NodeIdSet& excluded_nodes, uint64_t seed);
+                                        const NodeIdSet& excluded_nodes, uint64_t seed,
+                                        bool may_be_draining = false);
 
 // Returns the first of `targets` that can replace `source`, which is one of a segment's
 // `member_nodes`: it is no member, is not in `excluded_nodes`, and its rack then holds at most two
@@ -68,5 +76,14 @@ std::optional<NodeId> choose_rebalancing_target(const proto::ClusterMap& map,
                                                 const NodeIdSet& excluded_nodes,
                                                 const proto::NodeRecord& source,
                                                 std::span<const proto::NodeRecord* const> targets);
+
+// Returns the most fragments of a segment that one rack should hold: 2, or more if the racks of the
+// nodes that are neither dead nor draining do not allow that.
+int get_rack_limit(const proto::ClusterMap& map);
+
+// Returns 0 if no rack holds more than `rack_limit` of `member_nodes`. The result decreases with
+// each move from such a rack to one that holds at least two fewer.
+int compute_rack_excess(const proto::ClusterMap& map, std::span<const NodeId> member_nodes,
+                        int rack_limit = kPreferredRackLimit);
 
 }  // namespace quorumfs

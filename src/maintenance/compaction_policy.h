@@ -30,9 +30,9 @@ class CompactionPolicy {
   // sweep period.
   bool is_deferrable(const proto::SegmentRecord& record, int64_t wall_time_ns) const;
 
- private:
   bool is_sparse(const proto::SegmentRecord& record, uint64_t live_bytes) const;
 
+ private:
   const MaintenanceOptions& options_;
   uint64_t small_segment_bytes_;
   uint64_t max_group_bytes_;

@@ -37,9 +37,11 @@ Task<SegmentSnapshot> FragmentProber::probe_segment(proto::SegmentLayout layout)
   }
   for (size_t i = 0; i < fragments.size(); ++i) {
     const NodeId node_id = fragments[i].location.node_id();
-    auto ranges = co_await futures[i].take_answer(
+    auto answer = co_await futures[i].take_answer(
         histories_[node_id].has_last_probe_failed ? short_deadline : kNoDeadline);
-    if (ranges) fragments[i].ranges = std::move(*ranges);
+    if (answer) fragments[i].ranges = std::move(answer->ranges);
+    fragments[i].may_hold_unlisted_ranges =
+        fragments[i].ranges ? answer->is_partial : cluster_view_.find_node(node_id) != nullptr;
     fragments[i].is_slow = is_node_slow(node_id);
   }
   co_return SegmentSnapshot(std::move(fragments));
@@ -76,10 +78,13 @@ Task<Result<FragmentProber::Answers>> FragmentProber::fetch_ranges(
   if (!response) co_return Failure(response.error());
   Answers answers;
   for (const proto::RangeList& list : response->ranges()) {
-    QFS_CO_ASSIGN_OR_RETURN(answers.emplace_back(), RangeSet::from_proto(list));
+    QFS_CO_ASSIGN_OR_RETURN(answers.emplace_back().ranges, RangeSet::from_proto(list));
   }
   for (const uint32_t index : response->unanswered_indexes()) {
-    if (index < answers.size()) answers[index].reset();
+    if (index < answers.size()) answers[index].ranges.reset();
+  }
+  for (const uint32_t index : response->partial_indexes()) {
+    if (index < answers.size()) answers[index].is_partial = true;
   }
   co_return answers;
 }

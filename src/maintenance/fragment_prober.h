@@ -34,8 +34,12 @@ class FragmentProber {
     CircuitBreaker slowness_breaker{/*open_duration=*/30s};
   };
 
-  // A fragment with too many ranges for a response has no answer.
-  using Answers = std::vector<std::optional<RangeSet>>;
+  struct Answer {
+    // Absent after an error of the disk, or with too many ranges for a response.
+    std::optional<RangeSet> ranges;
+    bool is_partial = false;
+  };
+  using Answers = std::vector<Answer>;
 
   Task<Result<Answers>> fetch_ranges(NodeId node_id, std::vector<proto::FragmentId> fragments);
   Task<Result<Answers>> fetch_ranges_in_halves(NodeId node_id,
@@ -44,7 +48,7 @@ class FragmentProber {
   RpcClient& rpc_client_;
   ClusterView& cluster_view_;
   absl::flat_hash_map<NodeId, NodeHistory> histories_;
-  RequestBatcher<NodeId, proto::FragmentId, std::optional<RangeSet>> batcher_;
+  RequestBatcher<NodeId, proto::FragmentId, Answer> batcher_;
 };
 
 proto::FragmentId make_fragment_id(SegmentId segment_id, uint32_t shard_index);

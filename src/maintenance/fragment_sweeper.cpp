@@ -1,6 +1,7 @@
 #include "maintenance/fragment_sweeper.h"
 
 #include "common/log.h"
+#include "controller/methods.h"
 #include "io/concurrent_loop.h"
 #include "maintenance/fragment_prober.h"
 #include "maintenance/segment_adoption.h"
@@ -121,18 +122,34 @@ Task<Result<std::vector<proto::FragmentId>>> FragmentSweeper::exclude_referenced
   QFS_CO_ASSIGN_OR_RETURN(
       const std::vector<SegmentReferences> references,
       co_await collect_references(context_.group_client, context_.view, segment_ids));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const proto::DeletionConstraints constraints,
+      co_await query_partition(context_.group_client, kControllerGroupId, kGetDeletionConstraints));
+  // Only a rollback loses the record of a retained segment, which may be opened one epoch ahead.
+  const Epoch last_retained_epoch =
+      constraints.rollback_epoch() == 0
+          ? 0
+          : std::min(constraints.backup_retention().epoch(), constraints.rollback_epoch() + 1);
   for (size_t i = 0; i < segment_ids.size(); ++i) {
-    if (references[i].is_closed && references[i].live_bytes == 0) continue;
-    std::erase_if(fragments,
-                  [&](const auto& fragment) { return fragment.segment_id() == segment_ids[i]; });
-    request_sweep(node_id);
+    const SegmentId segment_id = segment_ids[i];
+    const bool is_referenced = references[i].live_bytes > 0;
+    bool may_be_retained = get_segment_epoch(segment_id) <= last_retained_epoch;
     // The sweeps of up to 14 nodes find the same segment.
     const auto permit = co_await adoption_mutex_.acquire();
-    if (references[i].live_bytes == 0 || context_.table.find_segment(segment_ids[i])) continue;
-    if (const Result<void> result = co_await adopt_segment(context_, segment_ids[i]); !result) {
-      QFS_LOG_WARNING("segment_id={:016x} has references but no record: {}", segment_ids[i],
-                      format_error(result.error()));
+    // A segment whose deletion is in progress must not be adopted.
+    if ((is_referenced || (may_be_retained && deletion_queues_.empty())) &&
+        !context_.table.find_segment(segment_id)) {
+      const Result<void> result = co_await adopt_segment(context_, segment_id);
+      may_be_retained &= !has_error(result, ErrorCode::kNotFound);
+      if (!result && is_referenced) {
+        QFS_LOG_WARNING("segment_id={:016x} has references but no record: {}", segment_id,
+                        format_error(result.error()));
+      }
     }
+    if (references[i].is_closed && !is_referenced && !may_be_retained) continue;
+    std::erase_if(fragments,
+                  [&](const auto& fragment) { return fragment.segment_id() == segment_id; });
+    request_sweep(node_id);
   }
   co_return fragments;
 }

@@ -35,8 +35,9 @@ class FragmentSweeper {
 
  private:
   bool is_orphan(NodeId node_id, const proto::FragmentId& fragment) const;
-  // Returns `fragments` without those whose segment has no record but may have references. Such a
-  // segment is adopted. Errors: those of collect_references().
+  // Returns `fragments` without those whose segment has no record, but may have references or
+  // belong to a retained backup. Such a segment is adopted. Errors: those of the calls to the
+  // groups.
   Task<Result<std::vector<proto::FragmentId>>> exclude_referenced_fragments(
       NodeId node_id, std::vector<proto::FragmentId> fragments);
   Task<void> drain_queue(NodeId node_id);

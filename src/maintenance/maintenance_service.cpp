@@ -30,7 +30,8 @@ struct PartitionMaintenance {
   FragmentSweeper sweeper{context};
   SegmentMonitor segments{context, epochs, sweeper};
   NodeFragmentMonitor nodes{context, segments, sweeper};
-  StatusReporter reporter{context, epochs, segments, nodes};
+  RackBalancer racks{context, segments};
+  StatusReporter reporter{context, epochs, segments, nodes, racks};
   Reclaimer reclaimer;
   Rebalancer rebalancer{context, segments, sweeper};
 };

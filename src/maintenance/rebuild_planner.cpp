@@ -32,27 +32,31 @@ std::vector<proto::SegmentUpdate> RebuildPlanner::plan_rebuilds(const proto::Seg
   if (health.move_target && !can_continue_move(record, assessment, health)) {
     health.move_target.reset();
   }
+  const bool can_rewrite =
+      health.blocked_shard_index && !record.is_retained() && has_enough_nodes_for_rewrite();
   const Check check{record,
                     assessment,
                     segment_id,
                     is_awaited,
                     record.is_sealed() || epochs_.is_segment_closed(segment_id),
                     health.lowest_shard_count,
-                    health.move_target};
+                    health.blocked_shard_index && !can_rewrite
+                        ? find_unblocking_move(record, *health.blocked_shard_index)
+                        : health.move_target};
   for (uint32_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
     update_fragment(check, shard_index, health);
   }
-  bool has_targets = true;
+  health.blocked_shard_index.reset();
   if (context_.options.is_backfill_enabled) {
     for (auto& [shard_index, fragment] : health.incomplete_fragments) {
       if (!fragment.is_payable) fragment.payable_time = context_.runtime.get_time();
-      has_targets &= plan_fragment(check, shard_index, fragment);
+      if (!plan_fragment(check, shard_index, fragment)) health.blocked_shard_index = shard_index;
     }
   }
 
   std::vector<proto::SegmentUpdate> updates;
   // Earlier relocations have used up the other nodes. A new segment can use them again.
-  if (!has_targets && !record.is_retained() && has_enough_nodes_for_rewrite()) {
+  if (health.blocked_shard_index && !record.is_retained() && has_enough_nodes_for_rewrite()) {
     epochs_.request_closure(segment_id);
     if (!record.needs_rewrite()) {
       updates.emplace_back(make_segment_update(segment_id)).mutable_request_rewrite();
@@ -70,11 +74,40 @@ bool RebuildPlanner::Check::is_move_requested(uint32_t shard_index) const {
 bool RebuildPlanner::can_continue_move(const proto::SegmentRecord& record,
                                        const SegmentAssessment& assessment,
                                        const SegmentHealth& health) const {
-  return health.lowest_shard_count == kShardCount && assessment.undecided_ranges.empty() &&
+  const uint32_t shard_index = health.move_target->shard_index();
+  const bool has_ended =
+      get_primary_node(record.layout(), shard_index) == health.move_target->node_id() &&
+      assessment.missing_ranges[shard_index].empty();
+  return !has_ended && health.lowest_shard_count == kShardCount &&
+         assessment.possibly_committed_ranges.empty() &&
          is_usable_target(health.move_target->node_id()) &&
          std::ranges::none_of(record.layout().locations(), [&](const auto& location) {
            return context_.is_node_leaving(location.node_id());
          });
+}
+
+std::optional<proto::FragmentLocation> RebuildPlanner::find_unblocking_move(
+    const proto::SegmentRecord& record, uint32_t blocked_index) const {
+  if (!record.is_sealed() || record.layout().locations_size() > kShardCount) return std::nullopt;
+  for (const proto::FragmentLocation& retired : record.retired_locations()) {
+    const proto::NodeRecord* node = context_.view.find_node(retired.node_id());
+    if (retired.shard_index() != blocked_index || node == nullptr ||
+        !can_receive_fragment(
+            *node, !context_.is_node_up(get_primary_node(record.layout(), blocked_index)))) {
+      continue;
+    }
+    for (const proto::FragmentLocation& source : record.layout().locations()) {
+      const proto::FragmentLocation target = make_location(source.shard_index(), node->node_id());
+      const proto::NodeRecord* source_node = context_.view.find_node(source.node_id());
+      if (source_node != nullptr && can_receive_fragment(*source_node) &&
+          is_location_allowed(record, target) &&
+          !contains_location(record.retired_locations(),
+                             make_location(blocked_index, source.node_id()))) {
+        return target;
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 bool RebuildPlanner::is_usable_target(NodeId node_id) const {
@@ -110,6 +143,9 @@ void RebuildPlanner::update_fragment(const Check& check, uint32_t shard_index,
     fragment.relocation_time = convert_to_time_point(timestamp.located_ns());
   }
   if (fragment.node_id != node_id) {
+    if (fragment.rebuild_error) {
+      fragment.failed_node_ids.insert(fragment.node_id);
+    }
     fragment.node_id = node_id;
     fragment.relocation_time = now;
     fragment.rebuild_error.reset();
@@ -124,7 +160,7 @@ bool RebuildPlanner::plan_fragment(const Check& check, uint32_t shard_index,
   const bool must_relocate =
       check.is_move_requested(shard_index) || is_relocation_due(check, fragment);
   if (must_relocate) {
-    if (const std::optional<NodeId> target = choose_target(check, shard_index)) {
+    if (const std::optional<NodeId> target = choose_target(check, shard_index, fragment)) {
       submit_job(check, make_location(shard_index, *target), check.assessment.recoverable_ranges,
                  fragment);
       fragment.is_payable = true;
@@ -168,8 +204,8 @@ bool RebuildPlanner::is_relocation_due(const Check& check,
   return age >= (awaits_controller ? kSealedDelayFactor * delay : delay);
 }
 
-std::optional<NodeId> RebuildPlanner::choose_target(const Check& check,
-                                                    uint32_t shard_index) const {
+std::optional<NodeId> RebuildPlanner::choose_target(const Check& check, uint32_t shard_index,
+                                                    const IncompleteFragment& incomplete) const {
   if (check.is_move_requested(shard_index)) return check.move_target->node_id();
   const NodeId primary_id = get_primary_node(check.record.layout(), shard_index);
   const auto is_usable = [&](NodeId node_id) {
@@ -182,15 +218,17 @@ std::optional<NodeId> RebuildPlanner::choose_target(const Check& check,
     if (index == shard_index && is_usable(job->target.node_id())) return job->target.node_id();
     if (index != shard_index) member_nodes.push_back(job->target.node_id());
   }
+  std::optional<NodeId> failed_target;
   for (const FragmentState& fragment : check.assessment.snapshot->get_fragments()) {
     const NodeId node_id = fragment.location.node_id();
     // An earlier location of the same shard index holds most of the fragment already.
     if (fragment.location.shard_index() == shard_index && fragment.ranges && is_usable(node_id)) {
-      return node_id;
+      if (!incomplete.failed_node_ids.contains(node_id)) return node_id;
+      failed_target = node_id;
     }
     member_nodes.push_back(node_id);
   }
-  if (check.record.layout().locations_size() == kMaxLocationCount) return std::nullopt;
+  if (check.record.layout().locations_size() == kMaxLocationCount) return failed_target;
 
   NodeIdSet retired_nodes;
   for (const proto::FragmentLocation& location : check.record.retired_locations()) {
@@ -206,7 +244,14 @@ std::optional<NodeId> RebuildPlanner::choose_target(const Check& check,
         choose_relocation_target(map, member_nodes, *excluded_nodes, check.segment_id);
     if (target) return *target;
   }
-  return std::nullopt;
+  if (failed_target || context_.is_node_up(primary_id)) return failed_target;
+  // A shard on a draining node is better than none.
+  for (const proto::FragmentLocation& location : check.record.layout().locations()) {
+    if (location.shard_index() == shard_index) std::erase(member_nodes, location.node_id());
+  }
+  const Result<NodeId> target = choose_relocation_target(
+      map, member_nodes, retired_nodes, check.segment_id, /*may_be_draining=*/true);
+  return target ? std::optional(*target) : std::nullopt;
 }
 
 void RebuildPlanner::submit_job(const Check& check, proto::FragmentLocation target, RangeSet ranges,

@@ -30,7 +30,7 @@ class RebuildPlanner {
     bool is_awaited;
     bool is_closed;
     int lowest_shard_count;
-    const std::optional<proto::FragmentLocation>& move_target;
+    std::optional<proto::FragmentLocation> move_target;
 
     // True if `move_target` is for `shard_index`, and is not its newest location yet.
     bool is_move_requested(uint32_t shard_index) const;
@@ -39,12 +39,17 @@ class RebuildPlanner {
   // True if the segment needs nothing but the move to `health.move_target`, and that node works.
   bool can_continue_move(const proto::SegmentRecord& record, const SegmentAssessment& assessment,
                          const SegmentHealth& health) const;
+  // The only free nodes may be retired for `blocked_index`. Returns the move of another fragment to
+  // one of them, after which that fragment's node can take `blocked_index`.
+  std::optional<proto::FragmentLocation> find_unblocking_move(const proto::SegmentRecord& record,
+                                                              uint32_t blocked_index) const;
   bool is_usable_target(NodeId node_id) const;
   void update_fragment(const Check& check, uint32_t shard_index, SegmentHealth& health);
   // Returns false if the fragment must move and no node can take it.
   bool plan_fragment(const Check& check, uint32_t shard_index, IncompleteFragment& fragment);
   bool is_relocation_due(const Check& check, const IncompleteFragment& fragment) const;
-  std::optional<NodeId> choose_target(const Check& check, uint32_t shard_index) const;
+  std::optional<NodeId> choose_target(const Check& check, uint32_t shard_index,
+                                      const IncompleteFragment& incomplete) const;
   void submit_job(const Check& check, proto::FragmentLocation target, RangeSet ranges,
                   const IncompleteFragment& fragment);
   bool has_enough_nodes_for_rewrite() const;

@@ -15,8 +15,9 @@ constexpr Duration kCallTimeout = 10s;
 constexpr size_t kConcurrentCallCount = 64;
 constexpr uint32_t kPageLength = 256;
 
-// Returns at most one location per node.
-Task<proto::SegmentLayout> find_locations(const LeaderContext& context, SegmentId segment_id) {
+// Returns at most one location per node. Adds the other nodes that may hold one to `unknown_count`.
+Task<proto::SegmentLayout> find_locations(const LeaderContext& context, SegmentId segment_id,
+                                          int& unknown_count) {
   proto::ListFragmentsRequest request;
   request.set_owner_partition(context.get_partition_id());
   request.set_start_segment_id(segment_id);
@@ -25,13 +26,19 @@ Task<proto::SegmentLayout> find_locations(const LeaderContext& context, SegmentI
   const auto map = context.view.get_map();
   const auto query_node = [&](size_t index) -> Task<void> {
     const proto::NodeRecord& node = map->nodes(static_cast<int>(index));
-    if (!node.has_storage_role() || node.state() != proto::NODE_STATE_UP) co_return;
+    if (!node.has_storage_role()) co_return;
+    if (node.state() != proto::NODE_STATE_UP) {
+      ++unknown_count;
+      co_return;
+    }
     const Result<proto::ListFragmentsResponse> page =
         co_await context.rpc_client.call({node.address(), node.node_id()}, kListFragments, request,
                                          context.runtime.get_time() + kCallTimeout);
     if (page && !page->fragments().empty() && page->fragments(0).segment_id() == segment_id &&
         page->fragments(0).shard_index() < kShardCount) {
       *layout.add_locations() = make_location(page->fragments(0).shard_index(), node.node_id());
+    } else if (!page || page->is_partial()) {
+      ++unknown_count;
     }
   };
   co_await run_with_concurrency(map->nodes().size(), kConcurrentCallCount, query_node);
@@ -76,7 +83,11 @@ Task<Result<void>> adopt_node_locations(const LeaderContext& context, NodeId nod
 }  // namespace
 
 Task<Result<void>> adopt_segment(const LeaderContext& context, SegmentId segment_id) {
-  proto::SegmentLayout layout = co_await find_locations(context, segment_id);
+  int unknown_count = 0;
+  proto::SegmentLayout layout = co_await find_locations(context, segment_id, unknown_count);
+  if (layout.locations_size() + unknown_count < kDataShardCount) {
+    co_return make_error(ErrorCode::kNotFound, "fewer than {} fragments exist", kDataShardCount);
+  }
   std::vector<NodeId> member_nodes;
   for (const auto& location : layout.locations()) member_nodes.push_back(location.node_id());
   int found_count = kShardCount;

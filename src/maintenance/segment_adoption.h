@@ -6,9 +6,10 @@
 
 namespace quorumfs {
 
-// Recreates the record of a segment that files refer to, after `admin recover` has lost it, from
+// Recreates the record of a segment that may be needed, after `admin recover` has lost it, from
 // the fragment lists of the nodes that are up. Other shard indexes get new nodes and are rebuilt.
-// Errors: kUnavailable if fewer than ten shard indexes are found, or no node is left for one.
+// Errors: kNotFound if fewer than ten shard indexes exist; kUnavailable if fewer than ten are
+// reachable, or no node is left for one.
 Task<Result<void>> adopt_segment(const LeaderContext& context, SegmentId segment_id);
 
 // Lists up to `limit` of the partition's fragments on `node_id`, from `start_id` on, and adds the

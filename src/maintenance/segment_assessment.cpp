@@ -8,16 +8,25 @@ namespace quorumfs {
 SegmentAssessment::SegmentAssessment(const proto::SegmentRecord& record,
                                      SegmentSnapshot probed_snapshot)
     : snapshot(std::make_shared<SegmentSnapshot>(std::move(probed_snapshot))) {
-  RangeSet possible_ranges({0, kMaxFragmentLength});
+  const RangeSet whole_fragment({0, kMaxFragmentLength});
+  // Also beyond the sealed ranges, because earlier releases could seal too few.
+  recoverable_ranges = snapshot->get_ranges_with_shards(kDataShardCount);
   if (record.is_sealed()) {
-    possible_ranges = RangeSet::from_proto(record.sealed_ranges()).value_or(possible_ranges);
-  } else if (snapshot->count_answered_shards() >= kDataShardCount) {
-    // An acknowledged write reached 12 nodes, so at least 8 of those that answered.
-    possible_ranges = snapshot->get_ranges_with_shards(1);
+    possibly_committed_ranges =
+        RangeSet::from_proto(record.sealed_ranges()).value_or(whole_fragment);
   }
-  recoverable_ranges =
-      snapshot->get_ranges_with_shards(kDataShardCount).get_intersection(possible_ranges);
-  undecided_ranges = possible_ranges.get_difference(recoverable_ranges);
+  undecided_ranges = possibly_committed_ranges;
+  // The next seal is the first, or has fragments deleted.
+  if (!record.is_sealed() || record.layout().locations_size() > kShardCount) {
+    const RangeSet visible_ranges = snapshot->get_ranges_with_shards(1);
+    const RangeSet quorum_ranges = snapshot->get_ranges_with_possible_shards(kWriteQuorum);
+    may_have_invisible_writes = quorum_ranges == whole_fragment;
+    possibly_committed_ranges.add(quorum_ranges.get_intersection(visible_ranges));
+    const bool has_few_answers = snapshot->count_answered_shards() < kDataShardCount;
+    undecided_ranges.add(has_few_answers && !record.is_sealed() ? whole_fragment : visible_ranges);
+  }
+  possibly_committed_ranges.remove(recoverable_ranges);
+  undecided_ranges.remove(recoverable_ranges);
   for (uint32_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
     missing_ranges.push_back(snapshot->get_missing_ranges(
         make_location(shard_index, get_primary_node(record.layout(), shard_index)),
@@ -28,6 +37,10 @@ SegmentAssessment::SegmentAssessment(const proto::SegmentRecord& record,
 void SegmentAssessment::resolve_ranges(const SegmentReferences& references) {
   unavailable_ranges = references.ranges.get_difference(recoverable_ranges);
   undecided_ranges = {};
+}
+
+void SegmentAssessment::leave_ranges_undecided() {
+  undecided_ranges = RangeSet({0, kMaxFragmentLength}).get_difference(recoverable_ranges);
 }
 
 }  // namespace quorumfs

@@ -1,5 +1,6 @@
 #include "maintenance/segment_compactor.h"
 
+#include "cluster/capacity.h"
 #include "cluster/placement.h"
 #include "common/stripe_geometry.h"
 #include "metadata/methods.h"
@@ -9,6 +10,9 @@ namespace quorumfs {
 
 namespace {
 constexpr size_t kCandidatePageLength = 512;
+// The data that compaction stores twice, because backups keep its old segments, is limited to this
+// share of the writable space.
+constexpr uint64_t kMaxDuplicationPercent = 25;
 }  // namespace
 
 Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epoch,
@@ -33,6 +37,8 @@ Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epo
       std::vector<ReferenceQuery> segments = co_await select_reachable_segments(group, errors);
       if (segments.empty()) continue;
       QFS_CO_RETURN_IF_ERROR(co_await wait_for_space());
+      QFS_CO_ASSIGN_OR_RETURN(segments, co_await select_affordable_segments(std::move(segments)));
+      if (segments.empty()) continue;
       QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::move(segments), rewriter));
       // The next pass selects again.
       if (scope == Scope::kIdleSegments && !is_busy && co_await rewriter.is_cluster_busy())
@@ -58,7 +64,7 @@ Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_candidates(
           .set_remove_candidate(record->live_bytes());
       continue;
     }
-    if (health != nullptr && health->unavailable_bytes > 0) continue;
+    if (health != nullptr && health->unavailable_bytes > health->unavailable_backup_bytes) continue;
     if (scope == Scope::kRequiredOnly && !record->needs_rewrite()) continue;
     // A segment that lacks shards cannot be sealed, but its last check has found its size.
     if (!record->is_sealed() && health != nullptr && health->has_been_checked) {
@@ -92,6 +98,39 @@ Task<Result<void>> SegmentCompactor::wait_for_space() {
   co_return make_error(ErrorCode::kUnavailable,
                        "{} storage nodes accept writes; compaction needs {}", writable_count,
                        kShardCount);
+}
+
+Task<Result<std::vector<ReferenceQuery>>> SegmentCompactor::select_affordable_segments(
+    std::vector<ReferenceQuery> segments) {
+  const std::shared_ptr<const proto::ClusterMap> map = context_.view.get_map();
+  const uint64_t max_duplicated_bytes = estimate_cluster_space(*map).writable_bytes / 100 *
+                                        kMaxDuplicationPercent / map->partition_count();
+  uint64_t duplicated_bytes = context_.table.get_header().duplicated_bytes();
+  const bool has_repair_space = std::ranges::count_if(map->nodes(), [](const auto& node) {
+                                  return can_receive_fragment(node);
+                                }) >= kShardCount;
+  const CompactionPolicy policy = context_.get_compaction_policy();
+  std::vector<proto::SegmentUpdate> updates;
+  std::erase_if(segments, [&](const ReferenceQuery& segment) {
+    const auto record = context_.table.find_segment(segment.segment_id);
+    if (!record) return true;
+    const bool is_kept = get_segment_epoch(segment.segment_id) <= map->backup_retention().epoch();
+    if (record->needs_rewrite()) {
+      // The copy also has the shards that the segment has lost, so it counts as repair.
+      const bool frees_space = !is_kept && policy.is_sparse(*record, record->live_bytes());
+      if (!frees_space && !has_repair_space) return true;
+    } else if (is_kept && record->duplicated_bytes() == 0 &&
+               duplicated_bytes + record->live_bytes() > max_duplicated_bytes) {
+      return true;
+    }
+    if (is_kept) {
+      duplicated_bytes += record->live_bytes();
+      updates.emplace_back(make_segment_update(segment.segment_id)).mutable_record_duplication();
+    }
+    return false;
+  });
+  QFS_CO_RETURN_IF_ERROR(co_await context_.propose_updates(std::move(updates)));
+  co_return segments;
 }
 
 Task<std::vector<ReferenceQuery>> SegmentCompactor::select_reachable_segments(

@@ -32,6 +32,10 @@ class SegmentCompactor {
   // is garbage on 13 others, and without a reserve no segment could be emptied any more.
   // Errors: kNoSpace; kBusy.
   Task<Result<void>> wait_for_space();
+  // Omits the segments whose rewrite would take space that it does not give back at once, beyond
+  // the limits for that. Records the duplication of the others that a backup keeps.
+  Task<Result<std::vector<ReferenceQuery>>> select_affordable_segments(
+      std::vector<ReferenceQuery> segments);
   // Omits the segments that could be emptied only in part, because a partition does not answer.
   Task<std::vector<ReferenceQuery>> select_reachable_segments(std::vector<SegmentId> segment_ids,
                                                               PartitionErrors& errors);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "common/ids.h"
@@ -19,6 +20,8 @@ struct IncompleteFragment {
   bool has_node_answered = false;
   // The error of the last rebuild on `node_id`, if that failed.
   std::optional<Error> rebuild_error;
+  // Earlier locations that failed their rebuild.
+  std::set<NodeId> failed_node_ids;
   // It has sources and a target that works, so only throughput limits its rebuild.
   bool is_payable = false;
   // The check that found it payable. A node's outage before that is no reason to slow writers.
@@ -45,8 +48,18 @@ struct SegmentHealth {
   std::map<uint32_t, IncompleteFragment> incomplete_fragments;
   // Where rebalancing moves a fragment. Reset if that fails or the segment needs repair.
   std::optional<proto::FragmentLocation> move_target;
+  // A fragment must move and no node can take it, as of the last check.
+  std::optional<uint32_t> blocked_shard_index;
   uint64_t recoverable_bytes = 0;
+  // The ranges that any check has found recoverable or referenced.
+  RangeSet found_ranges;
   uint64_t unavailable_bytes = 0;
+  // Those of `unavailable_bytes` that only a backup may refer to.
+  uint64_t unavailable_backup_bytes = 0;
+  // A backup may refer to ranges that no node lists.
+  bool may_have_invisible_backup_data = false;
+  // The unsealed segment may have lost every shard of a range, which only the references can show.
+  bool needs_reference_check = false;
   // Preliminary while a check runs. Reports use `redundancy`.
   int lowest_shard_count = kShardCount;
   // False until a check if the segment was pending under an earlier leader, or reported as damaged.

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "common/log.h"
+#include "controller/methods.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/segment_layout.h"
 #include "metadata/segment_service.h"
@@ -29,6 +30,31 @@ bool has_same_locations(const proto::SegmentRecord& left, const proto::SegmentRe
 bool is_complete(const SegmentAssessment& assessment) {
   return assessment.undecided_ranges.empty() && assessment.unavailable_ranges.empty() &&
          std::ranges::all_of(assessment.missing_ranges, &RangeSet::empty);
+}
+
+// True if a seal only retires locations whose successors are complete. A fragment without a target
+// can then move to one of those nodes.
+bool can_retire_locations(const proto::SegmentRecord& record, const SegmentAssessment& assessment) {
+  const proto::SegmentLayout& layout = record.layout();
+  return (record.is_sealed() || record.is_retained()) && layout.locations_size() > kShardCount &&
+         assessment.undecided_ranges.empty() && assessment.unavailable_ranges.empty() &&
+         std::ranges::all_of(layout.locations(), [&](const proto::FragmentLocation& location) {
+           return location.node_id() == get_primary_node(layout, location.shard_index()) ||
+                  assessment.missing_ranges[location.shard_index()].empty();
+         });
+}
+
+// Asks the controller, because the cluster map may be older than a backup.
+Task<Result<std::vector<bool>>> query_backup_coverage(GroupClient& group_client,
+                                                      std::vector<SegmentId> segment_ids) {
+  QFS_CO_ASSIGN_OR_RETURN(
+      const proto::DeletionConstraints constraints,
+      co_await query_partition(group_client, kControllerGroupId, kGetDeletionConstraints));
+  std::vector<bool> answers(segment_ids.size());
+  for (size_t i = 0; i < answers.size(); ++i) {
+    answers[i] = get_segment_epoch(segment_ids[i]) <= constraints.backup_retention().epoch();
+  }
+  co_return answers;
 }
 
 // Ranges become settled once `min_age` has passed since a check saw them. Two checks can follow
@@ -80,6 +106,11 @@ SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epoch
                          [&context](int, std::vector<SegmentId> segment_ids) {
                            return collect_references(context.group_client, context.view,
                                                      std::move(segment_ids));
+                         }),
+      retention_batcher_(context.runtime, kMaxReferenceBatchLength, kReferenceBatchDelay,
+                         [&context](int, std::vector<SegmentId> segment_ids) {
+                           return query_backup_coverage(context.group_client,
+                                                        std::move(segment_ids));
                          }),
       tick_origin_(context.runtime.get_time()),
       scheduler_(context, prober_, sweeper,
@@ -289,6 +320,7 @@ Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {
   TrackedSegment& segment = segments_.at(segment_id);
   segment.is_check_requested = false;
   segment.due_time = kNoDeadline;
+  if (check_observer_) check_observer_(segment_id);
   const std::optional<Duration> delay = co_await check_segment(segment_id, segment.health);
   --queue.running_count;
   queues_changed_.notify_all();
@@ -311,7 +343,6 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
     waits_.record_deletion(segment_id);
     co_return std::nullopt;
   }
-  if (record->is_retained()) waits_.record_deletion(segment_id);
   // Both are read before the probe: it then sees every write that the seal or the wait covers.
   const bool is_closed = record->is_sealed() || epochs_.is_segment_closed(segment_id);
   const uint64_t wait_generation = waits_.get_generation();
@@ -336,6 +367,7 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   const uint64_t recoverable_bytes = assessment.recoverable_ranges.get_total_length();
   const bool has_changed =
       std::exchange(health.recoverable_bytes, recoverable_bytes) != recoverable_bytes;
+  health.found_ranges.add(assessment.recoverable_ranges);
   health.is_sealed = record->is_sealed();
   update_observed_ranges(*assessment.snapshot, is_closed, context_.runtime.get_time(),
                          context_.options.check_interval / 2, health);
@@ -345,26 +377,18 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   health.has_been_checked = true;
   (void)co_await context_.propose_updates(std::move(updates));
 
-  // Only a backup can refer to such data. A seal would end its repair, and retire its locations.
-  const bool may_have_unreachable_data =
-      assessment.recoverable_ranges.empty() && !assessment.undecided_ranges.empty() &&
-      std::ranges::any_of(assessment.snapshot->get_fragments(),
-                          [](const FragmentState& fragment) { return !fragment.ranges; });
-  const bool is_answer_needed = is_closed || is_awaited;
-  // Without any shard, only the references distinguish an unused segment from a lost one (B2).
-  if (!record->is_sealed() && assessment.recoverable_ranges.empty() &&
-      (is_answer_needed || health.unavailable_bytes > 0) && assessment.undecided_ranges.empty()) {
-    assessment.undecided_ranges = RangeSet({0, kMaxFragmentLength});
+  if (may_have_lost_shards || is_awaited || (is_closed && is_complete(assessment))) {
+    health.needs_reference_check = !record->is_sealed();
   }
-  co_await resolve_undecided_ranges(*record, is_answer_needed || may_have_lost_shards, assessment,
-                                    health);
+  co_await resolve_undecided_ranges(*record, is_closed, assessment, health);
   redundancy.shard_count = health.lowest_shard_count;
   health.redundancy = std::move(redundancy);
   current = context_.table.find_segment(segment_id);
   health.is_redundancy_known = !current || current->damage_stamp() == record->damage_stamp();
   waits_.record_check(segment_id, wait_generation, assessment);
-  if (is_closed && is_complete(assessment) && !may_have_unreachable_data) {
-    co_await seal_segment(*record, assessment.recoverable_ranges);
+  if (is_closed && (is_complete(assessment) ||
+                    (health.blocked_shard_index && can_retire_locations(*record, assessment)))) {
+    co_await seal_segment(*record, assessment);
     current = context_.table.find_segment(segment_id);
     health.is_sealed = current && current->is_sealed();
     if (current && !is_segment_pending(*current) && health.incomplete_fragments.empty() &&
@@ -407,9 +431,10 @@ Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& 
   const RangeSet lasting_ranges = assessment.undecided_ranges.get_intersection(
       std::exchange(health.undecided_ranges, assessment.undecided_ranges));
   health.unreferenced_ranges = health.unreferenced_ranges.get_intersection(lasting_ranges);
-  if (assessment.undecided_ranges.empty()) health.unavailable_bytes = 0;
-  if (assessment.undecided_ranges.empty() || (!is_answer_needed && health.unavailable_bytes == 0 &&
-                                              lasting_ranges == health.unreferenced_ranges)) {
+  const bool is_urgent = is_answer_needed && (!assessment.undecided_ranges.empty() ||
+                                              assessment.may_have_invisible_writes);
+  if (!is_urgent && !health.needs_reference_check && health.unavailable_bytes == 0 &&
+      lasting_ranges == health.unreferenced_ranges) {
     co_return;
   }
 
@@ -418,11 +443,14 @@ Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& 
       co_await reference_batcher_.submit_item(0, segment_id).take_answer();
   if (!references) {
     // Unknown counts as missing (B2).
-    const RangeSet unknown_ranges =
+    RangeSet unknown_ranges =
         assessment.undecided_ranges.get_difference(health.unreferenced_ranges);
+    unknown_ranges.add(health.found_ranges.get_difference(assessment.recoverable_ranges));
     health.unavailable_bytes = unknown_ranges.get_total_length();
+    health.unavailable_backup_bytes = 0;
     health.lowest_shard_count = std::min(
         health.lowest_shard_count, assessment.snapshot->get_lowest_shard_count(unknown_ranges));
+    assessment.leave_ranges_undecided();
     co_return;
   }
   health.unreferenced_ranges = lasting_ranges.get_difference(references->ranges);
@@ -430,28 +458,67 @@ Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& 
     assessment = SegmentAssessment(record, co_await prober_.probe_segment(record.layout()));
   }
   assessment.resolve_ranges(*references);
+  health.needs_reference_check = false;
+  health.found_ranges.add(references->ranges);
+  co_await resolve_backup_ranges(record, assessment, health);
   const uint64_t unavailable_bytes = assessment.unavailable_ranges.get_total_length();
   if (std::exchange(health.unavailable_bytes, unavailable_bytes) == 0 && unavailable_bytes > 0) {
-    QFS_LOG_WARNING("segment_id={:016x}: {} referenced bytes have fewer than {} reachable shards",
-                    segment_id, unavailable_bytes, kDataShardCount);
+    QFS_LOG_WARNING(
+        "segment_id={:016x}: {} bytes of files or backups have fewer than {} reachable shards",
+        segment_id, unavailable_bytes, kDataShardCount);
   }
   health.lowest_shard_count =
       std::min(health.lowest_shard_count,
                assessment.snapshot->get_lowest_shard_count(assessment.unavailable_ranges));
 }
 
-Task<void> SegmentMonitor::seal_segment(const proto::SegmentRecord& record,
-                                        const RangeSet& ranges) {
-  if (!is_segment_pending(record) &&
-      RangeSet::from_proto(record.sealed_ranges()).value_or(RangeSet()) == ranges) {
-    co_return;
+// The cluster lacks a backup's references, so any range that was committed may be one of them.
+Task<void> SegmentMonitor::resolve_backup_ranges(const proto::SegmentRecord& record,
+                                                 SegmentAssessment& assessment,
+                                                 SegmentHealth& health) {
+  const SegmentId segment_id = record.layout().segment_id();
+  RangeSet ranges = health.found_ranges.get_difference(assessment.recoverable_ranges);
+  ranges.add(assessment.possibly_committed_ranges);
+  ranges.remove(assessment.unavailable_ranges);
+
+  // Each new backup covers the segment again, so the report of a loss ends only with the segment.
+  const RangeSet lost_ranges =
+      ranges.get_difference(assessment.snapshot->get_ranges_with_possible_shards(kDataShardCount));
+  if (!lost_ranges.empty() && assessment.unavailable_ranges.empty() && !record.is_retained() &&
+      !record.needs_rewrite()) {
+    proto::SegmentUpdate update = make_segment_update(segment_id);
+    update.mutable_request_rewrite();
+    (void)co_await context_.propose_update(std::move(update));
   }
+
+  bool is_retained = false;
+  if (!ranges.empty() || assessment.may_have_invisible_writes) {
+    is_retained =
+        (co_await retention_batcher_.submit_item(0, segment_id).take_answer()).value_or(true);
+  }
+  health.unavailable_backup_bytes = is_retained ? ranges.get_total_length() : 0;
+  health.may_have_invisible_backup_data = is_retained && assessment.may_have_invisible_writes;
+  if (is_retained) assessment.unavailable_ranges.add(ranges);
+  if (health.may_have_invisible_backup_data) assessment.leave_ranges_undecided();
+}
+
+Task<void> SegmentMonitor::seal_segment(const proto::SegmentRecord& record,
+                                        const SegmentAssessment& assessment) {
+  const RangeSet sealed_ranges = RangeSet::from_proto(record.sealed_ranges()).value_or(RangeSet());
+  RangeSet ranges = assessment.recoverable_ranges;
+  ranges.add(sealed_ranges);
+  if (!is_segment_pending(record) && ranges == sealed_ranges) co_return;
   const SegmentId segment_id = record.layout().segment_id();
   proto::SegmentUpdate update = make_segment_update(segment_id);
   *update.mutable_seal()->mutable_ranges() = ranges.to_proto();
   *update.mutable_seal()->mutable_checked_locations() = record.layout().locations();
   update.mutable_seal()->set_resolved_damage_stamp(record.damage_stamp());
-  (void)co_await context_.propose_update(std::move(update));
+  std::vector<proto::SegmentUpdate> updates{std::move(update)};
+  // An incomplete segment must stay pending for the next leader.
+  if (!is_complete(assessment)) {
+    updates.emplace_back(make_segment_update(segment_id)).mutable_report_damage();
+  }
+  (void)co_await context_.propose_updates(std::move(updates));
   if (record.layout().locations_size() == kShardCount) co_return;
   for (const proto::FragmentLocation& location : record.layout().locations()) {
     sweeper_.delete_orphan(segment_id, location);
@@ -463,9 +530,17 @@ std::string SegmentMonitor::describe_health(SegmentId segment_id) const {
   if (entry == segments_.end() || !entry->second.health.has_been_checked)
     return "is not checked yet";
   const SegmentHealth& health = entry->second.health;
+  if (health.unavailable_backup_bytes > 0 &&
+      health.unavailable_backup_bytes == health.unavailable_bytes) {
+    return fmt::format("has {} bytes of a retained backup with fewer than {} reachable shards",
+                       health.unavailable_bytes, kDataShardCount);
+  }
   if (health.unavailable_bytes > 0) {
     return fmt::format("has {} bytes with fewer than {} reachable shards", health.unavailable_bytes,
                        kDataShardCount);
+  }
+  if (health.may_have_invisible_backup_data) {
+    return "may have data of a retained backup on nodes or disks that are unavailable";
   }
   if (health.incomplete_fragments.empty()) return "is being checked";
   const auto& [shard_index, fragment] = *health.incomplete_fragments.begin();

@@ -14,6 +14,8 @@ namespace quorumfs {
 // durable shards. Every check is a task of its own, so no segment waits for another.
 class SegmentMonitor {
  public:
+  using CheckObserver = std::function<void(SegmentId)>;
+
   struct TrackedSegment {
     SegmentHealth health;
     // While `is_checking`: the earliest time that was requested for the next check.
@@ -30,7 +32,7 @@ class SegmentMonitor {
   void request_check(SegmentId segment_id);
   // Like request_check(), without blocking the event loop.
   Task<void> request_checks(const std::vector<SegmentId>& segment_ids);
-  // Like request_check(). If that check finds the sealed segment complete, the fragment with the
+  // Like request_check(). If that check finds the segment complete, the fragment with the
   // shard index of `target` is relocated there.
   void request_move(SegmentId segment_id, const proto::FragmentLocation& target);
   // Checks the segments whose last check had no answer from `node_id`, which is up again.
@@ -43,6 +45,10 @@ class SegmentMonitor {
   // Until this is true, a segment that is not tracked may be open or damaged.
   bool has_loaded_pending_segments() const { return has_loaded_pending_segments_; }
   const std::map<SegmentId, TrackedSegment>& get_tracked_segments() const { return segments_; }
+
+  // `observer`, unless it is null, is called at the start of each check. Every change of a layout
+  // is followed by a check.
+  void set_check_observer(CheckObserver observer) { check_observer_ = std::move(observer); }
 
   // Starts or continues a `backfill wait`. Errors: kBusy.
   Result<proto::WaitForBackfillResponse> poll_wait(uint64_t wait_id);
@@ -76,7 +82,9 @@ class SegmentMonitor {
                                       SegmentAssessment& assessment, SegmentHealth& health);
   Task<void> resolve_undecided_ranges(const proto::SegmentRecord& record, bool is_answer_needed,
                                       SegmentAssessment& assessment, SegmentHealth& health);
-  Task<void> seal_segment(const proto::SegmentRecord& record, const RangeSet& ranges);
+  Task<void> resolve_backup_ranges(const proto::SegmentRecord& record,
+                                   SegmentAssessment& assessment, SegmentHealth& health);
+  Task<void> seal_segment(const proto::SegmentRecord& record, const SegmentAssessment& assessment);
   std::string describe_health(SegmentId segment_id) const;
 
   const LeaderContext& context_;
@@ -84,6 +92,9 @@ class SegmentMonitor {
   FragmentSweeper& sweeper_;
   FragmentProber prober_;
   RequestBatcher<int, SegmentId, SegmentReferences> reference_batcher_;
+  // Answers whether a retained backup may refer to a segment.
+  RequestBatcher<int, SegmentId, bool> retention_batcher_;
+  CheckObserver check_observer_;
   BackfillWaits waits_;
   std::map<SegmentId, TrackedSegment> segments_;
   bool has_loaded_pending_segments_ = false;

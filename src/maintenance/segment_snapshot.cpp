@@ -77,6 +77,20 @@ RangeSet SegmentSnapshot::get_ranges_with_shards(int shard_count) const {
   return ranges;
 }
 
+RangeSet SegmentSnapshot::get_ranges_with_possible_shards(int shard_count) const {
+  uint64_t unknown_mask = 0;
+  for (size_t i = 0; i < fragments_.size(); ++i) {
+    if (fragments_[i].may_hold_unlisted_ranges) unknown_mask |= uint64_t{1} << i;
+  }
+  if (count_shards(unknown_mask) >= shard_count) return RangeSet({0, kMaxFragmentLength});
+  RangeSet ranges;
+  for (const Interval& interval : intervals_) {
+    if (count_shards(interval.holder_mask | unknown_mask) >= shard_count)
+      ranges.add(interval.range);
+  }
+  return ranges;
+}
+
 int SegmentSnapshot::get_lowest_shard_count(const RangeSet& ranges) const {
   int shard_count = kShardCount;
   for (Range range : ranges) {
@@ -145,8 +159,11 @@ std::vector<proto::FragmentLocation> SegmentSnapshot::choose_sources(uint64_t ho
     }
   }
   const bool can_decode = sources.size() >= kDataShardCount;
-  if (same_shard != nullptr && (!same_shard->is_slow || !can_decode)) return {same_shard->location};
   if (!can_decode) sources.clear();
+  // A node that answers queries may still be unable to send data, so the others follow it.
+  if (same_shard != nullptr && (!same_shard->is_slow || !can_decode)) {
+    sources.insert(sources.begin(), same_shard->location);
+  }
   return sources;
 }
 

@@ -15,6 +15,9 @@ struct FragmentState {
   std::optional<RangeSet> ranges;
   // The node answered much later than a healthy one does.
   bool is_slow = false;
+  // The node may hold more than `ranges`: it has not answered, or it lacks a disk. False for a node
+  // that was removed.
+  bool may_hold_unlisted_ranges = false;
 };
 
 // The arguments of one RebuildFragmentRequest.
@@ -40,6 +43,8 @@ class SegmentSnapshot {
 
   // Returns the ranges that at least `shard_count` (1 or more) distinct shard indexes hold.
   RangeSet get_ranges_with_shards(int shard_count) const;
+  // Like get_ranges_with_shards(), if the locations with unlisted ranges hold everything.
+  RangeSet get_ranges_with_possible_shards(int shard_count) const;
   // Returns the fewest distinct shard indexes that hold a byte of `ranges`; 14 if it is empty.
   int get_lowest_shard_count(const RangeSet& ranges) const;
   // Returns the part of `ranges` that `location` does not hold.
@@ -47,7 +52,7 @@ class SegmentSnapshot {
                               const RangeSet& ranges) const;
 
   // Returns the steps that give `target` the part of `ranges` that it lacks and that has enough
-  // sources. A responsive location of the same shard index is copied instead of decoding.
+  // sources. A responsive location of the same shard index is the first source.
   std::vector<RebuildStep> plan_rebuild(const proto::FragmentLocation& target,
                                         const RangeSet& ranges) const;
 

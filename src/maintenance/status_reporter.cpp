@@ -41,6 +41,8 @@ constexpr GaugeDefinition kGauges[] = {
      read_field<&Status::unreachable_fragment_count>},
     {"unavailable_segments", "Segments with data on fewer than ten reachable nodes",
      read_field<&Status::unavailable_segment_count>},
+    {"misplaced_segments", "Segments of which one rack holds more than its share",
+     read_field<&Status::misplaced_segment_count>},
     {"redundancy_known", "1 if this node leads the partition and knows its lowest redundancy",
      read_field<&Status::is_redundancy_known>},
     {"most_missing_shards", "Shards that the least redundant range lacks; 14 if that is unknown",
@@ -85,11 +87,13 @@ proto::WriteAdmission compute_admission(const MaintenanceOptions& options, Durat
 }
 
 StatusReporter::StatusReporter(const LeaderContext& context, const EpochTracker& epochs,
-                               const SegmentMonitor& segments, const NodeFragmentMonitor& nodes)
+                               const SegmentMonitor& segments, const NodeFragmentMonitor& nodes,
+                               const RackBalancer& racks)
     : context_(context),
       epochs_(epochs),
       segments_(segments),
       nodes_(nodes),
+      racks_(racks),
       redundancy_counter_(context, segments, nodes),
       tasks_(context.runtime) {
   for (const GaugeDefinition& gauge : kGauges) {
@@ -119,6 +123,7 @@ Status StatusReporter::compute_status(const proto::GetMaintenanceStatusRequest& 
   status.set_segment_count(context_.table.get_header().segment_count());
   status.set_closed_epoch(epochs_.get_closed_epoch());
   status.set_unreachable_fragment_count(nodes_.get_unreachable_fragment_count());
+  status.set_misplaced_segment_count(racks_.get_misplaced_segment_count());
   *status.mutable_admission() = admission_;
   for (const auto& [segment_id, segment] : segments_.get_tracked_segments()) {
     add_segment(segment.health, now, status);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "maintenance/rack_balancer.h"
 #include "maintenance/redundancy_counter.h"
 
 namespace quorumfs {
@@ -11,7 +12,8 @@ proto::WriteAdmission compute_admission(const MaintenanceOptions& options, Durat
 class StatusReporter {
  public:
   StatusReporter(const LeaderContext& context, const EpochTracker& epochs,
-                 const SegmentMonitor& segments, const NodeFragmentMonitor& nodes);
+                 const SegmentMonitor& segments, const NodeFragmentMonitor& nodes,
+                 const RackBalancer& racks);
   // Sets the gauges to 0, because another node reports the partition from now on.
   ~StatusReporter();
 
@@ -30,6 +32,7 @@ class StatusReporter {
   const EpochTracker& epochs_;
   const SegmentMonitor& segments_;
   const NodeFragmentMonitor& nodes_;
+  const RackBalancer& racks_;
   RedundancyCounter redundancy_counter_;
   proto::WriteAdmission admission_;
   Duration payable_debt_age_{0};

@@ -220,6 +220,15 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
       record->set_needs_rewrite(true);
       store_.put(encode_key(kCandidateTag, segment_id), {});
       break;
+    case proto::SegmentUpdate::kRecordDuplication:
+      if (record->live_bytes() > record->duplicated_bytes()) {
+        proto::SegmentTableHeader header = get_header();
+        header.set_duplicated_bytes(header.duplicated_bytes() + record->live_bytes() -
+                                    record->duplicated_bytes());
+        store_.put_record(encode_key(kHeaderTag), header);
+        record->set_duplicated_bytes(record->live_bytes());
+      }
+      break;
     case proto::SegmentUpdate::kRequestMark:
       return store_.put(encode_key(kMarkTag, segment_id), encode_key(log_index));
     case proto::SegmentUpdate::kDeleteSegment:
@@ -328,6 +337,7 @@ void SegmentTable::delete_segment(const proto::SegmentRecord& record) {
   }
   proto::SegmentTableHeader header = get_header();
   header.set_segment_count(header.segment_count() - 1);
+  header.set_duplicated_bytes(header.duplicated_bytes() - record.duplicated_bytes());
   store_.put_record(encode_key(kHeaderTag), header);
 }
 

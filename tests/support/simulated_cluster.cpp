@@ -41,20 +41,22 @@ SimulatedHost& SimulatedCluster::get_host(int index) {
   return simulator_.get_host(get_node_name(index));
 }
 
-Result<void> SimulatedCluster::start_node(int index) {
+Result<void> SimulatedCluster::start_node(int index, const std::set<int>& absent_disks) {
   SimulatedHost& host = get_host(index);
   host.set_paused(false);
   if (nodes_[index]) return {};
   NodeOptions options = options_.node;
   options.name = get_node_name(index);
   options.listen_address = options.advertised_address = get_node_address(index);
+  if (index < std::ssize(options_.racks)) options.rack = options_.racks[index];
   if (options_.metadata_node_count > 0) {
     options.has_metadata_role = index < options_.metadata_node_count;
     options.has_storage_role = !options.has_metadata_role;
   }
   NodeEnvironment environment{host, host.get_network(), {}, seed_addresses_};
   for (int i = 0; i < options_.disks_per_node; ++i) {
-    environment.disks.push_back({&host.get_disk(i), fmt::format("disk.{}", i)});
+    environment.disks.push_back(
+        {absent_disks.contains(i) ? nullptr : &host.get_disk(i), fmt::format("disk.{}", i)});
   }
   QFS_ASSIGN_OR_RETURN(nodes_[index],
                        simulator_.run_task(host, Node::start(std::move(environment), options)));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ class SimulatedCluster {
     // With 0, every node has both.
     int metadata_node_count = 0;
     int disks_per_node = 1;
+    // By node index. Further nodes have no label.
+    std::vector<std::string> racks;
     uint32_t partition_count = 4;
     NodeOptions node = get_default_node_options();
   };
@@ -30,11 +33,13 @@ class SimulatedCluster {
   SimulatedCluster(Simulator& simulator, Options options);
 
   int get_node_count() const { return static_cast<int>(nodes_.size()); }
+  int get_disk_count() const { return options_.disks_per_node; }
   SimulatedHost& get_host(int index);
   // Null while the node is stopped.
   Node* find_node(int index) { return nodes_[index].get(); }
   // Resumes the node's host, and starts the node unless it is running. Runs the simulation.
-  Result<void> start_node(int index);
+  // It cannot open the disks in `absent_disks`.
+  Result<void> start_node(int index, const std::set<int>& absent_disks = {});
   // Starts an empty node with the next index, and returns that index. Runs the simulation.
   int add_node();
   // Kills the node and drops or tears its unsynced writes.

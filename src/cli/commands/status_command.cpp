@@ -43,7 +43,9 @@ std::string format_missing_bytes(const Json& report, const std::string& kind,
                                  std::string_view suffix) {
   const Json& backfill = report["backfill"];
   if (backfill["unknown_partition_count"] == report["partitions"].size()) return "unknown";
-  const bool is_exact = backfill["is_redundancy_known"] && backfill["unchecked_segment_count"] == 0;
+  const bool is_exact = backfill["is_redundancy_known"] &&
+                        backfill["unchecked_segment_count"] == 0 &&
+                        backfill["unreachable_fragment_count"] == 0;
   return fmt::format("{}{} {}, oldest {:.1f} s", is_exact ? "" : "at least ",
                      format_bytes(backfill[kind + "_bytes"]), suffix,
                      backfill["oldest_" + kind + "_age_seconds"].get<double>());

@@ -134,7 +134,9 @@ function renderActivity(activity) {
 }
 
 function renderBackfill(backfill) {
-  const prefix = backfill.is_redundancy_known && backfill.unchecked_segment_count === 0 ? '' : '\u2265 ';
+  const isExact = backfill.is_redundancy_known && backfill.unchecked_segment_count === 0 &&
+      backfill.unreachable_fragment_count === 0;
+  const prefix = isExact ? '' : '\u2265 ';
   for (const id of ['debt', 'repair']) {
     renderFigure(id, prefix + formatBytes(backfill[`${id}_bytes`]),
         `${formatNumber(backfill[`${id}_segment_count`])} segments\n` +

@@ -117,6 +117,7 @@ void SegmentPool::record_use() {
   if (tasks_.get_task_count() > 0) return;
   // The segments of an earlier epoch may have been closed while the pool was idle.
   min_epoch_ = std::max(min_epoch_, context_.cluster_view.get_map()->epoch());
+  if (segment_ != nullptr && can_improve_rack_spread()) segment_->is_retired = true;
   tasks_.spawn(maintain_segment());
 }
 
@@ -201,6 +202,19 @@ int SegmentPool::compute_node_cost(const NodeHealth& node) const {
   return node.condition == NodeCondition::kSlow ? kSlowNodeCost : 0;
 }
 
+int SegmentPool::get_rack_excess() const {
+  SegmentNodes nodes;
+  for (int i = 0; i < kShardCount; ++i) nodes[i] = segment_->members[i]->peer.node_id;
+  return compute_rack_excess(*context_.cluster_view.get_map(), nodes);
+}
+
+bool SegmentPool::can_improve_rack_spread() {
+  const int excess = get_rack_excess();
+  if (excess == 0) return false;
+  const Result<SegmentNodes> nodes = choose_nodes();
+  return nodes && compute_rack_excess(*context_.cluster_view.get_map(), *nodes) < excess;
+}
+
 bool SegmentPool::is_improvement(const SegmentNodes& nodes) {
   int cost_difference = 0;
   for (int i = 0; i < kShardCount; ++i) {
@@ -237,7 +251,7 @@ Task<void> SegmentPool::maintain_segment() {
 
 std::optional<SegmentNodes> SegmentPool::plan_replacement() {
   const TimePoint now = context_.runtime.get_time();
-  const bool needs_segment = segment_ == nullptr || is_rotation_due();
+  const bool needs_segment = segment_ == nullptr || is_rotation_due() || can_improve_rack_spread();
   bool needs_token = false;
   if (!needs_segment) {
     for (NodeHealth* node : segment_->members) node->last_use_time = now;
@@ -248,6 +262,8 @@ std::optional<SegmentNodes> SegmentPool::plan_replacement() {
   }
   // wait_for_segment() reports a failure of placement.
   const Result<SegmentNodes> nodes = choose_nodes();
+  // The other members could still acknowledge a write, but backfill could not complete it.
+  if (has_error(nodes, ErrorCode::kNoSpace) && segment_ != nullptr) segment_->is_retired = true;
   if (!nodes || (!needs_segment && !is_improvement(*nodes))) return std::nullopt;
   if (needs_token) avoidance_limiter_.reserve_tokens(now);
   return *nodes;

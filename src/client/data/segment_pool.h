@@ -56,6 +56,9 @@ class SegmentPool {
   Result<SegmentNodes> choose_nodes();
   // Lower is better.
   int compute_node_cost(const NodeHealth& node) const;
+  int get_rack_excess() const;
+  // True if nodes have returned, so that a new segment would be spread better over the racks.
+  bool can_improve_rack_spread();
   bool is_improvement(const SegmentNodes& nodes);
   Connections hold_connections(const OpenSegment& segment);
 

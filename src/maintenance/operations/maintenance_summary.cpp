@@ -44,6 +44,10 @@ void add_status(const Status& status, Status& total) {
   total.set_unavailable_bytes(total.unavailable_bytes() + status.unavailable_bytes());
   total.set_unavailable_segment_count(total.unavailable_segment_count() +
                                       status.unavailable_segment_count());
+  total.set_misplaced_segment_count(total.misplaced_segment_count() +
+                                    status.misplaced_segment_count());
+  total.set_unreachable_fragment_count(total.unreachable_fragment_count() +
+                                       status.unreachable_fragment_count());
   total.set_lowest_shard_count(std::min(total.lowest_shard_count(), status.lowest_shard_count()));
   total.set_is_redundancy_known(total.is_redundancy_known() && status.is_redundancy_known());
   if (status.admission().delay_ms() > total.admission().delay_ms()) {

@@ -29,14 +29,17 @@ std::map<SegmentId, std::vector<FragmentState>> read_all_fragments(SimulatedClus
   for (int index = 0; index < cluster.get_node_count(); ++index) {
     if (cluster.find_node(index) == nullptr) continue;
     const NodeId node_id = cluster.find_node(index)->get_node_id();
-    Simulator simulator(1);
-    SimulatedHost& host = simulator.get_host("copy");
-    host.get_disk().restore_contents(cluster.get_host(index).get_disk().copy_durable_contents());
-    FragmentDirectory directory;
-    const auto store = get_value(FragmentStore::open(
-        host, host.get_disk(), 0, node_id, SimulatedCluster::get_default_node_options().storage,
-        directory, [](SegmentId, bool) {}));
-    simulator.run_task(host, read_store(*store, node_id, segments));
+    for (int disk_index = 0; disk_index < cluster.get_disk_count(); ++disk_index) {
+      Simulator simulator(1);
+      SimulatedHost& host = simulator.get_host("copy");
+      host.get_disk().restore_contents(
+          cluster.get_host(index).get_disk(disk_index).copy_durable_contents());
+      FragmentDirectory directory;
+      const auto store = get_value(FragmentStore::open(
+          host, host.get_disk(), 0, node_id, SimulatedCluster::get_default_node_options().storage,
+          directory, [](SegmentId, bool) {}));
+      simulator.run_task(host, read_store(*store, node_id, segments));
+    }
   }
   return segments;
 }

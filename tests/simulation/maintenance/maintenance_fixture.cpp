@@ -1,9 +1,14 @@
 #include "simulation/maintenance/maintenance_fixture.h"
 
+#include "client/data/data_path.h"
+#include "client/data/remote_segment_directory.h"
 #include "common/log.h"
+#include "controller/methods.h"
+#include "controller/node_administration.h"
 #include "maintenance/operations/backfill_wait.h"
 #include "maintenance/operations/consistency_check.h"
 #include "maintenance/operations/maintenance_summary.h"
+#include "storage/fragment_file.h"
 #include "storage/methods.h"
 
 namespace quorumfs {
@@ -167,6 +172,63 @@ void MaintenanceFixture::start_nodes(const std::vector<int>& indexes) {
     get_value(cluster_->start_node(index));
     node_ids_[index] = cluster_->find_node(index)->get_node_id();
   }
+}
+
+void MaintenanceFixture::add_nodes(int count) {
+  for (int i = 0; i < count; ++i) {
+    node_ids_.push_back(cluster_->find_node(cluster_->add_node())->get_node_id());
+  }
+  simulator_.run_for(5s);
+}
+
+std::set<int> MaintenanceFixture::find_used_disks(int index) {
+  std::set<int> disk_indexes;
+  for (int i = 0; i < options_.disks_per_node; ++i) {
+    Disk& disk = cluster_->get_host(index).get_disk(i);
+    for (const PartitionId owner : get_value(list_fragment_directories(disk))) {
+      if (!get_value(list_fragment_files(disk, owner)).empty()) disk_indexes.insert(i);
+    }
+  }
+  return disk_indexes;
+}
+
+void MaintenanceFixture::start_drain(int index) {
+  proto::DrainNodeRequest request;
+  request.set_node_id(get_node_id(index));
+  request.set_is_draining(true);
+  call_group(kControllerGroupId, kDrainNode, request);
+}
+
+uint64_t MaintenanceFixture::count_segments(int index) {
+  return get_value(run_as_administrator(count_node_segments(
+      *group_client_, options_.partition_count, get_node_id(index), simulator_.get_time() + 10s)));
+}
+
+void MaintenanceFixture::create_backup() {
+  proto::RetainDataRequest request;
+  request.set_duration_seconds(24h / 1s);
+  call_group(kControllerGroupId, kRetainData, request);
+  for (const auto& [name, file] : files_) {
+    backed_up_files_.push_back({name, file.contents, get_inspection(name).extents});
+  }
+}
+
+void MaintenanceFixture::release_backups() {
+  call_group(kControllerGroupId, kRetainData);
+  backed_up_files_.clear();
+}
+
+testing::AssertionResult MaintenanceFixture::are_backups_intact() {
+  Runtime& runtime = simulator_.get_host("administrator");
+  RemoteSegmentDirectory directory(runtime, *group_client_, get_view());
+  DataPath data_path(runtime, administrator_->get_rpc_client(), get_view(), directory, {});
+  for (const auto& [name, contents, extents] : backed_up_files_) {
+    const Result<Buffer> data = run_as_administrator(data_path.read_data(
+        extents, 0, contents.size(), simulator_.get_time() + 10s, ReadMode::kUncached));
+    if (!data) return testing::AssertionFailure() << name << ": " << format_error(data.error());
+    if (data->get_view() != contents) return testing::AssertionFailure() << name << " differs";
+  }
+  return testing::AssertionSuccess();
 }
 
 int MaintenanceFixture::get_leader_index(GroupId group_id) {

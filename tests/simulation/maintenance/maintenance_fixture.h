@@ -72,6 +72,18 @@ class MaintenanceFixture : public testing::Test {
 
   void crash_nodes(const std::vector<int>& indexes);
   void start_nodes(const std::vector<int>& indexes);
+  void add_nodes(int count);
+  // Returns the indexes of the node's disks that hold a fragment file.
+  std::set<int> find_used_disks(int index);
+  void start_drain(int index);
+  // Returns the number of segments with a location on the node.
+  uint64_t count_segments(int index);
+  // Has the cluster retain its data for a day, as `admin backup` does, and records the extents of
+  // all files. Writes must be committed.
+  void create_backup();
+  void release_backups();
+  // Reads the extents that create_backup() has recorded.
+  testing::AssertionResult are_backups_intact();
   int get_leader_index(GroupId group_id);
   NodeId get_node_id(int index) { return node_ids_.at(index); }
   ClusterView& get_view() { return administrator_->get_cluster_view(); }
@@ -91,6 +103,13 @@ class MaintenanceFixture : public testing::Test {
   std::map<std::string, ExpectedFile> files_;
 
  private:
+  struct BackedUpFile {
+    std::string name;
+    std::string contents;
+    std::vector<proto::Extent> extents;
+  };
+
+  std::vector<BackedUpFile> backed_up_files_;
   std::vector<NodeId> node_ids_;
 };
 

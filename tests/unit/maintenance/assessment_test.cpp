@@ -67,11 +67,21 @@ TEST(SegmentSnapshotTest, RebuildStepsCoverExactlyTheRecoverableMissingBytes) {
         ASSERT_TRUE(snapshot.get_missing_ranges(source, step.ranges).empty());
         ASSERT_TRUE(source_indexes.insert(source.shard_index()).second);
       }
-      ASSERT_TRUE(source_indexes.contains(0) ? source_indexes.size() == 1
-                                             : source_indexes.size() >= kDataShardCount);
+      const bool has_copy = source_indexes.erase(0) == 1;
+      ASSERT_EQ(has_copy, step.sources.at(0).shard_index() == 0);
+      ASSERT_TRUE(source_indexes.size() >= kDataShardCount || (has_copy && source_indexes.empty()));
     }
     ASSERT_EQ(planned_ranges, expected_ranges);
   }
+}
+
+TEST(SegmentSnapshotTest, CopyCanFallBackToDecoding) {
+  const RangeSet ranges({0, 100});
+  const auto steps =
+      SegmentSnapshot(make_fragments(ranges)).plan_rebuild(make_location(3, 20), ranges);
+  ASSERT_EQ(steps.size(), 1);
+  ASSERT_EQ(steps[0].sources.size(), kShardCount);
+  EXPECT_EQ(steps[0].sources[0].shard_index(), 3);
 }
 
 TEST(SegmentSnapshotTest, LargeRangeIsDividedIntoBoundedSteps) {

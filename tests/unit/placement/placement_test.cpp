@@ -84,7 +84,10 @@ TEST(PlacementTest, ImpairedNodesAreUsedLast) {
 TEST(PlacementTest, TooFewNodesOrTooLittleSpaceIsAnError) {
   EXPECT_TRUE(is_error(choose_segment_nodes(make_map(13), {}), ErrorCode::kUnavailable));
   proto::ClusterMap map = make_map(14);
-  for (const NodeId node_id : {1, 2}) get_node(map, node_id).set_is_full(true);
+  get_node(map, 1).set_is_full(true);
+  EXPECT_TRUE(is_error(choose_segment_nodes(map, {}), ErrorCode::kNoSpace));
+  get_node(map, 1).set_state(proto::NODE_STATE_DEAD);
+  get_node(map, 2).set_state(proto::NODE_STATE_DOWN);
   EXPECT_TRUE(is_ok(choose_segment_nodes(map, {})));
   EXPECT_TRUE(is_error(choose_segment_nodes(map, {.full_nodes = {3}}), ErrorCode::kNoSpace));
   EXPECT_TRUE(is_ok(choose_segment_nodes(map, {.full_nodes = {3}, .may_use_reserve = true})));

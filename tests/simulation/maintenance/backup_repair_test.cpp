@@ -1,0 +1,77 @@
+// Data that only a retained backup refers to is repaired and reported like any other.
+#include <gmock/gmock.h>
+
+#include "simulation/maintenance/maintenance_fixture.h"
+#include "support/disk_faults.h"
+#include "support/fragment_faults.h"
+
+namespace quorumfs {
+namespace {
+
+class BackupRepairTest : public MaintenanceFixture {
+ protected:
+  // Returns the nodes of the segment.
+  std::vector<int> start_with_retained_segment(int storage_node_count) {
+    start_cluster(storage_node_count);
+    append_to_file("file", 200'000);
+    get_value(wait_for_backfill(1min));
+    std::vector<int> nodes = get_shard_nodes("file");
+    create_backup();
+    remove_file("file");
+    get_value(run_reclamation());
+    return nodes;
+  }
+};
+
+TEST_F(BackupRepairTest, WaitEndsOnlyOnceTheBackupHasAllShards) {
+  const std::vector<int> nodes = start_with_retained_segment(kShardCount + 1);
+  crash_nodes({nodes[0]});
+  ASSERT_TRUE(is_ok(wait_for_backfill(1min)));
+  crash_nodes({nodes.begin() + 1, nodes.begin() + 5});
+  EXPECT_TRUE(are_backups_intact());
+}
+
+TEST_F(BackupRepairTest, OnlySpareNodeIsUsedAlthoughItWasRetiredForTheMissingShard) {
+  const std::vector<int> nodes = start_with_retained_segment(kShardCount);
+  add_nodes(1);
+  crash_nodes({nodes[0]});
+  ASSERT_TRUE(is_ok(wait_for_backfill(1min)));
+  ASSERT_TRUE(wait_until([&] { return count_segments(nodes[0]) == 0; }, 7min));
+  start_nodes({nodes[0]});
+  crash_nodes({cluster_->get_node_count() - 1});
+  ASSERT_TRUE(is_ok(wait_for_backfill(2min)));
+  crash_nodes({nodes.end() - 4, nodes.end()});
+  EXPECT_TRUE(are_backups_intact());
+}
+
+TEST_F(BackupRepairTest, LossIsReportedUntilTheReleaseAndNotForLaterBackups) {
+  shorten_reclamation_delays();
+  options_.node.maintenance.is_compaction_enabled = false;
+  start_cluster(kShardCount);
+  append_to_file("kept", 200'000);
+  append_to_file("removed", 200'000, 4);
+  simulator_.run_for(30s);
+  const SegmentId segment_id = get_inspection("removed").extents[0].segment_id();
+  ASSERT_EQ(get_inspection("kept").extents[0].segment_id(), segment_id);
+  const std::vector<int> nodes = get_shard_nodes("kept");
+  create_backup();
+  remove_file("removed");
+  simulator_.run_for(15s);
+  for (uint8_t i = 0; i < 5; ++i) {
+    truncate_file(cluster_->get_host(nodes[i]).get_disk(), get_fragment_path({segment_id, i}),
+                  15 * kPageLength);
+  }
+
+  const Result<void> result = wait_for_backfill(30s);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("retained backup"));
+  EXPECT_GT(get_status().unavailable_bytes(), 0);
+  release_backups();
+  simulator_.run_for(10s);
+  create_backup();
+  EXPECT_TRUE(is_ok(wait_for_backfill(30s)));
+  EXPECT_TRUE(are_backups_intact());
+}
+
+}  // namespace
+}  // namespace quorumfs
