@@ -1,0 +1,18 @@
+# Concurrent appends to one file miss the deadline
+
+**Not fixed.** Found by a model that tested the documented limits of the mount against the brief.
+
+**How it shows.** 16 threads append to one file on one mount, and every disk has a delay of 200 ms. Single calls take 3 to 5 s. Nothing is lost.
+
+**Cause.** `fuse_dio_wr_exclusive_lock` takes the inode's lock exclusively for `IOCB_APPEND` and for any write beyond the cached size, whatever `FOPEN_PARALLEL_DIRECT_WRITES` says, and holds it until the reply.
+Threads that share a descriptor also wait for `f_pos_lock`. So the mount receives one append at a time, and no request says how long its caller has waited or how many others wait.
+
+**Options, judged from the source of Linux 6.12 and not built.**
+
+- Reply before the data is durable. That is buffering, which is available, and which changes the acknowledgement.
+- Refuse appends once a file has been busy for 2 s. The mount cannot tell a caller that has waited from one that has just arrived, so plain writes would fail on a cluster that can serve them.
+- Give each open its own kernel inode. Mappings of one file would stop being coherent, and shared descriptors would still wait.
+- Search `/proc` for threads that sleep in a write to the file, and commit their buffers ahead. It gives no bound, because the search can miss threads, and a thread that is taken for a waiter
+  after its call has been committed gets its record stored twice. That trades a delay for wrong data.
+
+**Test.** `test_concurrent_appends_on_slow_disks_meet_the_deadline` in `tests/cluster/test_kernel_limits.py`, which is expected to fail.

@@ -1,0 +1,71 @@
+"""Known issues of writes, where the kernel withholds a call or its details from the mount."""
+
+import contextlib
+import ctypes
+import errno
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from isolated_mounts import add_container_mount
+from known_issue import KnownIssue, check_known_issue
+from mount_support import add_mount, expect_errno, open_descriptor
+from test_large_writes import LENGTH, count_torn_files
+from test_system_calls import APPEND_FLAGS
+
+
+@pytest.fixture
+def container_directories(shared_cluster, shared_directories):
+    """A new directory, on a mount in its own PID namespace and on an ordinary mount."""
+    with add_container_mount(shared_cluster) as mount_point:
+        yield [mount_point / shared_directories[0].name, shared_directories[1]]
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the request equals that of a pwrite")
+def test_rwf_append_of_an_uninspectable_caller_follows_other_appends(container_directories):
+    first_path, second_path = (directory / "file" for directory in container_directories)
+    with open_descriptor(first_path, os.O_WRONLY | os.O_CREAT) as descriptor:
+        second_path.write_bytes(b"second")
+        os.pwritev(descriptor, [b" first"], 0, os.RWF_APPEND)
+    contents = second_path.read_bytes()
+    check_known_issue(contents == b"second first", f"the file has {contents}")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="no request marks the end of a call")
+def test_large_appends_of_an_uninspectable_caller_are_not_torn(container_directories):
+    torn_count = count_torn_files(container_directories, os.pwrite, LENGTH, os.O_APPEND)
+    check_known_issue(torn_count == 0, f"{torn_count} files match no serial order")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the kernel sends no request for syncfs")
+def test_syncfs_reports_a_dropped_buffered_write(shared_cluster, shared_directories):
+    with add_mount(shared_cluster, "-o", "writeback") as (mount_point, _):
+        descriptor = os.open(mount_point / shared_directories[0].name / "file", APPEND_FLAGS)
+        (shared_directories[0] / "file").unlink()
+        os.write(descriptor, b"dropped")
+        result = ctypes.CDLL(None).syncfs(descriptor)
+        with expect_errno(errno.ESTALE):
+            os.close(descriptor)
+    check_known_issue(result != 0, "syncfs succeeded")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel sends one append at a time")
+def test_concurrent_appends_on_slow_disks_meet_the_deadline(start_cluster):
+    cluster = start_cluster(node_count=14)
+    thread_count = 16
+
+    def measure_append(descriptor):
+        start_time = time.monotonic()
+        with contextlib.suppress(OSError):
+            os.write(descriptor, b"line\n")
+        return time.monotonic() - start_time
+
+    with open_descriptor(cluster.mounts[0] / "log", APPEND_FLAGS) as descriptor:
+        os.write(descriptor, b"line\n")
+        for index in range(14):
+            cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 200)
+        with ThreadPoolExecutor(thread_count) as executor:
+            seconds = max(executor.map(measure_append, [descriptor] * thread_count))
+    check_known_issue(seconds <= 2, f"an append took {seconds:.2f} s")
