@@ -9,7 +9,7 @@ Ten io_uring writes at offset -1 left only the last record.
 `ki_pos`, from which io_uring's `kiocb_done` sets the file offset. Kernels after 6.12 take that path for all AIO and io_uring calls; earlier ones need `O_DIRECT`. `FUSE_ASYNC_DIO` does not select it.
 
 **Fix.** For a request from `io_uring_enter` or a worker, the mount finds the process's submission queues in `/proc/ID/maps`, and looks for an entry with the request's inode and bytes.
-The kernel does not clear a consumed entry. Finished entries can match too, so one with the request's own offset takes precedence. The entry's flags then apply.
+The kernel does not clear a consumed entry. [Finished entries can match too](bug-misattributed-asynchronous-writes.md). The entry's flags then apply.
 
 A write at offset -1 that does not append is refused with `EOPNOTSUPP`, with all of its parts. Reads have the same fault and returned the same bytes for ever. A read is inspected when it repeats
 the offset of the descriptor's last read, so the second one is refused.

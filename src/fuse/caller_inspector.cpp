@@ -74,6 +74,10 @@ bool SystemCall::is_synchronous_write() const {
          0;
 }
 
+bool SystemCall::is_plain_write(uint64_t length) const {
+  return (number == SYS_write || number == SYS_pwrite64) && arguments[2] == length;
+}
+
 bool SystemCall::is_running_io_uring() const {
   return number == kRingWorker || number == SYS_io_uring_enter;
 }

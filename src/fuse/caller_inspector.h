@@ -22,6 +22,8 @@ struct SystemCall {
 
   // Such a call sends one request at a time, and none after a failure.
   bool is_synchronous_write() const;
+  // Returns whether it is a write(2) or pwrite(2) of `length` bytes.
+  bool is_plain_write(uint64_t length) const;
   bool is_running_io_uring() const;
   // Returns whether it is known to fill the inode's page cache for another purpose than a mapping:
   // sendfile(2), splice(2), copy_file_range(2), readahead(2) or posix_fadvise(2).

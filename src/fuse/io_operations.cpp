@@ -22,23 +22,29 @@ Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle,
 KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, size_t length,
                                    off_t offset, fuse_file_info file) {
   MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   // Only a read into the page cache has no lock owner. Some kernels serve sendfile(2) and splice(2)
   // from there, without another request. EINVAL makes programs fall back to read(2).
   if (file.lock_owner == 0) {
+    node->may_have_cached_pages = true;
     const SystemCall call =
         co_await context.caller_inspector.read_system_call(request.get_caller().pid);
-    if (call.is_caching_without_mapping(context.nodes.get_inode_id(node_id))) {
+    if (call.is_caching_without_mapping(node->handle.inode_id)) {
       co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
     }
   } else if (std::exchange(context.open_files.at(file.fh).last_read_offset, offset) == offset) {
     // io_uring with offset -1 reads the same bytes again and again.
     const SystemCall call =
         co_await context.caller_inspector.read_system_call(request.get_caller().pid);
-    const TransferRequest read{context.nodes.get_inode_id(node_id), static_cast<uint64_t>(offset),
-                               file.flags};
+    const TransferRequest read{node->handle.inode_id, static_cast<uint64_t>(offset), file.flags};
     QFS_CO_RETURN_IF_ERROR(co_await check_read_offset(context.caller_inspector, call, read));
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
+  if (file.lock_owner == 0) {
+    node->shared_pages.record_contents(offset, length, data);
+    // The kernel takes a short read for the end of the file.
+    if (data.size() < length) node->kernel_attributes.add_possible_size(offset + data.size());
+  }
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};
 }
@@ -88,7 +94,6 @@ Task<Buffer> gather_requests(KernelRequest& request, WriteSequencer& sequencer,
                              const WriteSequencer::Ticket& ticket, TransferRequest first,
                              bool is_overwrite, std::shared_ptr<WriteSequencer::Group> group) {
   CallerInspector& inspector = request.get_context().caller_inspector;
-  co_await request.get_context().session.wait_for_queued_requests();
   const auto entries = ticket.find_adjacent_entries();
   if (entries.empty()) co_return first.data;
   const SystemCall call = co_await inspector.read_system_call(request.get_caller().pid);
@@ -96,13 +101,13 @@ Task<Buffer> gather_requests(KernelRequest& request, WriteSequencer& sequencer,
   size_t length = first.data.size();
   for (const std::shared_ptr<WriteSequencer::Entry>& entry : entries) {
     // An overwrite does not block its thread, whose next call can be an append.
-    if (is_overwrite) {
+    if (is_overwrite && entry->write.is_at_possible_size) {
       TransferRequest next = entry->write;
       // After a full request, the descriptor's flag is no evidence of a new call.
       if (parts.back().size() + getpagesize() > WriteSizer::kMinPartLength)
         next.file_flags &= ~O_APPEND;
-      const Result<bool> is_append = co_await is_appending(inspector, call, next, false);
-      if (!is_append || *is_append) break;
+      const Result<WriteKind> kind = co_await classify_write(inspector, call, next, false);
+      if (!kind || *kind != WriteKind::kOverwrite) break;
     }
     sequencer.add_to_group(entry, group);
     length += parts.emplace_back(entry->write.data).size();
@@ -111,6 +116,17 @@ Task<Buffer> gather_requests(KernelRequest& request, WriteSequencer& sequencer,
   char* end = data.get_mutable_data();
   for (const Buffer& part : parts) end = std::ranges::copy(part.get_view(), end).out;
   co_return data;
+}
+
+// At the end of the file, an append and an overwrite have the same effect.
+Task<Result<void>> check_end_of_file(KernelRequest& request, std::shared_ptr<MountNode> node,
+                                     uint64_t offset) {
+  co_await wait_for_buffered_writes(*node);
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await request.get_context().client.get_attributes(node->handle));
+  if (attributes.size == offset) co_return Result<void>{};
+  co_return make_error(ErrorCode::kNotSupported,
+                       "the request at offset={} matches both an append and an overwrite", offset);
 }
 
 // Removes and returns the record of the call that continues at `offset`, or returns a new one.
@@ -136,9 +152,12 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   std::optional<MountNode::LastAppend>& last_append = node->last_append;
   const bool follows_append = last_append && last_append->thread_id == call.thread_id &&
                               last_append->end_offset == transfer.offset;
-  const Result<bool> is_append = co_await is_appending(context.caller_inspector, call, transfer,
-                                                       follows_append || position > 0);
-  const bool is_overwrite = is_append && !*is_append;
+  if (!call.is_plain_write(transfer.data.size()))
+    co_await context.session.wait_for_queued_requests();
+  transfer.later_length = ticket->get_later_length();
+  const Result<WriteKind> kind = co_await classify_write(context.caller_inspector, call, transfer,
+                                                         follows_append || position > 0);
+  const bool is_overwrite = kind && *kind == WriteKind::kOverwrite;
 
   if (const std::optional<CallData> call_data = co_await read_call_data(
           context.caller_inspector, call, transfer, !is_overwrite, position)) {
@@ -148,7 +167,10 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
     write.data = co_await gather_requests(request, *node->write_sequencer, *ticket, transfer,
                                           is_overwrite, group);
   }
-  QFS_CO_RETURN_IF_ERROR(is_append);
+  QFS_CO_RETURN_IF_ERROR(kind);
+  if (*kind == WriteKind::kAmbiguous) {
+    QFS_CO_RETURN_IF_ERROR(co_await request.run_attempts<check_end_of_file>(node, transfer.offset));
+  }
   const uint64_t end_offset = transfer.offset + write.data.size();
   write.data = write.data.get_slice(split.written_offset - transfer.offset,
                                     end_offset - split.written_offset);
@@ -180,7 +202,8 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
   const std::shared_ptr<WriteSequencer> sequencer = node->write_sequencer;
   const pid_t thread_id = request.get_caller().pid;
-  const TransferRequest transfer{node->handle.inode_id, write.offset, file_flags, write.data};
+  const TransferRequest transfer{node->handle.inode_id, write.offset, file_flags, write.data,
+                                 node->kernel_attributes.may_have_size(write.offset)};
   std::optional<WriteSequencer::Ticket> ticket(
       std::in_place, *sequencer, WriteSequencer::Entry{thread_id, write.open_handle, transfer});
   const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
@@ -233,8 +256,14 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
   request.set_write_origin(context.open_files.at(write.open_handle).origin);
   co_await wait_for_buffered_writes(*node);
-  const Result<void> result =
-      co_await context.page_writer.write_pages(node->handle, write.offset, write.data);
+  Result<void> result;
+  for (const Range& range : node->shared_pages.list_ranges_to_write(write.offset, write.data)) {
+    const Buffer data = write.data.get_slice(range.begin - write.offset, range.end - range.begin);
+    result = co_await context.page_writer.write_pages(node->handle, range.begin, data);
+    if (!result) break;
+  }
+  node->shared_pages.record_contents(write.offset, write.data.size(),
+                                     result ? write.data : Buffer());
   if (!result) {
     for (auto& [open_handle, file] : context.open_files) {
       if (file.node == node) file.page_write_error = result.error();
@@ -302,6 +331,8 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
       {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
        .clears_range = (flags & kClearingFlags) != 0,
        .clears_set_id_bits = request.get_caller().uid != 0}));
+  // The kernel clears the range in its pages too.
+  if ((flags & kClearingFlags) != 0) node->shared_pages.record_contents(offset, length);
   if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {
     co_await context.attribute_refresher.record_write(*node, offset + length);
   }

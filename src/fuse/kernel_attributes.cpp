@@ -21,6 +21,8 @@ void KernelAttributes::record_attributes(const FileAttributes& attributes, TimeP
   if (request_time > last_write_time_) written_end_offset_ = 0;
   expected_size_ = std::max(attributes.size, written_end_offset_);
   latest_ = attributes;
+  add_possible_size(attributes.size);
+  add_possible_size(expected_size_);
   request_time_ = std::max(request_time_, request_time);
   response_time_ = now;
   if (!may_have_owner(attributes.uid)) owner_ids_.push_back(attributes.uid);
@@ -31,6 +33,22 @@ void KernelAttributes::record_write(uint64_t end_offset, TimePoint now) {
   last_write_time_ = now;
   written_end_offset_ = std::max(written_end_offset_, end_offset);
   expected_size_ = std::max(expected_size_, end_offset);
+  const auto raised_sizes =
+      std::ranges::remove_if(possible_sizes_, [&](uint64_t size) { return size < end_offset; });
+  if (raised_sizes.empty()) return;
+  possible_sizes_.erase(raised_sizes.begin(), raised_sizes.end());
+  add_possible_size(end_offset);
+}
+
+void KernelAttributes::add_possible_size(uint64_t size) {
+  constexpr size_t kMaxSizeCount = 64;
+  if (std::ranges::count(possible_sizes_, size) > 0) return;
+  if (possible_sizes_.size() == kMaxSizeCount) possible_sizes_.erase(possible_sizes_.begin());
+  possible_sizes_.push_back(size);
+}
+
+bool KernelAttributes::may_have_size(uint64_t size) const {
+  return std::ranges::count(possible_sizes_, size) > 0;
 }
 
 void KernelAttributes::record_unconditional_reply(pid_t thread_id, TimePoint now) {

@@ -31,6 +31,7 @@ class KernelAttributes {
   // Records a request under the inode's lock, which the caller of such a reply held until it had
   // applied it.
   void record_inode_lock() { unconditional_reply_.reset(); }
+  void add_possible_size(uint64_t size);
   void record_change() { ++change_count_; }
   void confirm_changes(uint64_t change_count);
 
@@ -43,6 +44,8 @@ class KernelAttributes {
   std::optional<UnconditionalReply> take_outdated_reply();
   // Returns whether the kernel may have checked the next SETATTR against the owner `uid`.
   bool may_have_owner(uid_t uid) const;
+  // Returns whether the kernel may have that size. The offset of an append is always one of them.
+  bool may_have_size(uint64_t size) const;
 
  private:
   FileAttributes latest_;
@@ -53,6 +56,8 @@ class KernelAttributes {
   TimePoint last_write_time_;
   // The highest since the last result that no write overlapped.
   uint64_t written_end_offset_ = 0;
+  // The kernel applies or discards a reply whenever its caller next runs. The oldest is first.
+  absl::InlinedVector<uint64_t, 2> possible_sizes_;
   uint64_t change_count_ = 0;
   uint64_t confirmed_count_ = 0;
   std::optional<UnconditionalReply> unconditional_reply_;

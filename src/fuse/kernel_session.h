@@ -54,6 +54,11 @@ class KernelSession {
   void reply_with_data(fuse_req_t request, Buffer data);
   // Makes the next reply, which ends in fuse_open_out, allow concurrent writes within the size.
   void allow_parallel_writes_in_next_reply() { next_reply_kind_ = ReplyKind::kOpen; }
+  // Makes the kernel ignore the attributes in its replies to earlier requests on the node.
+  void discard_earlier_attribute_replies(fuse_ino_t node_id) {
+    write_next_reply_immediately();
+    fuse_lowlevel_notify_inval_inode(session_, node_id, -1, 0);
+  }
   // Makes the next reply wake its caller before it returns.
   void write_next_reply_immediately() { is_next_reply_immediate_ = true; }
 

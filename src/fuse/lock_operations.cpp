@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "client/lock_manager.h"
+#include "fuse/attribute_replies.h"
 #include "fuse/caller_locks.h"
 #include "fuse/mount_context.h"
 
@@ -76,6 +77,25 @@ Task<Result<void>> wait_for_lock(KernelRequest& request, InodeId inode_id, FileL
   co_return make_error(ErrorCode::kInterrupted, "a signal interrupted the wait for a lock");
 }
 
+// Makes the kernel's size and pages include the changes of the lock's earlier holders.
+Task<Result<void>> refresh_kernel_caches(KernelRequest& request, std::shared_ptr<MountNode> node) {
+  MountContext& context = request.get_context();
+  const TimePoint request_time = context.get_time();
+  if (const Result<FileAttributes> attributes =
+          co_await context.client.get_attributes(node->handle)) {
+    record_attributes(context, *node, *attributes, request_time);
+  }
+  // This also works where the refresher cannot reach the mount.
+  context.session.discard_earlier_attribute_replies(node->node_id);
+  AttributeRefresher& refresher = context.attribute_refresher;
+  const Result<void> result =
+      co_await (node->may_have_cached_pages ? refresher.discard_cached_pages(node)
+                                            : refresher.refresh_attributes(node));
+  if (result) co_return result;
+  co_return make_error(ErrorCode::kOutcomeUnknown, "the lock was granted, but {}",
+                       result.error().message);
+}
+
 KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, FileLock lock,
                                   bool may_wait) {
   MountContext& context = request.get_context();
@@ -86,6 +106,10 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   lock.process_session_id = get_process_session_id(request.get_caller().pid);
   // The next holder must see what this one wrote.
   co_await wait_for_buffered_writes(*node);
+  if (node->may_have_cached_pages) {
+    const Result<void> result = co_await context.attribute_refresher.discard_cached_pages(node);
+    if (!result && lock.type != LockType::kUnlocked) co_return result;
+  }
   while (true) {
     if (lock.type != LockType::kUnlocked)
       node->lock_owners[{lock.owner, lock.is_flock}] = open_handle;
@@ -96,9 +120,12 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
     if (lock.is_flock) co_await release_owner_locks(context, *node, lock.owner, true);
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_lock(request, inode_id, lock));
   }
+  node->shared_pages.record_lock(lock);
   // A close by another thread may have removed the record while the request was in progress.
-  if (lock.type != LockType::kUnlocked)
+  if (lock.type != LockType::kUnlocked) {
     node->lock_owners[{lock.owner, lock.is_flock}] = open_handle;
+    QFS_CO_RETURN_IF_ERROR(co_await refresh_kernel_caches(request, node));
+  }
   co_return request.reply_success();
 }
 
@@ -122,6 +149,7 @@ Task<void> release_owner_locks(MountContext& context, MountNode& node, uint64_t 
   // Closing any descriptor releases fcntl locks, also one that has no buffered writes of its own.
   if (node.lock_owners.contains({owner, is_flock})) co_await wait_for_buffered_writes(node);
   if (node.lock_owners.erase({owner, is_flock}) == 0) co_return;
+  node.shared_pages.record_lock({.owner = owner, .is_flock = is_flock});
   co_await run_with_deadline(context.client.get_lock_manager().set_lock(
                                  node.handle.inode_id, {.owner = owner, .is_flock = is_flock}),
                              context.get_time() + kReleaseTimeout);

@@ -9,6 +9,7 @@
 
 #include "client/file_types.h"
 #include "fuse/kernel_attributes.h"
+#include "fuse/shared_pages.h"
 #include "fuse/truncation_filter.h"
 #include "fuse/write_buffer.h"
 #include "fuse/write_sequencer.h"
@@ -71,6 +72,8 @@ struct MountNode {
   std::optional<pid_t> creator_thread_id;
   // For each (owner, is_flock) that may hold locks, the open file through which it last locked.
   std::map<std::pair<uint64_t, bool>, uint64_t> lock_owners;
+  bool may_have_cached_pages = false;
+  SharedPages shared_pages;
   // Present while the file is open for buffered writes.
   std::weak_ptr<WriteBuffer> write_buffer;
   // Empty while the file is not open.

@@ -28,9 +28,38 @@ bool is_append_transfer(const Transfer& transfer, const TransferRequest& write) 
          (has_append_flag(write) && (transfer.flags & kNoAppendFlag) == 0);
 }
 
+WriteKind get_descriptor_kind(const TransferRequest& write) {
+  return has_append_flag(write) ? WriteKind::kAppend : WriteKind::kOverwrite;
+}
+
+uint64_t get_total_length(const std::vector<iovec>& buffers) {
+  uint64_t length = 0;
+  for (const iovec& buffer : buffers) length += buffer.iov_len;
+  return length;
+}
+
+// Each buffer can start and end within a page.
+bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count) {
+  return write.data.size() / getpagesize() + 2 * buffer_count >= kMinSplitPageCount;
+}
+
+// An append blocks its thread, so all later requests must be its own parts.
 bool starts_with_request(pid_t thread_id, const Transfer& transfer, const TransferRequest& write) {
-  return read_memory(thread_id, read_buffer_list(thread_id, transfer), 0, write.data.size())
-             .get_view() == write.data.get_view();
+  const std::vector<iovec> buffers = read_buffer_list(thread_id, transfer);
+  const uint64_t length = get_total_length(buffers);
+  if ((length != write.data.size() && !may_have_next_part(write, buffers.size())) ||
+      (is_append_transfer(transfer, write) && length < write.data.size() + write.later_length)) {
+    return false;
+  }
+  return read_memory(thread_id, buffers, 0, write.data.size()).get_view() == write.data.get_view();
+}
+
+bool matches_append(pid_t thread_id, const Transfer& transfer, const TransferRequest& write,
+                    bool follows_append) {
+  const bool is_later_part =
+      follows_append && get_total_length(read_buffer_list(thread_id, transfer)) >
+                            write.data.size() + write.later_length;
+  return is_later_part || starts_with_request(thread_id, transfer, write);
 }
 
 // fuse_direct_IO() does not advance the offset. Up to Linux 6.12, only O_DIRECT selects that
@@ -44,7 +73,7 @@ Result<void> check_ring_advances_offset(const TransferRequest& request) {
       "io_uring needs an explicit offset, because the kernel does not advance offset -1");
 }
 
-// A call that appends sleeps until the reply, and only a synchronous write can be interrupted.
+// Of the calls that wait for a write, only a synchronous one sleeps interruptibly.
 bool has_left_writing_call(const SystemCall& call) {
   constexpr std::array kWaitingCalls{
 #ifdef SYS_poll
@@ -58,30 +87,33 @@ bool has_left_writing_call(const SystemCall& call) {
          read_thread_file(call.thread_id, "status").find("\nState:\tS") != std::string::npos;
 }
 
-Result<bool> apply_call_flags(const SystemCall& call, const TransferRequest& write,
-                              bool follows_append) {
+Result<WriteKind> apply_call_flags(const SystemCall& call, const TransferRequest& write,
+                                   bool follows_append) {
   const auto overrides_descriptor = [&](const Transfer& transfer) {
     return is_append_transfer(transfer, write) != has_append_flag(write);
   };
   std::vector<Transfer> transfers = call.number == SYS_io_submit
                                         ? read_aio_writes(call)
                                         : std::vector{get_synchronous_transfer(call)};
-  if (std::ranges::none_of(transfers, overrides_descriptor)) return has_append_flag(write);
+  if (std::ranges::none_of(transfers, overrides_descriptor)) return get_descriptor_kind(write);
   filter_by_inode(call.thread_id, write.inode_id, transfers);
-  if (std::ranges::none_of(transfers, overrides_descriptor)) return has_append_flag(write);
+  if (std::ranges::none_of(transfers, overrides_descriptor)) return get_descriptor_kind(write);
   if (!std::ranges::all_of(transfers, overrides_descriptor)) {
     return make_error(ErrorCode::kNotSupported,
                       "the writes of one io_submit differ in RWF_APPEND or RWF_NOAPPEND");
   }
-  if (has_append_flag(write)) return false;
+  if (has_append_flag(write)) return WriteKind::kOverwrite;
   // The request can also be an asynchronous overwrite that the thread submitted earlier.
-  return follows_append || std::ranges::any_of(transfers, [&](const Transfer& transfer) {
-           return starts_with_request(call.thread_id, transfer, write);
-         });
+  const auto matches_request = [&](const Transfer& transfer) {
+    return matches_append(call.thread_id, transfer, write, follows_append);
+  };
+  if (std::ranges::none_of(transfers, matches_request)) return WriteKind::kOverwrite;
+  return follows_append || write.is_at_possible_size ? WriteKind::kAppend : WriteKind::kAmbiguous;
 }
 
-// Finished entries can match too. One with the request's offset is the strongest evidence.
-Result<bool> apply_ring_flags(pid_t thread_id, const TransferRequest& write, bool follows_append) {
+// Finished entries match too if the program has reused their buffer and descriptor number.
+Result<WriteKind> apply_ring_flags(pid_t thread_id, const TransferRequest& write,
+                                   bool follows_append) {
   std::vector<Transfer> transfers = read_ring_transfers(thread_id, TransferDirection::kWrite);
   filter_by_inode(thread_id, write.inode_id, transfers);
   const auto has_overwrite = [&](uint64_t offset) {
@@ -90,15 +122,17 @@ Result<bool> apply_ring_flags(pid_t thread_id, const TransferRequest& write, boo
              starts_with_request(thread_id, transfer, write);
     });
   };
-  const auto matches_append = [&](const Transfer& transfer) {
-    return is_append_transfer(transfer, write) &&
-           (follows_append || starts_with_request(thread_id, transfer, write));
-  };
-  if (has_overwrite(write.offset)) return false;
-  if (std::ranges::any_of(transfers, matches_append)) return true;
-  if (!has_overwrite(Transfer::kFileOffset)) return has_append_flag(write);
+  const bool has_append = (follows_append || write.is_at_possible_size) &&
+                          std::ranges::any_of(transfers, [&](const Transfer& transfer) {
+                            return is_append_transfer(transfer, write) &&
+                                   matches_append(thread_id, transfer, write, follows_append);
+                          });
+  if (has_overwrite(write.offset))
+    return has_append ? WriteKind::kAmbiguous : WriteKind::kOverwrite;
+  if (has_append) return WriteKind::kAppend;
+  if (!has_overwrite(Transfer::kFileOffset)) return get_descriptor_kind(write);
   QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
-  return false;
+  return WriteKind::kOverwrite;
 }
 
 Result<void> check_ring_read(pid_t thread_id, const TransferRequest& read) {
@@ -124,11 +158,9 @@ std::optional<CallData> read_matching_data(const SystemCall& call, const Transfe
     return {};
   }
   const std::vector<iovec> buffers = read_buffer_list(call.thread_id, transfer);
-  uint64_t call_length = 0;
-  for (const iovec& buffer : buffers) call_length += buffer.iov_len;
   // The kernel shortens the call to MAX_RW_COUNT, and to RLIMIT_FSIZE, which is 0 here if
   // unlimited.
-  call_length = std::min<uint64_t>(call_length, INT_MAX & -getpagesize());
+  uint64_t call_length = std::min<uint64_t>(get_total_length(buffers), INT_MAX & -getpagesize());
   const uint64_t size_limit =
       parse_field(read_thread_file(call.thread_id, "limits"), "Max file size");
   if (size_limit != 0) call_length = std::min(call_length, size_limit - (write.offset - position));
@@ -141,8 +173,8 @@ std::optional<CallData> read_matching_data(const SystemCall& call, const Transfe
 
 }  // namespace
 
-Task<Result<bool>> is_appending(CallerInspector& inspector, SystemCall call, TransferRequest write,
-                                bool follows_append) {
+Task<Result<WriteKind>> classify_write(CallerInspector& inspector, SystemCall call,
+                                       TransferRequest write, bool follows_append) {
   if (call.is_running_io_uring()) {
     co_return co_await inspector.run_memory_reader(
         [=] { return apply_ring_flags(call.thread_id, write, follows_append); });
@@ -152,7 +184,12 @@ Task<Result<bool>> is_appending(CallerInspector& inspector, SystemCall call, Tra
     co_return co_await inspector.run_memory_reader(
         [=] { return apply_call_flags(call, write, follows_append); });
   }
-  co_return has_append_flag(write) && !has_left_writing_call(call);
+  // An append does not block its thread either, if the kernel's size grows during its submission.
+  if (has_append_flag(write) && !write.is_at_possible_size && !follows_append &&
+      has_left_writing_call(call)) {
+    co_return WriteKind::kOverwrite;
+  }
+  co_return get_descriptor_kind(write);
 }
 
 Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,
@@ -171,11 +208,9 @@ Task<std::optional<CallData>> read_call_data(CallerInspector& inspector, SystemC
                                              uint64_t position) {
   if (!call.is_synchronous_write()) co_return std::nullopt;
   const Transfer transfer = get_synchronous_transfer(call);
-  // Each buffer can start and end within a page.
-  const bool is_last_request =
-      transfer.is_vectored
-          ? write.data.size() / getpagesize() + 2 * transfer.count < kMinSplitPageCount
-          : position + write.data.size() == transfer.count;
+  const bool is_last_request = transfer.is_vectored
+                                   ? !may_have_next_part(write, transfer.count)
+                                   : position + write.data.size() == transfer.count;
   if (is_last_request) co_return CallData{write.data, write.data.size()};
   co_return co_await inspector.run_memory_reader(
       [=] { return read_matching_data(call, write, is_append, position); });

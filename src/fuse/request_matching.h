@@ -17,14 +17,21 @@ struct TransferRequest {
   int file_flags = 0;
   // Empty in a read.
   Buffer data;
+  // The kernel's size of the file can have been `offset`.
+  bool is_at_possible_size = false;
+  // Of the thread's later write requests that are queued for the file.
+  uint64_t later_length = 0;
 };
 
-// Returns the descriptor's O_APPEND, unless `write` was submitted with RWF_APPEND or RWF_NOAPPEND.
+// kAmbiguous if both an append and an overwrite match the request.
+enum class WriteKind { kOverwrite, kAppend, kAmbiguous };
+
+// Follows the descriptor's O_APPEND, unless `write` was submitted with RWF_APPEND or RWF_NOAPPEND.
 // `follows_append` says that it starts where the thread's last append to the inode ended.
 // Errors: kNotSupported if an io_submit(2) has both kinds of write to the inode, or for a write of
 // io_uring at a file offset that the kernel would not advance.
-Task<Result<bool>> is_appending(CallerInspector& inspector, SystemCall call, TransferRequest write,
-                                bool follows_append);
+Task<Result<WriteKind>> classify_write(CallerInspector& inspector, SystemCall call,
+                                       TransferRequest write, bool follows_append);
 
 // Errors: kNotSupported for a read of io_uring at a file offset that the kernel would not advance.
 Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,

@@ -54,6 +54,16 @@ class WriteSequencer {
       co_return entry_->group;
     }
 
+    // Returns the bytes of the thread's other requests.
+    uint64_t get_later_length() const {
+      uint64_t length = 0;
+      for (const std::shared_ptr<Entry>& entry : sequencer_.entries_) {
+        if (entry != entry_ && entry->thread_id == entry_->thread_id)
+          length += entry->write.data.size();
+      }
+      return length;
+    }
+
     // Returns the thread's later requests that continue this one, up to kMaxWriteLength in all.
     std::vector<std::shared_ptr<Entry>> find_adjacent_entries() const {
       std::vector<std::shared_ptr<Entry>> entries;

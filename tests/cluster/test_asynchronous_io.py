@@ -1,6 +1,5 @@
 """AIO and io_uring calls whose requests look like those of other calls."""
 
-import contextlib
 import ctypes
 import errno
 import os
@@ -11,8 +10,8 @@ import time
 import pytest
 
 from history_checker import system_calls
-from isolated_mounts import add_container_mount
 from mount_support import expect_errno, join_processes, open_descriptor, start_process
+from mount_variants import mount_directory
 from test_system_calls import APPEND_FLAGS, requires_io_uring
 
 requires_noappend = pytest.mark.skipif(
@@ -32,17 +31,11 @@ def pause_mount_briefly(cluster):
     threading.Timer(0.3, os.kill, [pid, signal.SIGCONT]).start()
 
 
-@pytest.mark.parametrize("is_in_container", [False, True], ids=["host", "container"])
-def test_failed_write_after_a_capability_query_truncates_nothing(
-    shared_cluster, paths, is_in_container
-):
+@pytest.mark.parametrize("variant", ["rw", "pid_namespace", "no_ptrace"])
+def test_failed_write_after_a_capability_query_truncates_nothing(shared_cluster, paths, variant):
     unmapped_buffer = (ctypes.c_char * 10).from_address(8)
-    with contextlib.ExitStack() as stack:
-        path = paths[0]
-        if is_in_container:
-            mount_point = stack.enter_context(add_container_mount(shared_cluster))
-            path = mount_point / path.relative_to(shared_cluster.mounts[0])
-        descriptor = stack.enter_context(open_descriptor(path, os.O_WRONLY | os.O_TRUNC))
+    with mount_directory(shared_cluster, paths[0].parent, variant) as directory, \
+            open_descriptor(directory / "file", os.O_WRONLY | os.O_TRUNC) as descriptor:
         paths[1].write_bytes(b"second")
         assert ctypes.CDLL(None).fgetxattr(descriptor, b"security.capability", None, 0) == -1
         results = system_calls.run_aio(
@@ -94,6 +87,45 @@ def test_aio_rwf_noappend_of_a_sleeping_thread_writes_at_its_offset(shared_clust
         with system_calls.start_aio(system_calls.IOCB_CMD_PWRITE, descriptor, requests):
             time.sleep(1)
     assert paths[1].read_bytes() == b"HH23"
+
+
+@pytest.mark.parametrize("append", [system_calls.write_with_vector, system_calls.write_with_aio])
+@pytest.mark.parametrize("offset", [0, 2])
+def test_overwrite_in_progress_is_not_taken_for_an_append_of_the_same_bytes(
+    shared_cluster, paths, append, offset
+):
+    paths[1].write_bytes(b"....")
+    requests = [(ctypes.create_string_buffer(b"XX", 2), offset, 0)]
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        pause_mount_briefly(shared_cluster)
+        with system_calls.start_aio(system_calls.IOCB_CMD_PWRITE, descriptor, requests):
+            append(descriptor, b"XX", 0, os.RWF_APPEND)
+    assert paths[1].read_bytes() == (b"..XXXX" if offset else b"XX..XX")
+
+
+@requires_io_uring
+def test_finished_io_uring_entry_does_not_misdirect_a_write_of_the_same_buffer(paths):
+    buffer = ctypes.create_string_buffer(b"1111", 4)
+
+    def write_through_ring(ring, descriptor, flags):
+        return ring.run_request(system_calls._IORING_OP_WRITE, descriptor, buffer, 0, flags)
+
+    def append_beside_finished_overwrite():
+        with open_descriptor(paths[0].with_name("frame"), os.O_WRONLY | os.O_CREAT) as descriptor:
+            rings = [system_calls._Ring(), system_calls._Ring()]
+            write_through_ring(rings[0], descriptor, 0)
+        with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+            paths[1].write_bytes(b"peer")
+            with expect_errno(errno.EOPNOTSUPP):
+                write_through_ring(rings[1], descriptor, os.RWF_APPEND)
+            os.fstat(descriptor)
+            write_through_ring(rings[1], descriptor, os.RWF_APPEND)
+            assert paths[1].read_bytes() == b"peer1111"
+            buffer.raw = b"2222"
+            write_through_ring(rings[0], descriptor, 0)
+
+    join_processes(start_process(append_beside_finished_overwrite))
+    assert paths[1].read_bytes() == b"22221111"
 
 
 @requires_io_uring

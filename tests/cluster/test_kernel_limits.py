@@ -9,9 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from isolated_mounts import add_container_mount
 from known_issue import KnownIssue, check_known_issue
 from mount_support import add_mount, expect_errno, open_descriptor
+from mount_variants import mount_directory
 from test_large_writes import LENGTH, count_torn_files
 from test_system_calls import APPEND_FLAGS
 
@@ -19,8 +19,8 @@ from test_system_calls import APPEND_FLAGS
 @pytest.fixture
 def container_directories(shared_cluster, shared_directories):
     """A new directory, on a mount in its own PID namespace and on an ordinary mount."""
-    with add_container_mount(shared_cluster) as mount_point:
-        yield [mount_point / shared_directories[0].name, shared_directories[1]]
+    with mount_directory(shared_cluster, shared_directories[0], "pid_namespace") as directory:
+        yield [directory, shared_directories[1]]
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the request equals that of a pwrite")

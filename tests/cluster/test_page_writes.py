@@ -1,7 +1,9 @@
-"""The dirty pages of shared mappings, beside signals, exits, timeouts and truncations."""
+"""The dirty pages of shared mappings, beside signals, exits, timeouts, truncations and locks."""
 
+import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import time
@@ -92,3 +94,41 @@ def test_page_writes_are_not_applied_after_a_truncating_open(shared_directories)
                 ) == 0
                 first_path.write_bytes(b"new")
         assert second_path.read_bytes()[:10] == b"new"
+
+
+@contextlib.contextmanager
+def map_file(path):
+    with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        yield descriptor, mapping
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_mappings_of_two_mounts_are_coherent_under_a_lock(shared_directories, lock):
+    paths = [directory / "counter" for directory in shared_directories]
+    paths[0].write_bytes(bytes(mmap.PAGESIZE))
+
+    def increment_counter(path):
+        with map_file(path) as (descriptor, mapping):
+            for _ in range(50):
+                lock(descriptor, fcntl.LOCK_EX)
+                mapping[0] += 1
+                lock(descriptor, fcntl.LOCK_UN)
+
+    join_processes(*[start_process(increment_counter, path) for path in paths * 2])
+    assert paths[0].read_bytes()[0] == 200
+
+
+def test_page_write_keeps_the_record_that_another_mount_has_locked(shared_directories):
+    paths = [directory / "table" for directory in shared_directories]
+    paths[0].write_bytes(bytes(mmap.PAGESIZE))
+
+    def increment_record(path, offset):
+        with map_file(path) as (descriptor, mapping):
+            for _ in range(100):
+                fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
+                mapping[offset] += 1
+                mapping.flush()
+                fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, offset)
+
+    join_processes(*[start_process(increment_record, paths[i % 2], i) for i in range(4)])
+    assert list(paths[0].read_bytes()[:5]) == [100, 100, 100, 100, 0]
