@@ -1,24 +1,32 @@
 """Archives of a stopped cluster. Run this file with an output path to create one."""
 
 import hashlib
+import itertools
 import json
 import os
 import stat
 import sys
 import tarfile
 import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from library_support import quorumfs
 from local_cluster import LocalCluster
 
 CLUSTER_SIZE = 14
 JOURNAL_BYTES = 1 << 20
+OPEN_LOG_LINES = [b"open line %d\n" % index for index in range(20)]
+MOVED_NAMES = [f"moved{index:02}" for index in range(32)]
 
 
 def describe_tree(root):
     """Return the attributes and the content hash of everything below root, by relative path."""
     entries = {}
     for path in root.rglob("*"):
+        if path.is_relative_to(root / "interrupted"):
+            continue
         status = path.lstat()
         entry = {
             name: getattr(status, f"st_{name}")
@@ -65,6 +73,27 @@ def force_checkpoints(cluster):
     cluster.run_command("gc", "run")
 
 
+def kill_during_changes(cluster):
+    """Leave an open write lease, and renames between partitions in all their phases."""
+    client = quorumfs.FileSystem(cluster.config_path)
+    directories = [f"/interrupted/{index}" for index in range(8)]
+    for directory in directories:
+        client.makedirs(directory)
+    for name in MOVED_NAMES:
+        client.open(f"{directories[0]}/{name}", "w").write(name)
+
+    def move_until_failure(name):
+        for source, target in itertools.pairwise(itertools.cycle(directories)):
+            client.rename(f"{source}/{name}", f"{target}/{name}")
+
+    with ThreadPoolExecutor(len(MOVED_NAMES)) as pool, client.open("/interrupted/log", "ab") as log:
+        moves = [pool.submit(move_until_failure, name) for name in MOVED_NAMES]
+        time.sleep(0.3)
+        log.writelines(OPEN_LOG_LINES)
+        assert not any(move.done() for move in moves)
+        cluster.kill_nodes(range(CLUSTER_SIZE))
+
+
 def clear_owner(member):
     member.uid = member.gid = 0
     member.uname = member.gname = ""
@@ -78,9 +107,12 @@ def create_archive(cluster, output_path):
     write_files(cluster.mounts[0] / "journaled")
     cluster.run_command("backfill", "wait")
     cluster.run_command("admin", "backup", cluster.directory / "backup")
+    # A new mount has no cached directory times.
+    cluster.kill_mount(0)
+    cluster.start()
     manifest = json.dumps(describe_tree(cluster.mounts[0]), indent=1, sort_keys=True)
     (cluster.directory / "manifest.json").write_text(manifest)
-    cluster.kill_nodes(range(CLUSTER_SIZE))
+    kill_during_changes(cluster)
     paths = [cluster.directory / name for name in ["backup", "manifest.json", "cluster.toml"]]
     paths += [*cluster.directory.glob("config/*"), *cluster.directory.glob("node.*/**/*")]
     # Adjacent replicas of one file compress best.

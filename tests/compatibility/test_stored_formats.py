@@ -1,5 +1,6 @@
 """Every release must open the archives of the earlier ones. Never regenerate an archive."""
 
+import contextlib
 import fcntl
 import json
 import tarfile
@@ -8,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import LocalCluster, run_quorumfs
-from stored_cluster import CLUSTER_SIZE, describe_tree, write_files
+from local_cluster import LocalCluster, run_quorumfs, wait_until
+from stored_cluster import CLUSTER_SIZE, MOVED_NAMES, OPEN_LOG_LINES, describe_tree, write_files
 
-ARCHIVE_NAMES = ["0.1.0.tar.xz"]
+ARCHIVE_NAMES = ["0.1.0.tar.xz", "0.3.0.tar.xz", "0.4.0.tar.xz"]
 
 
 @pytest.fixture(params=ARCHIVE_NAMES)
@@ -24,6 +25,12 @@ def cluster(request, tmp_path):
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         yield cluster
         cluster.stop()
+
+
+def try_move(source_paths, target_path):
+    for source_path in source_paths:
+        with contextlib.suppress(FileNotFoundError):
+            return source_path.rename(target_path)
 
 
 def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster):
@@ -48,6 +55,31 @@ def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster):
     cluster.run_command("gc", "run")
     cluster.run_command("fsck")
     assert describe_tree(mount).items() >= expected_entries.items()
+
+
+@pytest.mark.parametrize("cluster", ARCHIVE_NAMES[1:], indirect=True)
+def test_interrupted_appends_and_renames_are_recovered(cluster):
+    cluster.start()
+    directory = cluster.mounts[0] / "interrupted"
+    assert (directory / "log").read_bytes() == b"".join(OPEN_LOG_LINES)
+    # Each further rename waits for the transaction that holds its entry.
+    for name in MOVED_NAMES:
+        wait_until(lambda: try_move(directory.glob(f"*/{name}"), directory / name))
+        assert (directory / name).read_text() == name
+    assert not list(directory.glob("*/*"))
+    cluster.run_command("fsck")
+
+
+def test_stored_backup_is_restored(cluster):
+    cluster.start()
+    (cluster.mounts[0] / "journaled/frame").unlink()
+    cluster.run_command("gc", "run")
+    cluster.run_command("admin", "restore", cluster.directory / "backup", "--allow-expired",
+                        "--yes")
+    cluster.kill_mount(0)
+    cluster.start()
+    expected_entries = json.loads((cluster.directory / "manifest.json").read_text())
+    assert describe_tree(cluster.mounts[0]) == expected_entries
 
 
 def test_node_refuses_unknown_versions_and_leaves_the_file_unchanged(cluster):
