@@ -20,7 +20,10 @@ A renewed lock lasts 11 s, and [a mutation cannot start after its deadline](bug-
 the session has: an expiry releases them in inode order, so an older lock on a lower inode stands for the others.
 Trusting a recent renewal would save the request, but not for a machine whose clock stops during the pause.
 
-**Cost.** A session with an exclusive lock pays one more round trip for each change, except for writes to its only locked file. Its changes are refused
+A model testing the first version found that a deleted lock file fenced its holder after 5 s, if it was open only for writing: nothing claimed it, and
+its removal ended its locks. A descriptor now claims its file when it requests a lock.
+
+**Cost.** A session with an exclusive lock pays one more request for each change, except for writes to its only locked file. A write sends it together with its shards; other changes take a round trip longer. Its changes are refused
 while a lock's partition is unavailable. After a loss, unrelated processes of the same session get `EIO` too, until the holder unlocks or closes.
 
 **Not covered.** Shared locks fence only their own file. Page writes of mappings belong to no process, and buffered writes are checked when they enter the buffer.

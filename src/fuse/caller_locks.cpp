@@ -41,6 +41,22 @@ Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId wri
                                         context.get_time() + kVerificationTimeout);
 }
 
+Task<Result<WriteResult>> write_under_caller_locks(
+    KernelRequest& request, InodeId written_inode_id,
+    std::function<Task<Result<WriteResult>>(Event*)> write) {
+  Client& client = request.get_context().client;
+  if (!client.get_lock_manager().has_locks()) co_return co_await write(nullptr);
+  Event commit_gate;
+  std::optional<Result<WriteResult>> result;
+  TaskScope scope(client.get_runtime());
+  scope.spawn(detail::store_result(write(&commit_gate), result));
+  const Result<void> verified = co_await verify_locks_before_write(request, written_inode_id);
+  if (!verified && !result) co_return Failure(verified.error());
+  commit_gate.set();
+  co_await scope.join();
+  co_return std::move(*result);
+}
+
 Task<Result<void>> add_lock_verification(KernelRequest& request, uint32_t opcode,
                                          Task<Result<void>> attempt) {
   if (!request.get_context().client.get_lock_manager().has_locks() ||

@@ -5,9 +5,12 @@
 
 #include <sys/types.h>
 
+#include <functional>
+
+#include "client/file_types.h"
 #include "common/ids.h"
 #include "common/result.h"
-#include "io/task.h"
+#include "io/sync.h"
 
 namespace quorumfs {
 
@@ -19,6 +22,11 @@ uint32_t get_process_session_id(pid_t thread_id);
 // Succeeds if the caller's session still holds its exclusive locks. The commit of a write checks
 // those on its own inode. Errors: kLockLost, kUnavailable, kOverloaded.
 Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id);
+
+// Runs `write` during that check, with a commit gate for Client::write_file(), which may be null.
+Task<Result<WriteResult>> write_under_caller_locks(
+    KernelRequest& request, InodeId written_inode_id,
+    std::function<Task<Result<WriteResult>>(Event*)> write);
 
 // Returns `attempt`, after the same check if the opcode is a change other than a write.
 Task<Result<void>> add_lock_verification(KernelRequest& request, uint32_t opcode,

@@ -61,8 +61,10 @@ struct WriteArguments {
 Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write) {
   MountContext& context = request.get_context();
   const OpenFile file = context.open_files.at(write.open_handle);
+  const InodeId inode_id = file.node->handle.inode_id;
   WriteSizer& sizer = file.write_buffer ? file.write_buffer->get_sizer() : context.write_sizer;
   if (file.write_buffer && write.may_be_buffered && write.data.size() <= sizer.get_part_length()) {
+    QFS_CO_RETURN_IF_ERROR(co_await verify_locks_before_write(request, inode_id));
     QFS_CO_ASSIGN_OR_RETURN(
         const bool is_buffered,
         co_await file.write_buffer->add_write(write.offset, write.data, write.set_id_bits));
@@ -79,9 +81,12 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
   }
   while (true) {
     const size_t part_length = std::min(write.data.size(), sizer.get_part_length());
+    const auto start_write = [&](Event* commit_gate) {
+      return context.client.write_file(file.node->handle, write.offset, write.data,
+                                       write.set_id_bits, commit_gate, part_length);
+    };
     Result<WriteResult> result = co_await sizer.measure_write(
-        write.data.size(), context.client.write_file(file.node->handle, write.offset, write.data,
-                                                     write.set_id_bits, nullptr, part_length));
+        write.data.size(), write_under_caller_locks(request, inode_id, start_write));
     if (result) co_return Result<void>{};
     if (!has_error(result, ErrorCode::kOverloaded) || part_length <= WriteSizer::kMinPartLength) {
       co_return Failure(std::move(result.error()));

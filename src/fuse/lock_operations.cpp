@@ -102,6 +102,10 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   LockManager& locks = context.client.get_lock_manager();
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   const InodeId inode_id = node->handle.inode_id;
+  // The removal of a deleted file that nobody claims would end its locks.
+  if (FileClaim& claim = context.open_files.at(open_handle).claim; !claim) {
+    claim = context.client.claim_file(node->handle);
+  }
   co_await context.pending_unlocks.wait_for_unlocks(inode_id, lock.owner);
   lock.process_session_id = get_process_session_id(request.get_caller().pid);
   // The next holder must see what this one wrote.

@@ -39,7 +39,8 @@ struct OpenFile {
   std::shared_ptr<WriteBuffer> write_buffer;
   // Why pages of a mapping of the file were lost while this handle was open.
   std::optional<Error> page_write_error;
-  // Present if the handle can read. The kernel releases a handle only after its last mapping.
+  // Present if the handle can read or has requested a lock. The kernel releases a handle only after
+  // its last mapping.
   FileClaim claim;
   // Keyed by thread id.
   std::map<pid_t, SplitWrite> split_writes;

@@ -5,6 +5,7 @@ import fcntl
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -41,6 +42,7 @@ def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
         for change in (lambda: os.rename(first / "temporary", first / "lock"),
                        lambda: os.unlink(first / "lock"),
                        lambda: (first / "data").write_bytes(b"old"),
+                       lambda: os.pwrite(data, b"old", 0),
                        lambda: os.mkdir(first / "directory")):
             with expect_errno(errno.EIO):
                 change()
@@ -48,6 +50,16 @@ def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
         subprocess.run(["touch", first / "other_session"], start_new_session=True, check=True)
         fcntl.flock(lock, fcntl.LOCK_UN)
         os.unlink(first / "temporary")
+
+
+def test_deletion_of_a_write_only_lock_file_fences_nobody(shared_directories):
+    first, second = shared_directories
+    with open_descriptor(first / "lock", os.O_WRONLY | os.O_CREAT) as lock:
+        assert try_flock(lock)
+        os.unlink(second / "lock")
+        # A deleted file without a claim is removed within 6 s.
+        time.sleep(8)
+        os.mkdir(first / "directory")
 
 
 def test_command_under_flock_is_fenced(cluster):
