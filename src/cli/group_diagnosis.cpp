@@ -2,17 +2,42 @@
 
 #include <fmt/ranges.h>
 
-#include "cli/output.h"
-#include "cli/recovery/group_replicas.h"
+#include "cli/recovery/recovery_survey.h"
 #include "cluster/map_records.h"
 #include "raft/membership.h"
+#include "replication/lineage.h"
 
 namespace quorumfs {
 namespace {
 
-std::string get_node_name(const ClusterView& view, NodeId node_id) {
-  const proto::NodeRecord* node = view.find_node(node_id);
-  return node == nullptr ? format_id(node_id) : node->name();
+std::string format_group_argument(GroupId group_id) {
+  return group_id == kControllerGroupId ? "controller" : std::to_string(group_id);
+}
+
+std::optional<std::string> diagnose_new_lineage(const ClusterView& view,
+                                                const proto::GroupRecord& group,
+                                                const std::vector<ReachableReplica>& replicas) {
+  const GroupId group_id = group.group_id();
+  if (replicas.empty() ||
+      (group_id != kControllerGroupId && view.get_map()->are_partitions_suspended()))
+    return std::nullopt;
+  if (replicas.front().get_recoverable_status().lineage() < group.lineage()) {
+    return fmt::format(
+        "no reachable member of {} has the state of its last recovery or restore. Unless that "
+        "command is running or "
+        "a missing member can be started, run `quorumfs admin recover {} --yes`",
+        get_group_name(group_id), format_group_argument(group_id));
+  }
+  const ReachableReplica* leader = find_leader(group, replicas);
+  if (leader == nullptr ||
+      !is_awaiting_voters(group_id, leader->status.lineage(), leader->status.membership()))
+    return std::nullopt;
+  return fmt::format(
+      "{} is read-only after a restore or recovery: it has {} voters, and accepts changes with {}. "
+      "That takes "
+      "as many running metadata nodes; `quorumfs backfill wait` replaces the members that are down",
+      get_group_name(group_id), leader->status.membership().voter_ids_size(),
+      kMinWritableVoterCount);
 }
 
 std::optional<std::string> diagnose_missing_voters(const ClusterView& view, GroupId group_id,
@@ -45,7 +70,7 @@ std::optional<std::string> diagnose_missing_voters(const ClusterView& view, Grou
       "which {}",
       get_group_name(group_id), running_count, running_count - voting_count,
       newest.cold_start_voter_count(), fmt::join(missing_names, ", "),
-      group_id == kControllerGroupId ? "controller" : std::to_string(group_id),
+      format_group_argument(group_id),
       running_count >= quorum_size ? "loses nothing unless a running voter has an old disk"
                                    : "loses the changes that only they have");
 }
@@ -55,10 +80,12 @@ std::optional<std::string> diagnose_missing_voters(const ClusterView& view, Grou
 std::vector<std::string> diagnose_group(const ClusterView& view, GroupId group_id,
                                         const NodeObservations& observations) {
   std::vector<std::string> faults;
-  if (std::optional<std::string> fault = diagnose_missing_voters(
-          view, group_id, list_reachable_replicas(view, group_id, observations))) {
-    faults.push_back(std::move(*fault));
-  }
+  const std::vector<ReachableReplica> replicas =
+      list_reachable_replicas(view, group_id, observations);
+  std::optional<std::string> fault =
+      diagnose_new_lineage(view, *view.find_group(group_id), replicas);
+  if (!fault) fault = diagnose_missing_voters(view, group_id, replicas);
+  if (fault) faults.push_back(std::move(*fault));
   for (const NodeId node_id : view.find_group(group_id)->member_ids()) {
     const auto found = observations.find(node_id);
     if (found == observations.end() || !found->second.status) continue;

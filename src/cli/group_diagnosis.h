@@ -8,7 +8,8 @@
 namespace quorumfs {
 
 // Returns the group's faults that need an operator, each with its cause and remedy: too few voters
-// for an election, and replicas that stopped because a leader lacks committed entries.
+// for an election or for changes, an unfinished recovery, and replicas that stopped because a
+// leader lacks committed entries.
 std::vector<std::string> diagnose_group(const ClusterView& view, GroupId group_id,
                                         const NodeObservations& observations);
 

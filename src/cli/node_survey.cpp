@@ -9,6 +9,8 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kSlowNodeTimeout = 10s;
 constexpr Duration kHandshakeTimePerNode = 3ms;
 // A node is slow above both this latency and this multiple of the median.
 constexpr Duration kMinSlowLatency = 15ms;
@@ -26,7 +28,10 @@ Task<void> sample_node(ClusterConnection& cluster, NodeId node_id, bool probes_d
   const TimePoint start_time = cluster.loop.get_time();
   Result<proto::NodeStatus> status =
       co_await cluster.rpc_client.call(*peer, kGetNodeStatus, request, deadline);
-  if (!status) co_return;
+  if (!status) {
+    observation.has_timed_out |= cluster.loop.get_time() - start_time >= kRequestTimeout / 2;
+    co_return;
+  }
   double disk_seconds = 0;
   for (const proto::DiskStatus& disk : status->disks()) {
     disk_seconds = std::max(disk_seconds, disk.latency_seconds());
@@ -55,7 +60,8 @@ Task<void> contact_new_nodes(ClusterConnection& cluster, NodeObservations& obser
 }
 
 // The seed that supplied the map may be cut off from the controller.
-Task<void> fetch_newest_map(ClusterConnection& cluster, const NodeObservations& observations) {
+Task<void> fetch_newest_map(ClusterConnection& cluster, const NodeObservations& observations,
+                            Duration timeout) {
   proto::GetClusterMapRequest request;
   request.set_known_version(cluster.view.get_map()->version());
   uint64_t newest_version = request.known_version();
@@ -67,7 +73,7 @@ Task<void> fetch_newest_map(ClusterConnection& cluster, const NodeObservations& 
   }
   if (!source) co_return;
   Result<proto::ClusterMapUpdate> update = co_await cluster.rpc_client.call(
-      *source, kGetClusterMap, request, cluster.get_deadline(kRequestTimeout));
+      *source, kGetClusterMap, request, cluster.get_deadline(timeout));
   if (update) std::ignore = apply_map_update(cluster.view, std::move(*update));
 }
 
@@ -101,7 +107,7 @@ void mark_slow_nodes(NodeObservations& observations) {
 Task<NodeObservations> survey_nodes(ClusterConnection& cluster) {
   NodeObservations observations;
   co_await contact_new_nodes(cluster, observations);
-  co_await fetch_newest_map(cluster, observations);
+  co_await fetch_newest_map(cluster, observations, kRequestTimeout);
   co_await contact_new_nodes(cluster, observations);
   const Deadline deadline = cluster.get_deadline(kRequestTimeout);
   // Only suspects are sampled again, so that one delayed response does not make a node slow.
@@ -116,6 +122,28 @@ Task<NodeObservations> survey_nodes(ClusterConnection& cluster) {
     mark_slow_nodes(observations);
   }
   co_return observations;
+}
+
+Task<Result<void>> wait_for_nodes(ClusterConnection& cluster, Duration timeout,
+                                  std::function<Result<void>(const NodeObservations&)> check) {
+  const Deadline deadline = cluster.get_deadline(timeout);
+  while (true) {
+    const Result<void> result = check(co_await survey_nodes(cluster));
+    if (result || cluster.loop.get_time() >= deadline) co_return result;
+    co_await cluster.loop.sleep_for(kPollInterval);
+  }
+}
+
+Task<void> resurvey_nodes(ClusterConnection& cluster, std::vector<NodeId> node_ids,
+                          NodeObservations& observations) {
+  TaskScope scope(cluster.loop);
+  for (const NodeId node_id : node_ids) {
+    observations[node_id].status.reset();
+    scope.spawn(sample_node(cluster, node_id, false, cluster.get_deadline(kSlowNodeTimeout),
+                            observations[node_id]));
+  }
+  co_await scope.join();
+  co_await fetch_newest_map(cluster, observations, kSlowNodeTimeout);
 }
 
 }  // namespace quorumfs

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "common/time.h"
 #include "proto/cluster.pb.h"
@@ -14,10 +15,29 @@ inline Duration get_retention_clock_step(const proto::BackupRetention& retention
   return std::chrono::seconds(std::clamp<uint64_t>(retention.duration_seconds() / 100, 1, 60));
 }
 
-// Returns true if the clock has passed `clock_ms` by more than a reading of it can lag: one step
-// that is being replicated, and one that has not ended.
-inline bool has_retention_clock_passed(const proto::BackupRetention& retention, uint64_t clock_ms) {
-  return retention.clock_ms() >= clock_ms + 4 * (get_retention_clock_step(retention) / 1ms);
+// A reading of the clock lacks at most one step that is being replicated and one that has not
+// ended.
+inline Duration get_max_retention_clock_lag(const proto::BackupRetention& retention) {
+  return 4 * get_retention_clock_step(retention);
+}
+
+// Releases up to 0.4 stored one period for all backups, which becomes the record with backup_id 0.
+inline std::vector<proto::RetainedBackup> list_retained_backups(
+    const proto::BackupRetention& retention) {
+  if (retention.epoch() == 0 || !retention.backups().empty()) {
+    return {retention.backups().begin(), retention.backups().end()};
+  }
+  proto::RetainedBackup backup;
+  backup.set_epoch(retention.epoch());
+  backup.set_duration_seconds(retention.duration_seconds());
+  backup.set_expiry_clock_ms(retention.expiry_clock_ms() +
+                             get_max_retention_clock_lag(retention) / 1ms);
+  return {backup};
+}
+
+inline bool is_backup_retained(const proto::BackupRetention& retention, uint64_t backup_id) {
+  return std::ranges::count(list_retained_backups(retention), backup_id,
+                            &proto::RetainedBackup::backup_id) > 0;
 }
 
 }  // namespace quorumfs

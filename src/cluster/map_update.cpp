@@ -14,6 +14,7 @@ proto::ClusterMap copy_header_fields(const proto::ClusterMap& source) {
   map.set_oldest_delta_base_version(source.oldest_delta_base_version());
   if (source.has_backup_retention()) *map.mutable_backup_retention() = source.backup_retention();
   map.set_are_partitions_suspended(source.are_partitions_suspended());
+  if (source.has_suspension_owner()) *map.mutable_suspension_owner() = source.suspension_owner();
   map.set_rollback_epoch(source.rollback_epoch());
   return map;
 }
@@ -23,6 +24,7 @@ Result<proto::ClusterMap> merge_delta(const proto::ClusterMap& base,
   proto::ClusterMap map = copy_header_fields(delta);
   *map.mutable_nodes() = base.nodes();
   *map.mutable_groups() = base.groups();
+  *map.mutable_banned_node_ids() = base.banned_node_ids();
   for (const proto::NodeRecord& node : delta.nodes()) put_node_record(map, node);
   for (const proto::GroupRecord& group : delta.groups()) {
     if (!replace_group_record(map, group)) {
@@ -43,7 +45,10 @@ proto::ClusterMapUpdate create_map_update(const proto::ClusterMap& map, uint64_t
   }
   update.set_base_version(known_version);
   proto::ClusterMap& delta = *update.mutable_map() = copy_header_fields(map);
-  if (known_version >= map.version()) return update;
+  if (known_version >= map.version()) {
+    delta.clear_backup_retention();
+    return update;
+  }
   for (const proto::NodeRecord& node : map.nodes()) {
     if (node.modified_version() > known_version) *delta.add_nodes() = node;
   }

@@ -8,6 +8,7 @@ namespace quorumfs {
 namespace {
 
 constexpr std::string_view kMapKey = "m";
+// Releases up to 0.4 stored ClusterMap.banned_node_ids under this tag.
 constexpr char kBannedNodeTag = 'b';
 constexpr std::string_view kAppliedResult = "applied";
 
@@ -56,6 +57,7 @@ bool Controller::apply_change(proto::MapChange& change) {
   if (change.has_backup_retention()) *map_.mutable_backup_retention() = change.backup_retention();
   if (change.has_are_partitions_suspended()) {
     map_.set_are_partitions_suspended(change.are_partitions_suspended());
+    map_.set_allocated_suspension_owner(change.release_suspension_owner());
   }
   for (proto::NodeRecord& node : *change.mutable_nodes()) {
     node.set_modified_version(map_.version());
@@ -68,8 +70,7 @@ bool Controller::apply_change(proto::MapChange& change) {
   if (const NodeId node_id = change.removed_node_id(); node_id != 0) {
     erase_node_record(map_, node_id);
     map_.set_oldest_delta_base_version(map_.version());
-    if (change.is_removal_final())
-      replica_.get_store().put(encode_key(kBannedNodeTag, node_id), "");
+    if (change.is_removal_final()) map_.add_banned_node_ids(node_id);
     monitor_.forget_node(node_id);
   }
   return true;
@@ -94,7 +95,8 @@ void Controller::log_change(const proto::MapChange& change) const {
 }
 
 bool Controller::is_node_banned(NodeId node_id) const {
-  return replica_.get_store().get_view(encode_key(kBannedNodeTag, node_id)).has_value();
+  return std::ranges::count(map_.banned_node_ids(), node_id) > 0 ||
+         replica_.get_store().get_view(encode_key(kBannedNodeTag, node_id)).has_value();
 }
 
 Task<Result<void>> Controller::change_map(ChangePlanner planner, Deadline deadline) {

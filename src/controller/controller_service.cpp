@@ -7,6 +7,8 @@
 #include "controller/node_administration.h"
 #include "controller/replica_mover.h"
 #include "controller/replica_placement.h"
+#include "controller/retention_planning.h"
+#include "controller/rollback_planning.h"
 #include "io/task_scope.h"
 
 namespace quorumfs {
@@ -112,7 +114,7 @@ Task<Result<proto::MapVersionResponse>> handle_retain_data(Replica& replica, Con
   co_return co_await change_current_map(
       replica, controller,
       [&](const proto::ClusterMap& map, proto::MapChange& change) {
-        return plan_retention(map, request.duration_seconds(), change);
+        return plan_retention(map, request, change);
       },
       context.deadline);
 }
@@ -128,33 +130,22 @@ Task<Result<proto::DeletionConstraints>> handle_get_deletion_constraints(Replica
   co_return constraints;
 }
 
-Result<void> plan_rollback(const proto::ClusterMap& map, proto::MapChange& change) {
-  // A segment may have been opened one epoch ahead.
-  change.set_epoch(map.epoch() + 2);
-  change.set_announces_rollback(true);
-  return {};
-}
-
-Task<Result<proto::MapVersionResponse>> handle_announce_rollback(Replica& replica,
-                                                                 Controller& controller,
-                                                                 proto::Empty,
-                                                                 RequestContext context) {
-  co_return co_await change_current_map(replica, controller, &plan_rollback, context.deadline);
-}
-
-Task<Result<proto::MapVersionResponse>> handle_suspend_partitions(
-    Replica& replica, Controller& controller, proto::SuspendPartitionsRequest request,
-    RequestContext context) {
-  co_return co_await change_current_map(
-      replica, controller,
-      [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
-        change.set_are_partitions_suspended(request.is_suspended());
-        if (request.restored_map_version() != 0) {
-          plan_restoration(map, request.restored_map_version(), change);
-        }
-        return request.is_suspended() ? plan_rollback(map, change) : Result<void>();
-      },
-      context.deadline);
+// `plan_change` is a function of controller/rollback_planning.h.
+template <typename Request>
+Task<Result<proto::MapVersionResponse>> handle_rollback_request(
+    Result<void> (*plan_change)(const proto::ClusterMap&, const Request&, proto::MapChange&),
+    Replica& replica, Controller& controller, Request request, RequestContext context) {
+  uint64_t lineage = 0;
+  const auto planner = [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
+    QFS_RETURN_IF_ERROR(plan_change(map, request, change));
+    if (!change.groups().empty()) lineage = change.groups(0).lineage();
+    return {};
+  };
+  QFS_CO_ASSIGN_OR_RETURN(
+      proto::MapVersionResponse response,
+      co_await change_current_map(replica, controller, planner, context.deadline));
+  response.set_lineage(lineage);
+  co_return response;
 }
 
 Task<Result<proto::StorageUsage>> handle_get_cluster_usage(Replica& replica, Controller& controller,
@@ -223,8 +214,12 @@ void ControllerService::register_with(GroupHost& group_host, CloneDetector& clon
   group_host.register_handler<Controller>(kRetainData, &handle_retain_data);
   group_host.register_handler<Controller>(kGetDeletionConstraints,
                                           &handle_get_deletion_constraints);
-  group_host.register_handler<Controller>(kAnnounceRollback, &handle_announce_rollback);
-  group_host.register_handler<Controller>(kSuspendPartitions, &handle_suspend_partitions);
+  group_host.register_handler<Controller>(
+      kAnnounceRecovery,
+      std::bind_front(&handle_rollback_request<proto::AnnounceRecoveryRequest>, &plan_recovery));
+  group_host.register_handler<Controller>(
+      kSuspendPartitions,
+      std::bind_front(&handle_rollback_request<proto::SuspendPartitionsRequest>, &plan_suspension));
   group_host.register_handler<Controller>(kGetClusterUsage, &handle_get_cluster_usage);
   group_host.add_leader_task([this](Replica& replica) -> Task<void> {
     auto* controller = dynamic_cast<Controller*>(&replica.get_state_machine());

@@ -31,17 +31,21 @@ inline constexpr GroupMethod<proto::Empty, proto::MapVersionResponse> kReplaceDo
 inline constexpr GroupMethod<proto::Empty, proto::StorageUsage> kGetClusterUsage{
     {604, "get_cluster_usage", Access::kClient}, Routing::kLeader};
 
-// Starts or extends ClusterMap.backup_retention for a backup that is about to be taken.
+// Adds, updates or removes a record of ClusterMap.backup_retention.
+// Errors: kInvalidArgument (the duration, or too many backups); kConflict (the record is gone).
 inline constexpr GroupMethod<proto::RetainDataRequest, proto::MapVersionResponse> kRetainData{
     {605, "retain_data", Access::kNode}, Routing::kLeader};
 // Linearizable.
 inline constexpr GroupMethod<proto::Empty, proto::DeletionConstraints> kGetDeletionConstraints{
     {607, "get_deletion_constraints", Access::kNode}, Routing::kAnyReplica};
-// Starts an epoch that no segment has, and makes it ClusterMap.rollback_epoch. Call it before a
-// partition returns to an older state.
-inline constexpr GroupMethod<proto::Empty, proto::MapVersionResponse> kAnnounceRollback{
-    {608, "announce_rollback", Access::kNode}, Routing::kLeader};
-// Sets ClusterMap.are_partitions_suspended. Suspending includes kAnnounceRollback.
+// Starts an epoch that no segment has, makes it ClusterMap.rollback_epoch, and assigns the
+// partition a new lineage. Errors: kConflict if its record has changed; kNotPermitted during a
+// restore; kInvalidArgument.
+inline constexpr GroupMethod<proto::AnnounceRecoveryRequest, proto::MapVersionResponse>
+    kAnnounceRecovery{{608, "announce_recovery", Access::kNode}, Routing::kLeader};
+// Sets ClusterMap.are_partitions_suspended. Suspending starts a rollback_epoch too, and naming a
+// backup assigns all partitions a new lineage.
+// Errors: kConflict if another restore owns the suspension, or a cancellation follows a switch.
 inline constexpr GroupMethod<proto::SuspendPartitionsRequest, proto::MapVersionResponse>
     kSuspendPartitions{{606, "suspend_partitions", Access::kNode}, Routing::kLeader};
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/backup_retention.h"
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
 #include "controller/replica_placement.h"
@@ -80,54 +79,6 @@ Result<void> plan_removal(const proto::ClusterMap& map, NodeId node_id,
   }
   change.set_removed_node_id(node_id);
   return {};
-}
-
-Result<void> plan_retention(const proto::ClusterMap& map, uint64_t duration_seconds,
-                            proto::MapChange& change) {
-  if (duration_seconds > kMaxRetentionSeconds) {
-    return make_error(ErrorCode::kInvalidArgument, "duration_seconds={} exceeds {}",
-                      duration_seconds, kMaxRetentionSeconds);
-  }
-  proto::BackupRetention& retention = *change.mutable_backup_retention();
-  const proto::BackupRetention& current = map.backup_retention();
-  retention.set_clock_ms(current.clock_ms());
-  if (duration_seconds == 0) return {};
-  *retention.mutable_discarded_versions() = current.discarded_versions();
-  // A segment may be opened one epoch ahead, and the epoch may advance before the snapshots.
-  retention.set_epoch(map.epoch() + 2);
-  retention.set_start_version(current.epoch() != 0 ? current.start_version() : map.version() + 1);
-  retention.set_duration_seconds(std::max(current.duration_seconds(), duration_seconds));
-  retention.set_expiry_clock_ms(
-      std::max(current.expiry_clock_ms(), current.clock_ms() + duration_seconds * 1000));
-  return {};
-}
-
-void plan_restoration(const proto::ClusterMap& map, uint64_t restored_map_version,
-                      proto::MapChange& change) {
-  // Without a retention, start_version already excludes every existing backup.
-  if (map.backup_retention().epoch() == 0) return;
-  *change.mutable_backup_retention() = map.backup_retention();
-  auto& ranges = *change.mutable_backup_retention()->mutable_discarded_versions();
-  while (!ranges.empty() && ranges.rbegin()->begin() > restored_map_version) ranges.RemoveLast();
-  proto::VersionRange& range = *ranges.Add();
-  range.set_begin(restored_map_version + 1);
-  range.set_end(map.version() + 1);
-  if (ranges.size() > kMaxDiscardedRangeCount) {
-    ranges[1].set_begin(ranges[0].begin());
-    ranges.DeleteSubrange(0, 1);
-  }
-}
-
-void plan_retention_clock(const proto::ClusterMap& map, TimePoint now, TimePoint& step_start_time,
-                          proto::MapChange& change) {
-  const proto::BackupRetention& current = map.backup_retention();
-  const Duration step = get_retention_clock_step(current);
-  if (current.epoch() == 0) step_start_time = now;
-  if (now - step_start_time < step) return;
-  const Duration elapsed = std::min<Duration>(now - std::exchange(step_start_time, now), 2 * step);
-  proto::BackupRetention& retention = *change.mutable_backup_retention();
-  if (!has_retention_clock_passed(current, current.expiry_clock_ms())) retention = current;
-  retention.set_clock_ms(current.clock_ms() + elapsed / 1ms);
 }
 
 Task<Result<uint64_t>> count_node_segments(GroupClient& group_client, uint32_t partition_count,

@@ -18,22 +18,6 @@ Result<void> plan_drain(const proto::ClusterMap& map, const proto::DrainNodeRequ
 Result<void> plan_removal(const proto::ClusterMap& map, NodeId node_id,
                           std::optional<uint64_t> segment_count, proto::MapChange& change);
 
-// Never shortens the retention of earlier backups, unless `duration_seconds` is 0.
-// Errors: kInvalidArgument above kMaxRetentionSeconds.
-Result<void> plan_retention(const proto::ClusterMap& map, uint64_t duration_seconds,
-                            proto::MapChange& change);
-inline constexpr uint64_t kMaxRetentionSeconds = 366 * 24 * 3600;
-// Once a step has passed since `step_start_time`, sets that to `now` and advances the retention
-// clock, or ends a retention that has expired.
-void plan_retention_clock(const proto::ClusterMap& map, TimePoint now, TimePoint& step_start_time,
-                          proto::MapChange& change);
-
-// Records that the backups after the one with `restored_map_version` lose their data. Beyond
-// kMaxDiscardedRangeCount ranges the oldest two merge, which discards the backups between them.
-void plan_restoration(const proto::ClusterMap& map, uint64_t restored_map_version,
-                      proto::MapChange& change);
-inline constexpr int kMaxDiscardedRangeCount = 64;
-
 // Returns the number of segments, in all partitions, that have a location on `node_id`.
 Task<Result<uint64_t>> count_node_segments(GroupClient& group_client, uint32_t partition_count,
                                            NodeId node_id, Deadline deadline);

@@ -1,5 +1,6 @@
 #include "controller/replica_mover.h"
 
+#include <map>
 #include <set>
 
 #include "cluster/map_records.h"
@@ -65,7 +66,10 @@ class ReplicaMover {
       }
       const auto& groups = controller_.get_map().groups();
       for (int index = 0; index < groups.size(); ++index) {
-        if (has_replica_move(groups[index])) start_step(index);
+        if (has_replica_move(groups[index]) ||
+            groups[index].lineage() != audited_lineages_[index]) {
+          start_step(index);
+        }
       }
       if (runtime_.get_time() >= next_audit_time && !groups.empty()) {
         start_step(audit_count++ % groups.size());
@@ -95,6 +99,7 @@ class ReplicaMover {
           has_replica_move(group)
               ? complete_replica_move(group)
               : plan_correction(controller_.get_map(), group, response->membership());
+      if (!updated) audited_lineages_[group_index] = group.lineage();
       // After a failure the next step repeats the request.
       std::ignore = co_await controller_.change_map(
           [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
@@ -113,6 +118,8 @@ class ReplicaMover {
   Controller& controller_;
   GroupClient& group_client_;
   std::set<int> busy_indexes_;
+  // By group index. A new lineage needs its voters at once, even if its command was interrupted.
+  std::map<int, uint64_t> audited_lineages_;
   TaskScope scope_;
 };
 

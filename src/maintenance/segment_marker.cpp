@@ -21,12 +21,10 @@ struct Mark {
 // `record` has no references.
 bool is_needed_by_backup(const proto::SegmentRecord& record,
                          const proto::BackupRetention& retention) {
-  if (retention.duration_seconds() == 0 ||
-      get_segment_epoch(record.layout().segment_id()) > retention.epoch()) {
-    return false;
-  }
-  const uint64_t end_ms = record.retained_since_clock_ms() + retention.duration_seconds() * 1000;
-  return !record.is_retained() || !has_retention_clock_passed(retention, end_ms);
+  return std::ranges::any_of(list_retained_backups(retention), [&](const auto& backup) {
+    return get_segment_epoch(record.layout().segment_id()) <= backup.epoch() &&
+           (!record.is_retained() || backup.start_clock_ms() <= record.retained_since_clock_ms());
+  });
 }
 }  // namespace
 

@@ -19,6 +19,8 @@ class WriteLeaseRecaller {
   // Recalls the leases that are contended, revoked or not renewed, until it is cancelled.
   Task<void> watch_leases();
 
+  void suspend_grants(Duration duration) { grant_resume_time_ = runtime_.get_time() + duration; }
+  bool are_grants_suspended() const { return runtime_.get_time() < grant_resume_time_; }
   // Returns false if a lease would probably be recalled at once.
   bool should_grant(InodeId inode_id) const;
   // Call it before proposing a grant or a renewal. A recall goes to `connection_id`.
@@ -48,6 +50,7 @@ class WriteLeaseRecaller {
   std::map<uint64_t, Holder> holders_;
   std::set<uint64_t> recalled_lease_ids_;
   std::map<InodeId, TimePoint> backoff_end_times_;
+  TimePoint grant_resume_time_;
   prometheus::Counter& recall_counter_;
   prometheus::Counter& recovery_counter_;
   prometheus::Counter& recovered_write_counter_;

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kMaxWaitTime = 2s;
 // Lets the refusal of a mutation reach the client before its deadline.
 constexpr Duration kRefusalMargin = 100ms;
+// Covers the settlement in the slowest partition, and the creation of a backup's snapshots.
+constexpr Duration kGrantSuspensionPeriod = 10s;
 
 WriteLeaseRecaller* find_recaller(const ServiceContext& context, PartitionId partition_id) {
   const auto found = context.lease_recallers.find(partition_id);
@@ -62,6 +64,10 @@ Task<Result<proto::Empty>> handle_settle(ServiceContext& context, Replica& repli
   const Deadline deadline = request_context.deadline;
   QFS_CO_RETURN_IF_ERROR(
       validate_list_length("inode_ids", request.inode_ids_size(), kMaxPageLength));
+  if (request.suspends_grants()) {
+    if (auto* recaller = find_recaller(context, replica.get_group_id()))
+      recaller->suspend_grants(kGrantSuspensionPeriod);
+  }
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   std::vector<InodeId> inode_ids(request.inode_ids().begin(), request.inode_ids().end());
   if (inode_ids.empty()) {
@@ -128,7 +134,7 @@ void filter_lease_request(ServiceContext& context, PartitionId partition_id,
                           proto::MutationRequest& request, uint64_t connection_id) {
   if (!request.has_requested_lease()) return;
   WriteLeaseRecaller* recaller = find_recaller(context, partition_id);
-  if (recaller != nullptr &&
+  if (recaller != nullptr && !recaller->are_grants_suspended() &&
       (request.has_create_inode() || recaller->should_grant(request.commit_write().inode_id()))) {
     recaller->record_holder_request(request.requested_lease().lease_id(), connection_id);
   } else {

@@ -79,6 +79,11 @@ void GroupHost::State::register_handlers(RpcServer& rpc_server) {
         QFS_CO_ASSIGN_OR_RETURN(const auto replica, replicas.get_replica(request.group_id()));
         co_return co_await snapshot_server.read_page(*replica, request, context.deadline);
       });
+  rpc_server.register_handler(kReleaseSnapshot,
+                              [this](auto request, RequestContext) -> Task<Result<proto::Empty>> {
+                                snapshot_server.release_snapshot(request.snapshot_id());
+                                co_return proto::Empty();
+                              });
   rpc_server.register_handler(kImportGroup, [this](auto request, RequestContext) {
     return replicas.import_records(std::move(request));
   });
@@ -252,8 +257,7 @@ Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& co
   if (is_for_any_term || (replica->get_leader_id() == node_id && !replica->is_leader())) {
     QFS_CO_RETURN_IF_ERROR(co_await replica->wait_for_leader(context.deadline));
   }
-  if (routing != Routing::kLeaderEvenIfSuspended)
-    QFS_CO_RETURN_IF_ERROR(replica->check_not_suspended());
+  if (routing != Routing::kLeaderEvenIfSuspended) QFS_CO_RETURN_IF_ERROR(replica->check_writable());
   if (!replica->is_stopped() && replica->get_leader_id() == node_id &&
       (is_for_any_term || header.term == replica->get_term())) {
     co_return route;

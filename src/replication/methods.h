@@ -30,12 +30,14 @@ inline constexpr GroupMethod<proto::ReplicationMark, proto::CheckReplicationResp
     kCheckReplication{{307, "check_replication", Access::kClient}, Routing::kLeaderEvenIfSuspended};
 
 // Addressed to a node that the cluster map names as a member of the group. After an import or a
-// recovery, kReplaceVoter promotes each of the other members.
+// recovery, kReplaceVoter promotes each of the other members. Those two fail with kConflict if
+// the map has a later lineage than the request.
 inline constexpr Method<proto::ReadSnapshotRequest, proto::ReadSnapshotResponse> kReadSnapshot{
     302, "read_snapshot", Access::kNode};
+inline constexpr Method<proto::ReleaseSnapshotRequest, proto::Empty> kReleaseSnapshot{
+    313, "release_snapshot", Access::kNode};
 inline constexpr Method<proto::ImportGroupRequest, proto::ImportGroupResponse> kImportGroup{
     303, "import_group", Access::kNode};
-// Errors: kBusy if the replica knows a leader.
 inline constexpr Method<proto::RecoverGroupRequest, proto::Empty> kRecoverGroup{
     304, "recover_group", Access::kNode};
 

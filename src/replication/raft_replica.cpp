@@ -68,7 +68,7 @@ RaftReplica::~RaftReplica() {
   strand_.finish_blocked_item();
   environment_.catch_up_log_bytes -= catch_up_log_bytes_;
   state_machine_.reset();
-  if (erases_records_) environment_.storage.erase_data(descriptor_.data_id());
+  for (const uint64_t data_id : erased_data_ids_) environment_.storage.erase_data(data_id);
 }
 
 void RaftReplica::resume() {
@@ -261,7 +261,7 @@ void RaftReplica::update_leadership() {
     leader_changed_.notify_all();
   }
   if (strand_.is_blocked()) return;
-  if (is_leader() && (leader == nullptr || leadership_term_ != get_term() || is_suspended())) {
+  if (is_leader() && (leader == nullptr || leadership_term_ != get_term() || !is_writable())) {
     QFS_LOG_INFO("group_id={}: no longer the leader of term={}", get_group_id(), leadership_term_);
     leadership_term_ = 0;
     environment_.batcher.adjust_leader_count(-1);
@@ -269,7 +269,7 @@ void RaftReplica::update_leadership() {
     state_machine_->handle_leadership_lost();
   }
   if (!is_leader() && leader != nullptr && applied_index_ >= leader->get_first_index() &&
-      !is_stopped() && !is_suspended()) {
+      !is_stopped() && is_writable()) {
     QFS_LOG_INFO("group_id={}: the leader of term={}", get_group_id(), get_term());
     leadership_term_ = get_term();
     environment_.batcher.adjust_leader_count(1);
@@ -297,6 +297,8 @@ proto::ReplicaStatus RaftReplica::get_status() const {
                            raft::get_cold_start_voter_count(membership.voter_ids_size())));
   }
   status.set_conflict_index(consensus_.get_conflict_index());
+  if (descriptor_.has_superseded())
+    *status.mutable_superseded() = descriptor_.superseded().status();
   if (is_stopped()) {
     status.set_role("stopped");
     return status;

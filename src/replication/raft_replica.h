@@ -39,7 +39,9 @@ class RaftReplica final : public Replica {
   // Destruction of a stopped replica blocks the event loop until this would return.
   Task<void> wait_until_unblocked();
   // Running handlers may read the records until then. No stored descriptor may refer to them.
-  void erase_records_on_destruction() { erases_records_ = true; }
+  void erase_records_on_destruction(std::set<uint64_t> data_ids) {
+    erased_data_ids_ = std::move(data_ids);
+  }
   bool is_stopped() const { return is_stopped_ || environment_.storage.get_failure(); }
 
   GroupId get_group_id() const override { return descriptor_.group_id(); }
@@ -59,7 +61,7 @@ class RaftReplica final : public Replica {
   // At `deadline`, returns a leadership that is not later, or nullopt if no leader is known.
   Task<std::optional<Leadership>> wait_for_later_leader(Leadership known_leadership,
                                                         Deadline deadline);
-  // Returns the leader's id, which is this node's only if is_leader() or the group is suspended.
+  // Returns the leader's id, which is this node's only if is_leader() or the group is not writable.
   // Waits a short time for one.
   // Errors: kUnavailable.
   Task<Result<NodeId>> wait_for_leader(Deadline deadline);
@@ -71,6 +73,8 @@ class RaftReplica final : public Replica {
   Task<Result<proto::PauseProposalsResponse>> pause_proposals(Duration duration, Deadline deadline);
   // Errors: kUnavailable if the cluster map suspends this group.
   Result<void> check_not_suspended() const;
+  // Errors: kUnavailable if this group is suspended or awaits voters.
+  Result<void> check_writable() const;
   // True if one read of the disk has taken so long that other replicas should serve the group.
   bool is_stalled() const {
     return strand_.get_blocked_duration() >= environment_.options.election_timeout;
@@ -117,6 +121,7 @@ class RaftReplica final : public Replica {
   Deadline get_leader_wait_deadline(Deadline deadline) const;
   Task<Result<void>> wait_until_applied(uint64_t index, Deadline deadline);
   bool is_suspended() const;
+  bool is_writable() const;
   bool is_overloaded() const;
   void complete_proposal(Result<std::string> result);
   void abandon_proposals(std::string_view reason);
@@ -143,8 +148,8 @@ class RaftReplica final : public Replica {
   uint64_t write_number_;
   // This replica's part of ReplicaEnvironment::catch_up_log_bytes.
   uint64_t catch_up_log_bytes_ = 0;
+  std::set<uint64_t> erased_data_ids_;
   bool is_stopped_ = false;
-  bool erases_records_ = false;
   // Journal records are held back until the descriptor that they continue is durable.
   bool is_descriptor_durable_ = true;
   bool is_flushing_write_buffer_ = false;

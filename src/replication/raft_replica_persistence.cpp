@@ -114,7 +114,8 @@ Task<Result<void>> RaftReplica::fetch_and_install_snapshot() {
   if (!update_consensus().install_snapshot(snapshot)) co_return Result<void>();
   std::move(erase_staged_records).Cancel();
   is_descriptor_durable_ = false;
-  const uint64_t old_data_id = descriptor_.data_id();
+  const std::set<uint64_t> old_data_ids = list_data_ids(descriptor_);
+  descriptor_.clear_superseded();
   descriptor_.set_data_id(data_id);
   store_.reset(data_id);
   applied_index_ = snapshot.last_index();
@@ -122,7 +123,7 @@ Task<Result<void>> RaftReplica::fetch_and_install_snapshot() {
   state_machine_->handle_snapshot_installed();
   read_progressed_.notify_all();
   QFS_CO_RETURN_IF_ERROR(co_await write_descriptor());
-  storage.erase_data(old_data_id);
+  for (const uint64_t old_data_id : old_data_ids) storage.erase_data(old_data_id);
   lock.reset();
   QFS_CO_RETURN_IF_ERROR(co_await storage.flush_store());
   is_descriptor_durable_ = true;

@@ -1,6 +1,7 @@
 // The part of RaftReplica that serves proposals and read barriers.
 #include <absl/cleanup/cleanup.h>
 
+#include "replication/lineage.h"
 #include "replication/raft_replica.h"
 
 namespace quorumfs {
@@ -40,6 +41,19 @@ Result<void> RaftReplica::check_not_suspended() const {
                     get_group_id());
 }
 
+bool RaftReplica::is_writable() const {
+  return !is_suspended() && !is_awaiting_voters(get_group_id(), descriptor_.lineage(),
+                                                consensus_.get_log().get_membership());
+}
+
+Result<void> RaftReplica::check_writable() const {
+  if (is_writable()) return {};
+  QFS_RETURN_IF_ERROR(check_not_suspended());
+  return make_error(ErrorCode::kUnavailable,
+                    "partition {} is read-only after a restore or recovery, until it has {} voters",
+                    get_group_id(), kMinWritableVoterCount);
+}
+
 // Leaves time for the refusal to reach the caller, so that it knows that nothing was applied.
 Deadline RaftReplica::get_leader_wait_deadline(Deadline deadline) const {
   const TimePoint now = runtime_.get_time();
@@ -50,7 +64,7 @@ Task<Result<NodeId>> RaftReplica::wait_for_leader(Deadline deadline) {
   const Deadline wait_deadline = get_leader_wait_deadline(deadline);
   while (!is_stopped()) {
     const NodeId leader_id = get_leader_id();
-    const bool is_ready = leader_id != environment_.node_id || is_leader() || is_suspended();
+    const bool is_ready = leader_id != environment_.node_id || is_leader() || !is_writable();
     if (leader_id != 0 && is_ready) co_return leader_id;
     if (!co_await leader_changed_.wait(wait_deadline)) break;
   }
@@ -100,7 +114,7 @@ Task<Result<std::string>> RaftReplica::propose(std::string command, Deadline dea
       co_return make_unavailable_error();
     }
   }
-  QFS_CO_RETURN_IF_ERROR(check_not_suspended());
+  QFS_CO_RETURN_IF_ERROR(check_writable());
   if (is_stopped() || consensus_.get_leader() == nullptr) {
     co_return make_error(ErrorCode::kNotLeader, "node_id={:016x} does not lead group_id={}",
                          environment_.node_id, get_group_id());

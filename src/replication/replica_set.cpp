@@ -7,6 +7,8 @@
 namespace quorumfs {
 namespace {
 
+constexpr Duration kMapWaitTimeout = 10s;
+
 // The base is not 0, so that an empty replica always starts from a snapshot.
 proto::RaftState make_initial_state(raft::Membership membership, uint64_t base_index) {
   proto::RaftState state;
@@ -25,6 +27,11 @@ void commit_first_command(const std::string& command, proto::RaftState& state) {
   }
   // DurableState limits it to the last index.
   state.set_commit_index(UINT64_MAX);
+}
+
+uint64_t get_map_lineage(const ClusterView& view, GroupId group_id) {
+  const proto::GroupRecord* group = view.find_group(group_id);
+  return group == nullptr ? 0 : group->lineage();
 }
 
 }  // namespace
@@ -71,6 +78,8 @@ Result<std::shared_ptr<RaftReplica>> ReplicaSet::get_replica(GroupId group_id) c
 void ReplicaSet::deliver_message(NodeId sender_id, const proto::RaftMessage& message) {
   const auto found = replicas_.find(message.group_id());
   if (found == replicas_.end()) return environment_.cluster_view.request_refresh();
+  // Whatever such a lineage committed would be lost when the later one replaces it.
+  if (message.lineage() < get_map_lineage(environment_.cluster_view, message.group_id())) return;
   const uint64_t lineage = found->second->get_descriptor().lineage();
   if (message.lineage() == lineage) {
     const raft::Consensus& consensus = found->second->get_consensus();
@@ -79,11 +88,45 @@ void ReplicaSet::deliver_message(NodeId sender_id, const proto::RaftMessage& mes
     if (consensus.get_conflict_index() != 0) {
       tasks_.spawn(stop_conflicting_replica(found->second, sender_id));
     }
-  } else if (message.lineage() > lineage && !found->second->is_stopped()) {
+  } else if (message.lineage() > lineage && !found->second->is_stopped() &&
+             superseding_group_ids_.insert(message.group_id()).second) {
     QFS_LOG_WARNING("group_id={}: lineage={} of node_id={:016x} supersedes this replica",
                     message.group_id(), message.lineage(), sender_id);
-    start_empty_replica(message.group_id(), message.lineage());
+    tasks_.spawn(supersede_replica(found->second, message.lineage()));
   }
+}
+
+Task<void> ReplicaSet::supersede_replica(std::shared_ptr<RaftReplica> replica, uint64_t lineage) {
+  const auto lock = co_await storage_.lock_descriptors();
+  if (auto superseded = co_await stop_and_save_replica(replica)) {
+    start_empty_replica(replica->get_group_id(), lineage, std::move(*superseded));
+  }
+  superseding_group_ids_.erase(replica->get_group_id());
+}
+
+Task<Result<std::optional<proto::SupersededReplica>>> ReplicaSet::stop_and_save_replica(
+    std::shared_ptr<RaftReplica> replica) {
+  const GroupId group_id = replica->get_group_id();
+  if (replica->is_stopped()) {
+    co_return make_error(ErrorCode::kUnavailable, "the replica of group_id={} has stopped",
+                         group_id);
+  }
+  replica->stop();
+  QFS_CO_RETURN_IF_ERROR(co_await replica->write_descriptor());
+  if (!replicas_.contains(group_id)) {
+    co_return make_error(ErrorCode::kUnavailable, "the replica of group_id={} was deleted",
+                         group_id);
+  }
+  const proto::ReplicaDescriptor& descriptor = replica->get_descriptor();
+  if (descriptor.has_superseded()) co_return descriptor.superseded();
+  const raft::Consensus& consensus = replica->get_consensus();
+  if (consensus.get_log().get_last_index() == 0) co_return std::nullopt;
+  proto::SupersededReplica superseded;
+  *superseded.mutable_status() = replica->get_status();
+  *superseded.mutable_state() = descriptor;
+  *superseded.mutable_state()->mutable_raft_state() =
+      consensus.get_state().to_proto(descriptor.applied().last_index());
+  co_return superseded;
 }
 
 // The replica may have the only copy of the lost entries, so it is saved before the next checkpoint
@@ -133,21 +176,26 @@ std::shared_ptr<RaftReplica> ReplicaSet::start_new_replica(StoredReplica stored,
   if (old_replica) old_replica->stop();
   replica->initialize(initial_command);
   replica->update_consensus().demote_until(demotion_end_time_);
-  if (old_replica &&
-      old_replica->get_descriptor().data_id() != replica->get_descriptor().data_id()) {
-    tasks_.spawn(erase_replaced_replica(old_replica, replica));
-  }
+  if (old_replica) tasks_.spawn(erase_replaced_replica(old_replica, replica));
   return replica;
 }
 
 // Even an empty replica recovers first: the disk may have lost an earlier one.
-void ReplicaSet::start_empty_replica(GroupId group_id, uint64_t lineage) {
-  start_new_replica(make_stored_replica(group_id, lineage, {}), raft::StartMode::kRestart);
+void ReplicaSet::start_empty_replica(GroupId group_id, uint64_t lineage,
+                                     std::optional<proto::SupersededReplica> superseded) {
+  StoredReplica stored = make_stored_replica(group_id, lineage, {});
+  if (superseded) *stored.descriptor.mutable_superseded() = std::move(*superseded);
+  start_new_replica(std::move(stored), raft::StartMode::kRestart);
 }
 
 Task<void> ReplicaSet::erase_replaced_replica(std::shared_ptr<RaftReplica> old_replica,
                                               std::shared_ptr<RaftReplica> new_replica) {
-  if (co_await new_replica->wait_until_initialized()) old_replica->erase_records_on_destruction();
+  if (co_await new_replica->wait_until_initialized()) {
+    std::set<uint64_t> data_ids = list_data_ids(old_replica->get_descriptor());
+    for (const uint64_t data_id : list_data_ids(new_replica->get_descriptor()))
+      data_ids.erase(data_id);
+    old_replica->erase_records_on_destruction(std::move(data_ids));
+  }
   co_await old_replica->wait_until_unblocked();
 }
 
@@ -159,7 +207,7 @@ Task<Result<void>> ReplicaSet::delete_replica(GroupId group_id) {
   const std::string key = get_descriptor_key(group_id);
   std::vector<KeyValueUpdate> updates{{KeyValueUpdate::Kind::kErase, key}};
   QFS_CO_RETURN_IF_ERROR(co_await storage_.write_updates(std::move(updates)));
-  replica->erase_records_on_destruction();
+  replica->erase_records_on_destruction(list_data_ids(replica->get_descriptor()));
   if (const uint64_t import_id = std::exchange(import_ids_[group_id], 0))
     storage_.erase_data(import_id);
   lock.reset();
@@ -233,17 +281,28 @@ Result<raft::Membership> ReplicaSet::make_recovery_membership(GroupId group_id) 
   return raft::assign_role(membership, environment_.node_id, raft::MemberRole::kVoter);
 }
 
-// The wall clock orders two recoveries of which the second does not know the first.
-uint64_t ReplicaSet::get_next_lineage(const RaftReplica& replica) const {
-  return std::max<int64_t>(replica.get_descriptor().lineage() + 1,
-                           environment_.runtime.get_wall_time_ns() / 1'000'000'000);
+Task<void> ReplicaSet::wait_for_lineage(GroupId group_id, uint64_t lineage) {
+  ClusterView& view = environment_.cluster_view;
+  co_await view.get_change_queue().wait_until(
+      [&] { return get_map_lineage(view, group_id) >= lineage; },
+      environment_.runtime.get_time() + kMapWaitTimeout);
+}
+
+Result<void> ReplicaSet::check_new_lineage(const RaftReplica& replica, uint64_t lineage) const {
+  const uint64_t map_lineage = get_map_lineage(environment_.cluster_view, replica.get_group_id());
+  if (lineage == map_lineage && lineage > replica.get_descriptor().lineage()) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "group_id={} cannot start lineage={}: the cluster map has {}, and the replica {}",
+      replica.get_group_id(), lineage, map_lineage, replica.get_descriptor().lineage());
 }
 
 Task<Result<proto::ImportGroupResponse>> ReplicaSet::import_records(
     proto::ImportGroupRequest request) {
   const GroupId group_id = request.group_id();
-  QFS_CO_RETURN_IF_ERROR(get_replica(group_id));
+  if (request.is_last()) co_await wait_for_lineage(group_id, request.lineage());
   auto lock = co_await storage_.lock_descriptors();
+  QFS_CO_RETURN_IF_ERROR(get_replica(group_id));
   uint64_t& current_id = import_ids_[group_id];
   if (request.import_id() == 0) {
     if (current_id != 0) storage_.erase_data(current_id);
@@ -262,12 +321,13 @@ Task<Result<proto::ImportGroupResponse>> ReplicaSet::import_records(
   if (!request.is_last()) co_return response;
 
   QFS_CO_ASSIGN_OR_RETURN(const auto old_replica, get_replica(group_id));
+  QFS_CO_RETURN_IF_ERROR(check_new_lineage(*old_replica, request.lineage()));
   QFS_CO_ASSIGN_OR_RETURN(raft::Membership membership, make_recovery_membership(group_id));
   const uint64_t last_index =
       std::max(request.last_index(), old_replica->get_consensus().get_log().get_last_index());
   proto::RaftState state = make_initial_state(membership, last_index + 1);
   commit_first_command(request.first_command(), state);
-  StoredReplica stored = make_stored_replica(group_id, get_next_lineage(*old_replica), state);
+  StoredReplica stored = make_stored_replica(group_id, request.lineage(), state);
   stored.descriptor.set_data_id(std::exchange(current_id, 0));
   QFS_LOG_WARNING("group_id={}: replacing the state with imported records", group_id);
   const auto replica = start_new_replica(std::move(stored), raft::StartMode::kFounding);
@@ -278,32 +338,28 @@ Task<Result<proto::ImportGroupResponse>> ReplicaSet::import_records(
 
 Task<Result<void>> ReplicaSet::recover_group(proto::RecoverGroupRequest request) {
   const GroupId group_id = request.group_id();
-  QFS_CO_ASSIGN_OR_RETURN(const auto old_replica, get_replica(group_id));
+  co_await wait_for_lineage(group_id, request.lineage());
   auto lock = co_await storage_.lock_descriptors();
-  const raft::Consensus& consensus = old_replica->get_consensus();
-  if (consensus.get_leader_id() != 0 || old_replica->is_stopped()) {
-    co_return make_error(ErrorCode::kBusy, "group_id={} has a leader, node_id={:016x}", group_id,
-                         consensus.get_leader_id());
-  }
-  if (consensus.get_log().get_last_index() == 0) {
+  QFS_CO_ASSIGN_OR_RETURN(const auto old_replica, get_replica(group_id));
+  QFS_CO_RETURN_IF_ERROR(check_new_lineage(*old_replica, request.lineage()));
+  if (old_replica->get_consensus().get_log().get_last_index() == 0 &&
+      !old_replica->get_descriptor().has_superseded()) {
     co_return make_error(ErrorCode::kNotFound, "the replica of group_id={} is empty", group_id);
   }
   QFS_CO_ASSIGN_OR_RETURN(const raft::Membership membership, make_recovery_membership(group_id));
-  old_replica->stop();
-  QFS_CO_RETURN_IF_ERROR(co_await old_replica->write_descriptor());
+  QFS_CO_ASSIGN_OR_RETURN(const auto source, co_await stop_and_save_replica(old_replica));
 
-  const proto::ReplicaDescriptor& old_descriptor = old_replica->get_descriptor();
-  proto::RaftState state = consensus.get_state().to_proto(old_descriptor.applied().last_index());
+  proto::RaftState state = source->state().raft_state();
   state.set_term(state.term() + 1);
   state.set_voted_for(0);
   raft::encode_entry({state.term(), raft::EntryKind::kMembership,
                       Buffer::copy_from(membership.SerializeAsString())},
                      *state.mutable_entries());
   commit_first_command(request.first_command(), state);
-  StoredReplica stored = make_stored_replica(group_id, get_next_lineage(*old_replica), state);
-  stored.descriptor.set_data_id(old_descriptor.data_id());
+  StoredReplica stored = make_stored_replica(group_id, request.lineage(), state);
+  stored.descriptor.set_data_id(source->state().data_id());
   QFS_LOG_WARNING("group_id={}: recovering as the only voter, with last_index={}", group_id,
-                  consensus.get_log().get_last_index());
+                  source->status().last_index());
   const auto replica = start_new_replica(std::move(stored), raft::StartMode::kFounding);
   lock.reset();
   co_return co_await replica->wait_until_initialized();

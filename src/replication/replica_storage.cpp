@@ -1,7 +1,5 @@
 #include "replication/replica_storage.h"
 
-#include <set>
-
 #include "common/key_encoding.h"
 #include "common/log.h"
 #include "io/restart_reserve.h"
@@ -46,6 +44,11 @@ Result<void> write_records(KeyValueStore& store, uint64_t data_id,
 std::string get_descriptor_key(GroupId group_id) { return encode_key(kDescriptorTag, group_id); }
 
 std::string get_data_prefix(uint64_t data_id) { return encode_key(kDataTag, data_id); }
+
+std::set<uint64_t> list_data_ids(const proto::ReplicaDescriptor& descriptor) {
+  if (!descriptor.has_superseded()) return {descriptor.data_id()};
+  return {descriptor.data_id(), descriptor.superseded().state().data_id()};
+}
 
 ReplicaStorage::ReplicaStorage(Runtime& runtime, Disk& disk, std::function<void()> failure_handler)
     : runtime_(runtime), disk_(disk), failure_handler_(std::move(failure_handler)) {}
@@ -141,7 +144,7 @@ Result<void> ReplicaStorage::open_journal(uint64_t journal_bytes, ReplicasByInst
 Result<void> ReplicaStorage::erase_unreferenced_data(const ReplicasByInstance& replicas) {
   std::set<uint64_t> referenced_ids;
   for (const auto& [instance_id, replica] : replicas) {
-    referenced_ids.insert(replica.descriptor.data_id());
+    referenced_ids.merge(list_data_ids(replica.descriptor));
   }
   std::string begin = encode_key(kDataTag);
   const std::string end = get_prefix_end(begin);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "common/ids.h"
@@ -17,6 +18,8 @@ namespace quorumfs {
 std::string get_descriptor_key(GroupId group_id);
 // The keys of a state machine's records are this prefix followed by the state machine's key.
 std::string get_data_prefix(uint64_t data_id);
+// Returns the data ids that `descriptor` refers to.
+std::set<uint64_t> list_data_ids(const proto::ReplicaDescriptor& descriptor);
 
 struct StoredReplica {
   // Its raft_state is superseded by `raft_state`.

@@ -5,7 +5,8 @@
 namespace quorumfs {
 namespace {
 
-constexpr size_t kMaxSnapshotCount = 64;
+// A backup reads all groups at once, so there is no limit for the whole node.
+constexpr int kMaxSnapshotCountPerGroup = 64;
 constexpr size_t kPageBytes = 256 << 10;
 constexpr size_t kRecordOverheadBytes = 16;
 
@@ -42,11 +43,15 @@ Task<Result<uint64_t>> SnapshotServer::create_snapshot(RaftReplica& replica) {
                             snapshot->reader = storage_.get_store().create_snapshot();
                             return snapshot->reader->get(get_descriptor_key(group_id));
                           }));
-  if (snapshots_.size() >= kMaxSnapshotCount) {
-    std::erase_if(snapshots_, [](const auto& item) { return item.second->is_complete; });
-  }
-  if (snapshots_.size() >= kMaxSnapshotCount) {
-    co_return make_error(ErrorCode::kOverloaded, "{} snapshots are open", snapshots_.size());
+  const auto is_of_group = [&](const auto& item) {
+    return item.second->descriptor.group_id() == replica.get_group_id();
+  };
+  if (std::ranges::count_if(snapshots_, is_of_group) >= kMaxSnapshotCountPerGroup &&
+      std::erase_if(snapshots_, [&](const auto& item) {
+        return is_of_group(item) && item.second->is_complete;
+      }) == 0) {
+    co_return make_error(ErrorCode::kOverloaded, "{} snapshots of group_id={} are open",
+                         kMaxSnapshotCountPerGroup, replica.get_group_id());
   }
   if (!value || !snapshot->descriptor.ParseFromString(*value) || replica.is_stopped()) {
     co_return make_error(ErrorCode::kUnavailable, "the replica of group_id={} has stopped",

@@ -17,6 +17,7 @@ class SnapshotServer {
   Task<Result<proto::ReadSnapshotResponse>> read_page(RaftReplica& replica,
                                                       proto::ReadSnapshotRequest request,
                                                       Deadline deadline);
+  void release_snapshot(uint64_t snapshot_id) { snapshots_.erase(snapshot_id); }
   void drop_expired_snapshots();
 
  private:

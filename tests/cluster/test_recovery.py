@@ -185,7 +185,7 @@ def test_unusable_backup_changes_nothing(start_cluster, tmp_path):
     for message, damaged_contents in [
         ("truncated", contents[:-1]),
         ("checksum", contents[:-1] + bytes([contents[-1] ^ 1])),
-        ("format version 2", contents[:7] + b"\2" + contents[8:]),
+        ("format version 3", contents[:7] + b"\3" + contents[8:]),
         ("not a quorumfs backup", b"some other file"),
     ]:
         (tmp_path / "damaged").write_bytes(damaged_contents)
@@ -260,8 +260,12 @@ def test_groups_recover_from_their_surviving_replicas(start_cluster):
                            for problem in cluster.get_report("status")["problems"]) == 5)
     for group in ["controller", 0, 1, 2, 3]:
         cluster.run_command("admin", "recover", group, "--yes")
-    files |= write_tree(cluster, "/later")
+    assert_files_equal(cluster, files)
+    assert "read-only" in cluster.run_command("mkdir", "/refused", check=False).stderr
+    assert sum("is read-only" in problem
+               for problem in cluster.get_report("status")["problems"]) == 4
     replace_dead_nodes(cluster)
+    files |= write_tree(cluster, "/later")
     cluster.kill_nodes([19, 20, 21, 22])
     assert_files_equal(cluster, files)
 
@@ -283,6 +287,7 @@ os._exit(0)
                            for problem in cluster.get_report("status")["problems"]) == 5)
     for group in ["controller", 0, 1, 2, 3]:
         cluster.run_command("admin", "recover", group, "--yes")
+    replace_dead_nodes(cluster)
     assert read_file(cluster, "/log") == b"record" * 20
 
 
@@ -316,6 +321,7 @@ def test_recovery_from_a_lagging_replica_keeps_the_files_of_other_partitions(sta
         for group in ["controller", 0, 1, 2, 3]:
             wait_until(lambda: cluster.run_command(
                 "admin", "recover", group, "--yes", check=False).returncode == 0)
+        cluster.start()
         problems = cluster.get_report("fsck", check=False)["problems"]
         assert {problem["kind"] for problem in problems} <= {"missing_segment", "unreadable_file"}
         cluster.run_command("gc", "run")
@@ -343,8 +349,9 @@ def test_backup_is_restored_after_every_metadata_node_is_lost(start_cluster, tmp
         ).returncode == 0)
         wait_until(lambda: all(len(partition["members"]) == 10
                                for partition in cluster.get_report("status")["partitions"]))
-        cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
-        assert_files_equal(cluster, files)
+        result = cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+        assert "read-only until it has 5 voters" in result.stderr
+        assert len(cluster.run_command("ls", "/tree").stdout.split()) == len(files)
     replace_dead_nodes(cluster)
     cluster.kill_nodes([19, 20, 21, 22])
     assert_files_equal(cluster, files)

@@ -1,7 +1,7 @@
 #include "cli/output.h"
 #include "cli/recovery/backup.h"
 #include "controller/methods.h"
-#include "controller/node_administration.h"
+#include "controller/retention_planning.h"
 
 namespace quorumfs {
 namespace {

@@ -10,6 +10,8 @@ class AdminRecoverCommand final : public ClusterCommand {
   void add_command_options(CLI::App& app) override {
     app.add_option("GROUP", group_text_, "\"controller\" or the number of a partition")->required();
     app.add_flag("--yes", is_confirmed_, "Confirm that the missing members will never return");
+    app.add_flag("--discard-unresponsive", discards_unresponsive_members_,
+                 "For a partition: also discard members that may be running but do not answer");
     app.add_option("--new-node", new_node_address_,
                    "For the controller: host:port of a metadata node that has not joined yet");
   }
@@ -26,14 +28,20 @@ class AdminRecoverCommand final : public ClusterCommand {
                            partition_count, group_text_);
     }
     if (!is_confirmed_) {
-      co_return make_error(ErrorCode::kNotPermitted,
-                           "recovery loses the changes that only the missing members have. If they "
-                           "can be started, do that instead; otherwise confirm with --yes");
+      std::string effect = "The recovery loses the changes that only the missing members have";
+      if (group_id != kControllerGroupId) {
+        QFS_CO_ASSIGN_OR_RETURN(effect, co_await describe_partition_recovery(cluster, group_id));
+      }
+      co_return make_error(
+          ErrorCode::kNotPermitted,
+          "{}. If missing members can be started, do that instead; otherwise confirm with --yes",
+          effect);
     }
     if (group_id == kControllerGroupId) {
       QFS_CO_RETURN_IF_ERROR(co_await recover_controller(cluster, new_node_address_));
     } else {
-      QFS_CO_RETURN_IF_ERROR(co_await recover_partition(cluster, group_id));
+      QFS_CO_RETURN_IF_ERROR(
+          co_await recover_partition(cluster, group_id, discards_unresponsive_members_));
     }
     fmt::print("Recovered {}.\n", get_group_name(group_id));
     co_return {};
@@ -42,6 +50,7 @@ class AdminRecoverCommand final : public ClusterCommand {
   std::string group_text_;
   std::string new_node_address_;
   bool is_confirmed_ = false;
+  bool discards_unresponsive_members_ = false;
 };
 
 const CommandRegistration<AdminRecoverCommand> kRegistration{

@@ -15,7 +15,7 @@ namespace quorumfs {
 namespace {
 
 constexpr std::string_view kMagic = "QFSB";
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kPrefixLength = 8;
 
 Result<void> sync_parent_directory(const std::string& path) {
@@ -73,10 +73,10 @@ Result<BackupReader> BackupReader::open(const std::string& path) {
     return make_error(ErrorCode::kCorruption, "{} is not a quorumfs backup", path);
   }
   if (const auto version = decode_key_integer<uint32_t>(prefix, kMagic.size());
-      version != kFormatVersion) {
+      version == 0 || version > kFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "{} has format version {}; this release reads version {}", path, version,
-                      kFormatVersion);
+                      "{} has format version {}; this release reads versions 1 to {}", path,
+                      version, kFormatVersion);
   }
   QFS_RETURN_IF_ERROR(reader.read_record(reader.header_));
   const uint32_t partition_count = reader.header_.partition_count();

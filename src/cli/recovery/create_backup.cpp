@@ -1,9 +1,11 @@
 #include "cli/recovery/backup.h"
 #include "cli/recovery/backup_file.h"
 #include "cli/recovery/group_replicas.h"
+#include "cluster/backup_retention.h"
 #include "controller/methods.h"
 #include "maintenance/operations/lease_settlement.h"
 #include "maintenance/partition_calls.h"
+#include "metadata/keys.h"
 #include "replication/methods.h"
 
 namespace quorumfs {
@@ -11,14 +13,14 @@ namespace {
 
 constexpr Duration kPauseDuration = 500ms;
 constexpr Duration kResumeTimeout = 2s;
+constexpr Duration kLeaderTimeout = 2s;
 constexpr Duration kRetryDelay = 1s;
 
-// Retains the data of all segments that exist now.
-Task<Result<proto::MapVersionResponse>> retain_data(ClusterConnection& cluster,
-                                                    uint64_t retention_seconds) {
-  proto::RetainDataRequest request;
-  request.set_duration_seconds(retention_seconds);
-  co_return co_await change_cluster_map(cluster, kRetainData, request);
+// Its holder may have acknowledged appends that the snapshot lacks.
+bool is_active_write_lease(const proto::KeyValueRecord& record) {
+  if (!record.key().starts_with(keys::kWriteLeaseTag)) return false;
+  proto::WriteLeaseRecord lease;
+  return !lease.ParseFromString(record.value()) || !lease.has_final_size();
 }
 
 // One attempt, which fails if a leader changes during the pause or a source loses its replica.
@@ -27,14 +29,15 @@ class BackupCreation {
   BackupCreation(ClusterConnection& cluster, BackupWriter& writer)
       : cluster_(cluster), writer_(writer), snapshots_(cluster.view.get_map()->partition_count()) {}
 
-  Task<Result<void>> write_pages(const proto::BackupHeader& header) {
-    QFS_CO_RETURN_IF_ERROR(choose_sources(co_await survey_nodes(cluster_), header.map_version()));
-    QFS_CO_RETURN_IF_ERROR(co_await settle_write_leases(cluster_.group_client, cluster_.view));
-    QFS_CO_RETURN_IF_ERROR(co_await create_consistent_snapshots());
-    // New epochs may have started meanwhile, and the retention must cover their segments.
-    QFS_CO_RETURN_IF_ERROR(co_await retain_data(cluster_, header.retention_seconds()));
-    // A snapshot expires when it is not read, so all are read at the same time.
-    co_return co_await run_step(&BackupCreation::copy_snapshot);
+  // Returns the size of the file.
+  Task<Result<uint64_t>> run(uint64_t retention_seconds) {
+    const Result<uint64_t> result = co_await write_file(retention_seconds);
+    if (!result) {
+      // Otherwise both expire.
+      std::ignore = co_await run_step(&BackupCreation::release_snapshot);
+      if (has_retention_) std::ignore = co_await retain_data(0, /*follows_snapshots=*/false);
+    }
+    co_return result;
   }
 
  private:
@@ -42,6 +45,48 @@ class BackupCreation {
     Peer source;
     proto::ReadSnapshotResponse page;
   };
+
+  Task<Result<uint64_t>> write_file(uint64_t retention_seconds) {
+    QFS_CO_ASSIGN_OR_RETURN(const proto::MapVersionResponse retained,
+                            co_await retain_data(retention_seconds, /*follows_snapshots=*/false));
+    has_retention_ = true;
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_nodes(
+        cluster_, kLeaderTimeout, [&](const NodeObservations& observations) {
+          return choose_sources(observations, retained.map_version());
+        }));
+    // The second round ends the leases whose grants were being proposed during the first.
+    for (int round = 0; round < 2; ++round) {
+      QFS_CO_RETURN_IF_ERROR(co_await settle_write_leases(cluster_.group_client, cluster_.view,
+                                                          /*suspends_grants=*/true));
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await create_consistent_snapshots());
+    proto::BackupHeader header;
+    header.set_cluster_id(cluster_.view.get_map()->cluster_id());
+    header.set_partition_count(snapshots_.size());
+    header.set_creation_time_ns(cluster_.loop.get_wall_time_ns());
+    header.set_retention_seconds(retention_seconds);
+    header.set_map_version(retained.map_version());
+    header.set_backup_id(backup_id_);
+    QFS_CO_RETURN_IF_ERROR(writer_.write_record(header));
+    // New epochs may have started meanwhile, and the retention must cover their segments.
+    QFS_CO_RETURN_IF_ERROR(co_await retain_data(retention_seconds, /*follows_snapshots=*/true));
+    // A snapshot expires when it is not read, so all are read at the same time.
+    QFS_CO_RETURN_IF_ERROR(co_await run_step(&BackupCreation::copy_snapshot));
+    QFS_CO_ASSIGN_OR_RETURN(const proto::DeletionConstraints constraints,
+                            co_await query_partition(cluster_.group_client, kControllerGroupId,
+                                                     kGetDeletionConstraints));
+    if (is_backup_retained(constraints.backup_retention(), backup_id_)) co_return writer_.finish();
+    co_return make_error(ErrorCode::kConflict, "the retention ended while the snapshots were read");
+  }
+
+  Task<Result<proto::MapVersionResponse>> retain_data(uint64_t retention_seconds,
+                                                      bool follows_snapshots) {
+    proto::RetainDataRequest request;
+    request.set_backup_id(backup_id_);
+    request.set_duration_seconds(retention_seconds);
+    request.set_follows_snapshots(follows_snapshots);
+    return change_cluster_map(cluster_, kRetainData, request);
+  }
 
   Task<Result<void>> run_step(Task<Result<void>> (BackupCreation::*step)(PartitionId)) {
     co_return co_await run_for_all_partitions(cluster_.view, std::bind_front(step, this));
@@ -119,6 +164,9 @@ class BackupCreation {
       page.mutable_records()->Swap(list.mutable_records());
       page.set_is_last(response.next_key().empty());
       page.set_last_index(response.metadata().last_index());
+      if (std::ranges::any_of(page.records(), &is_active_write_lease)) {
+        co_return make_error(ErrorCode::kConflict, "a write lease was granted before the snapshot");
+      }
       QFS_CO_RETURN_IF_ERROR(writer_.write_record(page));
       if (page.is_last()) co_return {};
 
@@ -133,38 +181,39 @@ class BackupCreation {
     }
   }
 
+  Task<Result<void>> release_snapshot(PartitionId id) {
+    const auto& [source, page] = snapshots_[id];
+    if (page.next_key().empty()) co_return {};
+    proto::ReleaseSnapshotRequest request;
+    request.set_snapshot_id(page.snapshot_id());
+    QFS_CO_RETURN_IF_ERROR(co_await cluster_.rpc_client.call(
+        source, kReleaseSnapshot, request, cluster_.get_deadline(kResumeTimeout)));
+    co_return {};
+  }
+
   ClusterConnection& cluster_;
   BackupWriter& writer_;
   std::vector<Snapshot> snapshots_;
   Deadline pause_deadline_;
+  const uint64_t backup_id_ = cluster_.loop.get_random() | 1;
+  bool has_retention_ = false;
 };
 
 }  // namespace
 
 Task<Result<uint64_t>> create_backup(ClusterConnection& cluster, std::string path,
                                      uint64_t retention_seconds) {
-  QFS_CO_ASSIGN_OR_RETURN(std::unique_ptr<BackupWriter> writer, BackupWriter::create(path));
-  proto::BackupHeader header;
-  header.set_cluster_id(cluster.view.get_map()->cluster_id());
-  header.set_partition_count(cluster.view.get_map()->partition_count());
-  header.set_creation_time_ns(cluster.loop.get_wall_time_ns());
-  header.set_retention_seconds(retention_seconds);
-
-  QFS_CO_ASSIGN_OR_RETURN(const proto::MapVersionResponse retained,
-                          co_await retain_data(cluster, retention_seconds));
-  header.set_map_version(retained.map_version());
-
   for (int attempt = 1;; ++attempt) {
-    QFS_CO_RETURN_IF_ERROR(writer->write_record(header));
-    const Result<void> result = co_await BackupCreation(cluster, *writer).write_pages(header);
-    if (result) co_return writer->finish();
-    if (writer->has_failed()) co_return Failure(result.error());
+    QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<BackupWriter> writer, BackupWriter::create(path));
+    const Result<uint64_t> result =
+        co_await BackupCreation(cluster, *writer).run(retention_seconds);
+    if (result || writer->has_failed() || has_error(result, ErrorCode::kInvalidArgument))
+      co_return result;
     if (attempt == kMaxRecoveryAttemptCount) {
       co_return make_error(result.error().code, "no consistent snapshot in {} attempts: {}",
                            attempt, result.error().message);
     }
     fmt::print(stderr, "Starting again: {}\n", result.error().message);
-    QFS_CO_ASSIGN_OR_RETURN(writer, BackupWriter::create(path));
     co_await cluster.loop.sleep_for(kRetryDelay);
   }
 }

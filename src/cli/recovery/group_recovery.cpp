@@ -1,13 +1,17 @@
 #include "cli/recovery/group_recovery.h"
 
-#include "cli/recovery/group_replicas.h"
+#include <fmt/ranges.h>
+
+#include "cli/recovery/recovery_survey.h"
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
 #include "controller/controller.h"
 #include "controller/methods.h"
 #include "io/run_all_to_completion.h"
+#include "maintenance/partition_calls.h"
 #include "metadata/command_codec.h"
+#include "replication/lineage.h"
 #include "replication/methods.h"
 
 namespace quorumfs {
@@ -16,19 +20,95 @@ namespace {
 // The lost controller may have published versions and epochs that no reachable node has seen.
 constexpr uint64_t kVersionMargin = 1'000'000;
 constexpr Epoch kEpochMargin = 100;
+constexpr Duration kPollInterval = 20ms;
 
-Result<void> check_majority_is_lost(GroupId group_id,
-                                    const std::vector<ReachableReplica>& replicas) {
-  const bool has_leader = std::ranges::any_of(
-      replicas, [](const ReachableReplica& replica) { return replica.status.role() == "leader"; });
-  const auto voter_count = std::ranges::count_if(replicas, [](const ReachableReplica& replica) {
-    return std::ranges::count(replica.status.membership().voter_ids(), replica.peer.node_id) > 0;
-  });
-  if (!has_leader &&
-      (voter_count == 0 || voter_count < replicas.front().status.cold_start_voter_count()))
-    return {};
-  return make_error(ErrorCode::kBusy, "{} needs no recovery: {} of its voters answer{}",
-                    get_group_name(group_id), voter_count, has_leader ? ", and one leads" : "");
+std::string format_node_names(const ClusterView& view, const std::vector<NodeId>& node_ids) {
+  std::vector<std::string> names;
+  names.reserve(node_ids.size());
+  for (const NodeId node_id : node_ids) names.push_back(get_node_name(view, node_id));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+std::string describe_missing_members(const ClusterView& view, const RecoverySurvey& survey) {
+  if (survey.missing_ids.empty()) return "Every member has a copy";
+  return fmt::format(
+      "The recovery discards the replicas of {}, {}", format_node_names(view, survey.missing_ids),
+      survey.may_lose_changes ? "and loses the acknowledged changes that only they have"
+                              : "which loses nothing unless another member has an old disk");
+}
+
+// The old lineage may have regained a quorum since the survey. It commits nothing once the members
+// have `map_version`, so their statuses from then on are final.
+Task<Result<std::vector<ReachableReplica>>> list_fenced_replicas(ClusterConnection& cluster,
+                                                                 const RecoverySurvey& survey,
+                                                                 uint64_t map_version) {
+  std::vector<NodeId> pending_ids;
+  pending_ids.reserve(survey.replicas.size());
+  for (const ReachableReplica& replica : survey.replicas)
+    pending_ids.push_back(replica.peer.node_id);
+  NodeObservations observations;
+  const Deadline deadline = cluster.get_deadline(kRecoveryRequestTimeout);
+  while (true) {
+    co_await resurvey_nodes(cluster, pending_ids, observations);
+    std::erase_if(pending_ids, [&](NodeId node_id) {
+      return observations[node_id].status &&
+             observations[node_id].status->map_version() >= map_version;
+    });
+    if (pending_ids.empty()) break;
+    if (cluster.loop.get_time() >= deadline || !observations[pending_ids.front()].status) {
+      co_return make_error(ErrorCode::kConflict, "map version {} is not confirmed by {}",
+                           map_version, format_node_names(cluster.view, pending_ids));
+    }
+    co_await cluster.loop.sleep_for(kPollInterval);
+  }
+  auto replicas = list_reachable_replicas(cluster.view, survey.group.group_id(), observations);
+  if (replicas.size() == survey.replicas.size()) co_return replicas;
+  co_return make_error(ErrorCode::kConflict, "a replica stopped during the command");
+}
+
+// Returns the replicas to promote. Errors: kConflict if the group changed meanwhile.
+Task<Result<std::vector<ReachableReplica>>> start_new_lineage(ClusterConnection& cluster,
+                                                              PartitionId partition_id,
+                                                              bool discards_unresponsive_members) {
+  const RecoverySurvey survey = co_await survey_partition(cluster, partition_id);
+  if (const Result<void> lost = check_majority_is_lost(survey.group, survey.replicas); !lost) {
+    // An earlier command may have been interrupted after this step.
+    const proto::ReplicaStatus& newest = survey.replicas.front().status;
+    if (is_awaiting_voters(partition_id, newest.lineage(), newest.membership()))
+      co_return survey.replicas;
+    co_return Failure(lost.error());
+  }
+  if (!survey.unresponsive_ids.empty() && !discards_unresponsive_members) {
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "the replicas of partition {} on {} do not answer, but may be running and "
+                         "more complete. Restart or reconnect "
+                         "those nodes; if they are lost for good, add --discard-unresponsive",
+                         partition_id, format_node_names(cluster.view, survey.unresponsive_ids));
+  }
+  if (survey.replicas.empty() ||
+      survey.replicas.front().get_recoverable_status().last_index() == 0) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "no reachable replica of partition {} has data; restore a backup",
+                         partition_id);
+  }
+  proto::AnnounceRecoveryRequest announcement;
+  announcement.set_partition_id(partition_id);
+  announcement.set_expected_version(survey.group.modified_version());
+  QFS_CO_ASSIGN_OR_RETURN(const proto::MapVersionResponse announced,
+                          co_await change_cluster_map(cluster, kAnnounceRecovery, announcement));
+  QFS_CO_ASSIGN_OR_RETURN(std::vector<ReachableReplica> replicas,
+                          co_await list_fenced_replicas(cluster, survey, announced.map_version()));
+  fmt::print(stderr, "Continuing partition {} from {}. {}.\n", partition_id,
+             get_node_name(cluster.view, replicas.front().peer.node_id),
+             describe_missing_members(cluster.view, survey));
+  proto::RecoverGroupRequest request;
+  request.set_group_id(partition_id);
+  request.set_first_command(encode_fence_command(announced.epoch()));
+  request.set_lineage(announced.lineage());
+  QFS_CO_RETURN_IF_ERROR(
+      co_await cluster.rpc_client.call(replicas.front().peer, kRecoverGroup, request,
+                                       cluster.get_deadline(kRecoveryRequestTimeout)));
+  co_return replicas;
 }
 
 // Prefers the surviving members.
@@ -62,35 +142,51 @@ Task<Result<void>> install_map(ClusterConnection& cluster, const proto::ClusterM
 
 }  // namespace
 
-Task<Result<void>> recover_partition(ClusterConnection& cluster, PartitionId partition_id) {
-  const std::vector<ReachableReplica> replicas =
-      list_reachable_replicas(cluster.view, partition_id, co_await survey_nodes(cluster));
-  QFS_CO_RETURN_IF_ERROR(check_majority_is_lost(partition_id, replicas));
-  if (replicas.empty() || replicas.front().status.last_index() == 0) {
-    co_return make_error(ErrorCode::kNotFound,
-                         "no reachable replica of partition {} has data; restore a backup",
-                         partition_id);
-  }
-  const Result<proto::MapVersionResponse> announcement = co_await cluster.group_client.call(
-      kControllerGroupId, kAnnounceRollback, {}, cluster.get_deadline(5s));
-  if (!announcement) {
+Task<Result<std::string>> describe_partition_recovery(ClusterConnection& cluster,
+                                                      PartitionId partition_id) {
+  const RecoverySurvey survey = co_await survey_partition(cluster, partition_id);
+  QFS_CO_RETURN_IF_ERROR(check_majority_is_lost(survey.group, survey.replicas));
+  co_return describe_missing_members(cluster.view, survey);
+}
+
+Task<Result<void>> recover_partition(ClusterConnection& cluster, PartitionId partition_id,
+                                     bool discards_unresponsive_members) {
+  // Without the controller, the map has lost members as up.
+  if (const auto answer = co_await query_partition(cluster.group_client, kControllerGroupId,
+                                                   kGetDeletionConstraints);
+      !answer) {
     co_return make_error(ErrorCode::kUnavailable, "recover the controller first: {}",
-                         announcement.error().message);
+                         answer.error().message);
   }
-  proto::RecoverGroupRequest request;
-  request.set_group_id(partition_id);
-  request.set_first_command(encode_fence_command(announcement->epoch()));
-  QFS_CO_RETURN_IF_ERROR(
-      co_await cluster.rpc_client.call(replicas.front().peer, kRecoverGroup, request,
-                                       cluster.get_deadline(kRecoveryRequestTimeout)));
-  QFS_CO_RETURN_IF_ERROR(co_await promote_replicas(cluster, partition_id, replicas));
-  co_return co_await wait_for_locations(cluster, partition_id);
+  for (int attempt = 1;; ++attempt) {
+    auto result = co_await start_new_lineage(cluster, partition_id, discards_unresponsive_members);
+    if (has_error(result, ErrorCode::kConflict) && attempt < kMaxRecoveryAttemptCount) {
+      fmt::print(stderr, "Starting again: {}\n", result.error().message);
+      continue;
+    }
+    QFS_CO_ASSIGN_OR_RETURN(std::vector<ReachableReplica> replicas, std::move(result));
+    QFS_CO_RETURN_IF_ERROR(co_await promote_replicas(cluster, partition_id, std::move(replicas)));
+    co_return co_await wait_until_writable(cluster, std::set{partition_id});
+  }
 }
 
 Task<Result<void>> recover_controller(ClusterConnection& cluster, std::string new_node_address) {
+  const uint64_t old_lineage = cluster.view.find_group(kControllerGroupId)->lineage();
   NodeObservations observations = co_await survey_nodes(cluster);
+  // The members are the first to have a new map.
+  std::vector<NodeId> silent_ids;
+  for (const NodeId node_id : cluster.view.find_group(kControllerGroupId)->member_ids()) {
+    if (!observations[node_id].status) silent_ids.push_back(node_id);
+  }
+  co_await resurvey_nodes(cluster, std::move(silent_ids), observations);
   QFS_CO_RETURN_IF_ERROR(check_majority_is_lost(
-      kControllerGroupId, list_reachable_replicas(cluster.view, kControllerGroupId, observations)));
+      *cluster.view.find_group(kControllerGroupId),
+      list_reachable_replicas(cluster.view, kControllerGroupId, observations)));
+  if (cluster.view.find_group(kControllerGroupId)->lineage() != old_lineage) {
+    co_return make_error(ErrorCode::kConflict,
+                         "another command has started to recover the controller; repeat this one "
+                         "if that has failed");
+  }
   proto::ClusterMap map = *cluster.view.get_map();
   if (!new_node_address.empty()) {
     QFS_CO_ASSIGN_OR_RETURN(const proto::NodeStatus status,
@@ -105,12 +201,14 @@ Task<Result<void>> recover_controller(ClusterConnection& cluster, std::string ne
                          "no metadata node answers; start a new one and give it as --new-node");
   }
   map.set_version(map.version() + kVersionMargin);
-  map.set_oldest_delta_base_version(map.version());
+  // A concurrent command may install another map with this version.
+  map.set_oldest_delta_base_version(map.version() + 1);
   map.set_epoch(map.epoch() + kEpochMargin);
   // Those versions may have announced a rollback.
   map.set_rollback_epoch(map.epoch());
   proto::GroupRecord group;
   group.set_group_id(kControllerGroupId);
+  group.set_lineage(make_lineage(map.version(), cluster.loop.get_random()));
   group.mutable_member_ids()->Add(member_ids.begin(), member_ids.end());
   replace_group_record(map, group);
   // The new leader needs a down timeout to find out which nodes are up.
@@ -128,6 +226,7 @@ Task<Result<void>> recover_controller(ClusterConnection& cluster, std::string ne
   proto::ImportGroupRequest request;
   request.set_group_id(kControllerGroupId);
   request.set_is_last(true);
+  request.set_lineage(group.lineage());
   request.set_first_command(encode_initial_command(map));
   QFS_CO_RETURN_IF_ERROR(co_await cluster.rpc_client.call(
       replicas.front().peer, kImportGroup, request, cluster.get_deadline(kRecoveryRequestTimeout)));

@@ -1,15 +1,22 @@
 #include "cli/recovery/group_replicas.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "cli/output.h"
 #include "cluster/map_records.h"
+#include "controller/methods.h"
 #include "maintenance/methods.h"
+#include "maintenance/partition_calls.h"
+#include "replication/lineage.h"
 #include "replication/methods.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kVoterPollInterval = 200ms;
 constexpr Duration kAdoptionTimeout = 10min;
 
 // A large snapshot takes long, so this waits for as long as the node is up.
@@ -34,7 +41,31 @@ Task<Result<void>> promote_replica(ClusterConnection& cluster, GroupId group_id,
   }
 }
 
+// Returns those of `partition_ids` that have too few voters to accept changes.
+Task<Result<std::set<PartitionId>>> list_read_only_partitions(ClusterConnection& cluster,
+                                                              std::set<PartitionId> partition_ids) {
+  std::set<PartitionId> read_only_ids;
+  const auto check_partition = [&](PartitionId id) -> Task<Result<void>> {
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::ReplaceVoterResponse response,
+        co_await cluster.group_client.call(id, kReplaceVoter, {},
+                                           cluster.get_deadline(kRecoveryRequestTimeout),
+                                           {.is_read_only = true, .is_long_running = true}));
+    if (response.membership().voter_ids_size() < kMinWritableVoterCount) read_only_ids.insert(id);
+    co_return {};
+  };
+  PartitionErrors errors;
+  co_await run_for_partitions(std::move(partition_ids), errors, check_partition);
+  QFS_CO_RETURN_IF_ERROR(get_first_error(errors));
+  co_return read_only_ids;
+}
+
 }  // namespace
+
+std::string get_node_name(const ClusterView& view, NodeId node_id) {
+  const proto::NodeRecord* node = view.find_node(node_id);
+  return node == nullptr ? format_id(node_id) : node->name();
+}
 
 std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, GroupId group_id,
                                                       const NodeObservations& observations) {
@@ -50,7 +81,7 @@ std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, G
     }
   }
   std::ranges::sort(replicas, std::greater(), [](const ReachableReplica& replica) {
-    const proto::ReplicaStatus& status = replica.status;
+    const proto::ReplicaStatus& status = replica.get_recoverable_status();
     return std::tuple(status.last_index() > 0, status.lineage(), status.last_term(),
                       status.last_index());
   });
@@ -65,11 +96,41 @@ Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id
   co_return {};
 }
 
-// The leader starts its maintenance, which serves this method, after the adoption.
-Task<Result<void>> wait_for_locations(ClusterConnection& cluster, PartitionId partition_id) {
-  QFS_CO_RETURN_IF_ERROR(co_await cluster.group_client.call(
-      partition_id, kGetMaintenanceStatus, {}, cluster.get_deadline(kAdoptionTimeout)));
-  co_return {};
+Task<Result<void>> wait_until_writable(ClusterConnection& cluster,
+                                       std::set<PartitionId> partition_ids) {
+  QFS_CO_ASSIGN_OR_RETURN(std::set<PartitionId> read_only_ids,
+                          co_await list_read_only_partitions(cluster, partition_ids));
+  if (!read_only_ids.empty()) {
+    fmt::print(stderr, "Partition {} is read-only until it has {} voters.\n",
+               fmt::join(read_only_ids, ", "), kMinWritableVoterCount);
+  }
+  while (!read_only_ids.empty()) {
+    const auto node_count =
+        std::ranges::count_if(cluster.view.get_map()->nodes(), [](const proto::NodeRecord& node) {
+          return node.has_metadata_role() && node.state() == proto::NODE_STATE_UP &&
+                 !node.is_draining();
+        });
+    if (node_count < kMinWritableVoterCount) {
+      fmt::print(stderr, "Only {} metadata nodes are up and not draining; start new ones.\n",
+                 node_count);
+      co_return {};
+    }
+    // The next iteration repeats a failed request.
+    std::ignore =
+        co_await call_partition(cluster.group_client, kControllerGroupId, kReplaceDownVoters);
+    co_await cluster.loop.sleep_for(kVoterPollInterval);
+    QFS_CO_ASSIGN_OR_RETURN(read_only_ids,
+                            co_await list_read_only_partitions(cluster, read_only_ids));
+  }
+  // The leader starts its maintenance, which serves this method, after the adoption.
+  const auto wait_for_locations = [&](PartitionId id) -> Task<Result<void>> {
+    QFS_CO_RETURN_IF_ERROR(co_await cluster.group_client.call(
+        id, kGetMaintenanceStatus, {}, cluster.get_deadline(kAdoptionTimeout)));
+    co_return {};
+  };
+  PartitionErrors errors;
+  co_await run_for_partitions(std::move(partition_ids), errors, wait_for_locations);
+  co_return get_first_error(errors);
 }
 
 }  // namespace quorumfs

@@ -1,6 +1,7 @@
 // What backup, restore and recovery need to know and do about the replicas of a group.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cli/node_survey.h"
@@ -14,7 +15,15 @@ inline constexpr int kMaxRecoveryAttemptCount = 8;
 struct ReachableReplica {
   Peer peer;
   proto::ReplicaStatus status;
+
+  // Describes the state that a recovery from this replica would continue.
+  const proto::ReplicaStatus& get_recoverable_status() const {
+    return status.has_superseded() ? status.superseded() : status;
+  }
 };
+
+// Returns the id of a node that the map lacks.
+std::string get_node_name(const ClusterView& view, NodeId node_id);
 
 // Returns the working replicas of the group's members, the one with the newest log first.
 std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, GroupId group_id,
@@ -25,8 +34,10 @@ std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, G
 Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id,
                                     std::vector<ReachableReplica> replicas);
 
-// Waits until the leader of a restored or recovered partition has adopted the fragment locations
-// of the storage nodes that are up.
-Task<Result<void>> wait_for_locations(ClusterConnection& cluster, PartitionId partition_id);
+// Has the controller replace the members that are down, and waits until these restored or recovered
+// partitions accept changes and have adopted the fragment locations of the storage nodes that are
+// up. If the cluster has too few metadata nodes for that, it prints a warning and succeeds.
+Task<Result<void>> wait_until_writable(ClusterConnection& cluster,
+                                       std::set<PartitionId> partition_ids);
 
 }  // namespace quorumfs

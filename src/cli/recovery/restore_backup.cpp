@@ -3,6 +3,7 @@
 #include "cli/recovery/backup.h"
 #include "cli/recovery/backup_file.h"
 #include "cli/recovery/group_replicas.h"
+#include "cluster/backup_retention.h"
 #include "controller/methods.h"
 #include "io/run_all_to_completion.h"
 #include "maintenance/partition_calls.h"
@@ -11,8 +12,6 @@
 
 namespace quorumfs {
 namespace {
-
-constexpr Duration kPollInterval = 100ms;
 
 // Stages each partition on one of its members while the cluster runs. Only the switch needs the
 // partitions suspended, so that an old and a restored partition never exchange messages. The
@@ -28,18 +27,18 @@ class BackupRestoration {
   Task<Result<void>> run(bool allows_expired) {
     QFS_CO_RETURN_IF_ERROR(co_await stage_missing_partitions());
 
-    // An interrupted restore may have switched only some of the partitions.
-    const bool was_suspended = cluster_.view.get_map()->are_partitions_suspended();
     Result<void> result = co_await prepare_switch(allows_expired);
-    if (!result && !was_suspended && co_await resume_partitions()) co_return result;
+    if (!result && co_await resume_partitions(/*is_cancellation=*/true)) co_return result;
     if (result) result = co_await switch_partitions();
+    QFS_CO_RETURN_IF_ERROR(check_ownership());
     if (!result) {
       co_return make_error(result.error().code,
                            "{}; the partitions may stay suspended until a restore succeeds",
                            result.error().message);
     }
-    co_return co_await run_for_all_partitions(
-        cluster_.view, [this](PartitionId id) { return wait_for_locations(cluster_, id); });
+    result = co_await wait_until_writable(cluster_, list_all_partitions(*cluster_.view.get_map()));
+    QFS_CO_RETURN_IF_ERROR(check_ownership());
+    co_return result;
   }
 
  private:
@@ -54,9 +53,10 @@ class BackupRestoration {
   };
 
   Task<Result<void>> prepare_switch(bool allows_expired) {
-    QFS_CO_RETURN_IF_ERROR(co_await suspend_partitions(0));
+    QFS_CO_RETURN_IF_ERROR(co_await suspend_partitions(/*starts_switch=*/false));
     for (int attempt = 1;; ++attempt) {
       const Result<void> confirmed = co_await confirm_imports();
+      QFS_CO_RETURN_IF_ERROR(check_ownership());
       if (confirmed) break;
       if (attempt == kMaxRecoveryAttemptCount) co_return confirmed;
       fmt::print(stderr, "Staging again: {}\n", confirmed.error().message);
@@ -67,30 +67,44 @@ class BackupRestoration {
   }
 
   Task<Result<void>> switch_partitions() {
-    QFS_CO_RETURN_IF_ERROR(co_await suspend_partitions(header_->map_version()));
+    QFS_CO_RETURN_IF_ERROR(co_await suspend_partitions(/*starts_switch=*/true));
     QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(
         cluster_.view, std::bind_front(&BackupRestoration::finish_import, this)));
-    QFS_CO_RETURN_IF_ERROR(co_await wait_for_nodes(&BackupRestoration::check_lineages));
     const NodeObservations observations = co_await survey_nodes(cluster_);
     QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(cluster_.view, [&](PartitionId id) {
       return promote_replicas(cluster_, id,
                               list_reachable_replicas(cluster_.view, id, observations));
     }));
-    co_return co_await resume_partitions();
+    co_return co_await resume_partitions(/*is_cancellation=*/false);
   }
 
-  Task<Result<void>> suspend_partitions(uint64_t restored_map_version) {
+  Task<Result<void>> suspend_partitions(bool starts_switch) {
     proto::SuspendPartitionsRequest request;
     request.set_is_suspended(true);
-    request.set_restored_map_version(restored_map_version);
+    request.set_restore_id(restore_id_);
+    if (starts_switch) {
+      request.set_restored_map_version(header_->map_version());
+      request.set_restored_backup_id(header_->backup_id());
+    }
     QFS_CO_ASSIGN_OR_RETURN(suspension_,
                             co_await change_cluster_map(cluster_, kSuspendPartitions, request));
-    co_return co_await wait_for_nodes(&BackupRestoration::check_suspension);
+    co_return co_await wait_for_nodes(cluster_, kRecoveryRequestTimeout,
+                                      std::bind_front(&BackupRestoration::check_suspension, this));
   }
 
-  Task<Result<void>> resume_partitions() {
-    QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster_, kSuspendPartitions, {}));
+  Task<Result<void>> resume_partitions(bool is_cancellation) {
+    proto::SuspendPartitionsRequest request;
+    request.set_restore_id(restore_id_);
+    request.set_is_cancellation(is_cancellation);
+    QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster_, kSuspendPartitions, request));
     co_return {};
+  }
+
+  // The controller and the replicas enforce the ownership. This only ends the command early.
+  Result<void> check_ownership() const {
+    const uint64_t owner_id = cluster_.view.get_map()->suspension_owner().restore_id();
+    if (suspension_.map_version() == 0 || owner_id == restore_id_) return {};
+    return make_error(ErrorCode::kConflict, "another `admin restore` has superseded this one");
   }
 
   // Returns the partitions that were not staged, each of which now has a new Import.
@@ -161,16 +175,6 @@ class BackupRestoration {
     co_return {};
   }
 
-  Task<Result<void>> wait_for_nodes(
-      Result<void> (BackupRestoration::*check)(const NodeObservations&)) {
-    const Deadline deadline = cluster_.get_deadline(kRecoveryRequestTimeout);
-    while (true) {
-      const Result<void> result = (this->*check)(co_await survey_nodes(cluster_));
-      if (result || cluster_.loop.get_time() >= deadline) co_return result;
-      co_await cluster_.loop.sleep_for(kPollInterval);
-    }
-  }
-
   Result<void> check_suspension(const NodeObservations& observations) {
     for (const auto& [node_id, observation] : observations) {
       if (observation.status && observation.status->map_version() < suspension_.map_version()) {
@@ -181,22 +185,10 @@ class BackupRestoration {
     return {};
   }
 
-  // Until then, the leader of the old state could answer in place of the restored one.
-  Result<void> check_lineages(const NodeObservations& observations) {
-    for (PartitionId id = 0; id < imports_.size(); ++id) {
-      const uint64_t old_lineage = imports_[id].target.status.lineage();
-      for (const auto& replica : list_reachable_replicas(cluster_.view, id, observations)) {
-        if (replica.status.lineage() > old_lineage || replica.status.last_index() == 0) continue;
-        return make_error(ErrorCode::kUnavailable, "{} keeps the old state of partition {}",
-                          replica.peer.address, id);
-      }
-    }
-    return {};
-  }
-
   Task<Result<void>> finish_import(PartitionId id) {
     proto::ImportGroupRequest request;
     request.set_is_last(true);
+    request.set_lineage(suspension_.lineage());
     request.set_last_index(imports_[id].last_index);
     request.set_first_command(
         encode_fence_command(suspension_.epoch(), /*discards_write_leases=*/true));
@@ -205,10 +197,23 @@ class BackupRestoration {
 
   ClusterConnection& cluster_;
   const std::string path_;
+  const uint64_t restore_id_ = cluster_.loop.get_random() | 1;
   std::optional<proto::BackupHeader> header_;
   std::vector<Import> imports_;
   proto::MapVersionResponse suspension_;
 };
+
+// Backups of format version 1 share one record, and have no time of the retention clock.
+bool is_version_1_backup_retained(const Runtime& runtime, const proto::BackupRetention& retention,
+                                  const proto::BackupHeader& header) {
+  const Duration age(runtime.get_wall_time_ns() - header.creation_time_ns());
+  return header.map_version() >= retention.start_version() &&
+         std::cmp_less(age / 1s, header.retention_seconds()) &&
+         std::ranges::none_of(
+             retention.discarded_versions(), [&](const proto::VersionRange& range) {
+               return header.map_version() >= range.begin() && header.map_version() < range.end();
+             });
+}
 
 }  // namespace
 
@@ -224,21 +229,13 @@ Result<void> check_backup_usable(const Runtime& runtime, const ClusterView& view
   }
   if (allows_expired) return {};
   const proto::BackupRetention& retention = map.backup_retention();
-  const Duration age(runtime.get_wall_time_ns() - header.creation_time_ns());
-  if (retention.epoch() == 0 || header.map_version() < retention.start_version() ||
-      std::cmp_greater_equal(age / 1s, header.retention_seconds())) {
-    return make_error(ErrorCode::kNotPermitted,
-                      "the retention of the backup has ended, so files that were deleted or "
-                      "compacted since may be unreadable; --allow-expired accepts that");
+  if (is_backup_retained(retention, header.backup_id()) &&
+      (header.backup_id() != 0 || is_version_1_backup_retained(runtime, retention, header))) {
+    return {};
   }
-  for (const proto::VersionRange& range : retention.discarded_versions()) {
-    if (header.map_version() < range.begin() || header.map_version() >= range.end()) continue;
-    return make_error(ErrorCode::kNotPermitted,
-                      "a restore has discarded the state of this backup, so data that was written "
-                      "or compacted after the restored backup may be unreadable; --allow-expired "
-                      "accepts that");
-  }
-  return {};
+  return make_error(ErrorCode::kNotPermitted,
+                    "the retention of the backup has ended, or a restore has discarded its state, "
+                    "so its files may be unreadable; --allow-expired accepts that");
 }
 
 Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path,

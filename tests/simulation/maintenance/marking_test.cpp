@@ -118,6 +118,15 @@ class MarkingWithoutCompactionTest : public MarkingTest {
     options_.node.maintenance.is_compaction_enabled = false;
     start_cluster(14);
   }
+
+  // Starts a rollback epoch, as both a restore and a recovery do.
+  void announce_rollback() {
+    for (const bool is_suspended : {true, false}) {
+      proto::SuspendPartitionsRequest request;
+      request.set_is_suspended(is_suspended);
+      call_group(kControllerGroupId, kSuspendPartitions, request);
+    }
+  }
 };
 
 TEST_F(MarkingWithoutCompactionTest, PartitionLeavesTheRecordWithItsLastReference) {
@@ -202,7 +211,7 @@ TEST_F(MarkingTest, CompactionSkipsOnlySegmentsOfAnUnavailablePartition) {
 
 TEST_F(MarkingWithoutCompactionTest, ReferenceThatARecoveryReturnsKeepsItsSegment) {
   const SegmentId segment_id = write_segment_with_obsolete_partitions();
-  call_group(kControllerGroupId, kAnnounceRollback);
+  announce_rollback();
   simulator_.run_for(20s);
   request_mark(segment_id);
   simulator_.run_for(5s);
@@ -218,11 +227,7 @@ TEST_F(MarkingWithoutCompactionTest, ReferenceThatARestoreReturnsSurvivesALeader
   proto::ClusterMap stale_map = *leader_view.get_map();
   stale_map.set_version(stale_map.version() + 1000);
   leader_view.update_map(stale_map);
-  for (const bool is_suspended : {true, false}) {
-    proto::SuspendPartitionsRequest request;
-    request.set_is_suspended(is_suspended);
-    call_group(kControllerGroupId, kSuspendPartitions, request);
-  }
+  announce_rollback();
   request_mark(segment_id);
   simulator_.run_for(10s);
   ASSERT_EQ(leader_view.get_map()->rollback_epoch(), 0);

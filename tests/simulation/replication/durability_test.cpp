@@ -24,6 +24,12 @@ class DurabilityTest : public testing::Test {
     for (NodeId id = 1; id <= kVoterCount; ++id) ASSERT_TRUE(cluster_.replace_voter(id, 0));
   }
 
+  Result<proto::Empty> recover_from(NodeId node_id, uint64_t lineage) {
+    proto::RecoverGroupRequest request;
+    request.set_lineage(lineage);
+    return cluster_.call_node(node_id, kRecoverGroup, request);
+  }
+
   ReplicatedCluster cluster_;
 };
 
@@ -226,6 +232,7 @@ TEST_F(DurabilityTest, ImportRestoresExportedSnapshot) {
   expected.insert({{"key/first", "1002"}, {"padding/1002", ""}});
   expected.erase("padding/501");
   proto::ImportGroupRequest import_request;
+  import_request.set_lineage(cluster_.raise_lineage());
   import_request.set_first_command(first_record.SerializeAsString());
   for (const proto::ReadSnapshotResponse& page : pages) {
     proto::KeyValueRecordList list;
@@ -252,15 +259,69 @@ TEST_F(DurabilityTest, GroupWithoutMajorityIsRecoveredFromOneReplica) {
   const std::vector<NodeId> followers = cluster_.get_followers();
   const NodeId survivor_id = followers[7];
   EXPECT_TRUE(is_error(cluster_.call_node(survivor_id, kRecoverGroup, proto::RecoverGroupRequest()),
-                       ErrorCode::kBusy));
+                       ErrorCode::kConflict));
   for (int i = 0; i < 6; ++i) cluster_.crash_node(followers[i]);
   cluster_.simulator.run_for(2s);
-  ASSERT_TRUE(is_ok(cluster_.call_node(survivor_id, kRecoverGroup, proto::RecoverGroupRequest())));
+  ASSERT_TRUE(is_ok(recover_from(survivor_id, cluster_.raise_lineage())));
   EXPECT_EQ(get_value(cluster_.look_up("k300")), "301");
   for (int i = 0; i < 6; ++i) ASSERT_TRUE(is_ok(cluster_.start_node(followers[i])));
   promote_all_members();
   restart_all_nodes();
   expect_records_on_all_members(expected);
+}
+
+TEST_F(DurabilityTest, SupersededReplicaSurvivesLossOfTwoRecoverySourcesAndARestart) {
+  cluster_.insert_keys(2000);
+  ASSERT_TRUE(cluster_.wait_until_converged());
+  const Records expected = read_leader_records();
+  constexpr NodeId kSurvivorId = 3;
+  for (const NodeId source_id : {1, 2}) {
+    const uint64_t lineage = cluster_.raise_lineage();
+    ASSERT_TRUE(is_ok(recover_from(source_id, lineage)));
+    ASSERT_TRUE(cluster_.simulator.run_until(
+        [&] {
+          return cluster_.get_process(kSurvivorId).group_host.get_statuses().front().lineage() ==
+                 lineage;
+        },
+        5s));
+    cluster_.crash_node(source_id);
+    cluster_.simulator.run_for(1s);
+    ASSERT_EQ(cluster_.get_status(kSurvivorId).last_index(), 0);
+  }
+  cluster_.crash_node(kSurvivorId);
+  ASSERT_TRUE(is_ok(cluster_.start_node(kSurvivorId)));
+
+  ASSERT_TRUE(is_ok(recover_from(kSurvivorId, cluster_.raise_lineage())));
+  for (const NodeId node_id : {1, 2}) ASSERT_TRUE(is_ok(cluster_.start_node(node_id)));
+  promote_all_members();
+  expect_records_on_all_members(expected);
+  for (NodeId id = 1; id <= kVoterCount; ++id)
+    EXPECT_FALSE(cluster_.get_status(id).has_superseded());
+}
+
+TEST_F(DurabilityTest, RecoveredGroupIsReadOnlyUntilItHasFiveVoters) {
+  cluster_.insert_keys(1);
+  ASSERT_TRUE(cluster_.wait_until_converged());
+  ASSERT_TRUE(is_ok(recover_from(1, cluster_.raise_lineage())));
+  for (NodeId next_voter_id = 2; next_voter_id <= 5; ++next_voter_id) {
+    EXPECT_TRUE(is_ok(cluster_.look_up("k1")));
+    EXPECT_TRUE(is_error(cluster_.insert("a"), ErrorCode::kUnavailable));
+    EXPECT_EQ(cluster_.get_process(1).running_leader_task_count, 0);
+    ASSERT_TRUE(cluster_.replace_voter(next_voter_id, 0));
+  }
+  EXPECT_TRUE(is_ok(cluster_.insert("a")));
+}
+
+TEST_F(DurabilityTest, OldLineageCommitsNothingAfterAnInterruptedRecovery) {
+  const uint64_t first_lineage = cluster_.raise_lineage();
+  cluster_.simulator.run_for(1s);
+  EXPECT_TRUE(is_error(cluster_.insert("a"), ErrorCode::kUnavailable));
+
+  const uint64_t second_lineage = cluster_.raise_lineage();
+  EXPECT_TRUE(is_error(recover_from(1, first_lineage), ErrorCode::kConflict));
+  ASSERT_TRUE(is_ok(recover_from(2, second_lineage)));
+  promote_all_members();
+  EXPECT_TRUE(is_ok(cluster_.insert("a")));
 }
 
 TEST_F(DurabilityTest, UnknownFormatVersionIsRefused) {
@@ -273,6 +334,27 @@ TEST_F(DurabilityTest, UnknownFormatVersionIsRefused) {
     ASSERT_TRUE(is_ok(store->flush()));
   }
   EXPECT_TRUE(is_error(cluster_.start_node(1), ErrorCode::kUnsupportedVersion));
+}
+
+TEST(SnapshotLimitTest, NodeServesOpenSnapshotsOfAllItsGroupsAndReleasesThem) {
+  constexpr int kGroupCount = 2;
+  constexpr int kSnapshotLimit = 64;
+  ReplicatedCluster cluster(1, kGroupCount);
+  proto::ReadSnapshotRequest request;
+  request.set_is_linearizable(true);
+  proto::ReleaseSnapshotRequest release;
+  for (GroupId group_id = 0; group_id < kGroupCount; ++group_id) {
+    for (int i = 0; i < 80; ++i)
+      ASSERT_TRUE(is_ok(cluster.insert(std::to_string(i), group_id, 10'000)));
+    request.set_group_id(group_id);
+    for (int i = 0; i < kSnapshotLimit; ++i) {
+      release.set_snapshot_id(
+          get_value(cluster.call_node(1, kReadSnapshot, request)).snapshot_id());
+    }
+  }
+  EXPECT_TRUE(is_error(cluster.call_node(1, kReadSnapshot, request), ErrorCode::kOverloaded));
+  ASSERT_TRUE(is_ok(cluster.call_node(1, kReleaseSnapshot, release)));
+  EXPECT_TRUE(is_ok(cluster.call_node(1, kReadSnapshot, request)));
 }
 
 TEST(RestartReserveTest, StartOnFullDiskReleasesReserve) {

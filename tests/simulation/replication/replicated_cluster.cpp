@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/log.h"
+#include "replication/lineage.h"
 
 namespace quorumfs {
 namespace {
@@ -143,6 +144,13 @@ void ReplicatedCluster::set_members(GroupId group_id, const std::vector<NodeId>&
 void ReplicatedCluster::set_suspended(bool is_suspended) {
   cluster_map.set_are_partitions_suspended(is_suspended);
   publish_map();
+}
+
+uint64_t ReplicatedCluster::raise_lineage() {
+  const uint64_t lineage = make_lineage(cluster_map.version() + 1);
+  cluster_map.mutable_groups(0)->set_lineage(lineage);
+  publish_map();
+  return lineage;
 }
 
 void ReplicatedCluster::publish_map() {

@@ -54,6 +54,8 @@ class ReplicatedCluster {
   void crash_node(NodeId node_id);
   void set_members(GroupId group_id, const std::vector<NodeId>& member_ids);
   void set_suspended(bool is_suspended);
+  // Returns the new lineage of group 0.
+  uint64_t raise_lineage();
   Peer get_peer(NodeId node_id) const { return *client_view.find_peer(node_id); }
 
   // Returns the running leader of the highest term, or 0.

@@ -152,15 +152,5 @@ TEST(NodeAdministrationTest, RemovalKeepsSevenVotersPerGroup) {
   }
 }
 
-TEST(NodeAdministrationTest, ShorterRetentionDoesNotShortenAnEarlierOne) {
-  proto::ClusterMap map = make_test_map(14);
-  proto::MapChange change;
-  ASSERT_TRUE(is_ok(plan_retention(map, 100, change)));
-  *map.mutable_backup_retention() = change.backup_retention();
-  ASSERT_TRUE(is_ok(plan_retention(map, 10, change)));
-  EXPECT_EQ(change.backup_retention().duration_seconds(), 100);
-  EXPECT_EQ(change.backup_retention().expiry_clock_ms(), 100'000);
-}
-
 }  // namespace
 }  // namespace quorumfs

@@ -1,0 +1,120 @@
+"""`admin recover` and `admin restore` with slow and lost members, and overlapping commands."""
+
+import contextlib
+import signal
+import subprocess
+
+from administration import (
+    assert_files_equal, find_node, run_node, start_cluster_with_metadata_nodes, write_tree,
+)
+from local_cluster import BINARY, wait_until
+
+
+def list_member_indexes(group):
+    return [int(name.removeprefix("node.")) for name in group["members"]]
+
+
+@contextlib.contextmanager
+def start_restore(cluster, backup_path):
+    with subprocess.Popen([BINARY, "admin", "restore", backup_path, "--yes", "--config",
+                           cluster.config_path], stderr=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@contextlib.contextmanager
+def leave_one_complete_replica(start_cluster):
+    """Yield a cluster whose partition 0 lacks a leader, and the files that only node 22 has."""
+    cluster = start_cluster_with_metadata_nodes(start_cluster, dead_timeout_ms=3_600_000)
+    cluster.kill_nodes(range(14, 18))
+    cluster.get_leader_indexes()
+    files = write_tree(cluster, "/tree", directory_count=2)
+    cluster.kill_nodes(range(18, 22))
+    with contextlib.ExitStack() as stack:
+        for index in range(14, 18):
+            stack.enter_context(run_node(cluster.directory / f"config/node.{index}.toml"))
+        wait_until(lambda: sum(bool(node["replica_count"])
+                               for node in cluster.get_report("status")["nodes"]) == 5)
+        wait_until(lambda: sum(" has no leader" in problem
+                               for problem in cluster.get_report("status")["problems"]) == 5)
+        for group in ["controller", 1, 2, 3]:
+            cluster.run_command("admin", "recover", group, "--yes")
+        yield cluster, files
+
+
+def test_recovery_continues_from_a_slow_member_that_is_most_complete(start_cluster):
+    with leave_one_complete_replica(start_cluster) as (cluster, files):
+        cluster.run_command("fault", 22, "--network-delay-ms", 1200)
+        with subprocess.Popen([BINARY, "admin", "recover", "0", "--yes", "--config",
+                               cluster.config_path], stderr=subprocess.PIPE, text=True) as process:
+            first_line = process.stderr.readline()
+            cluster.run_command("fault", 22, "--clear")
+            _, errors = process.communicate(timeout=120)
+        assert process.returncode == 0, errors
+        assert_files_equal(cluster, files)
+        assert "from node.22" in first_line and "node.18" in first_line
+
+
+def test_recovery_refuses_to_discard_a_paused_member(start_cluster):
+    with leave_one_complete_replica(start_cluster) as (cluster, _):
+        cluster.pause_nodes([22])
+        wait_until(lambda: find_node(cluster, "node.22")["state"] == "down")
+        result = cluster.run_command("admin", "recover", 0, "--yes", check=False)
+        assert result.returncode == 1 and "on node.22 do not answer" in result.stderr
+
+        result = cluster.run_command("admin", "recover", 0, "--yes", "--discard-unresponsive")
+        assert "loses the acknowledged changes" in result.stderr
+
+
+def test_superseded_restore_fails_and_changes_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1])
+    files = write_tree(cluster, "/tree", directory_count=1)
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    members = list_member_indexes(cluster.get_report("status")["partitions"][0])
+
+    def count_log_lines(text):
+        return sum(cluster.read_log(index).count(text) for index in members)
+
+    # Each survey of the nodes waits for this one, which leaves time to pause the command.
+    silent_index = max(set(range(14)) - set(members))
+    cluster.pause_nodes([silent_index])
+    suspension_message = "group_id=0: no longer the leader"
+    old_count = count_log_lines(suspension_message)
+    with start_restore(cluster, tmp_path / "backup") as first_restore:
+        def pause_if_suspended():
+            if count_log_lines(suspension_message) == old_count:
+                return False
+            first_restore.send_signal(signal.SIGSTOP)
+            if cluster.get_report("status")["are_partitions_suspended"]:
+                return True
+            first_restore.send_signal(signal.SIGCONT)
+
+        wait_until(pause_if_suspended)
+        cluster.resume_nodes([silent_index])
+        cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+        files |= write_tree(cluster, "/later", directory_count=1)
+        first_restore.send_signal(signal.SIGCONT)
+        _, errors = first_restore.communicate(timeout=120)
+    assert_files_equal(cluster, files | write_tree(cluster, "/last", directory_count=1))
+    assert first_restore.returncode == 1 and "superseded" in errors
+
+
+def test_removed_node_stays_banned_after_controller_recovery(start_cluster):
+    cluster = start_cluster(node_count=15, mount_count=0, arguments=["--partitions", 1])
+    for action in ["drain", "remove"]:
+        cluster.run_command("admin", action, 14)
+    cluster.kill_nodes([14, *list_member_indexes(cluster.get_report("status")["controller"])[:5]])
+    wait_until(lambda: cluster.run_command(
+        "admin", "recover", "controller", "--yes", check=False).returncode == 0)
+    log_path = cluster.directory / "log/node.14.log"
+    with (open(log_path, "w") as log_file,
+          subprocess.Popen([BINARY, "node", "--config", cluster.directory / "config/node.14.toml"],
+                           stderr=log_file) as process):
+        try:
+            wait_until(lambda: "was removed" in cluster.read_log(14)
+                       or len(cluster.get_report("status")["nodes"]) == 15)
+        finally:
+            process.kill()
+    assert len(cluster.get_report("status")["nodes"]) == 14
