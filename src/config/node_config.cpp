@@ -60,6 +60,13 @@ void read_memory_size(ConfigReader& reader, NodeConfig& config) {
   config.options.replication.max_catch_up_log_bytes = config.memory_bytes / 8;
 }
 
+// The message of an error in `validation` starts with its key.
+void require_valid_section(ConfigReader& reader, const Result<void>& validation) {
+  if (validation) return;
+  const std::string_view message = validation.error().message;
+  reader.require(false, message.substr(0, message.find_first_of(" =")), message);
+}
+
 void read_controller_section(ConfigReader& reader, ControllerOptions& options) {
   reader.read_section("controller", options);
   reader.require(options.heartbeat_interval >= 10ms, "controller.heartbeat_interval_ms",
@@ -92,6 +99,8 @@ Result<NodeConfig> read_node_config(ConfigReader& reader) {
   reader("allow_fault_injection", options.allow_fault_injection);
   reader.read_section("storage", options.storage);
   reader.read_section("replication", options.replication);
+  require_valid_section(reader, validate_storage_options(options.storage));
+  require_valid_section(reader, validate_replication_options(options.replication));
   reader.read_section("metadata", options.metadata);
   reader.read_section("maintenance", options.maintenance);
   read_controller_section(reader, options.controller);

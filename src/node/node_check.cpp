@@ -1,7 +1,10 @@
 #include "node/node_check.h"
 
+#include <filesystem>
+
 #include "io/concurrent_loop.h"
 #include "node/directory_check.h"
+#include "node/node_identity.h"
 
 namespace quorumfs {
 namespace {
@@ -40,10 +43,19 @@ Result<void> check_node_setup(const NodeConfig& config) {
   EventLoop loop;
   const auto network = create_secure_network(loop, loop.get_network(), key, config.encrypt);
   QFS_RETURN_IF_ERROR(loop.run_task(check_key_with_seeds(loop, *network, config)));
+  std::vector<std::unique_ptr<Disk>> open_disks;
+  std::vector<NodeDisk> disks;
   for (const std::string& directory : config.directories) {
     QFS_RETURN_IF_ERROR(check_disk_is_mounted(directory, config.directories));
+    // Opening would create it.
+    if (std::error_code ignored; !std::filesystem::exists(directory, ignored)) continue;
+    Result<std::unique_ptr<Disk>> disk = loop.open_disk(directory);
+    // A running node holds its lock.
+    if (has_error(disk, ErrorCode::kBusy)) continue;
+    QFS_ASSIGN_OR_RETURN(open_disks.emplace_back(), std::move(disk));
+    disks.push_back({.disk = open_disks.back().get(), .name = directory});
   }
-  return {};
+  return check_identity(disks, config.options.cluster_name);
 }
 
 }  // namespace quorumfs

@@ -107,13 +107,10 @@ Result<void> store_identity(DiskContents& disk, proto::DiskIdentity common) {
   return result;
 }
 
-}  // namespace
-
-Result<NodeIdentity> establish_identity(Runtime& runtime, const std::vector<NodeDisk>& disks,
-                                        const std::string& cluster_name) {
-  QFS_CHECK(!disks.empty());
+// Adds the reason for each disk that it leaves out to `errors`.
+Result<std::vector<DiskContents>> read_all_disks(const std::vector<NodeDisk>& disks,
+                                                 std::vector<Error>& errors) {
   std::vector<DiskContents> readable_disks;
-  std::vector<Error> errors;
   for (const NodeDisk& source : disks) {
     Result<DiskContents> contents = read_disk_contents(source);
     if (contents) {
@@ -123,6 +120,24 @@ Result<NodeIdentity> establish_identity(Runtime& runtime, const std::vector<Node
     errors.push_back(add_disk_name(source, contents.error()));
     if (has_error(contents, ErrorCode::kUnsupportedVersion)) return Failure(errors.back());
   }
+  return readable_disks;
+}
+
+}  // namespace
+
+Result<void> check_identity(const std::vector<NodeDisk>& disks, const std::string& cluster_name) {
+  std::vector<Error> errors;
+  QFS_ASSIGN_OR_RETURN(const auto readable_disks, read_all_disks(disks, errors));
+  QFS_ASSIGN_OR_RETURN(const NodeId node_id, find_common_node_id(readable_disks, cluster_name));
+  if (node_id == 0 && !errors.empty()) return Failure(errors.front());
+  return {};
+}
+
+Result<NodeIdentity> establish_identity(Runtime& runtime, const std::vector<NodeDisk>& disks,
+                                        const std::string& cluster_name) {
+  QFS_CHECK(!disks.empty());
+  std::vector<Error> errors;
+  QFS_ASSIGN_OR_RETURN(std::vector<DiskContents> readable_disks, read_all_disks(disks, errors));
 
   std::set<std::string> mount_points = collect_mount_points(readable_disks);
   std::erase_if(readable_disks, [&](const DiskContents& disk) {

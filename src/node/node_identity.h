@@ -33,6 +33,9 @@ struct NodeIdentity {
   bool may_lack_replica_disk = false;
 };
 
+// Returns the error that establish_identity() would have before its first write. Changes nothing.
+Result<void> check_identity(const std::vector<NodeDisk>& disks, const std::string& cluster_name);
+
 // Reads the node's id from the file "identity" of its disks, and writes that file to each. If all
 // are empty the node is new and gets a random id. A disk that fails, or an empty directory that was
 // a mount point, is left out, as long as another has the identity. Raft state on any disk but the

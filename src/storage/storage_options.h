@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "common/result.h"
 #include "common/time.h"
 #include "storage/fragment_layout.h"
 
@@ -49,5 +50,8 @@ struct StorageOptions {
     visit("scrub_interval_ms", scrub_interval);
   }
 };
+
+// Errors: kInvalidArgument, whose message starts with the key.
+Result<void> validate_storage_options(const StorageOptions& options);
 
 }  // namespace quorumfs
