@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import BINARY, wait_until
 
 
@@ -94,6 +95,25 @@ def test_put_names_a_partial_file_that_it_cannot_remove(start_cluster):
     cluster.kill_nodes(range(14))
     assert b"the partial file frame could not be removed" in upload.communicate(timeout=90)[1]
     assert upload.returncode == 1
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="its rename has an unknown outcome")
+def test_put_that_fails_in_an_outage_keeps_the_old_file(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    cluster.run_command("put", "-", "/frame", input="old")
+    upload = start_command(cluster, "put", "--quiet", "-", "/frame", stdin=subprocess.PIPE)
+    upload.stdin.write(bytes(4 << 20))
+    upload.stdin.flush()
+    wait_until(lambda: any(entry["size"] == 4 << 20 for entry in cluster.get_report("ls")))
+    follower_indexes = set(range(14)) - {cluster.get_leader_indexes()[0]}
+    cluster.pause_nodes(follower_indexes)
+    upload.communicate(timeout=120)
+    cluster.resume_nodes(follower_indexes)
+    cluster.run_command("backfill", "wait")
+    assert upload.returncode == 1
+    size = cluster.get_report("stat", "/frame")["size"]
+    assert size in (3, 4 << 20)
+    check_known_issue(size == 3, "the failed put replaced the file")
 
 
 @pytest.mark.parametrize("options", [[], ["-r"]])
