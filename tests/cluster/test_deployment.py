@@ -52,6 +52,18 @@ def test_repeated_init_keeps_the_keys_and_adds_hosts(tmp_path):
     assert config["advertised_address"] == "store14.invalid:7400"
 
 
+def test_documented_key_replacement_changes_only_the_keys(tmp_path):
+    hosts, output = tmp_path / "hosts", tmp_path / "output"
+    hosts.write_text("".join(f"store{index}.invalid\n" for index in range(14)))
+    run_quorumfs("cluster", "init", hosts, output, "--name", "huxley", "--port", 8000)
+    old_contents = {path: path.read_bytes() for path in output.rglob("*") if path.is_file()}
+    key_paths = {*output.rglob("node.key"), *output.rglob("client.key")}
+    for path in key_paths:
+        path.unlink()
+    run_quorumfs("cluster", "init", hosts, output)
+    assert {path for path in old_contents if path.read_bytes() != old_contents[path]} == key_paths
+
+
 def test_repeated_init_keeps_the_earlier_options(tmp_path):
     hosts, output = tmp_path / "hosts", tmp_path / "output"
     hosts.write_text("".join(f"store{index}.invalid\n" for index in range(14)))
