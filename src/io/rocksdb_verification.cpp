@@ -4,6 +4,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "io/descriptor.h"
