@@ -6,10 +6,13 @@
 
 **Cause.** `mount` detached the dead mount first, and then connected to the cluster.
 
-**Fix.** The new mount goes over the dead one. libfuse refuses a mount point that it cannot `stat`, so it mounts on a temporary directory, which is then bound to the path.
-`MOVE_MOUNT_BENEATH` would leave no dead mount behind, but needs Linux 6.5.
+**Fix.** The new mount is attached beneath the dead one, which is then detached. libfuse refuses a mount point that it cannot `stat`, so it first mounts on a temporary directory.
 
-**Cost.** Each crash leaves a dead entry in the mount table, until the last mount process at that path ends normally and removes them all.
+**A first version** always mounted over the dead mount, and removed that at its own exit. A script's `ls` directly after `umount` then got `ENOTCONN`.
+
+A model testing the clients found that a dead mount behind a symlink was not replaced at all. The path is now resolved with `realpath`, which needs no `stat`.
+
+**Cost.** `MOVE_MOUNT_BENEATH` needs Linux 6.5, so older kernels keep the first version's behaviour, and one dead entry in the mount table per crash.
 
 **Still open.** `fusermount3` cannot mount over a dead mount. For users other than root, the dead mount is now detached only after the connection, which leaves a gap of a few milliseconds.
 

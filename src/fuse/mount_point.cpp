@@ -20,6 +20,8 @@ namespace quorumfs {
 namespace {
 
 constexpr std::string_view kFileSystemType = "fuse.quorumfs";
+// MOVE_MOUNT_BENEATH of Linux 6.5.
+constexpr unsigned kMoveMountBeneathFlag = 0x200;
 
 // An unprivileged process unmounts through libfuse's setuid helper.
 Result<void> run_unmount_helper(const std::string& path) {
@@ -84,8 +86,10 @@ std::string normalize_mount_point(const std::string& path) {
   std::error_code error;
   std::filesystem::path absolute = std::filesystem::absolute(path, error).lexically_normal();
   if (!absolute.has_filename()) absolute = absolute.parent_path();
-  const std::filesystem::path parent = std::filesystem::canonical(absolute.parent_path(), error);
-  return error ? absolute : parent / absolute.filename();
+  // Unlike std::filesystem::canonical(), it calls only readlink(2), which works on a dead mount.
+  std::array<char, PATH_MAX> resolved{};
+  return realpath(absolute.c_str(), resolved.data()) != nullptr ? resolved.data()
+                                                                : absolute.string();
 }
 
 bool is_mounted(const std::string& path) {
@@ -131,7 +135,15 @@ Result<void> replace_dead_mount(
     rmdir(temporary_path.c_str());
   };
   QFS_RETURN_IF_ERROR(mount_at_path(temporary_path));
-  if (mount(temporary_path.c_str(), path.c_str(), nullptr, MS_BIND, nullptr) == 0) return {};
+  const Descriptor tree(
+      open_tree(AT_FDCWD, temporary_path.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  if (tree.get_number() < 0) return make_system_error(errno, "open_tree " + temporary_path);
+  const auto attach_tree = [&](unsigned flags) {
+    return move_mount(tree.get_number(), "", AT_FDCWD, path.c_str(),
+                      MOVE_MOUNT_F_EMPTY_PATH | flags) == 0;
+  };
+  if (attach_tree(kMoveMountBeneathFlag)) return detach_top_mount(path);
+  if (attach_tree(0)) return {};
   return make_system_error(errno, "mount over the dead mount");
 }
 

@@ -39,8 +39,9 @@ Result<void> detach_mount(const std::string& path);
 bool is_dead_mount(const std::string& path);
 // Detaches such mounts until `path` leads to something else.
 Result<void> detach_dead_mounts(const std::string& path);
-// Puts the mount that `mount_at_path` creates over the dead one at `path`, so that no program ever
-// reaches the local directory. Only root can; for other users, it detaches the dead one first.
+// Replaces the dead mount at `path` by the one that `mount_at_path` creates, so that no program
+// reaches the local directory. Before Linux 6.5, the dead one stays below it. For users other than
+// root, it has to detach the dead one first.
 Result<void> replace_dead_mount(
     const std::string& path, const std::function<Result<void>(const std::string&)>& mount_at_path);
 

@@ -41,9 +41,10 @@ def test_replacement_of_a_dead_mount_never_exposes_the_local_directory(shared_cl
 
     with add_mount(shared_cluster) as (mount_point, _), repeat_in_background(create_file):
         pid_path = mount_point.with_suffix(".pid")
-        for _ in range(3):
+        mount_point.with_suffix(".link").symlink_to(mount_point)
+        for path in (mount_point, mount_point, mount_point.with_suffix(".link")):
             kill_process(int(pid_path.read_text()))
-            shared_cluster.run_command("mount", mount_point, "--pid-file", pid_path)
+            shared_cluster.run_command("mount", path, "--pid-file", pid_path)
         assert os.statvfs(mount_point).f_flag & os.ST_NOSUID
     assert os.listdir(mount_point) == []
 

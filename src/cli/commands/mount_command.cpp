@@ -116,11 +116,7 @@ class MountCommand final : public Command {
   // The process leaves its working directory, and its loop must never access its own mount.
   Result<void> resolve_paths() {
     std::error_code error;
-    const std::string mount_point = is_mounted(mount_point_)
-                                        ? normalize_mount_point(mount_point_)
-                                        : std::filesystem::canonical(mount_point_, error).string();
-    if (error) return make_system_error(error.value(), "mount point " + mount_point_);
-    mount_point_ = mount_point;
+    mount_point_ = normalize_mount_point(mount_point_);
     for (std::string* path : {&pid_path_, &log_path_}) {
       if (path->empty()) continue;
       const std::string resolved =
