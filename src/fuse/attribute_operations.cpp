@@ -4,6 +4,7 @@
 
 #include "fuse/attribute_change.h"
 #include "fuse/attribute_replies.h"
+#include "fuse/link_removal.h"
 #include "fuse/mount_context.h"
 #include "metadata/methods.h"
 
@@ -28,7 +29,10 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(node);
   Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);
-  if (attributes) co_return record_attributes(context, node, *attributes, request_time);
+  if (attributes) {
+    co_await wait_for_link_removal(context, node, *attributes);
+    co_return record_attributes(context, node, *attributes, request_time);
+  }
   // The cluster retains only regular files, but the kernel can still be using any other inode.
   if (has_error(attributes, ErrorCode::kFileGone) && !S_ISREG(node.mode)) {
     attributes = node.kernel_attributes.get_latest();

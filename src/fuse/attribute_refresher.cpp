@@ -16,8 +16,6 @@ constexpr Duration kRefreshTimeout = 10s;
 constexpr Duration kRetryDelay = 1ms;
 // Keeps a stalled refresh from making a write miss its deadline.
 constexpr Duration kMaxReplyDelay = 250ms;
-// How long a caller may take to run after its reply.
-constexpr Duration kMaxSchedulingDelay = 10s;
 
 bool is_same_time(statx_timestamp stored, timespec sent) {
   return stored.tv_sec == sent.tv_sec && stored.tv_nsec == sent.tv_nsec;
@@ -128,7 +126,9 @@ Task<Result<void>> AttributeRefresher::wait_for_result(std::shared_ptr<Refresh> 
 Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
   MountNode& node = *refresh->node;
   const uint64_t change_count = node.kernel_attributes.get_change_count();
-  co_await wait_for_outdated_reply(node);
+  if (const auto reply = node.kernel_attributes.take_outdated_reply()) {
+    co_await wait_until_reply_applied(context_, reply->thread_id, reply->time);
+  }
   Result<void> result = co_await attempt_refresh(*refresh);
   const Deadline deadline = loop_.get_time() + kRefreshTimeout;
   while (has_error(result, ErrorCode::kUnavailable) && loop_.get_time() < deadline) {
@@ -144,14 +144,6 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
   refreshes_.erase(node.node_id);
   refresh->result = std::move(result);
   refresh->progressed.notify_all();
-}
-
-// A thread has applied its reply once it sleeps again, or has run for a while.
-Task<void> AttributeRefresher::wait_for_outdated_reply(MountNode& node) {
-  const auto reply = node.kernel_attributes.take_outdated_reply();
-  if (!reply || loop_.get_time() >= reply->time + kMaxSchedulingDelay) co_return;
-  co_await run_with_deadline(context_.caller_inspector.read_system_call(reply->thread_id),
-                             reply->time + kMaxSchedulingDelay);
 }
 
 Task<Result<void>> AttributeRefresher::attempt_refresh(Refresh& refresh) {

@@ -61,7 +61,6 @@ class AttributeRefresher {
                                          int64_t mtime_offset_ns);
   Task<Result<void>> wait_for_result(std::shared_ptr<Refresh> refresh);
   Task<void> run_refresh(std::shared_ptr<Refresh> refresh);
-  Task<void> wait_for_outdated_reply(MountNode& node);
   Task<Result<void>> attempt_refresh(Refresh& refresh);
   void reply_with_directory(fuse_req_t request, size_t index);
   void reply_with_file(fuse_req_t request, Refresh& refresh);

@@ -7,6 +7,8 @@ namespace {
 constexpr blksize_t kPreferredIoBytes = 512 << 10;
 constexpr uint64_t kStatBlockBytes = 512;
 constexpr Duration kRecentLookupLifetime = 10ms;
+// How long a caller may take to run after its reply.
+constexpr Duration kMaxSchedulingDelay = 10s;
 
 timespec to_timespec(int64_t time_ns) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
@@ -20,7 +22,6 @@ double get_cache_seconds(MountContext& context, const FileAttributes& attributes
   return std::max(to_seconds(expiry - context.get_time()), 0.0);
 }
 
-// AttributeRefresher takes the caller's next sleep as proof that it has applied the reply.
 void prepare_unconditional_reply(KernelRequest& request, MountNode& node) {
   MountContext& context = request.get_context();
   node.kernel_attributes.record_unconditional_reply(request.get_caller().pid, context.get_time());
@@ -106,6 +107,12 @@ Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
   prepare_unconditional_reply(request, node);
   fuse_reply_attr(request.get_raw_request(), &parameters.attr, parameters.attr_timeout);
   return {};
+}
+
+Task<void> wait_until_reply_applied(MountContext& context, pid_t thread_id, TimePoint reply_time) {
+  const Deadline deadline = reply_time + kMaxSchedulingDelay;
+  if (context.get_time() >= deadline) co_return;
+  co_await run_with_deadline(context.caller_inspector.read_system_call(thread_id), deadline);
 }
 
 void remember_lookup(const KernelRequest& request, MountNode& node) {

@@ -30,6 +30,10 @@ Result<void> reply_with_attributes(KernelRequest& request, const FileAttributes&
 Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
                               const FileAttributes& attributes, TimePoint request_time);
 
+// For a reply after KernelSession::write_next_reply_immediately(). A thread has applied it once it
+// sleeps again or has run for a while. The wait ends at once if the thread cannot be inspected.
+Task<void> wait_until_reply_applied(MountContext& context, pid_t thread_id, TimePoint reply_time);
+
 // The kernel follows nearly every lookup of a file with a getattr in the same system call. These
 // two let that getattr be answered without a metadata request. Call the first before the reply,
 // and not for the lookup of an open file, whose next getattr may be that of a later fstat(2).

@@ -69,8 +69,8 @@ DirectoryRelocator::DirectoryRelocator(EventLoop& loop, MountContext& context)
 Task<void> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> directory,
                                              InodeId parent_id, pid_t caller_thread_id,
                                              bool follows_lookup) {
-  if (context_.nodes.has_parent(*directory, parent_id) ||
-      directory->unreachable_parent_id == parent_id || accessor_.find_access(caller_thread_id)) {
+  if (directory->has_parent(parent_id) || directory->unreachable_parent_id == parent_id ||
+      accessor_.find_access(caller_thread_id)) {
     co_return;
   }
   // A rename of the directory holds the locks that the move needs.
@@ -78,13 +78,17 @@ Task<void> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> director
       find_rename_flags(co_await context_.caller_inspector.read_system_call(caller_thread_id))) {
     co_return;
   }
-  const auto [position, is_new] = relocations_.try_emplace(directory->node_id);
-  if (is_new) {
-    position->second = std::make_shared<Relocation>(directory, parent_id, loop_.get_time());
-    scope_.spawn(run_relocation(position->second));
+  // A relocation in progress may be for an earlier move.
+  for (int attempt = 0; attempt < 2 && !directory->has_parent(parent_id); ++attempt) {
+    const auto [position, is_new] = relocations_.try_emplace(directory->node_id);
+    if (is_new) {
+      position->second = std::make_shared<Relocation>(directory, parent_id, loop_.get_time());
+      scope_.spawn(run_relocation(position->second));
+    }
+    const std::shared_ptr<Relocation> relocation = position->second;
+    co_await relocation->finished.wait(relocation->start_time + kMaxCallerDelay);
+    if (is_new) break;
   }
-  const std::shared_ptr<Relocation> relocation = position->second;
-  co_await relocation->finished.wait(relocation->start_time + kMaxCallerDelay);
 }
 
 std::shared_ptr<MountNode> DirectoryRelocator::find_directory(pid_t thread_id) const {
@@ -111,14 +115,15 @@ Task<void> DirectoryRelocator::run_relocation(std::shared_ptr<Relocation> reloca
 Task<Result<void>> DirectoryRelocator::look_up_new_path(const MountNode& directory) {
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
                           co_await context_.client.get_attributes(directory.handle));
-  if (directory.lookup_count == 0 || context_.nodes.has_parent(directory, attributes.parent_id)) {
+  if (directory.lookup_count == 0 || directory.has_parent(attributes.parent_id)) {
     co_return Result<void>{};
   }
-  QFS_CO_ASSIGN_OR_RETURN(const std::string path,
-                          co_await find_path(context_.client, std::move(attributes)));
-  co_return co_await accessor_.run_call(
+  QFS_CO_ASSIGN_OR_RETURN(const std::string path, co_await find_path(context_.client, attributes));
+  QFS_CO_RETURN_IF_ERROR(co_await accessor_.run_call(
       context_.session.get_identity(), directory.node_id,
-      [path](const Descriptor& root, size_t) { return look_up_path(root, path); });
+      [path](const Descriptor& root, size_t) { return look_up_path(root, path); }));
+  if (directory.has_parent(attributes.parent_id)) co_return Result<void>{};
+  co_return make_error(ErrorCode::kConflict, "the kernel has cached another node at the new path");
 }
 
 }  // namespace quorumfs

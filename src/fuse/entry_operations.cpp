@@ -2,6 +2,7 @@
 #include <cstdio>
 
 #include "fuse/attribute_replies.h"
+#include "fuse/link_removal.h"
 #include "fuse/mount_context.h"
 #include "fuse/path_calls.h"
 
@@ -45,6 +46,7 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
     co_await wait_for_buffered_writes(*node);
     QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.look_up_entry(directory_id, name));
   }
+  if (node) co_await wait_for_link_removal(context, *node, attributes);
   QFS_CO_ASSIGN_OR_RETURN(const NodeSelector::Selection selection,
                           co_await select_node(request, {parent, name}, attributes));
   const fuse_entry_param entry =
@@ -126,9 +128,9 @@ KernelRequest::Handler handle_link(KernelRequest& request, fuse_ino_t node_id, f
 
 KernelRequest::Handler handle_unlink(KernelRequest& request, fuse_ino_t parent, std::string name) {
   MountContext& context = request.get_context();
-  QFS_CO_RETURN_IF_ERROR(
-      co_await context.client.remove_file(context.nodes.get_inode_id(parent), std::move(name)));
-  co_return request.reply_success();
+  co_return co_await remove_link(
+      request, {parent, name},
+      context.client.remove_file(context.nodes.get_inode_id(parent), name));
 }
 
 KernelRequest::Handler handle_rmdir(KernelRequest& request, fuse_ino_t parent, std::string name) {
@@ -145,12 +147,14 @@ KernelRequest::Handler handle_rename(KernelRequest& request, fuse_ino_t old_pare
     co_return make_error(ErrorCode::kInvalidArgument, "unsupported rename flags {:#x}", flags);
   }
   MountContext& context = request.get_context();
-  QFS_CO_RETURN_IF_ERROR(co_await context.client.rename_entry(
-      context.nodes.get_inode_id(old_parent), old_name, context.nodes.get_inode_id(new_parent),
-      new_name, flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace));
+  QFS_CO_RETURN_IF_ERROR(co_await remove_link(
+      request, {new_parent, new_name},
+      context.client.rename_entry(context.nodes.get_inode_id(old_parent), old_name,
+                                  context.nodes.get_inode_id(new_parent), new_name,
+                                  flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace)));
   context.node_selector.record_rename({old_parent, old_name}, {new_parent, new_name},
                                       context.get_time());
-  co_return request.reply_success();
+  co_return Result<void>{};
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "fuse/kernel_attributes.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace quorumfs {
@@ -10,7 +11,8 @@ void KernelAttributes::record_attributes(const FileAttributes& attributes, TimeP
   if (!owner_ids_.empty()) {
     // The results of overlapping requests arrive in any order.
     if (request_time < response_time_ &&
-        std::pair(attributes.version, request_time) < std::pair(latest_.version, request_time_)) {
+        std::tie(attributes.version, attributes.ctime_ns, request_time) <
+            std::tie(latest_.version, latest_.ctime_ns, request_time_)) {
       return;
     }
     if (attributes.size != expected_size_ || attributes.mode != latest_.mode ||

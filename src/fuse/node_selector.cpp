@@ -16,9 +16,14 @@ bool NodeSelector::may_have_other_name(const Lookup& lookup) const {
   const FileAttributes& attributes = lookup.attributes;
   const std::shared_ptr<MountNode> node = nodes_.find_node(attributes.handle, lookup.entry);
   if (!node) return false;
-  if (attributes.is_directory() ||
-      (attributes.link_count == 1 && (caches_files_ || lookup.thread_id == 0))) {
+  if (attributes.is_directory()) {
     if (!node->is_at_entry(lookup.entry)) return true;
+  } else if (attributes.link_count == 1 && (caches_files_ || lookup.thread_id == 0)) {
+    // The parent can have several nodes.
+    if (node->entry.name_hash != lookup.entry.name_hash ||
+        !node->has_parent(nodes_.get_inode_id(lookup.entry.parent_id))) {
+      return true;
+    }
   }
   return has_found_other_name(lookup, *node);
 }
@@ -43,7 +48,7 @@ NodeSelector::Selection NodeSelector::select_node(const Lookup& lookup) {
   if (!node) {
     node = nodes_.add_node(lookup.attributes);
   } else if (lookup.attributes.is_directory() &&
-             (node->may_have_moved || node->entry.parent_id != lookup.entry.parent_id)) {
+             (node->offered_entry || node->entry.parent_id != lookup.entry.parent_id)) {
     // The kernel gives ELOOP instead of moving a dentry below itself.
     const bool may_offer = lookup.thread_id != 0 && !may_be_retrying(lookup) &&
                            !nodes_.is_within(lookup.entry.parent_id, *node);
@@ -67,7 +72,7 @@ NodeSelector::Selection NodeSelector::select_new_node(const Lookup& lookup) {
 
 NodeSelector::Selection NodeSelector::offer_move(const Lookup& lookup, MountNode& directory) {
   ++directory.lookup_count;
-  directory.may_have_moved = true;
+  directory.offered_entry = lookup.entry;
   threads_[lookup.thread_id].offered_move = {directory.node_id, lookup.entry, lookup.time};
   return record_selection(lookup, {.node_id = directory.node_id, .is_cacheable = false});
 }
@@ -80,13 +85,18 @@ bool NodeSelector::record_use(pid_t thread_id, fuse_ino_t node_id) {
   const auto found = threads_.find(thread_id);
   if (found == threads_.end()) return false;
   ThreadState& thread = found->second;
-  const bool follows_lookup = thread.lookups[0].node_id == node_id && !thread.lookups[0].is_cached;
-  for (LookupRecord& lookup : thread.lookups) {
-    if (lookup.node_id == node.node_id) lookup.node_id = 0;
-  }
-  if (thread.offered_move && thread.offered_move->node_id == node_id) {
-    if (node.may_have_moved) nodes_.set_entry(node, thread.offered_move->entry);
+  // After another lookup, the request can be through a descriptor although the move has failed.
+  if (thread.offered_move && thread.offered_move->node_id == node_id &&
+      thread.offered_move->time == thread.lookups[0].time) {
+    if (node.offered_entry == thread.offered_move->entry)
+      nodes_.set_entry(node, *node.offered_entry);
     thread.offered_move.reset();
+  }
+  bool follows_lookup = false;
+  for (LookupRecord& lookup : thread.lookups) {
+    if (lookup.node_id != node.node_id) continue;
+    follows_lookup |= !lookup.is_cached;
+    lookup.node_id = 0;
   }
   return follows_lookup;
 }
@@ -96,6 +106,14 @@ void NodeSelector::record_rename(EntryKey source, EntryKey target, TimePoint now
     nodes_.set_entry(*node, target);
     node->rename_time = now;
   }
+}
+
+std::shared_ptr<MountNode> NodeSelector::find_last_node(pid_t thread_id, EntryKey entry) const {
+  if (const auto thread = threads_.find(thread_id);
+      thread != threads_.end() && thread->second.lookups[0].entry == entry) {
+    if (auto node = nodes_.find_node_by_id(thread->second.lookups[0].node_id)) return node;
+  }
+  return nodes_.find_node_at_entry(entry);
 }
 
 // No request marks the end of a repeated call, and each of its lookups must avoid a second ESTALE.

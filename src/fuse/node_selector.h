@@ -41,11 +41,13 @@ class NodeSelector {
   Selection offer_move(const Lookup& lookup, MountNode& directory);
 
   // Records a request on `node_id`, which shows that the thread's last lookup of it has succeeded,
-  // and was not that of a rename's source. Returns whether that was the thread's last successful
-  // lookup, and the kernel could not cache its result.
+  // and was not that of a rename's source. Returns whether one of its last two lookups found
+  // the node, and the kernel could not cache that result.
   bool record_use(pid_t thread_id, fuse_ino_t node_id);
   // Records a rename by this mount.
   void record_rename(EntryKey source, EntryKey target, TimePoint now);
+  // Returns the node that the thread has just found at `entry`, or null.
+  std::shared_ptr<MountNode> find_last_node(pid_t thread_id, EntryKey entry) const;
 
  private:
   struct LookupRecord {

@@ -5,8 +5,11 @@
 namespace quorumfs {
 
 NodeTable::NodeTable(uint64_t random_value) : next_node_id_(FUSE_ROOT_ID + 1 + random_value / 2) {
-  nodes_by_id_[FUSE_ROOT_ID] = std::make_shared<MountNode>(
-      MountNode{.node_id = FUSE_ROOT_ID, .handle = {kRootInodeId, 0}, .mode = S_IFDIR});
+  nodes_by_id_[FUSE_ROOT_ID] =
+      std::make_shared<MountNode>(MountNode{.node_id = FUSE_ROOT_ID,
+                                            .handle = {kRootInodeId, 0},
+                                            .mode = S_IFDIR,
+                                            .parent_inode_id = kRootInodeId});
 }
 
 std::shared_ptr<MountNode> NodeTable::add_reference(const FileAttributes& attributes) {
@@ -51,7 +54,9 @@ void NodeTable::remove_references(fuse_ino_t node_id, uint64_t count) {
 void NodeTable::set_entry(MountNode& node, EntryKey entry) {
   if (node.entry != entry) erase_entry(node);
   node.entry = entry;
-  node.may_have_moved = false;
+  const std::shared_ptr<MountNode> parent = find_node_by_id(entry.parent_id);
+  node.parent_inode_id = parent ? parent->handle.inode_id : 0;
+  node.offered_entry.reset();
   node_ids_by_entry_[entry] = node.node_id;
 }
 
@@ -69,6 +74,11 @@ std::shared_ptr<MountNode> NodeTable::find_node(FileHandle handle, EntryKey entr
   return node && node->handle == handle ? node : find_node(handle);
 }
 
+std::shared_ptr<MountNode> NodeTable::find_node_by_id(fuse_ino_t node_id) const {
+  const auto found = nodes_by_id_.find(node_id);
+  return found == nodes_by_id_.end() ? nullptr : found->second;
+}
+
 std::shared_ptr<MountNode> NodeTable::find_node_at_entry(EntryKey entry) const {
   const auto found = node_ids_by_entry_.find(entry);
   return found == node_ids_by_entry_.end() ? nullptr : get_node(found->second);
@@ -77,13 +87,6 @@ std::shared_ptr<MountNode> NodeTable::find_node_at_entry(EntryKey entry) const {
 std::optional<EntryKey> NodeTable::find_alias_entry(fuse_ino_t node_id) const {
   const auto found = alias_entries_.find(node_id);
   return found == alias_entries_.end() ? std::nullopt : std::optional(found->second);
-}
-
-bool NodeTable::has_parent(const MountNode& directory, InodeId parent_id) const {
-  if (directory.node_id == FUSE_ROOT_ID) return true;
-  const auto parent = nodes_by_id_.find(directory.entry.parent_id);
-  return !directory.may_have_moved && parent != nodes_by_id_.end() &&
-         parent->second->handle.inode_id == parent_id;
 }
 
 bool NodeTable::is_within(fuse_ino_t node_id, const MountNode& directory) const {

@@ -48,7 +48,16 @@ struct MountNode {
     bool allows_next_part = false;
   };
 
-  bool is_at_entry(EntryKey key) const { return entry == key && !may_have_moved; }
+  // The last unlink, or replacing rename, of one of several links.
+  struct LinkRemoval {
+    pid_t thread_id = 0;
+    uint32_t old_link_count = 0;
+    TimePoint reply_time;
+    Event answered;
+  };
+
+  bool is_at_entry(EntryKey key) const { return entry == key && !offered_entry; }
+  bool has_parent(InodeId inode_id) const { return parent_inode_id == inode_id && !offered_entry; }
 
   fuse_ino_t node_id = 0;
   FileHandle handle;
@@ -61,12 +70,14 @@ struct MountNode {
   KernelAttributes kernel_attributes;
   // Where the kernel last found the node, or moved it to.
   EntryKey entry;
-  // The kernel has been told of another parent, and may have moved the directory there.
-  bool may_have_moved = false;
+  InodeId parent_inode_id = 0;
+  // The kernel has been told of this entry, and may have moved the directory there.
+  std::optional<EntryKey> offered_entry;
   // A parent to which DirectoryRelocator cannot move the directory.
   InodeId unreachable_parent_id = 0;
   // Of the last rename by this mount.
   TimePoint rename_time;
+  std::shared_ptr<LinkRemoval> link_removal;
   std::optional<RecentLookup> recent_lookup;
   // Present while the getattr of the open(2) that created the file may still arrive.
   std::optional<pid_t> creator_thread_id;
@@ -108,10 +119,9 @@ class NodeTable {
   std::shared_ptr<MountNode> find_node(FileHandle handle) const;
   // The same, but it prefers the node at `entry`.
   std::shared_ptr<MountNode> find_node(FileHandle handle, EntryKey entry) const;
+  std::shared_ptr<MountNode> find_node_by_id(fuse_ino_t node_id) const;
   std::shared_ptr<MountNode> find_node_at_entry(EntryKey entry) const;
   std::optional<EntryKey> find_alias_entry(fuse_ino_t node_id) const;
-  // Returns whether the dentry of `directory` is known to be below the inode `parent_id`.
-  bool has_parent(const MountNode& directory, InodeId parent_id) const;
   // Returns whether `node_id` is `directory` or one of its descendants in the kernel.
   bool is_within(fuse_ino_t node_id, const MountNode& directory) const;
 

@@ -114,6 +114,29 @@ def test_locked_writes_at_seek_end_overwrite_nothing(shared_directories):
     assert paths[1].stat().st_size == 400
 
 
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_lock_grant_updates_the_size(shared_directories, remote, lock):
+    with open_descriptor(shared_directories[0] / "file", os.O_RDWR) as descriptor:
+        os.write(remote, b"new")
+        lock(descriptor, fcntl.LOCK_EX)
+        assert os.copy_file_range(descriptor, descriptor, 100, 9000, 0) == 3
+
+
+def test_link_succeeds_beside_a_delayed_unlink_of_another_link(shared_directories, remote):
+    path = shared_directories[0] / "file"
+
+    def link_and_unlink(directory):
+        os.link(path, directory / "link")
+        os.unlink(directory / "link")
+
+    # The lock of a common directory would order the calls.
+    path.with_name("other").mkdir()
+    with repeat_with_scheduling_delays(lambda: link_and_unlink(path.with_name("other"))):
+        for index in range(100):
+            time.sleep(index % 10 * 0.005)
+            link_and_unlink(path.parent)
+
+
 def test_stat_of_the_target_of_a_running_copy_succeeds(shared_directories):
     source_path, target_path = (shared_directories[0] / name for name in ("source", "target"))
     source_path.write_bytes(bytes(10_000))

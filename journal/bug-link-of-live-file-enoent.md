@@ -1,0 +1,13 @@
+# `link` of a live file gave `ENOENT`
+
+**Found by** a model that ran random calls on one file from seven processes, to check another fix.
+
+**How it showed.** Processes on one mount linked a file and removed their own link again. Some `link` calls failed although the source always existed.
+
+**Cause.** The kernel decrements its link count when the caller of `unlink` next runs. Another process's reply had stored the lower count before that, so it reached 0, for which `vfs_link` gives `ENOENT`.
+
+**Fix.** A reply with a lower count waits until that caller has run. Reporting a higher count instead would be visible in `stat`.
+
+**Cost.** That wait, for files with several links only. It is skipped if the caller of `unlink` cannot be inspected, so the bug remains for those.
+
+**Test.** `test_link_succeeds_beside_a_delayed_unlink_of_another_link` in `tests/cluster/test_kernel_attributes.py`.
