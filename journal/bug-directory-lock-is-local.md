@@ -1,0 +1,11 @@
+# Two mounts lock one directory exclusively (not fixed)
+
+**Found by** a model reproducing suspected faults.
+
+**How it shows.** `flock(LOCK_EX | LOCK_NB)` on one directory succeeds on two mounts.
+
+**Cause.** `fuse_dir_operations` in `fs/fuse/dir.c` has neither `flock` nor `lock`, so the `flock` system call uses `locks_lock_file_wait`, which is local (read in 6.12.124, observed on 7.3).
+
+**Why it stays.** The mount receives no request, so it can neither forward nor refuse the call. The OPENDIR before it is that of any listing. Polling `/proc/locks` would learn of a lock only after its grant.
+
+**Test.** `test_directory_lock_excludes_another_mount` in `tests/cluster/test_kernel_cache_limits.py` is expected to fail.

@@ -1,0 +1,131 @@
+"""Known issues: calls that the kernel answers from its caches, without a request to the mount."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import subprocess
+import sys
+import termios
+
+import pytest
+
+from history_checker import system_calls
+from known_issue import KnownIssue, check_known_issue
+from local_cluster import wait_until
+from mount_support import expect_errno, open_descriptor
+from mount_variants import mount_directory, repeat_in_background
+
+
+def expect_known_issue(reason, strict=True):
+    return pytest.mark.xfail(raises=KnownIssue, strict=strict, reason=reason)
+
+
+def get_errno(function, *arguments):
+    try:
+        function(*arguments)
+    except OSError as error:
+        return error.errno
+    return 0
+
+
+@expect_known_issue("the kernel keeps the locks of a directory to itself")
+def test_directory_lock_excludes_another_mount(shared_directories):
+    with open_descriptor(shared_directories[0], os.O_RDONLY) as first, \
+            open_descriptor(shared_directories[1], os.O_RDONLY) as second:
+        fcntl.flock(first, fcntl.LOCK_EX)
+        result = get_errno(fcntl.flock, second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    check_known_issue(result == errno.EAGAIN, "two mounts hold the lock")
+
+
+def count_copied_bytes(descriptor):
+    return os.copy_file_range(descriptor, descriptor, 100, 0, 1000)
+
+
+def count_readable_bytes(descriptor):
+    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+
+def count_aio_bytes(descriptor):
+    return len(system_calls.read_with_aio(descriptor, 100, 0))
+
+
+@expect_known_issue("the kernel ends these calls at its cached size")
+@pytest.mark.parametrize("count_bytes", [count_copied_bytes, count_readable_bytes, count_aio_bytes])
+def test_idle_descriptor_sees_the_append_of_another_mount(shared_directories, count_bytes):
+    flags = os.O_RDWR | os.O_CREAT | os.O_DIRECT
+    with open_descriptor(shared_directories[0] / "file", flags) as descriptor:
+        (shared_directories[1] / "file").write_bytes(b"data")
+        check_known_issue(count_bytes(descriptor) == 4, "the call ended at the old size")
+
+
+@expect_known_issue("some kernels serve sendfile from cached pages", strict=False)
+@pytest.mark.parametrize("variant", ["rw", "pid_namespace"])
+def test_sendfile_sees_the_write_of_another_mount(shared_cluster, shared_directories, variant):
+    def read_with_sendfile():
+        try:
+            return system_calls.read_with_sendfile(descriptor, 3, 0)
+        except OSError as error:
+            assert error.errno == errno.EINVAL
+
+    (shared_directories[1] / "file").write_bytes(b"old")
+    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
+            open_descriptor(directory / "file", os.O_RDONLY) as descriptor:
+        if variant == "rw":
+            with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
+                assert mapping[:] == b"old"
+        read_with_sendfile()
+        (shared_directories[1] / "file").write_bytes(b"new")
+        check_known_issue(read_with_sendfile() != b"old", "sendfile returned the old bytes")
+
+
+@expect_known_issue("the kernel answers getcwd from its dentries")
+def test_getcwd_follows_the_rename_of_another_mount(shared_directories):
+    local, remote = shared_directories
+    (local / "old").mkdir()
+    with contextlib.chdir(local / "old"):
+        (remote / "old").rename(remote / "new")
+        check_known_issue(os.getcwd() == str(local / "new"), "getcwd returned the old path")
+
+
+@expect_known_issue("some kernels drop a dentry whose lookup has failed", strict=False)
+def test_getcwd_works_after_a_failed_lookup(start_cluster):
+    settings = {"client.operation_timeout_ms": 2000, "client.use_read_leases": False}
+    cluster = start_cluster(node_count=14, settings=settings)
+    path = cluster.mounts[0] / "directory"
+    wait_until(lambda: get_errno(path.mkdir) in (0, errno.EEXIST))
+    # The root's cached attributes let the call get as far as the lookup, which mkdir always sends.
+    with mount_directory(cluster, path, "attribute_timeout_ms=600000") as directory, \
+            contextlib.chdir(directory):
+        cluster.kill_nodes(range(14))
+        with expect_errno(errno.EIO):
+            directory.mkdir()
+        check_known_issue(get_errno(os.getcwd) == 0, "getcwd failed")
+
+
+@expect_known_issue("the kernel refuses the change by its cached owner")
+@pytest.mark.skipif(os.geteuid() != 0, reason="switching users needs root")
+def test_new_owner_changes_the_mode_through_an_earlier_descriptor(shared_directories):
+    with open_descriptor(shared_directories[0] / "file", os.O_RDONLY | os.O_CREAT) as descriptor:
+        os.chown(shared_directories[1] / "file", 5001, 5001)
+        os.seteuid(5001)
+        result = get_errno(os.fchmod, descriptor, 0o600)
+        os.seteuid(0)
+    check_known_issue(result == 0, f"fchmod failed with errno {result}")
+
+
+@expect_known_issue("a detached mount cannot refresh the kernel's attributes", strict=False)
+def test_detached_mount_copies_the_append_of_another_mount(shared_cluster, shared_directories):
+    with mount_directory(shared_cluster, shared_directories[0], "writeback") as directory, \
+            contextlib.ExitStack() as stack:
+        source, target, remote = (
+            stack.enter_context(open_descriptor(path, os.O_RDWR | os.O_CREAT))
+            for path in (directory / "file", directory / "copy", shared_directories[1] / "file")
+        )
+        subprocess.run(["fusermount3", "-uz", directory.parent], check=True)
+        stack.enter_context(repeat_in_background(lambda: os.pwrite(source, b"x", 0), 4))
+        for offset in range(1, 10):
+            os.pwrite(remote, b"y", offset)
+            assert os.fstat(source).st_size == offset + 1
+            check_known_issue(os.copy_file_range(source, target, 1, offset), "the copy ended early")
