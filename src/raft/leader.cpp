@@ -367,7 +367,8 @@ bool Leader::is_group_slow() const {
 
 bool Leader::is_slow() const {
   const Duration threshold = context_.timeouts.get_slow_leader_threshold();
-  return threshold > 0s &&
+  // With two voters, every quorum of a successor would contain this one.
+  return threshold > 0s && log_.get_membership().voter_ids_size() > 2 &&
          (network_delay_.is_slow(context_.now, threshold) ||
           disk_delay_.is_slow(context_.now, threshold)) &&
          !is_group_slow();
