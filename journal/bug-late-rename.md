@@ -16,6 +16,8 @@ other partitions, yet the driver continued an undecided transaction of any age. 
   coordinator failed would still discard writes acknowledged minutes later. Changes of such a file now wait for the transaction, and reads wait for a truncation.
   The leader waits before it proposes, so old log entries apply as before. A write that overtakes the preparation began before the decision, and may precede it.
 
+A model testing this fix found that one waiting query delayed a client's whole batch of extent queries. In a batch it now fails with `conflict`, and the client repeats it.
+
 **Rejected.** Aborting only the transactions of earlier terms misses a pause of all voters, after which the term can continue.
 
 **Cost.** A failover repeats the undecided transactions. While a coordinator has no majority, a file that one of its transactions was about to

@@ -24,7 +24,7 @@ A model testing the first version found that a deleted lock file fenced its hold
 its removal ended its locks. A descriptor now claims its file when it requests a lock.
 
 **Cost.** A session with an exclusive lock pays one more request for each change, except for writes to its only locked file. A write sends it together with its shards; other changes take a round trip longer. Its changes are refused
-while a lock's partition is unavailable. After a loss, unrelated processes of the same session get `EIO` too, until the holder unlocks or closes.
+while a lock's partition is unavailable, because the holder cannot tell that from being cut off while the lock passes to another client. After a loss, unrelated processes of the same session get `EIO` too, until the holder unlocks or closes.
 
 **Not covered.** Shared locks fence only their own file. Page writes of mappings belong to no process, and buffered writes are checked when they enter the buffer.
 A change that is under way when a pause begins can pass if the machine's clock stops, or if `metadata.lock_timeout_ms` is below `client.operation_timeout_ms`.

@@ -15,6 +15,8 @@ namespace {
 // Covers a failover of a lock's partition, and is below a lock's renewal interval, by which the
 // renewed lock outlasts the timeout of the change.
 constexpr Duration kVerificationTimeout = 900ms;
+// For changes other than writes, which also outlast a slow election.
+constexpr Duration kVerificationRetryTimeout = 5s;
 
 constexpr std::array kVerifiedOpcodes{FUSE_CREATE,   FUSE_MKNOD,   FUSE_MKDIR,    FUSE_SYMLINK,
                                       FUSE_LINK,     FUSE_UNLINK,  FUSE_RMDIR,    FUSE_RENAME,
@@ -22,7 +24,15 @@ constexpr std::array kVerifiedOpcodes{FUSE_CREATE,   FUSE_MKNOD,   FUSE_MKDIR,  
                                       FUSE_FALLOCATE};
 
 Task<Result<void>> run_after_verification(KernelRequest& request, Task<Result<void>> attempt) {
-  QFS_CO_RETURN_IF_ERROR(co_await verify_locks_before_write(request, /*written_inode_id=*/0));
+  Runtime& runtime = request.get_context().client.get_runtime();
+  const Deadline deadline = runtime.get_time() + kVerificationRetryTimeout;
+  const auto verify_locks = [&] {
+    return verify_locks_before_write(request, /*written_inode_id=*/0);
+  };
+  const auto should_retry = [&](const Error& error) {
+    return is_definite_refusal(error) && runtime.get_time() < deadline;
+  };
+  QFS_CO_RETURN_IF_ERROR(co_await retry_operation(runtime, verify_locks, should_retry));
   co_return co_await attempt;
 }
 

@@ -25,15 +25,18 @@ Task<Result<void>> wait_for_locked_keys(Runtime& runtime, Partition& partition, 
   co_return {};
 }
 
+bool are_contents_locked(const KeyLockTable& key_locks, InodeId inode_id, InodeAccess access) {
+  if (key_locks.is_empty()) return false;
+  const KeyLockTable::Lock* lock = key_locks.find_lock(make_inode_lock_key(inode_id));
+  return lock != nullptr && lock->blocks_readers && lock->discards_contents &&
+         (!lock->is_removal || access == InodeAccess::kChange);
+}
+
 Task<Result<void>> wait_for_locked_contents(Runtime& runtime, Partition& partition,
                                             InodeId inode_id, InodeAccess access,
                                             Deadline deadline) {
-  const KeyLockTable& key_locks = partition.get_tables().key_locks;
-  if (key_locks.is_empty()) co_return {};
+  if (!are_contents_locked(partition.get_tables().key_locks, inode_id, access)) co_return {};
   const std::string key = make_inode_lock_key(inode_id);
-  const KeyLockTable::Lock* lock = key_locks.find_lock(key);
-  if (lock == nullptr || !lock->discards_contents) co_return {};
-  if (lock->is_removal && access == InodeAccess::kRead) co_return {};
   co_return co_await wait_for_locked_keys(runtime, partition, key, key + '\0', deadline);
 }
 

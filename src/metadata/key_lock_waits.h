@@ -13,7 +13,9 @@ Task<Result<void>> wait_for_locked_keys(Runtime& runtime, Partition& partition, 
 
 enum class InodeAccess { kRead, kChange };
 
-// Waits for a truncation of the file. A change also waits for the removal of its last link.
+// Returns whether `access` must wait: for a truncation of the file, and a change also for the
+// removal of its last link.
+bool are_contents_locked(const KeyLockTable& key_locks, InodeId inode_id, InodeAccess access);
 Task<Result<void>> wait_for_locked_contents(Runtime& runtime, Partition& partition,
                                             InodeId inode_id, InodeAccess access,
                                             Deadline deadline);

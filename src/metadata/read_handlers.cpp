@@ -58,11 +58,22 @@ Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
 Task<Result<proto::ReadExtentsResponse>> handle_read_extents(
     ServiceContext& context, Partition& partition, const proto::ReadExtentsRequest& request,
     Deadline deadline) {
-  for (const proto::ExtentQuery& query : request.queries()) {
+  if (request.queries_size() == 1) {
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(
-        context.runtime, partition, query.inode_id(), InodeAccess::kRead, deadline));
+        context.runtime, partition, request.queries(0).inode_id(), InodeAccess::kRead, deadline));
   }
-  co_return read_extents(partition.get_tables(), request, TimeSlice(Runtime::get_current()));
+  const PartitionTables& tables = partition.get_tables();
+  QFS_CO_ASSIGN_OR_RETURN(proto::ReadExtentsResponse response,
+                          read_extents(tables, request, TimeSlice(Runtime::get_current())));
+  // The other queries of a batch must not wait, so the client repeats this one.
+  for (proto::ExtentPage& page : *response.mutable_pages()) {
+    if (!are_contents_locked(tables.key_locks, page.attributes().inode_id(), InodeAccess::kRead))
+      continue;
+    page.Clear();
+    *page.mutable_error() = make_error_record(
+        {ErrorCode::kConflict, "an unfinished transaction may truncate the file"});
+  }
+  co_return response;
 }
 
 Task<Result<proto::ReadDirectoryResponse>> read_unlocked_entries(

@@ -9,9 +9,12 @@ import time
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor
 from test_locks import try_flock
+
+PARTITION_MASK = 4095
 
 
 @pytest.fixture
@@ -60,6 +63,29 @@ def test_deletion_of_a_write_only_lock_file_fences_nobody(shared_directories):
         # A deleted file without a claim is removed within 6 s.
         time.sleep(8)
         os.mkdir(first / "directory")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True,
+                   reason="a holder cannot tell a failed partition from one that it cannot reach")
+def test_holder_of_a_lock_in_a_failed_partition_writes_to_a_healthy_one(start_cluster):
+    cluster = start_cluster(node_count=27, arguments=["--partitions", 2])
+    root = cluster.mounts[0]
+    for name in ("a", "b"):
+        (root / name).mkdir()
+    (directory,) = (path for path in root.iterdir() if path.stat().st_ino & PARTITION_MASK)
+    healthy, failed = (set(group["members"])
+                       for group in cluster.get_report("status")["partitions"])
+    victims = [int(name.removeprefix("node.")) for name in failed - healthy][:5]
+    assert len(victims) == 5
+    with open_descriptor(directory / "lock", os.O_RDWR | os.O_CREAT) as lock, \
+            open_descriptor(root / "data", os.O_RDWR | os.O_CREAT) as data:
+        def try_write(is_new_session):
+            return subprocess.call(["echo"], stdout=data, start_new_session=is_new_session) == 0
+
+        assert try_flock(lock)
+        cluster.kill_nodes(victims)
+        wait_until(lambda: try_write(is_new_session=True))
+        check_known_issue(try_write(is_new_session=False), "the holder's write was refused")
 
 
 def test_command_under_flock_is_fenced(cluster):

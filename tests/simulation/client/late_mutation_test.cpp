@@ -89,8 +89,13 @@ TEST_F(LateTransactionTest, DecidedTruncationPrecedesLaterReadsAndWritesOfTheFil
 
   EXPECT_TRUE(is_error(append_text(*second, "refused"), ErrorCode::kUnavailable));
   // The refusal does not count as a failure of the file's partition.
-  write_new_file(*second, kRootInodeId, "unrelated", "text");
-  EXPECT_TRUE(is_error(run(*first, first->read_file(file, 0, 3)), ErrorCode::kUnavailable));
+  const FileHandle unrelated_file = write_new_file(*second, kRootInodeId, "unrelated", "text");
+  std::vector<Task<Result<Buffer>>> reads;
+  for (const FileHandle handle : {file, unrelated_file})
+    reads.push_back(first->read_file(handle, 0, 3));
+  const std::vector<Result<Buffer>> results = run(*first, run_all(std::move(reads)));
+  EXPECT_TRUE(is_error(results[0], ErrorCode::kUnavailable));
+  EXPECT_TRUE(is_ok(results[1]));
   simulator.unblock_all_links();
   resume_failing_partition();
   get_value(append_text(*second, "new"));
