@@ -20,7 +20,7 @@ only if it held the fragment. The fence and the query of durable ranges both rep
 
 The identity files list the node's disks. A disk that disappears without an unusable directory to explain it was
 replaced, or an empty directory stands in for it. The node cannot tell which, so it counts like a dead node for one dead
-timeout from that start, and then as a loss. The files also list the directories that were mount points, and an empty
+timeout of running time, and then as a loss. The files also list the directories that were mount points, and an empty
 directory that no longer is one is not formatted.
 
 Cost: with three or more such nodes, a file with an unsettled write lease waits for the disks, or for 5 minutes after

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
 
 namespace quorumfs {
@@ -40,6 +41,17 @@ ClusterSpace estimate_cluster_space(const proto::ClusterMap& map) {
   }
   return {compute_shard_capacity(std::move(capacity_bytes)) * kDataShardCount,
           compute_shard_capacity(std::move(available_bytes)) * kDataShardCount};
+}
+
+bool lacks_metadata_space(const proto::ClusterMap& map, uint32_t partition_id) {
+  // A cold start needs 7 of the 9 voters.
+  constexpr int kMaxFullVoterCount = 2;
+  const auto is_nearly_full = [&](NodeId node_id) {
+    const proto::NodeRecord* node = find_node_record(map, node_id);
+    return node != nullptr && node->is_metadata_space_low();
+  };
+  return std::ranges::count_if(map.groups(static_cast<int>(partition_id)).member_ids(),
+                               is_nearly_full) > kMaxFullVoterCount;
 }
 
 }  // namespace quorumfs

@@ -28,4 +28,8 @@ struct ClusterSpace {
 // As accurate as estimate_available_bytes().
 ClusterSpace estimate_cluster_space(const proto::ClusterMap& map);
 
+// Returns true if so many voters of the partition have nearly full disks that the others could not
+// restart it.
+bool lacks_metadata_space(const proto::ClusterMap& map, uint32_t partition_id);
+
 }  // namespace quorumfs

@@ -110,9 +110,10 @@ bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve) {
          !(may_use_reserve ? node.is_reserve_exhausted() : node.is_full());
 }
 
-bool can_receive_fragment(const proto::NodeRecord& node, bool may_be_draining) {
+bool can_receive_fragment(const proto::NodeRecord& node, RelocationOptions options) {
   return node.has_storage_role() && node.state() == proto::NODE_STATE_UP &&
-         (may_be_draining || !node.is_draining()) && !node.is_reserve_exhausted();
+         (options.may_be_draining || !node.is_draining()) &&
+         (options.is_backfill || !node.is_repair_space_exhausted()) && !node.is_reserve_exhausted();
 }
 
 uint64_t get_segment_byte_limit(const proto::ClusterMap& map) {
@@ -180,15 +181,14 @@ Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
 Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
                                         std::span<const NodeId> member_nodes,
                                         const NodeIdSet& excluded_nodes, uint64_t seed,
-                                        bool may_be_draining) {
+                                        RelocationOptions options) {
   RackCounter racks;
   std::vector<Candidate> candidates;
   for (const Candidate& candidate : score_storage_nodes(map, seed)) {
     const proto::NodeRecord& node = *candidate.node;
     if (std::ranges::count(member_nodes, node.node_id()) > 0) {
       if (node.state() != proto::NODE_STATE_DEAD && !node.is_draining()) racks.add_node(node);
-    } else if (can_receive_fragment(node, may_be_draining) &&
-               !excluded_nodes.contains(node.node_id())) {
+    } else if (can_receive_fragment(node, options) && !excluded_nodes.contains(node.node_id())) {
       candidates.push_back(candidate);
     }
   }

@@ -29,8 +29,14 @@ inline constexpr int kPreferredRackLimit = kShardCount - kWriteQuorum;
 // and is not full or, with `may_use_reserve`, has some reserve left.
 bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve = false);
 
+struct RelocationOptions {
+  // Backfill may use more of a node's reserve than repair.
+  bool is_backfill = false;
+  bool may_be_draining = false;
+};
+
 // Returns true if a fragment may be relocated to `node`.
-bool can_receive_fragment(const proto::NodeRecord& node, bool may_be_draining = false);
+bool can_receive_fragment(const proto::NodeRecord& node, RelocationOptions options = {});
 
 // Returns the most data that a segment should hold, so that the reserve of a full cluster has room
 // for every partition to compact one segment at once. With up to 4 partitions per 14 nodes, it is
@@ -66,7 +72,7 @@ Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
 Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
                                         std::span<const NodeId> member_nodes,
                                         const NodeIdSet& excluded_nodes, uint64_t seed,
-                                        bool may_be_draining = false);
+                                        RelocationOptions options = {});
 
 // Returns the first of `targets` that can replace `source`, which is one of a segment's
 // `member_nodes`: it is no member, is not in `excluded_nodes`, and its rack then holds at most two

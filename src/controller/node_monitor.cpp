@@ -24,6 +24,8 @@ bool has_material_difference(const proto::NodeRecord& left, const proto::NodeRec
          left.has_metadata_role() != right.has_metadata_role() || left.state() != right.state() ||
          left.incarnation() != right.incarnation() || left.is_full() != right.is_full() ||
          left.is_reserve_exhausted() != right.is_reserve_exhausted() ||
+         left.is_repair_space_exhausted() != right.is_repair_space_exhausted() ||
+         left.is_metadata_space_low() != right.is_metadata_space_low() ||
          std::abs(int64_t{left.used_percent()} - right.used_percent()) >= kUsageHysteresisPercent ||
          high_capacity - low_capacity > high_capacity / 100 * kUsageHysteresisPercent;
 }

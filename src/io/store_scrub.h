@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "io/disk.h"
+#include "io/runtime.h"
 
 namespace quorumfs {
 
@@ -14,14 +15,18 @@ using ScrubThrottle = std::function<Task<void>(uint64_t byte_count)>;
 
 // Verifies all files of `store`, which is on `disk` and has the methods list_files() and
 // verify_file() of KeyValueStore. Each file is one operation, so that the disk does not appear to
-// hang. Errors: those of verify_file().
+// hang. Errors: those of verify_file() that recur.
 template <typename Store>
 Task<Result<void>> verify_store_files(Disk& disk, Store& store, ScrubThrottle throttle) {
   const std::vector<std::string> names = co_await disk.run([&] { return store.list_files(); });
   for (const std::string& name : names) {
-    QFS_CO_ASSIGN_OR_RETURN(const uint64_t size,
-                            co_await disk.run([&] { return store.verify_file(name); }));
-    co_await throttle(size);
+    const auto verify_file = [&] { return store.verify_file(name); };
+    Result<uint64_t> size = co_await disk.run(verify_file);
+    // It may be temporary, such as a lack of descriptors.
+    if (has_error(size, ErrorCode::kIoError)) co_await Runtime::get_current().sleep_for(1min);
+    if (!size) size = co_await disk.run(verify_file);
+    QFS_CO_RETURN_IF_ERROR(size);
+    co_await throttle(*size);
   }
   co_return Result<void>();
 }

@@ -1,5 +1,6 @@
 #include "maintenance/fragment_sweeper.h"
 
+#include "cluster/backup_retention.h"
 #include "common/log.h"
 #include "controller/methods.h"
 #include "io/concurrent_loop.h"
@@ -125,11 +126,12 @@ Task<Result<std::vector<proto::FragmentId>>> FragmentSweeper::exclude_referenced
   QFS_CO_ASSIGN_OR_RETURN(
       const proto::DeletionConstraints constraints,
       co_await query_partition(context_.group_client, kControllerGroupId, kGetDeletionConstraints));
-  // Only a rollback loses the record of a retained segment, which may be opened one epoch ahead.
-  const Epoch last_retained_epoch =
-      constraints.rollback_epoch() == 0
-          ? 0
-          : std::min(constraints.backup_retention().epoch(), constraints.rollback_epoch() + 1);
+  // Only a recovery loses the record of a segment that a retained backup refers to.
+  Epoch last_retained_epoch = 0;
+  for (const auto& backup : list_retained_backups(constraints.backup_retention())) {
+    if (backup.precedes_recovery())
+      last_retained_epoch = std::max(last_retained_epoch, backup.epoch());
+  }
   for (size_t i = 0; i < segment_ids.size(); ++i) {
     const SegmentId segment_id = segment_ids[i];
     const bool is_referenced = references[i].live_bytes > 0;

@@ -89,11 +89,11 @@ bool RebuildPlanner::can_continue_move(const proto::SegmentRecord& record,
 std::optional<proto::FragmentLocation> RebuildPlanner::find_unblocking_move(
     const proto::SegmentRecord& record, uint32_t blocked_index) const {
   if (!record.is_sealed() || record.layout().locations_size() > kShardCount) return std::nullopt;
+  const bool is_missing = !context_.is_node_up(get_primary_node(record.layout(), blocked_index));
   for (const proto::FragmentLocation& retired : record.retired_locations()) {
     const proto::NodeRecord* node = context_.view.find_node(retired.node_id());
     if (retired.shard_index() != blocked_index || node == nullptr ||
-        !can_receive_fragment(
-            *node, !context_.is_node_up(get_primary_node(record.layout(), blocked_index)))) {
+        !can_receive_fragment(*node, {.may_be_draining = is_missing})) {
       continue;
     }
     for (const proto::FragmentLocation& source : record.layout().locations()) {
@@ -239,18 +239,20 @@ std::optional<NodeId> RebuildPlanner::choose_target(const Check& check, uint32_t
   for (const proto::NodeRecord& node : map.nodes()) {
     if (prober_.is_node_slow(node.node_id())) avoided_nodes.insert(node.node_id());
   }
+  RelocationOptions options{.is_backfill = !check.record.is_sealed()};
   for (const NodeIdSet* excluded_nodes : {&avoided_nodes, &retired_nodes}) {
     const Result<NodeId> target =
-        choose_relocation_target(map, member_nodes, *excluded_nodes, check.segment_id);
+        choose_relocation_target(map, member_nodes, *excluded_nodes, check.segment_id, options);
     if (target) return *target;
   }
   if (failed_target || context_.is_node_up(primary_id)) return failed_target;
   // A shard on a draining node is better than none.
+  options.may_be_draining = true;
   for (const proto::FragmentLocation& location : check.record.layout().locations()) {
     if (location.shard_index() == shard_index) std::erase(member_nodes, location.node_id());
   }
-  const Result<NodeId> target = choose_relocation_target(
-      map, member_nodes, retired_nodes, check.segment_id, /*may_be_draining=*/true);
+  const Result<NodeId> target =
+      choose_relocation_target(map, member_nodes, retired_nodes, check.segment_id, options);
   return target ? std::optional(*target) : std::nullopt;
 }
 
@@ -271,8 +273,7 @@ void RebuildPlanner::submit_job(const Check& check, proto::FragmentLocation targ
 
 bool RebuildPlanner::has_enough_nodes_for_rewrite() const {
   return std::ranges::count_if(context_.view.get_map()->nodes(), [&](const auto& node) {
-           return is_node_writable(node, /*may_use_reserve=*/true) &&
-                  !prober_.is_node_slow(node.node_id());
+           return can_receive_fragment(node) && !prober_.is_node_slow(node.node_id());
          }) >= kShardCount;
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/capacity.h"
 #include "metadata/key_lock_waits.h"
 #include "metadata/methods.h"
 #include "metadata/partition_leader.h"
@@ -17,6 +18,11 @@ constexpr Duration kMinConflictDelay = 1ms;
 constexpr Duration kMaxConflictDelay = 64ms;
 // Bounds a request whose caller set no deadline.
 constexpr Duration kMaxHandlingTime = 1min;
+
+bool adds_records(const proto::MutationRequest& request) {
+  return request.has_commit_write() || request.has_create_inode() || request.has_link_inode() ||
+         request.set_extended_attribute().has_value();
+}
 
 // Returns the session's result once it is not pending, and the pending result at `deadline`.
 // Errors: kConflict (the transaction was aborted and may start again), kSessionExpired.
@@ -137,6 +143,11 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     if (mutation.has_create_inode()) {
       command.set_inode_partition_id(choose_inode_partition(partition_id, mutation));
     }
+    const proto::ClusterMap& map = *context_.cluster_view.get_map();
+    command.set_lacks_space(
+        adds_records(mutation) &&
+        (lacks_metadata_space(map, partition_id) ||
+         (mutation.has_create_inode() && lacks_metadata_space(map, command.inode_partition_id()))));
     std::string encoded_command = encode_partition_command(command);
     Result<std::string> applied =
         co_await (is_throttled ? propose_removal(replica, std::move(encoded_command), deadline)

@@ -194,6 +194,9 @@ std::string Partition::apply_mutation(const Command& command) {
     transaction_progressed_.notify_all();
   }
   if (!result.empty()) return result;
+  if (command.lacks_space()) {
+    return result = encode_failure({ErrorCode::kNoSpace, "the metadata disks are nearly full"});
+  }
   if (needs_transaction(request)) return begin_transaction(command);
   if (const Result<void> unleased = check_not_leased(state_->tables, request); !unleased) {
     state_->tables.sessions.erase_result(request.session());

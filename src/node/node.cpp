@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kMaxMapWait = 30s;
 constexpr Duration kDiskProbeTimeout = 250ms;
+constexpr Duration kMinScrubInterval = 1s;
 // Lets requests that are in flight finish, and the new map reach the clients.
 constexpr Duration kStopDelay = 100ms;
 
@@ -70,6 +71,17 @@ Task<Result<void>> Node::start_roles() {
                       get_node_id(), options_);
     const Result<void> started = co_await metadata_->get_host().start();
     has_started_replicas_ = started.has_value();
+    if (started) {
+      metadata_space_monitor_.emplace(environment_.runtime, get_metadata_disk(),
+                                      options_.replication.journal_bytes);
+    }
+    if (started && options_.storage.scrub_bytes_per_second != 0) {
+      metadata_->get_host().start_scrubber(
+          std::max(options_.storage.scrub_interval, kMinScrubInterval),
+          [this](uint64_t byte_count) -> Task<void> {
+            co_await metadata_scrub_limiter_.acquire_bytes(byte_count);
+          });
+    }
     // The fragments are still worth serving. The controller replaces the replicas.
     const bool is_damaged = has_error(started, ErrorCode::kCorruption) ||
                             has_error(started, ErrorCode::kIoError) ||
@@ -119,16 +131,19 @@ Task<void> Node::report_foreign_seeds() {
   }
 }
 
-// Only a start reads the file, so damage to it would accumulate unnoticed.
 Task<void> Node::rewrite_identity(size_t disk_index) {
   Disk& disk = *identity_.disks[disk_index];
-  while (options_.storage.scrub_bytes_per_second != 0) {
-    co_await environment_.runtime.sleep_for(
-        std::max<Duration>(options_.storage.scrub_interval, 1s));
+  const auto write_after_delay = [&](Duration delay) -> Task<void> {
+    co_await environment_.runtime.sleep_for(delay);
     const Result<void> result = co_await disk.run([&] {
       return write_record_file(disk, kIdentityPath, identity_.disk_identities[disk_index]);
     });
     if (!result) QFS_LOG_WARNING("cannot rewrite an identity: {}", format_error(result.error()));
+  };
+  if (identity_.has_replaced_disk) co_await write_after_delay(options_.controller.dead_timeout);
+  // Only a start reads the file, so damage to it would accumulate unnoticed.
+  while (options_.storage.scrub_bytes_per_second != 0) {
+    co_await write_after_delay(std::max(options_.storage.scrub_interval, kMinScrubInterval));
   }
 }
 
@@ -203,6 +218,7 @@ proto::HeartbeatRequest Node::create_report() {
   node.set_rack(options_.rack);
   node.set_has_storage_role(options_.has_storage_role);
   node.set_has_metadata_role(has_working_replicas());
+  node.set_is_metadata_space_low(has_started_replicas_ && metadata_space_monitor_->is_space_low());
   node.set_incarnation(start_id_);
   if (!storage_) {
     if (!node.has_metadata_role()) node.set_state(proto::NODE_STATE_DOWN);
@@ -214,6 +230,7 @@ proto::HeartbeatRequest Node::create_report() {
   node.set_capacity_bytes(status.capacity_bytes);
   node.set_is_full(status.is_full);
   node.set_is_reserve_exhausted(status.is_reserve_exhausted);
+  node.set_is_repair_space_exhausted(status.is_repair_space_exhausted);
   const uint64_t usable_bytes = status.used_bytes + status.available_bytes;
   node.set_used_percent(usable_bytes == 0 ? 100 : status.used_bytes * 100 / usable_bytes);
   proto::StorageUsage& usage = *report.mutable_usage();

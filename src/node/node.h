@@ -16,8 +16,10 @@
 #include "node/heartbeat_sender.h"
 #include "node/map_cache.h"
 #include "node/metadata_role.h"
+#include "node/metadata_space_monitor.h"
 #include "node/node_identity.h"
 #include "rpc/rpc_server.h"
+#include "storage/rate_limiter.h"
 #include "storage/storage_service.h"
 
 namespace quorumfs {
@@ -92,6 +94,9 @@ class Node {
   ParityScrubber parity_scrubber_{rpc_client_, group_client_, view_, damage_reporter_};
   std::unique_ptr<StorageService> storage_;
   std::optional<ExtentCopier> extent_copier_;
+  RateLimiter metadata_scrub_limiter_{environment_.runtime,
+                                      options_.storage.scrub_bytes_per_second};
+  std::optional<MetadataSpaceMonitor> metadata_space_monitor_;
   std::optional<MetadataRole> metadata_;
   bool has_started_replicas_ = false;
   std::optional<MapSubscriber> map_subscriber_;

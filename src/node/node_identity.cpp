@@ -67,8 +67,9 @@ std::set<std::string> collect_mount_points(const std::vector<DiskContents>& disk
   return mount_points;
 }
 
-// Gives each of `disks` an identity with a disk id, and adds the node's disks to `common`. Returns
-// true if a recorded disk is missing that `unusable_count` directories cannot account for.
+// Gives each of `disks` an identity with a disk id, and adds the node's disks to `common`, the
+// missing ones last. Returns true if a recorded disk is missing that `unusable_count` directories
+// cannot account for.
 bool assign_disk_ids(Runtime& runtime, std::vector<DiskContents>& disks, size_t unusable_count,
                      proto::DiskIdentity& common) {
   std::set<uint64_t> missing_ids;
@@ -80,8 +81,7 @@ bool assign_disk_ids(Runtime& runtime, std::vector<DiskContents>& disks, size_t 
                        disk.identity->node_disk_ids().end());
   }
   for (const uint64_t disk_id : common.node_disk_ids()) missing_ids.erase(disk_id);
-  if (unusable_count > 0)
-    common.mutable_node_disk_ids()->Add(missing_ids.begin(), missing_ids.end());
+  common.mutable_node_disk_ids()->Add(missing_ids.begin(), missing_ids.end());
   return missing_ids.size() > unusable_count;
 }
 
@@ -184,6 +184,11 @@ Result<NodeIdentity> establish_identity(Runtime& runtime, const std::vector<Node
     has_replicas |= disk.has_replicas;
     result.disks.push_back(disk.source->disk);
     result.disk_identities.push_back(*disk.identity);
+  }
+  if (result.has_replaced_disk && errors.empty()) {
+    for (proto::DiskIdentity& disk_identity : result.disk_identities) {
+      disk_identity.mutable_node_disk_ids()->Truncate(static_cast<int>(readable_disks.size()));
+    }
   }
   result.may_lack_replica_disk = !has_replicas && !errors.empty();
   if (result.disks.empty()) return Failure(errors.front());

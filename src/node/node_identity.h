@@ -25,9 +25,10 @@ struct NodeIdentity {
   NodeId node_id = 0;
   // The disks that work. The first holds the Raft state and the cached cluster map.
   std::vector<Disk*> disks;
-  // The contents of the identity file of each of `disks`.
+  // The contents of the identity file of each of `disks`, without the replaced disks. Until these
+  // are stored, each start has `has_replaced_disk`.
   std::vector<proto::DiskIdentity> disk_identities;
-  // A disk of the previous run was replaced, or is no longer configured.
+  // A disk of an earlier run was replaced, or is no longer configured.
   bool has_replaced_disk = false;
   // None of `disks` holds Raft state, but a disk that was left out may.
   bool may_lack_replica_disk = false;

@@ -241,6 +241,10 @@ std::shared_ptr<Replica> GroupHost::find_replica(GroupId group_id) {
 
 std::vector<proto::ReplicaStatus> GroupHost::get_statuses() const { return state_->get_statuses(); }
 
+void GroupHost::start_scrubber(Duration interval, ScrubThrottle throttle) {
+  state_->tasks.spawn(state_->storage.run_scrubber(interval, std::move(throttle)));
+}
+
 const std::optional<Error>& GroupHost::get_disk_error() const {
   return state_->storage.get_failure();
 }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "io/disk.h"
+#include "io/store_scrub.h"
 #include "io/task_scope.h"
 #include "replication/group_method.h"
 #include "replication/options.h"
@@ -113,6 +113,8 @@ class GroupHost {
   std::vector<proto::ReplicaStatus> get_statuses() const;
   // After a disk error, every replica has stopped until the process restarts.
   const std::optional<Error>& get_disk_error() const;
+  // Starts ReplicaStorage::run_scrubber(). Requires a successful start().
+  void start_scrubber(Duration interval, ScrubThrottle throttle);
   RpcClient& get_rpc_client() { return rpc_client_; }
   RpcServer& get_rpc_server() { return rpc_server_; }
 

@@ -2,6 +2,7 @@
 
 #include "common/key_encoding.h"
 #include "common/log.h"
+#include "io/detached_task.h"
 #include "io/restart_reserve.h"
 
 namespace quorumfs {
@@ -22,6 +23,22 @@ constexpr char kDataTag = 'S';
 constexpr size_t kRecordHeaderBytes = 17;
 constexpr uint8_t kFirstPartFlag = 1;
 constexpr uint8_t kLastPartFlag = 2;
+
+// Makes the views of `updates` refer to the returned buffer.
+Buffer copy_referenced_bytes(std::vector<KeyValueUpdate>& updates) {
+  size_t byte_count = 0;
+  for (const KeyValueUpdate& update : updates)
+    byte_count += update.key.size() + update.value.size();
+  Buffer bytes = Buffer::allocate(byte_count);
+  char* output = bytes.get_mutable_data();
+  for (KeyValueUpdate& update : updates) {
+    for (std::string_view* view : {&update.key, &update.value}) {
+      *view = {output, view->copy(output, view->size())};
+      output += view->size();
+    }
+  }
+  return bytes;
+}
 
 Result<void> write_records(KeyValueStore& store, uint64_t data_id,
                            const std::string& encoded_records) {
@@ -179,29 +196,51 @@ Task<Result<void>> ReplicaStorage::wait_until_durable(uint64_t sequence) {
   co_return check_result(co_await journal_->wait_until_durable(sequence));
 }
 
-Task<Result<void>> ReplicaStorage::write_updates(std::vector<KeyValueUpdate> updates) {
+Task<Result<void>> ReplicaStorage::run_store_call(std::function<Result<void>()> function) {
   QFS_CO_RETURN_IF_ERROR(check_result({}));
-  co_return check_result(co_await disk_.run([&] { return store_->write(updates); }));
+  Result<void> result = co_await disk_.run(std::move(function));
+  co_return has_error(result, ErrorCode::kProtocolError) ? result : check_result(result);
+}
+
+Task<Result<void>> ReplicaStorage::run_ordered_write(std::function<Result<void>()> function) {
+  const auto permit = co_await write_mutex_.acquire();
+  co_return co_await run_store_call(std::move(function));
+}
+
+Task<Result<void>> ReplicaStorage::write_updates(std::vector<KeyValueUpdate> updates) {
+  Buffer bytes = copy_referenced_bytes(updates);
+  Task<Result<void>> write =
+      run_ordered_write([this, bytes = std::move(bytes), batch = std::move(updates)] {
+        return store_->write(batch);
+      });
+  co_return *co_await run_in_scope(store_calls_, std::move(write));
 }
 
 Task<Result<void>> ReplicaStorage::write_encoded_records(uint64_t data_id,
                                                          std::string encoded_records) {
-  QFS_CO_RETURN_IF_ERROR(check_result({}));
-  Result<void> result =
-      co_await disk_.run([&] { return write_records(*store_, data_id, encoded_records); });
-  co_return has_error(result, ErrorCode::kProtocolError) ? result : check_result(result);
+  Task<Result<void>> write =
+      run_ordered_write([this, data_id, records = std::move(encoded_records)] {
+        return write_records(*store_, data_id, records);
+      });
+  co_return *co_await run_in_scope(store_calls_, std::move(write));
 }
 
 Task<Result<void>> ReplicaStorage::flush_store() {
-  QFS_CO_RETURN_IF_ERROR(check_result({}));
-  co_return check_result(co_await disk_.run([this] { return store_->flush(); }));
+  co_return *co_await run_in_scope(store_calls_,
+                                   run_store_call([this] { return store_->flush(); }));
 }
 
-void ReplicaStorage::erase_data(uint64_t data_id) { erasures_.spawn(run_erasure(data_id)); }
+void ReplicaStorage::erase_data(uint64_t data_id) { store_calls_.spawn(run_erasure(data_id)); }
 
 Task<void> ReplicaStorage::run_erasure(uint64_t data_id) {
-  if (failure_) co_return;
-  std::ignore = check_result(co_await disk_.run([&] { return erase_records(data_id); }));
+  std::ignore = co_await run_ordered_write([this, data_id] { return erase_records(data_id); });
+}
+
+Task<void> ReplicaStorage::run_scrubber(Duration interval, ScrubThrottle throttle) {
+  for (Duration delay = std::min(interval, kFirstScrubDelay); !failure_; delay = interval) {
+    co_await runtime_.sleep_for(delay);
+    std::ignore = check_result(co_await verify_store_files(disk_, *store_, throttle));
+  }
 }
 
 Result<void> ReplicaStorage::erase_records(uint64_t data_id) {

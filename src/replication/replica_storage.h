@@ -8,6 +8,7 @@
 
 #include "common/ids.h"
 #include "io/journal.h"
+#include "io/store_scrub.h"
 #include "io/task_scope.h"
 #include "proto/raft.pb.h"
 #include "raft/durable_state.h"
@@ -49,13 +50,17 @@ class ReplicaStorage {
   Disk& get_disk() { return disk_; }
   // Held while a descriptor is built and written, so that descriptors are written in order.
   Task<std::optional<Semaphore::Permit>> lock_descriptors() { return descriptor_mutex_.acquire(); }
-  // These three run on a worker thread.
+  // These three run on a worker thread. They continue if the caller is cancelled, and writes are
+  // applied in the order of the calls.
   Task<Result<void>> write_updates(std::vector<KeyValueUpdate> updates);
   // `encoded_records` is a proto::KeyValueRecordList.
   Task<Result<void>> write_encoded_records(uint64_t data_id, std::string encoded_records);
   Task<Result<void>> flush_store();
   // Starts to erase records that no descriptor refers to. It is not durable; open() repeats it.
   void erase_data(uint64_t data_id);
+
+  // Verifies the store on the device once per `interval`. Damage counts as an error of the store.
+  Task<void> run_scrubber(Duration interval, ScrubThrottle throttle);
 
   // Records the error of `result`, if it has one.
   Result<void> check_result(Result<void> result);
@@ -70,6 +75,8 @@ class ReplicaStorage {
   Result<void> erase_unreferenced_data(const ReplicasByInstance& replicas);
   Result<void> erase_records(uint64_t data_id);
   Task<void> run_erasure(uint64_t data_id);
+  Task<Result<void>> run_store_call(std::function<Result<void>()> function);
+  Task<Result<void>> run_ordered_write(std::function<Result<void>()> function);
 
   Runtime& runtime_;
   Disk& disk_;
@@ -77,9 +84,10 @@ class ReplicaStorage {
   std::unique_ptr<KeyValueStore> store_;
   std::unique_ptr<Journal> journal_;
   Semaphore descriptor_mutex_{1};
+  Semaphore write_mutex_{1};
   std::string write_buffer_;
   std::optional<Error> failure_;
-  TaskScope erasures_{runtime_};
+  TaskScope store_calls_{runtime_};
 };
 
 }  // namespace quorumfs

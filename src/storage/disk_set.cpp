@@ -89,7 +89,8 @@ Result<StorageDisk*> DiskSet::choose_new_disk() {
   QFS_RETURN_IF_ERROR(check_health());
   // If every disk is full, any of them refuses the write.
   StorageDisk* chosen_disk = nullptr;
-  for (const SpaceClass space_class : {SpaceClass::kClient, SpaceClass::kReserve}) {
+  for (const SpaceClass space_class :
+       {SpaceClass::kClient, SpaceClass::kRepair, SpaceClass::kReserve}) {
     for (const bool is_stalled : {false, true}) {
       uint64_t total_bytes = 0;
       for (size_t i = 0; i < disks_.size(); ++i) {

@@ -9,6 +9,8 @@ namespace {
 
 // No write may use this share of the file system. It is left for the index and for metadata.
 constexpr uint64_t kFileSystemHeadroomDivisor = 100;
+// get_segment_byte_limit() relies on the rest of the reserve being left for compaction.
+constexpr uint64_t kRepairReserveDivisor = 5;
 
 uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -48,7 +50,9 @@ uint64_t DiskSpace::get_free_bytes() const {
 
 uint64_t DiskSpace::get_available_bytes(SpaceClass space_class) const {
   if (space_class == SpaceClass::kReserve) return get_free_bytes();
-  return subtract_saturating(get_free_bytes(), get_reserve_bytes());
+  const uint64_t usable_reserve_bytes =
+      space_class == SpaceClass::kRepair ? get_reserve_bytes() / kRepairReserveDivisor : 0;
+  return subtract_saturating(get_free_bytes(), get_reserve_bytes() - usable_reserve_bytes);
 }
 
 uint64_t DiskSpace::get_reserve_bytes() const {

@@ -6,9 +6,9 @@
 
 namespace quorumfs {
 
-// Whether a write may use the reserve. Rebuilds and compaction do, because they restore redundancy
-// or free space.
-enum class SpaceClass { kClient, kReserve };
+// How much of the reserve a write may use: none, a fifth, or all. Backfill has a deadline, and
+// compaction frees space, so they may use all.
+enum class SpaceClass { kClient, kRepair, kReserve };
 
 // Accounts for the space of one disk between measurements of its file system.
 class DiskSpace {

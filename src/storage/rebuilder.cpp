@@ -109,7 +109,8 @@ Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, const RangeSet& pie
   std::vector<Task<Result<void>>> writes;
   writes.reserve(parts.size());
   for (const DataPiece& part : parts) {
-    writes.push_back(disks_.write_bytes(key, part, SpaceClass::kReserve, deadline));
+    writes.push_back(disks_.write_bytes(
+        key, part, is_repair ? SpaceClass::kRepair : SpaceClass::kReserve, deadline));
   }
   for (const Result<void>& write_result : co_await run_all(std::move(writes))) {
     QFS_CO_RETURN_IF_ERROR(write_result);

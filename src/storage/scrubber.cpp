@@ -148,12 +148,7 @@ Task<void> run_index_scrubber(Runtime& runtime, FragmentStore& store, ScrubThrot
   for (Duration delay = std::min(interval, kFirstScrubDelay);; delay = interval) {
     co_await runtime.sleep_for(delay);
     if (store.get_failure()) co_return;
-    Result<void> result = co_await store.verify_index(throttle);
-    // An I/O error may be temporary, such as a lack of descriptors.
-    if (has_error(result, ErrorCode::kIoError)) {
-      co_await runtime.sleep_for(kRetryInterval);
-      result = co_await store.verify_index(throttle);
-    }
+    const Result<void> result = co_await store.verify_index(throttle);
     if (result) continue;
     QFS_LOG_WARNING("disk {}: rewriting the index: {}", store.get_disk_index(),
                     format_error(result.error()));

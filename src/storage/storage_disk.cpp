@@ -1,6 +1,7 @@
 #include "storage/storage_disk.h"
 
 #include "common/log.h"
+#include "io/detached_task.h"
 #include "rpc/frame.h"
 
 namespace quorumfs {
@@ -11,16 +12,8 @@ constexpr uint64_t kMaxOperationCount = 1024;
 constexpr uint64_t kMinReadCharge = kReadMemoryBytes / kMaxOperationCount;
 
 template <typename T>
-struct Outcome {
-  Result<T> result;
-  Event finished;
-};
-
-template <typename T>
-Task<void> complete_operation(Task<Result<T>> operation, Semaphore::Permit permit,
-                              std::shared_ptr<Outcome<T>> outcome) {
-  outcome->result = co_await operation;
-  outcome->finished.set();
+Task<T> run_with_permit(Task<T> operation, Semaphore::Permit permit) {
+  co_return co_await operation;
 }
 
 Task<Result<std::vector<std::optional<RangeSet>>>> load_durable_ranges(
@@ -59,7 +52,6 @@ void StorageDisk::start_scrubber(const StorageOptions& options, BackgroundPacer&
   tasks_.spawn(run_index_scrubber(runtime_, *store_, throttle, options.scrub_interval));
 }
 
-// Cancelling a Disk::run() would block the event loop until the disk responds.
 template <typename T>
 Task<Result<T>> StorageDisk::run_detached(Task<Result<T>> operation, Semaphore& limit,
                                           uint64_t units, Deadline deadline) {
@@ -68,9 +60,9 @@ Task<Result<T>> StorageDisk::run_detached(Task<Result<T>> operation, Semaphore& 
     co_return make_error(ErrorCode::kOverloaded, "the queue of disk {} was full until the deadline",
                          store_->get_disk_index());
   }
-  const auto outcome = std::make_shared<Outcome<T>>();
-  tasks_.spawn(complete_operation(std::move(operation), std::move(*permit), outcome));
-  if (co_await outcome->finished.wait(deadline)) co_return std::move(outcome->result);
+  std::optional<Result<T>> result = co_await run_in_scope(
+      tasks_, run_with_permit(std::move(operation), std::move(*permit)), deadline);
+  if (result) co_return std::move(*result);
   co_return make_error(ErrorCode::kDeadlineExceeded, "disk {} did not respond before the deadline",
                        store_->get_disk_index());
 }

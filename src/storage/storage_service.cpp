@@ -22,29 +22,6 @@ constexpr int kMaxSourceCount = 64;
 constexpr size_t kMaxResponseRangeCount = 1 << 20;
 constexpr Duration kMetricsInterval = 5s;
 
-Result<void> validate_options(const StorageOptions& options, size_t disk_count) {
-  const auto refuse = [](std::string_view key, auto value, std::string_view expected) {
-    return make_error(ErrorCode::kInvalidArgument, "storage.{} is {}, expected {}", key, value,
-                      expected);
-  };
-  if (disk_count == 0) return make_error(ErrorCode::kInvalidArgument, "storage role has no disk");
-  if (options.journal_bytes < kMinJournalBytes || options.journal_bytes > kMaxJournalBytes) {
-    return refuse("journal_bytes", options.journal_bytes,
-                  fmt::format("{} to {}", kMinJournalBytes, kMaxJournalBytes));
-  }
-  if (options.checkpoint_interval < 1ms) {
-    return refuse("checkpoint_interval_ms", options.checkpoint_interval / 1ms, "at least 1");
-  }
-  if (options.scrub_interval < 1ms) {
-    return refuse("scrub_interval_ms", options.scrub_interval / 1ms, "at least 1");
-  }
-  if (options.max_queued_bytes == 0) return refuse("max_queued_bytes", 0, "at least 1");
-  if (!(options.reserved_percent >= 0 && options.reserved_percent <= 50)) {
-    return refuse("reserved_percent", options.reserved_percent, "0 to 50");
-  }
-  return {};
-}
-
 // `message` is a FragmentId, or a request with the same two fields.
 template <typename Message>
 Result<FragmentKey> parse_key(const Message& message) {
@@ -154,6 +131,7 @@ class DiskStorageService final : public StorageService {
       status.available_bytes += space.get_available_bytes(SpaceClass::kClient);
       status.fragment_count += space.get_fragment_count();
       status.is_reserve_exhausted &= space.is_reserve_exhausted();
+      status.is_repair_space_exhausted &= space.get_available_bytes(SpaceClass::kRepair) == 0;
     }
     status.is_full = status.available_bytes == 0;
     // The value stays odd, and so is never 0.
@@ -392,7 +370,8 @@ Result<std::unique_ptr<StorageService>> StorageService::open(Runtime& runtime, R
                                                              NodeId node_id,
                                                              const std::vector<Disk*>& disks,
                                                              const StorageOptions& options) {
-  QFS_RETURN_IF_ERROR(validate_options(options, disks.size()));
+  if (disks.empty()) return make_error(ErrorCode::kInvalidArgument, "storage role has no disk");
+  QFS_RETURN_IF_ERROR(validate_storage_options(options));
   auto service = std::make_unique<DiskStorageService>(runtime, client, view, options, disks.size());
   QFS_RETURN_IF_ERROR(service->open_disks(node_id, disks));
   service->start(server);

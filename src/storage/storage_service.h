@@ -27,6 +27,8 @@ struct StorageStatus {
   bool is_full = false;
   // DiskSpace::is_reserve_exhausted() holds for every disk.
   bool is_reserve_exhausted = true;
+  // No disk has space for SpaceClass::kRepair.
+  bool is_repair_space_exhausted = true;
   uint32_t disk_count = 0;
   uint32_t failed_disk_count = 0;
   // Random, and new after every start or loss of a disk or file: the node may hold less than

@@ -8,7 +8,7 @@ import shutil
 import signal
 import subprocess
 
-from administration import read_file, write_file
+from administration import find_node, read_file, write_file
 from disk_support import freeze_file_system, mount_ext4_image
 from local_cluster import BINARY, wait_until
 
@@ -27,6 +27,33 @@ def is_locked(directory):
     finally:
         os.close(descriptor)
     return False
+
+
+def test_node_keeps_answering_while_it_deletes_a_replica_on_a_hung_disk(start_cluster, tmp_path):
+    journal_sizes = {"storage.journal_bytes": 4 << 20, "replication.journal_bytes": 4 << 20}
+    cluster = start_cluster(node_count=16, mount_count=0, settings=journal_sizes,
+                            arguments=["--disks", 2, "--partitions", 12])
+    nodes = sorted(cluster.get_report("status")["nodes"], key=lambda node: node["replica_count"])
+    name = nodes[0]["name"]
+    index = int(name.removeprefix("node."))
+    cluster.stop()
+    disk = cluster.directory / name / "disk.0"
+    contents = shutil.move(disk, tmp_path / "contents")
+
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mount_ext4_image(disk, tmp_path / "image", 128 << 20))
+        shutil.copytree(contents, disk, dirs_exist_ok=True)
+        stack.callback(cluster.stop)
+        cluster.start()
+        replica_count = find_node(cluster, name)["replica_count"]
+        stack.enter_context(freeze_file_system(disk))
+
+        cluster.run_command("admin", "drain", nodes[-1]["name"], "--no-wait")
+        wait_until(lambda: (find_node(cluster, name)["replica_count"] or 0) > replica_count)
+        # This reverses the move without the minute after which the disk counts as failed.
+        cluster.run_command("admin", "drain", name, "--no-wait")
+        wait_until(lambda: "deleting the replica" in cluster.read_log(index), timeout=120)
+        wait_until(lambda: find_node(cluster, name)["is_responding"], timeout=20)
 
 
 def test_hung_disk_is_named_and_does_not_block_a_restart(start_cluster, tmp_path):

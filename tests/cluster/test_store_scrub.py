@@ -2,7 +2,7 @@
 
 import pytest
 
-from administration import read_file, write_file
+from administration import find_node, read_file, write_file
 from local_cluster import wait_until
 
 
@@ -28,3 +28,13 @@ def test_damaged_index_is_repaired_before_a_restart_needs_it(start_cluster, patt
     cluster.run_command("backfill", "wait")
     cluster.kill_nodes([10, 11, 12, 13])
     assert read_file(cluster, "/file") == contents
+
+
+def test_voter_with_a_damaged_store_is_reported_and_replaced(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0,
+                            settings={"storage.scrub_interval_ms": 1000})
+    name = cluster.get_report("status")["partitions"][0]["members"][0]
+    overwrite_bytes(cluster.directory / name / "replication/store/CURRENT", 8)
+    wait_until(lambda: find_node(cluster, name)["failed_disk_count"] == 1)
+    wait_until(lambda: name not in cluster.get_report("status")["partitions"][0]["members"])
+    cluster.run_command("backfill", "wait")

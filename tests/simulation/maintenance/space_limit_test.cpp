@@ -55,6 +55,44 @@ TEST_F(SpaceLimitTest, DrainingNodeReceivesAShardThatHasNoOtherTarget) {
   EXPECT_TRUE(are_files_intact());
 }
 
+TEST_F(SpaceLimitTest, DeletionFreesSpaceAfterARepairOnAFullCluster) {
+  shorten_reclamation_delays();
+  start_cluster(kShardCount + 2);
+  const int block_count = append_blocks(INT_MAX);
+  simulator_.run_for(30s);
+  crash_nodes({kMetadataNodeCount});
+  simulator_.run_for(2min);
+  for (const char* name : {"0", "1", "2"}) remove_file(name);
+  simulator_.run_for(2min);
+  EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
+  EXPECT_LT(get_stored_bytes(), block_count * kBlockBytes / 2);
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_F(SpaceLimitTest, NearlyFullMetadataDisksRefuseGrowthAndAllowDeletion) {
+  start_cluster(kShardCount);
+  append_blocks(2);
+  const auto set_available_bytes = [&](int node, uint64_t byte_count) {
+    SimulatedDisk& disk = cluster_->get_host(node).get_disk();
+    const DiskUsage usage = get_value(disk.get_usage());
+    disk.set_capacity(usage.capacity_bytes - usage.available_bytes + byte_count);
+    simulator_.run_for(5s);
+  };
+  const auto create_empty_file = [&](const std::string& name) {
+    return run_as_writer(writer_->create_file(kRootInodeId, name, CreateMode::kExclusive));
+  };
+  const uint64_t journal_bytes = options_.node.replication.journal_bytes;
+  for (const int node : {0, 1}) set_available_bytes(node, journal_bytes / 2);
+  EXPECT_TRUE(is_ok(create_empty_file("first")));
+  set_available_bytes(2, journal_bytes / 2);
+  EXPECT_TRUE(is_error(create_empty_file("second"), ErrorCode::kNoSpace));
+  EXPECT_EQ(append_blocks(1), 0);
+  remove_file("1");
+  EXPECT_TRUE(are_files_intact());
+  set_available_bytes(2, 2 * journal_bytes);
+  EXPECT_TRUE(is_ok(create_empty_file("second")));
+}
+
 TEST_F(SpaceLimitTest, CompactionUnderABackupLeavesMostWritableSpace) {
   shorten_reclamation_delays();
   start_cluster(kShardCount);

@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/key_encoding.h"
+#include "node/record_file.h"
 #include "simulation/simulator.h"
 #include "support/result_assertions.h"
 
@@ -77,6 +78,12 @@ TEST_F(NodeIdentityTest, EmptyDirectoryInPlaceOfADiskIsNoticed) {
   EXPECT_FALSE(get_value(open_disks({&first_, nullptr})).has_replaced_disk);
   second_.erase_contents();
   EXPECT_TRUE(get_value(open_disks({&first_, &second_})).has_replaced_disk);
+  const NodeIdentity identity = get_value(open_disks({&first_, &second_}));
+  EXPECT_TRUE(identity.has_replaced_disk);
+  for (size_t i = 0; i < identity.disks.size(); ++i) {
+    get_value(write_record_file(*identity.disks[i], kIdentityPath, identity.disk_identities[i]));
+  }
+  EXPECT_FALSE(get_value(open_disks({&first_, &second_})).has_replaced_disk);
 }
 
 TEST_F(NodeIdentityTest, MountPointWithoutItsDiskIsNotFormatted) {

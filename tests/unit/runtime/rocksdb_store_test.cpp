@@ -38,6 +38,21 @@ void create_database(const std::string& directory, uint64_t key_count) {
   ASSERT_TRUE(database->IngestExternalFile({path}, {}).ok());
 }
 
+TEST(RocksDbStoreTest, VerificationFindsDamageBelowACachedBlock) {
+  const std::string directory = fmt::format("rocksdb-store-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  ASSERT_NO_FATAL_FAILURE(create_database(directory, 100));
+  const auto store = get_value(open_rocksdb_store(directory));
+  ASSERT_TRUE(get_value(store->get(encode_key(uint64_t{0}))));
+  const std::vector<std::string> names = store->list_files();
+  for (const std::string& name : names) EXPECT_GT(get_value(store->verify_file(name)), 0);
+
+  const Descriptor table = get_value(Descriptor::open_path(directory + names.back(), O_WRONLY));
+  ASSERT_EQ(::pwrite(table.get_number(), "damage", 6, 20), 6);
+  EXPECT_TRUE(get_value(store->get(encode_key(uint64_t{0}))));
+  EXPECT_TRUE(is_error(store->verify_file(names.back()), ErrorCode::kCorruption));
+}
+
 TEST(RocksDbStoreTest, GetsDoNotRereadAFilterThatExceedsACacheShard) {
   const std::string directory = fmt::format("rocksdb-store-test-{}", getpid());
   const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
