@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
+from .contention_workload import run_job_thread, run_log_observer_thread, run_log_thread
 from .file_workload import (
     audit_files, get_client_directory, run_file_thread, run_private_log_thread, run_stream_thread,
 )
@@ -85,9 +86,13 @@ def run_workload(options: ClientOptions, interval: float, stream_interval: float
         ),
     }
     if options.mount:
-        functions["locker"] = functools.partial(
-            run_lock_thread, options.mount / root, recorder, stop_event
-        )
+        directory = options.mount / root
+        functions |= {
+            "locker": lambda: run_lock_thread(directory, recorder, stop_event),
+            "log": lambda: run_log_thread(directory, recorder, stop_event),
+            "log_observer": lambda: run_log_observer_thread(directory, stop_event),
+            "job": lambda: run_job_thread(directory, recorder, client == 0, stop_event),
+        }
     if client == 0:
         functions["swapper"] = paths.run_directory_swapper
     # The threads of one client use different files, because the kernel queues writers per inode.

@@ -6,6 +6,7 @@ import math
 from dataclasses import dataclass, field
 
 from .cells import CORRUPT_TOKEN
+from .contention_workload import JOB_KEY, LOG_KEY, find_overwritten_appends, find_repeated_claims
 from .history import Fault, History, LoadInterval, Operation, Result
 from .lock_workload import LOCK_KEY, find_exclusion_violations
 from .models import CONTENT_ACTIONS, READ_ACTIONS, WRITE_ACTIONS, find_model_violation
@@ -29,6 +30,12 @@ MAX_STARVATION_SECONDS = 4
 _GENERATOR_RESULTS = {
     "ok": Result.OK, "file_gone": Result.GONE, "overloaded": Result.REFUSED,
     "unavailable": Result.REFUSED, "outcome_unknown": Result.UNKNOWN,
+}
+# These keys have one rule instead of a model.
+_RULES_BY_KEY = {
+    LOCK_KEY: ("mutual_exclusion", find_exclusion_violations),
+    LOG_KEY: ("overwritten_append", find_overwritten_appends),
+    JOB_KEY: ("repeated_rename", find_repeated_claims),
 }
 
 
@@ -74,7 +81,11 @@ def check_history(history: History) -> Report:
             if operation.client not in history.writeback_clients:
                 _check_deadline(operation, history, report)
                 _check_availability(operation, history, report)
-    _check_locks(operations_by_key.pop(LOCK_KEY, []), report)
+    for key, (rule, find_violations) in _RULES_BY_KEY.items():
+        operations = operations_by_key.pop(key, [])
+        report.counts.update(f"{operation.action}: {operation.result}" for operation in operations)
+        for violation in find_violations(operations):
+            report.add_violation(rule, violation)
     for operations in operations_by_key.values():
         _check_open_files(operations, history, report)
         _check_tokens(operations, report)
@@ -96,12 +107,6 @@ def _check_result(operation: Operation, report: Report) -> None:
     elif operation.action == "set" and operation.result == Result.GONE:
         # The sources of the renames are never deleted.
         report.add_violation("unexpected", operation)
-
-
-def _check_locks(operations: list[Operation], report: Report) -> None:
-    report.counts.update(f"{operation.action}: {operation.result}" for operation in operations)
-    for description in find_exclusion_violations(operations):
-        report.add_violation("mutual_exclusion", description)
 
 
 def _check_open_files(operations: list[Operation], history: History, report: Report) -> None:
