@@ -13,6 +13,6 @@
 **Cost.** One listing of each ancestor per move of a directory that is in use, because no record maps an inode to its name.
 
 **Still open.** `getcwd` sends no request. It is corrected by the next relative path after a move, and by the next use of the new name after a rename within one parent.
-`..` stays old on a lazily unmounted mount, and if the old parent stays locked for 2 s.
+`..` stays old on a lazily unmounted mount without open files, and if the old parent stays locked for 2 s.
 
 **Tests.** `test_parent_of_a_moved_directory_is_the_new_one`. `test_getcwd_follows_the_rename_of_another_mount` is expected to fail.

@@ -27,7 +27,9 @@ drops dirty pages: 12 of 280 stores were lost after a successful `msync`. A refr
 **Cost.** The first `stat`, `open` or `SEEK_END` after a change of the size, mode or owner starts a thread and makes about five more round trips to the kernel. Other calls are unchanged.
 Each node keeps about 250 more bytes.
 
-**Still open.** A mount that is lazily unmounted or covered has no path to itself. A descriptor of its root would give it one, but would make `umount` fail as busy.
+A mount that is lazily unmounted or covered has no path to itself. A descriptor of its root would make `umount` fail as busy. A detached clone from `open_tree` does not, so the process holds one while files are open.
+
+**Still open.** Only root can make that clone, and it is made after 1 s.
 A late SETATTR reply is awaited for only 10 s, and not at all if its caller cannot be inspected.
 
-**Tests.** `tests/cluster/test_kernel_attributes.py`, and the history checker's rule `overwritten_append`. `test_detached_mount_copies_the_append_of_another_mount` is expected to fail.
+**Tests.** `tests/cluster/test_kernel_attributes.py`, and the history checker's rule `overwritten_append`. The open cases are parameters that are expected to fail.

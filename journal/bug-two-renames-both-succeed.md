@@ -14,6 +14,6 @@ whether it is for the source or the target.
 
 **Cost.** One read of `/proc` when a known inode appears under another name.
 
-**Still open.** A caller that cannot be inspected, if the inode has several links or is a FIFO or socket.
+**Still open.** A caller that cannot be inspected, if the inode is a FIFO or socket, whose second kernel inode would not connect to the first. Threads outside the PID namespace cannot be told apart, so a file with several links is not covered for them.
 
 **Tests.** `tests/cluster/test_renames_across_mounts.py`, and the history checker's rule `repeated_rename`.

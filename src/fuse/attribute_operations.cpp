@@ -6,6 +6,7 @@
 #include "fuse/attribute_replies.h"
 #include "fuse/link_removal.h"
 #include "fuse/mount_context.h"
+#include "fuse/path_calls.h"
 #include "metadata/methods.h"
 
 namespace quorumfs {
@@ -25,7 +26,11 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
     node.creator_thread_id.reset();
     if (context.options.attribute_timeout == 0s) co_return node.kernel_attributes.get_latest();
   }
-  if (take_recent_lookup(request, node)) co_return node.kernel_attributes.get_latest();
+  // The lookup of an open with O_PATH has no getattr of its own.
+  if (take_recent_lookup(request, node) &&
+      !is_status_by_descriptor(co_await context.caller_inspector.read_system_call(thread_id))) {
+    co_return node.kernel_attributes.get_latest();
+  }
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(node);
   Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);

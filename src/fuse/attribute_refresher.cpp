@@ -149,7 +149,7 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
 Task<Result<void>> AttributeRefresher::attempt_refresh(Refresh& refresh) {
   const auto status = std::make_shared<struct statx>();
   Result<void> result = co_await accessor_.run_call(
-      context_.session.get_identity(), refresh.node->node_id,
+      context_.session.get_clone().get_identity(), refresh.node->node_id,
       [status, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
         return store_and_read_attributes(root, prefix + std::to_string(index), *status);
       });

@@ -9,6 +9,9 @@
 namespace quorumfs {
 namespace {
 
+// A faster lookup was answered from a read lease, which can answer the getattr after it too.
+constexpr Duration kMinRequestDuration = 50us;
+
 Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryKey entry,
                                                   const FileAttributes& attributes) {
   MountContext& context = request.get_context();
@@ -29,7 +32,7 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
     co_return make_error(ErrorCode::kFileGone, "the inode was renamed during a rename");
   }
   // A second kernel inode of a FIFO or socket would not connect to the first.
-  const bool may_be_rename = call.number == SystemCall::kUnknown && has_one_name &&
+  const bool may_be_rename = (call.number == SystemCall::kUnknown || call.is_running_io_uring()) &&
                              !S_ISFIFO(attributes.mode) && !S_ISSOCK(attributes.mode);
   co_return rename_flags || may_be_rename ? selector.select_new_node(lookup)
                                           : selector.select_node(lookup);
@@ -53,7 +56,9 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
       make_entry_parameters(context, selection, attributes, request_time);
   node = context.nodes.get_node(entry.ino);
   node->recent_lookup.reset();
-  if (node->open_count == 0) remember_lookup(request, *node);
+  if (node->open_count == 0 && context.get_time() - request_time >= kMinRequestDuration) {
+    remember_lookup(request, *node);
+  }
   co_return send_entry(request, entry);
 }
 

@@ -9,8 +9,8 @@
 #include <string>
 
 #include "common/buffer.h"
+#include "fuse/mount_clone.h"
 #include "fuse/mount_options.h"
-#include "fuse/mount_point.h"
 #include "fuse/reply_writer.h"
 #include "io/event_loop.h"
 
@@ -34,7 +34,7 @@ class KernelSession {
   Result<void> mount(const std::string& mount_point, const MountOptions& options,
                      size_t max_page_count, const fuse_lowlevel_ops& operations,
                      std::function<void()> unmount_handler);
-  const MountIdentity& get_identity() const { return identity_; }
+  MountClone& get_clone() { return clone_; }
   // Leaves further requests in the kernel's queue.
   void stop_receiving() { watch_.reset(); }
   // Waits until the requests in the kernel's queue have been received.
@@ -79,6 +79,7 @@ class KernelSession {
   MountContext& context_;
   fuse_session* session_ = nullptr;
   MountIdentity identity_;
+  MountClone clone_{loop_, identity_};
   bool covers_dead_mount_ = false;
   bool uses_readdirplus_ = false;
   size_t max_write_bytes_ = 0;

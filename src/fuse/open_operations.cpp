@@ -41,11 +41,13 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   file.direct_io = 1;
   file.fh = context.next_open_handle++;
   context.open_files[file.fh] = std::move(open_file);
+  context.session.get_clone().set_open_file_count(context.open_files.size());
   context.session.allow_parallel_writes_in_next_reply();
 }
 
 void remove_open_file(MountContext& context, uint64_t open_handle) {
   const std::shared_ptr<MountNode> node = context.open_files.extract(open_handle).mapped().node;
+  context.session.get_clone().set_open_file_count(context.open_files.size());
   if (--node->open_count > 0) return;
   context.client.close_file(node->handle);
   node->creator_thread_id.reset();

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issue import KnownIssue
 from local_cluster import BINARY, wait_until
 from mount_support import FORK_CONTEXT, join_processes, start_process
 
@@ -16,6 +17,12 @@ COMMAND_PREFIXES = {
     "pid_namespace": ["unshare", "--pid", "--fork", "--kill-child"],
     "no_ptrace": ["setpriv", "--bounding-set=-sys_ptrace"],
 }
+
+
+def mark_known_race(value, reason):
+    """Return a test parameter with which a known issue shows, depending on timing."""
+    mark = pytest.mark.xfail(raises=KnownIssue, strict=False, reason=reason)
+    return pytest.param(value, marks=mark)
 
 
 @contextlib.contextmanager

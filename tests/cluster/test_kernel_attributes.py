@@ -7,19 +7,24 @@ import fcntl
 import mmap
 import os
 import signal
+import subprocess
 import time
 
 import pytest
 
 from history_checker import system_calls
+from known_issue import check_known_issue
 from local_cluster import kill_process, wait_until
 from mount_support import (
     add_mount, expect_errno, is_process_running, join_processes, open_descriptor, run_as_user,
     start_process,
 )
-from mount_variants import mount_directory, repeat_in_background, repeat_with_scheduling_delays
+from mount_variants import (
+    mark_known_race, mount_directory, repeat_in_background, repeat_with_scheduling_delays,
+)
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+INSPECTED_VARIANTS = ["rw", mark_known_race("pid_namespace", "the caller cannot be inspected")]
 
 
 @pytest.fixture
@@ -85,15 +90,44 @@ def test_seek_end_is_current_beside_a_delayed_fstat(
                 assert os.lseek(descriptor, 0, os.SEEK_END) == size
 
 
-def test_delayed_setattr_reply_does_not_shrink_the_file(shared_directories, remote):
-    directory = shared_directories[0]
-    with open_descriptor(directory / "file", os.O_RDONLY) as descriptor, \
+@pytest.mark.parametrize("variant", INSPECTED_VARIANTS)
+def test_delayed_setattr_reply_does_not_shrink_the_file(
+    shared_cluster, shared_directories, remote, variant
+):
+    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
+            open_descriptor(directory / "file", os.O_RDONLY) as descriptor, \
             repeat_with_scheduling_delays(lambda: os.utime(descriptor)):
         for size in range(9001, 9200):
             os.write(remote, b"y")
             assert os.fstat(descriptor).st_size == size
             time.sleep(0.002)
-            assert system_calls.read_with_aio(descriptor, 1, size - 1) == b"y"
+            data = system_calls.read_with_aio(descriptor, 1, size - 1)
+            check_known_issue(data == b"y", f"the kernel's size is below {size}")
+
+
+@requires_root
+@pytest.mark.parametrize("open_seconds", [1.5, mark_known_race(0, "the mount has no clone yet")])
+def test_detached_mount_copies_the_append_of_another_mount(
+    shared_cluster, shared_directories, remote, open_seconds
+):
+    with mount_directory(shared_cluster, shared_directories[0], "writeback") as directory, \
+            open_descriptor(directory / "file", os.O_RDWR) as source, \
+            open_descriptor(directory / "copy", os.O_WRONLY | os.O_CREAT) as target, \
+            repeat_in_background(lambda: os.pwrite(source, b"x", 0), 4):
+        time.sleep(open_seconds)
+        os.fstat(source)
+        subprocess.run(["fusermount3", "-uz", directory.parent], check=True)
+        for offset in range(9000, 9010):
+            os.write(remote, b"y")
+            assert os.fstat(source).st_size == offset + 1
+            check_known_issue(os.copy_file_range(source, target, 1, offset), "the copy ended early")
+
+
+def test_fstat_of_an_o_path_descriptor_is_current(shared_directories, remote):
+    for size in range(9001, 9050):
+        with open_descriptor(shared_directories[0] / "file", os.O_PATH) as descriptor:
+            os.write(remote, b"y")
+            assert os.fstat(descriptor).st_size == size
 
 
 def test_locked_writes_at_seek_end_overwrite_nothing(shared_directories):
@@ -122,19 +156,23 @@ def test_lock_grant_updates_the_size(shared_directories, remote, lock):
         assert os.copy_file_range(descriptor, descriptor, 100, 9000, 0) == 3
 
 
-def test_link_succeeds_beside_a_delayed_unlink_of_another_link(shared_directories, remote):
-    path = shared_directories[0] / "file"
-
-    def link_and_unlink(directory):
-        os.link(path, directory / "link")
-        os.unlink(directory / "link")
+@pytest.mark.parametrize("variant", INSPECTED_VARIANTS)
+def test_link_succeeds_beside_a_delayed_unlink_of_another_link(
+    shared_cluster, shared_directories, remote, variant
+):
+    def link_and_unlink(name):
+        with contextlib.suppress(FileNotFoundError):
+            os.link(directory / "file", directory / name)
+            return os.unlink(directory / name)
+        return errno.ENOENT
 
     # The lock of a common directory would order the calls.
-    path.with_name("other").mkdir()
-    with repeat_with_scheduling_delays(lambda: link_and_unlink(path.with_name("other"))):
+    (shared_directories[1] / "other").mkdir()
+    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
+            repeat_with_scheduling_delays(lambda: link_and_unlink("other/link")):
         for index in range(100):
             time.sleep(index % 10 * 0.005)
-            link_and_unlink(path.parent)
+            check_known_issue(link_and_unlink("link") is None, "link gave ENOENT")
 
 
 def test_stat_of_the_target_of_a_running_copy_succeeds(shared_directories):

@@ -5,7 +5,6 @@ import errno
 import fcntl
 import mmap
 import os
-import subprocess
 import sys
 import termios
 
@@ -15,7 +14,7 @@ from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor
-from mount_variants import mount_directory, repeat_in_background
+from mount_variants import mount_directory
 
 
 def expect_known_issue(reason, strict=True):
@@ -113,19 +112,3 @@ def test_new_owner_changes_the_mode_through_an_earlier_descriptor(shared_directo
         result = get_errno(os.fchmod, descriptor, 0o600)
         os.seteuid(0)
     check_known_issue(result == 0, f"fchmod failed with errno {result}")
-
-
-@expect_known_issue("a detached mount cannot refresh the kernel's attributes", strict=False)
-def test_detached_mount_copies_the_append_of_another_mount(shared_cluster, shared_directories):
-    with mount_directory(shared_cluster, shared_directories[0], "writeback") as directory, \
-            contextlib.ExitStack() as stack:
-        source, target, remote = (
-            stack.enter_context(open_descriptor(path, os.O_RDWR | os.O_CREAT))
-            for path in (directory / "file", directory / "copy", shared_directories[1] / "file")
-        )
-        subprocess.run(["fusermount3", "-uz", directory.parent], check=True)
-        stack.enter_context(repeat_in_background(lambda: os.pwrite(source, b"x", 0), 4))
-        for offset in range(1, 10):
-            os.pwrite(remote, b"y", offset)
-            assert os.fstat(source).st_size == offset + 1
-            check_known_issue(os.copy_file_range(source, target, 1, offset), "the copy ended early")

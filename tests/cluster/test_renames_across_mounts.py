@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from known_issue import check_known_issue
 from mount_support import open_descriptor
-from mount_variants import mount_directory, repeat_in_background
+from mount_variants import mark_known_race, mount_directory, repeat_in_background
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 AT_FDCWD = -100
@@ -52,6 +53,7 @@ def check_competing_renames(directories, create, rename):
             start_time, delay = time.monotonic(), round_duration * (index % 10) / 10
             results = list(executor.map(claim_job, directories, [index] * 2, [delay, 0]))
             round_duration = time.monotonic() - start_time
+            check_known_issue(results != [0, 0], "both renames succeeded")
             assert sorted(results) == [0, errno.ENOENT]
 
 
@@ -64,7 +66,9 @@ def test_one_of_two_renames_of_a_directory_succeeds(directories):
     check_competing_renames(directories, os.mkdir, os.rename)
 
 
-@pytest.mark.parametrize("directories", ["rw"], indirect=True)
+@pytest.mark.parametrize("directories", [
+    "rw", "no_ptrace", mark_known_race("pid_namespace", "all threads have the id 0"),
+], indirect=True)
 def test_one_of_two_renames_of_a_hard_link_succeeds(directories):
     def create_with_two_links(path):
         os.mknod(path)
