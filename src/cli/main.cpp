@@ -8,6 +8,7 @@
 
 #include "cli/command.h"
 #include "cli/verbatim_arguments.h"
+#include "common/log.h"
 #include "io/descriptor_table.h"
 
 namespace quorumfs {
@@ -39,6 +40,7 @@ void exit_on_uncaught_system_errors() {
         std::rethrow_exception(exception);
       }
     } catch (const std::system_error& error) {
+      flush_log();
       std::fprintf(stderr, "quorumfs: fatal system error: %s\n", error.what());
       std::_Exit(1);
     } catch (...) {
@@ -94,6 +96,7 @@ int run_program(int argument_count, char** arguments) {
     result = make_system_error(errno, "write to standard output");
   }
   if (result) return 0;
+  flush_log();
   fmt::print(stderr, "quorumfs: {}\n", format_error(result.error()));
   return 1;
 }

@@ -11,7 +11,11 @@ enum class LogLevel { kDebug, kInfo, kWarning, kError };
 // Messages go to standard error. The SPDLOG_LEVEL environment variable overrides `level`.
 void set_log_level(LogLevel level);
 bool is_log_level_enabled(LogLevel level);
+// Never waits for the output. Messages are dropped while 1 MiB of them is unwritten.
 void write_log_message(LogLevel level, std::string_view message);
+// Waits up to 1 s for the earlier messages to be written. exit() calls it; _Exit() and abort() do
+// not.
+void flush_log();
 
 // Sends later messages to syslog(3) instead of standard error.
 void redirect_log_to_syslog();

@@ -1,11 +1,9 @@
 #include "library/session.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <csignal>
-
+#include "common/background_thread.h"
 #include "library/session_registry.h"
 
 namespace quorumfs::api::detail {
@@ -64,13 +62,7 @@ Session::Session(const ClientConfig& config)
   rlimit descriptor_limit{};
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   client_->get_rpc_client().set_socket_limit(descriptor_limit.rlim_cur / 2);
-  // The thread inherits the mask, which leaves signals to the application's threads.
-  sigset_t all_signals;
-  sigset_t previous_mask;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
-  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
-  thread_ = std::thread([this] { loop_.run(); });
+  thread_ = start_background_thread([this] { loop_.run(); });
 }
 
 Session::~Session() { stop_client(); }

@@ -54,6 +54,7 @@ void PartitionTables::flush_caches() {
 
 void exit_on_unsupported_format(PartitionId partition_id, std::string_view problem) {
   QFS_LOG_ERROR("partition {}: unsupported_version: {}; upgrade this node", partition_id, problem);
+  flush_log();
   std::_Exit(EXIT_FAILURE);
 }
 

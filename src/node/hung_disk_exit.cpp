@@ -7,9 +7,12 @@
 #include <cstdlib>
 #include <string>
 
+#include "common/log.h"
+
 namespace quorumfs {
 
 void exit_with_hung_disks(const std::vector<std::filesystem::path>& working_directories) {
+  flush_log();
   std::vector<int> descriptors;
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {

@@ -9,7 +9,7 @@ import tomllib
 
 import pytest
 
-from local_cluster import run_quorumfs
+from local_cluster import run_quorumfs, wait_until
 
 FRAME_MAGIC = 0x31534651
 PROTOCOL_VERSION = 2
@@ -107,7 +107,7 @@ def test_malformed_and_oversized_frames_get_errors(cluster):
         connection.sendall(b"GET / HTTP/1.1\r\n\r\n")
         while connection.recv(4096):
             pass
-    assert "TLS handshake failed" in cluster.read_log(0)
+    wait_until(lambda: "TLS handshake failed" in cluster.read_log(0))
 
 
 def test_client_key_is_refused_for_every_other_method(cluster):
