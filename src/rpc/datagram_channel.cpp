@@ -17,10 +17,10 @@ constexpr Duration kMaxProbeInterval = 1min;
 
 }  // namespace
 
-DatagramChannel::DatagramChannel(Runtime& runtime, Network& network, std::string address)
+DatagramChannel::DatagramChannel(Runtime& runtime, Network& network, Peer peer)
     : runtime_(runtime),
       network_(network),
-      address_(std::move(address)),
+      peer_(std::move(peer)),
       last_request_id_(runtime.get_random()),
       retransmission_counter_(runtime.get_metrics().get_counter(
           "client_datagram_retransmissions_total", "Datagrams that were sent again")),
@@ -111,7 +111,7 @@ void DatagramChannel::start_opening() {
 // Each probe has a new socket, with the present address and path MTU.
 Task<void> DatagramChannel::open_socket() {
   socket_.reset();
-  auto socket = co_await network_.connect_datagram_socket(address_, *this);
+  auto socket = co_await network_.connect_datagram_socket(peer_.address, *this);
   opening_ended_.notify_all();
   if (!socket) co_return suspend_sending();
   socket_ = std::move(*socket);
@@ -134,7 +134,8 @@ void DatagramChannel::handle_datagram(std::string_view bytes, const ReturnPath&)
 }
 
 void DatagramChannel::handle_response(Frame frame) {
-  if (frame.header.request_id == probe_request_id_) {
+  const bool is_from_peer = frame.header.node_id == peer_.node_id;
+  if (frame.header.request_id == probe_request_id_ && is_from_peer) {
     probe_request_id_.reset();
     is_suspended_ = false;
     return;
@@ -143,6 +144,7 @@ void DatagramChannel::handle_response(Frame frame) {
     return frame.header.request_id - candidate.first_request_id < kMaxSendCount;
   });
   if (call == pending_calls_.end()) return;
+  if (!is_from_peer) return handle_delivery_error();
   for (auto earlier = pending_calls_.begin(); earlier != call; ++earlier) {
     earlier->is_overtaken = true;
   }

@@ -11,9 +11,10 @@
 
 namespace quorumfs {
 
-// Sends requests to one address as datagrams, for as long as that works. A request is retransmitted
-// once. A second timeout or a delivery error suspends the channel until that request or a probe is
-// answered, so a connection deals with congestion, firewalls and failed peers.
+// Sends requests to one node as datagrams, for as long as that works. A request is retransmitted
+// once. A second timeout, a delivery error or another node's response suspends the channel until
+// that request or a probe is answered, so a connection deals with congestion, firewalls and failed
+// peers.
 class DatagramChannel final : private DatagramSocket::Receiver {
  public:
   // Receives a response until it is destroyed, also while the request is repeated on a connection.
@@ -29,7 +30,7 @@ class DatagramChannel final : private DatagramSocket::Receiver {
     bool needs_connection = false;
   };
 
-  DatagramChannel(Runtime& runtime, Network& network, std::string address);
+  DatagramChannel(Runtime& runtime, Network& network, Peer peer);
 
   // Opens the socket in the background, unless it works or a probe is not due yet.
   void start_opening();
@@ -55,7 +56,7 @@ class DatagramChannel final : private DatagramSocket::Receiver {
 
   Runtime& runtime_;
   Network& network_;
-  const std::string address_;
+  const Peer peer_;
   // In the order of their request ids.
   IntrusiveList<Call> pending_calls_;
   // Starts at a random value, so that no response to another channel matches a request.

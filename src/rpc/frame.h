@@ -26,6 +26,7 @@ struct FrameHeader {
   uint16_t method_id = 0;
   uint64_t request_id = 0;
   // In a response on a connection: the age of that connection at the server, in nanoseconds.
+  // In a response to a datagram: the server's id.
   NodeId node_id = 0;
   // Time that the caller will still wait. 0 is unlimited.
   uint32_t timeout_ms = 0;

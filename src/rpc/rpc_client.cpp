@@ -4,8 +4,10 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "io/task_scope.h"
+#include "rpc/clock_drift.h"
 #include "rpc/datagram_channel.h"
 #include "rpc/frame_connection.h"
 #include "rpc/pending_call.h"
@@ -17,24 +19,24 @@ constexpr size_t kMaxQueuedBytes = 32 << 20;
 constexpr Duration kConnectTimeout = 5s;
 // After a failed connection attempt, requests fail at once for this long.
 constexpr Duration kReconnectDelay = 50ms;
+// Replaces it if another node has answered, because each such attempt costs that node a handshake.
+constexpr Duration kWrongNodeReconnectDelay = 500ms;
 constexpr Duration kIdleTimeout = 60s;
-// The rates of two clocks are assumed to differ by at most one part in this many.
-constexpr int kClockDriftDivisor = 1000;
 
 }  // namespace
 
-// The connection to one address on one lane, and the calls that wait for it.
+// The connection to one peer on one lane, and the calls that wait for it.
 class RpcClient::Channel {
  public:
   Channel(Runtime& runtime, Network& network, const NotificationHandlers& notification_handlers,
-          std::string address, Lane lane, bool has_datagrams)
+          const Peer& peer, Lane lane, bool has_datagrams)
       : runtime_(runtime),
         network_(network),
         notification_handlers_(notification_handlers),
-        address_(std::move(address)),
+        address_(peer.address),
         lane_(lane),
         scope_(runtime) {
-    if (has_datagrams) datagrams_ = std::make_unique<DatagramChannel>(runtime, network, address_);
+    if (has_datagrams) datagrams_ = std::make_unique<DatagramChannel>(runtime, network, peer);
   }
 
   Task<Result<Envelope<Buffer>>> exchange(OutgoingRequest request) {
@@ -76,8 +78,7 @@ class RpcClient::Channel {
   bool is_connected() const { return has_connection() && connection_->get_stream() != nullptr; }
 
   Duration get_connection_age_at(TimePoint time) const {
-    const Duration elapsed = time - age_report_time_;
-    return reported_age_ + (elapsed - elapsed / kClockDriftDivisor);
+    return reported_age_ + subtract_clock_drift(time - age_report_time_);
   }
 
   bool can_send_datagram(size_t body_length) const {
@@ -181,10 +182,13 @@ class RpcClient::Channel {
 
   void handle_close(const Error& cause) {
     Error error{ErrorCode::kNoResponse, fmt::format("{}: {}", address_, cause.message)};
-    if (connection_->get_stream() == nullptr) {
+    const bool was_open = connection_->get_stream() != nullptr;
+    // All requests of a channel name one node, so another node has executed none of them.
+    if (!was_open || cause.code == ErrorCode::kNotSent) {
       error.code = ErrorCode::kNotSent;
       connect_error_ = error;
-      reconnect_time_ = runtime_.get_time() + kReconnectDelay;
+      reconnect_time_ =
+          runtime_.get_time() + (was_open ? kWrongNodeReconnectDelay : kReconnectDelay);
     }
     for (const auto& [request_id, call] : std::exchange(pending_calls_, {})) {
       call->set_result(Failure(error));
@@ -212,7 +216,8 @@ class RpcClient::Channel {
 };
 
 struct RpcClient::State {
-  using Channels = absl::btree_map<std::string, std::shared_ptr<Channel>>;
+  using Channels =
+      absl::btree_map<std::tuple<NodeId, std::string>, std::shared_ptr<Channel>, std::less<>>;
 
   State(Runtime& owner_runtime, Network& owner_network)
       : runtime(owner_runtime), network(owner_network) {}
@@ -279,7 +284,7 @@ Network& RpcClient::get_network() { return state_->network; }
 
 const RpcClient::Channel* RpcClient::find_channel(const Peer& peer, Lane lane) const {
   const auto& channels = state_->lanes[static_cast<int>(lane)];
-  const auto found = channels.find(peer.address);
+  const auto found = channels.find(std::tie(peer.node_id, peer.address));
   return found != channels.end() ? found->second.get() : nullptr;
 }
 
@@ -311,12 +316,21 @@ std::shared_ptr<void> RpcClient::hold_connection(const Peer& peer, Lane lane) {
 }
 
 std::shared_ptr<RpcClient::Channel> RpcClient::get_channel(const Peer& peer, Lane lane) {
-  std::shared_ptr<Channel>& channel = state_->lanes[static_cast<int>(lane)][peer.address];
+  State::Channels& channels = state_->lanes[static_cast<int>(lane)];
+  const auto key = std::tie(peer.node_id, peer.address);
+  if (const auto found = channels.find(key); found != channels.end()) return found->second;
+  // A seed's connection is taken over once its node id is known.
+  std::shared_ptr<Channel> channel;
+  const auto seed = channels.find(std::tuple(NodeId{0}, peer.address));
+  if (seed != channels.end() && seed->second.use_count() == 1 && lane != state_->datagram_lane) {
+    channel = std::move(channels.extract(seed).mapped());
+  }
   if (!channel) {
     channel = std::make_shared<Channel>(runtime_, state_->network, state_->notification_handlers,
-                                        peer.address, lane, lane == state_->datagram_lane);
-    if (state_->count_sockets() > state_->socket_limit) runtime_.schedule(state_->limit_check);
+                                        peer, lane, lane == state_->datagram_lane);
   }
+  channels.emplace(key, channel);
+  if (state_->count_sockets() > state_->socket_limit) runtime_.schedule(state_->limit_check);
   return channel;
 }
 

@@ -21,6 +21,10 @@ constexpr size_t kRequestOverheadBytes = 2048;
 constexpr size_t kMaxQueuedResponseBytes = 256 << 20;
 constexpr size_t kMaxQueuedNotificationBytes = 32 << 20;
 
+bool is_request(const FrameHeader& header) {
+  return header.kind == FrameKind::kRequest || header.kind == FrameKind::kOneWayRequest;
+}
+
 // Where a request came from.
 struct Origin {
   bool is_datagram() const { return connection_id == 0; }
@@ -74,12 +78,8 @@ struct RpcServer::State {
   }
 
   Result<Registration*> find_registration(const FrameHeader& header, const Origin& origin) {
-    if (header.kind != FrameKind::kRequest && header.kind != FrameKind::kOneWayRequest) {
+    if (!is_request(header)) {
       return make_error(ErrorCode::kProtocolError, "malformed frame: expected a request");
-    }
-    if (header.node_id != 0 && header.node_id != node_id) {
-      return make_error(ErrorCode::kNotSent, "request is for node {:016x}, this is node {:016x}",
-                        header.node_id, node_id);
     }
     const auto found = registrations.find(header.method_id);
     if (found == registrations.end()) {
@@ -100,7 +100,19 @@ struct RpcServer::State {
     return &registration;
   }
 
+  // On a connection, the error has no request id. The sender therefore closes the connection, also
+  // after a one-way request, and resolves the address again.
+  void refuse_misdirected_request(const Origin& origin, const FrameHeader& request) {
+    send_response(
+        origin, {.request_id = origin.is_datagram() ? request.request_id : 0},
+        make_error(ErrorCode::kNotSent, "request is for node {:016x}, this is node {:016x}",
+                   request.node_id, node_id));
+  }
+
   void accept_request(const Origin& origin, Frame frame) {
+    if (frame.header.node_id != 0 && frame.header.node_id != node_id && is_request(frame.header)) {
+      return refuse_misdirected_request(origin, frame.header);
+    }
     const Result<Registration*> registration = find_registration(frame.header, origin);
     if (!registration) return send_response(origin, frame.header, Failure(registration.error()));
     if ((*registration)->queueing == Queueing::kBeforeReading && !origin.is_datagram()) {
@@ -152,7 +164,8 @@ struct RpcServer::State {
                             request.method_id);
     }
     FrameHeader header{.kind = response ? FrameKind::kResponse : FrameKind::kError,
-                       .request_id = request.request_id};
+                       .request_id = request.request_id,
+                       .node_id = node_id};
     if (!origin.is_datagram()) {
       header.node_id = (runtime.get_time() - origin.connection_start_time) / 1ns;
     }
