@@ -26,6 +26,7 @@ struct Candidate {
   // Orders the nodes of a tier, lowest first.
   int penalty = 0;
   double score = 0;
+  bool is_stalled = false;
   const proto::NodeRecord* node = nullptr;
 
   bool operator<(const Candidate& other) const {
@@ -103,6 +104,32 @@ class RackCounter {
   absl::flat_hash_map<std::string_view, int> counts_;
 };
 
+struct Selection {
+  SegmentNodes nodes;
+  // The members that are expected to answer in time.
+  int timely_count = 0;
+};
+
+// Takes the best node of the best tier in a rack below the limit, or else in the emptiest rack, 14
+// times. Racks are filled up to `stall_rack_limit` before a stalled node is taken.
+Selection select_members(std::vector<Candidate> sorted_candidates, int stall_rack_limit) {
+  Selection selection;
+  RackCounter racks;
+  for (NodeId& node_id : selection.nodes) {
+    const auto best =
+        std::ranges::min_element(sorted_candidates, {}, [&](const Candidate& candidate) {
+          return std::pair(candidate.tier,
+                           std::max({racks.get_count(*candidate.node) + 1, kPreferredRackLimit,
+                                     candidate.is_stalled ? stall_rack_limit : 0}));
+        });
+    node_id = best->node->node_id();
+    selection.timely_count += best->tier < Tier::kDown && !best->is_stalled;
+    racks.add_node(*best->node);
+    sorted_candidates.erase(best);
+  }
+  return selection;
+}
+
 }  // namespace
 
 bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve) {
@@ -146,6 +173,7 @@ Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
   for (Candidate& candidate : candidates) {
     const NodeId node_id = candidate.node->node_id();
     candidate.tier = get_tier(*candidate.node, request);
+    candidate.is_stalled = request.stalled_nodes.contains(node_id);
     candidate.penalty = (request.slow_nodes.contains(node_id) ? 2 : 0) +
                         (request.overlapping_nodes.contains(node_id) ? 1 : 0);
   }
@@ -163,19 +191,12 @@ Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
                       live_count, kShardCount);
   }
 
-  SegmentNodes nodes;
-  RackCounter racks;
-  for (NodeId& node_id : nodes) {
-    // The best node of the best tier in a rack below the limit, or else in the emptiest rack.
-    const auto best = std::ranges::min_element(candidates, {}, [&](const Candidate& candidate) {
-      return std::pair(candidate.tier,
-                       std::max(racks.get_count(*candidate.node), kPreferredRackLimit - 1));
-    });
-    node_id = best->node->node_id();
-    racks.add_node(*best->node);
-    candidates.erase(best);
+  for (int rack_limit = kPreferredRackLimit;
+       rack_limit < kShardCount && !request.stalled_nodes.empty(); ++rack_limit) {
+    const Selection selection = select_members(candidates, rack_limit);
+    if (selection.timely_count >= kWriteQuorum) return selection.nodes;
   }
-  return nodes;
+  return select_members(std::move(candidates), kPreferredRackLimit).nodes;
 }
 
 Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,

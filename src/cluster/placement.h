@@ -50,6 +50,8 @@ struct PlacementRequest {
   // client's other segment has, then `slow_nodes`.
   NodeIdSet overlapping_nodes;
   NodeIdSet slow_nodes;
+  // Slow nodes that no quorum should depend on, even if a rack then gets more than 2 fragments.
+  NodeIdSet stalled_nodes;
   // Used only if fewer than 14 others are up.
   NodeIdSet unreachable_nodes;
   // Nodes that reported kNoSpace, in addition to those that the map calls full.

@@ -46,9 +46,10 @@ BatchRead::BatchRead(DataPathContext& context, NodeHealthTable& health, ComputeP
   }
 }
 
-Task<Result<void>> BatchRead::run(Deadline deadline) {
+Task<Result<void>> BatchRead::run(Deadline deadline, ShardSet stalled_shards, bool is_divisible) {
   Runtime& runtime = context_.runtime;
   deadline_ = deadline;
+  stalled_shards_ = stalled_shards;
   const TimePoint start_time = runtime.get_time();
   TimePoint stall_time = start_time + kStallTimeout;
   TimePoint hedge_time =
@@ -71,26 +72,32 @@ Task<Result<void>> BatchRead::run(Deadline deadline) {
     }
     if (now >= stall_time) {
       stall_time = now + kStallTimeout;
-      // A node that answers other requests has a queue, which more requests would only lengthen.
-      is_hedged |= mark_late_shards(now - kStallTimeout);
+      stalled_shards_ |= find_stalled_shards(now);
+      is_hedged |= mark_late_shards(stalled_shards_ & get_pending_shards());
     } else if (now >= hedge_time) {
       hedge_time = kNoDeadline;
       if (statistics_.hedge_policy.try_acquire_token()) {
         statistics_.hedge_counter.Increment();
-        is_hedged |= mark_late_shards(kNoDeadline);
+        is_hedged |= mark_late_shards(get_pending_shards());
       }
     }
     if (is_decoding_needed()) {
       // After a mismatch any source may be the wrong one, and a hedge may meet more late nodes.
       request_sources(has_checksum_mismatch_ || is_hedged ? kShardCount : kDataShardCount);
     }
-    if (pending_request_count_ == 0 || now >= deadline || is_failure_certain()) {
+    const bool should_divide =
+        is_divisible && has_damaged_shard_ && (get_pending_shards() & ~get_stalled_shards()).none();
+    if (pending_request_count_ == 0 || now >= deadline || is_failure_certain() || should_divide) {
       has_transient_failure_ |= now >= deadline;
       requests_.cancel_all();
       co_return describe_failure();
     }
     co_await progress_.wait(std::min({deadline, stall_time, hedge_time}));
   }
+}
+
+ShardSet BatchRead::get_stalled_shards() const {
+  return stalled_shards_.count() <= kParityShardCount ? stalled_shards_ : ShardSet();
 }
 
 bool BatchRead::has_impaired_shard() const {
@@ -110,7 +117,8 @@ void BatchRead::start_direct_requests() {
     if (!decoder_.is_shard_pending(i)) continue;
     const bool is_source = decoder_.get_direct_ranges(i) == decoder_.get_all_ranges();
     source_count += is_source ? 1 : 0;
-    if (!shards_[i].has_failed && get_node_rank(*shards_[i].nodes.back()) == 0) {
+    if (!shards_[i].has_failed && !stalled_shards_[i] &&
+        get_node_rank(*shards_[i].nodes.back()) == 0) {
       start_request(i, is_source);
     }
   }
@@ -128,7 +136,7 @@ void BatchRead::start_direct_requests() {
 void BatchRead::start_request(int shard_index, bool is_source) {
   Shard& shard = shards_[shard_index];
   shard.is_source = is_source;
-  ++shard.pending_request_count;
+  if (shard.pending_request_count++ == 0) shard.request_time = context_.runtime.get_time();
   ++pending_request_count_;
   requests_.spawn(fetch_shard(shard_index, is_source));
 }
@@ -152,6 +160,7 @@ Task<void> BatchRead::fetch_shard(int shard_index, bool is_source) {
     }
   }
   shard.has_failed |= !has_succeeded;
+  if (has_succeeded) stalled_shards_.reset(shard_index);
   --shard.pending_request_count;
   --pending_request_count_;
   progress_.notify_all();
@@ -225,7 +234,8 @@ void BatchRead::request_sources(int source_count) {
     for (int i = 0; i < kShardCount && source_count > 0; ++i) {
       Shard& shard = shards_[i];
       if (shard.is_source || shard.has_failed) continue;
-      const bool is_stalled = shard.is_late && shard.pending_request_count > 0;
+      const bool is_stalled =
+          stalled_shards_[i] || (shard.is_late && shard.pending_request_count > 0);
       if ((is_stalled ? kUnreachableRank : get_node_rank(*shard.nodes.back())) != rank) continue;
       shard.is_late = is_stalled;
       start_request(i, /*is_source=*/true);
@@ -237,12 +247,30 @@ void BatchRead::request_sources(int source_count) {
   }
 }
 
-bool BatchRead::mark_late_shards(TimePoint silent_since) {
-  for (Shard& shard : shards_) {
-    shard.is_late |=
-        shard.pending_request_count > 0 &&
-        shard.nodes.back()->last_response_times[static_cast<int>(lane_)] < silent_since;
+ShardSet BatchRead::get_pending_shards() const {
+  ShardSet pending_shards;
+  for (int i = 0; i < kShardCount; ++i) pending_shards[i] = shards_[i].pending_request_count > 0;
+  return pending_shards;
+}
+
+// A node that answers other requests has a queue, which more requests would only lengthen, or a
+// hung disk. It gets twice the time, and then counts only if parity can replace all such shards.
+ShardSet BatchRead::find_stalled_shards(TimePoint now) const {
+  ShardSet silent_shards;
+  ShardSet overdue_shards;
+  for (int i = 0; i < kShardCount; ++i) {
+    const Shard& shard = shards_[i];
+    if (shard.pending_request_count == 0) continue;
+    silent_shards[i] =
+        shard.nodes.back()->last_response_times[static_cast<int>(lane_)] < now - kStallTimeout;
+    overdue_shards[i] = shard.request_time <= now - 2 * kStallTimeout;
   }
+  return overdue_shards.count() <= kParityShardCount ? silent_shards | overdue_shards
+                                                     : silent_shards;
+}
+
+bool BatchRead::mark_late_shards(ShardSet late_shards) {
+  for (int i = 0; i < kShardCount; ++i) shards_[i].is_late |= late_shards[i];
   return std::ranges::any_of(shards_, &Shard::is_late);
 }
 

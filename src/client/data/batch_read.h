@@ -5,6 +5,7 @@
 #include "client/data/batch_decoder.h"
 #include "client/data/layout_cache.h"
 #include "client/data/node_health.h"
+#include "client/data/open_segment.h"
 #include "common/hedge_policy.h"
 
 namespace quorumfs {
@@ -32,9 +33,14 @@ class BatchRead {
             ReadStatistics& statistics, SharedLocations locations,
             std::span<const StripeSlice> slices, char* output, Lane lane);
 
-  // Call once. Errors: kUnavailable, kCorruption.
-  Task<Result<void>> run(Deadline deadline);
+  // Call once. `stalled_shards` are requested only if the others do not suffice. If `is_divisible`,
+  // it does not wait for stalled shards to replace damaged ones, because fewer stripes may need
+  // none. Errors: kUnavailable, kCorruption.
+  Task<Result<void>> run(Deadline deadline, ShardSet stalled_shards, bool is_divisible);
 
+  // Those that have left a request unanswered for long, in this attempt or an earlier one. None
+  // if parity could not replace them all.
+  ShardSet get_stalled_shards() const;
   // A location failed or is known to be unreachable, so the layout may have changed.
   bool has_impaired_shard() const;
   // A node answered that it lacks a range, or returned damaged bytes.
@@ -50,6 +56,8 @@ class BatchRead {
     // The latest request is for all ranges, so its result can be a source for decoding.
     bool is_source = false;
     int pending_request_count = 0;
+    // Since then, `pending_request_count` has been positive.
+    TimePoint request_time;
     // No longer counted on, though its response is still used.
     bool is_late = false;
     bool has_failed = false;
@@ -67,9 +75,10 @@ class BatchRead {
   int count_expected_sources() const;
   // Starts requests until `source_count` sources have arrived or are expected in time.
   void request_sources(int source_count);
-  // Marks the pending shards whose node last answered before `silent_since`. Returns true if any
-  // shard is late.
-  bool mark_late_shards(TimePoint silent_since);
+  ShardSet get_pending_shards() const;
+  ShardSet find_stalled_shards(TimePoint now) const;
+  // Returns true if any shard is late.
+  bool mark_late_shards(ShardSet late_shards);
   // Tries the sets of 10 sources that have not been tried.
   Task<void> decode_new_combinations();
   void record_success(bool is_hedged, Duration latency);
@@ -83,6 +92,7 @@ class BatchRead {
   BatchDecoder decoder_;
   std::array<Shard, kShardCount> shards_;
   Deadline deadline_;
+  ShardSet stalled_shards_;
   // Bit masks of shard indexes.
   uint32_t arrived_sources_ = 0;
   uint32_t tried_sources_ = 0;

@@ -84,13 +84,18 @@ void NodeHealthTable::record_overdue_request(NodeHealth& node, const OverdueSche
       std::min(schedule.check_interval, now - std::exchange(node.last_overdue_time, now));
   node.penalty_end_time =
       std::min(std::max(node.penalty_end_time, now) + kPenaltyFactor * interval, now + kMaxPenalty);
+  if (node.condition == NodeCondition::kSlow && !node.has_stalled &&
+      now >= schedule.due_time + OverdueSchedule::kStallDuration) {
+    limit_slow_node_count(/*counts_stalled_nodes=*/true);
+    node.has_stalled = true;
+  }
   if (node.condition != NodeCondition::kHealthy ||
       get_overdue_duration(node) <=
           OverdueSchedule::kToleratedCheckCount * schedule.check_interval) {
     return;
   }
   slow_mark_counter_.Increment();
-  limit_slow_node_count();
+  limit_slow_node_count(/*counts_stalled_nodes=*/false);
   set_condition(node, NodeCondition::kSlow);
   tasks_.spawn(expire_slowness(node));
 }
@@ -108,6 +113,7 @@ void NodeHealthTable::start_latency_probe(NodeHealth& node, Lane lane, Duration 
 void NodeHealthTable::add_exclusions(PlacementRequest& request) const {
   for (const auto& [node_id, node] : nodes_) {
     if (node.condition == NodeCondition::kSlow) request.slow_nodes.insert(node_id);
+    if (node.has_stalled) request.stalled_nodes.insert(node_id);
     if (node.condition == NodeCondition::kUnreachable) request.unreachable_nodes.insert(node_id);
     if (node.condition == NodeCondition::kFull) request.full_nodes.insert(node_id);
   }
@@ -126,16 +132,19 @@ std::vector<NodeId> NodeHealthTable::get_slow_nodes() const {
 void NodeHealthTable::set_condition(NodeHealth& node, NodeCondition condition) {
   if (node.condition == condition) return;
   node.condition = condition;
+  node.has_stalled = false;
   changed_.notify_all();
 }
 
-// Makes room for one more slow node, in place of the one with the oldest evidence.
-void NodeHealthTable::limit_slow_node_count() {
+// Makes room for one more slow node, in place of the one with the oldest evidence. Stalled
+// nodes have a limit of their own, so that brief delays of others do not displace them.
+void NodeHealthTable::limit_slow_node_count(bool counts_stalled_nodes) {
   const size_t max_slow_count = std::max<size_t>(
       kParityShardCount, context_.cluster_view.get_map()->nodes_size() / kSlowShareDivisor);
   std::vector<NodeHealth*> slow_nodes;
   for (auto& [node_id, node] : nodes_) {
-    if (node.condition == NodeCondition::kSlow) slow_nodes.push_back(&node);
+    if (node.condition == NodeCondition::kSlow && node.has_stalled == counts_stalled_nodes)
+      slow_nodes.push_back(&node);
   }
   if (slow_nodes.size() < max_slow_count) return;
   set_condition(*std::ranges::min(slow_nodes, {}, &NodeHealth::last_overdue_time),
@@ -195,9 +204,12 @@ Task<void> NodeHealthTable::probe_node(NodeHealth& node, Lane lane) {
   }
   Runtime& runtime = context_.runtime;
   const TimePoint start_time = runtime.get_time();
+  // A datagram would not show whether the node accepts the connections that large shards need.
+  auto method = kWriteShard;
+  method.allows_datagrams = node.condition != NodeCondition::kUnreachable;
   // A shard without bytes passes through the node's journal and stores nothing.
   const Result<proto::FenceToken> result = co_await context_.rpc_client.call(
-      node.peer, kWriteShard, proto::WriteShardRequest(), start_time + kProbeTimeout, lane);
+      node.peer, method, proto::WriteShardRequest(), start_time + kProbeTimeout, lane);
   if (!result && !has_error(result, ErrorCode::kOverloaded)) {
     co_return record_failure(node, result.error());
   }

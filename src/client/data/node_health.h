@@ -35,6 +35,8 @@ struct NodeHealth {
   // Each interval with an overdue request postpones it, and kSlow ends with it.
   TimePoint penalty_end_time;
   TimePoint last_overdue_time;
+  // Only while kSlow: a request has been overdue for OverdueSchedule::kStallDuration.
+  bool has_stalled = false;
   bool is_being_probed = false;
   bool has_latency_probe = false;
 };
@@ -43,6 +45,8 @@ struct NodeHealth {
 struct OverdueSchedule {
   // A node or a quorum is slow once it has been overdue for more check intervals.
   static constexpr int kToleratedCheckCount = 3;
+  // About a third of the time that a stripe has. Beyond it, slowness threatens to fail writes.
+  static constexpr Duration kStallDuration = 350ms;
 
   // `peer_latency` is what the same request takes on most nodes.
   OverdueSchedule(TimePoint start_time, Duration peer_latency);
@@ -86,7 +90,7 @@ class NodeHealthTable {
 
  private:
   void set_condition(NodeHealth& node, NodeCondition condition);
-  void limit_slow_node_count();
+  void limit_slow_node_count(bool counts_stalled_nodes);
   Task<void> expire_slowness(NodeHealth& node);
   void copy_map_record(NodeHealth& node);
   Task<void> follow_cluster_map();

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <memory>
+#include <vector>
 
 #include "client/data/leased_stripe.h"
 #include "client/data/node_health.h"
@@ -41,11 +43,24 @@ struct OpenSegment {
   std::weak_ptr<StripeTransfer> last_transfer;
   // A quorum has waited for impaired members. The pool resets it.
   bool has_overdue_quorum = false;
+  // A quorum has missed its deadline, although most members have answered.
+  bool has_expired_quorum = false;
+  // The members of each rack that has more than 2, if the cluster's racks would allow 2.
+  std::vector<ShardSet> oversized_racks;
+  // A write has waited in vain for impaired members, to survive the loss of such a rack.
+  bool has_rack_wait_expired = false;
   // Set once nothing more may be appended.
   bool is_retired = false;
   // From each member's latest response.
   FenceTokens latest_tokens;
   bool has_requested_tokens = false;
+
+  // `shards` must be a write quorum.
+  bool survives_rack_loss(ShardSet shards) const {
+    return std::ranges::all_of(oversized_racks, [&](ShardSet rack) {
+      return (shards & ~rack).count() >= kDataShardCount;
+    });
+  }
 
   template <typename Predicate>
   ShardSet select_members(Predicate predicate) const {

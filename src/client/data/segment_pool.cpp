@@ -1,8 +1,11 @@
 #include "client/data/segment_pool.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "cluster/capacity.h"
+#include "cluster/map_records.h"
 
 namespace quorumfs {
 namespace {
@@ -30,6 +33,21 @@ constexpr Duration kMaxEpochJitter = 5s;
 constexpr Duration kRefusalDelay = 50ms;
 constexpr Duration kRefusalDelayInterval = 500ms;
 constexpr uint64_t kFragmentAppendLimit = kMaxFragmentLength - get_shard_length(kMaxStripeLength);
+
+std::vector<ShardSet> find_oversized_racks(const proto::ClusterMap& map,
+                                           const SegmentNodes& nodes) {
+  absl::flat_hash_map<std::string_view, ShardSet> shards_by_rack;
+  for (int i = 0; i < kShardCount; ++i) {
+    const proto::NodeRecord* node = find_node_record(map, nodes[i]);
+    if (node != nullptr && !node->rack().empty()) shards_by_rack[node->rack()].set(i);
+  }
+  std::vector<ShardSet> racks;
+  for (const auto& [rack, shards] : shards_by_rack) {
+    if (shards.count() > kPreferredRackLimit) racks.push_back(shards);
+  }
+  if (!racks.empty() && get_rack_limit(map) > kPreferredRackLimit) racks.clear();
+  return racks;
+}
 
 }  // namespace
 
@@ -173,6 +191,12 @@ bool SegmentPool::has_unwritable_member() const {
   });
 }
 
+bool SegmentPool::has_stalled_quorum() const {
+  const ShardSet stalled_members =
+      segment_->select_members([](const NodeHealth& node) { return node.has_stalled; });
+  return std::cmp_greater(stalled_members.count(), write_class_.get_tolerated_loss_count());
+}
+
 bool SegmentPool::has_persistently_slow_member() const {
   return std::ranges::any_of(segment_->members, [this](const NodeHealth* node) {
     return health_.get_overdue_duration(*node) > max_overdue_duration_;
@@ -255,7 +279,7 @@ std::optional<SegmentNodes> SegmentPool::plan_replacement() {
   bool needs_token = false;
   if (!needs_segment) {
     for (NodeHealth* node : segment_->members) node->last_use_time = now;
-    needs_token = !has_unwritable_member();
+    needs_token = !has_unwritable_member() && !has_stalled_quorum();
     const bool is_slow =
         std::exchange(segment_->has_overdue_quorum, false) || has_persistently_slow_member();
     if (needs_token && !(is_slow && avoidance_limiter_.has_token(now))) return std::nullopt;
@@ -264,7 +288,12 @@ std::optional<SegmentNodes> SegmentPool::plan_replacement() {
   const Result<SegmentNodes> nodes = choose_nodes();
   // The other members could still acknowledge a write, but backfill could not complete it.
   if (has_error(nodes, ErrorCode::kNoSpace) && segment_ != nullptr) segment_->is_retired = true;
-  if (!nodes || (!needs_segment && !is_improvement(*nodes))) return std::nullopt;
+  if (!nodes) return std::nullopt;
+  if (!needs_segment && !is_improvement(*nodes)) {
+    // The same nodes can still be better, because they put no new fragment on a stalled disk.
+    if (!segment_->has_expired_quorum || !avoidance_limiter_.has_token(now)) return std::nullopt;
+    needs_token = true;
+  }
   if (needs_token) avoidance_limiter_.reserve_tokens(now);
   return *nodes;
 }
@@ -274,6 +303,7 @@ Task<Result<void>> SegmentPool::replace_segment(SegmentNodes nodes) {
   const Epoch min_epoch = std::max(min_epoch_, context_.cluster_view.get_map()->epoch());
   auto segment = std::make_shared<OpenSegment>();
   for (int i = 0; i < kShardCount; ++i) segment->members[i] = &health_.get_node(nodes[i]);
+  segment->oversized_racks = find_oversized_racks(*context_.cluster_view.get_map(), nodes);
   // The handshakes overlap with the request.
   const Connections connections = hold_connections(*segment);
   QFS_CO_ASSIGN_OR_RETURN(segment->segment_id,

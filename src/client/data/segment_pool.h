@@ -52,6 +52,7 @@ class SegmentPool {
   // True if a member has room for only a few more segments of this size.
   bool has_nearly_full_member() const;
   bool has_unwritable_member() const;
+  bool has_stalled_quorum() const;
   bool has_persistently_slow_member() const;
   Result<SegmentNodes> choose_nodes();
   // Lower is better.

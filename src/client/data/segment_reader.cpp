@@ -44,6 +44,15 @@ Lane choose_lane(std::span<const StripeSlice> slices) {
   return length < kLargeTransferBytes ? Lane::kSmallData : Lane::kBulk;
 }
 
+Task<Result<void>> run_reads(std::vector<Task<Result<void>>> reads) {
+  Result<void> outcome;
+  for (Result<void>& result : co_await run_all(std::move(reads))) {
+    // After kSegmentReclaimed the caller starts again, and may not need the other ranges.
+    if (!result && !has_error(outcome, ErrorCode::kSegmentReclaimed)) outcome = std::move(result);
+  }
+  co_return outcome;
+}
+
 }  // namespace
 
 SegmentReader::SegmentReader(DataPathContext& context, NodeHealthTable& health,
@@ -78,12 +87,7 @@ Task<Result<void>> SegmentReader::read_slices(std::vector<StripeSlice> slices, c
     rest = rest.subspan(length);
   }
   if (reads.size() == 1) co_return co_await reads.front();
-  Result<void> outcome;
-  for (Result<void>& result : co_await run_all(std::move(reads))) {
-    // After kSegmentReclaimed the caller starts again, and may not need the other ranges.
-    if (!result && !has_error(outcome, ErrorCode::kSegmentReclaimed)) outcome = std::move(result);
-  }
-  co_return outcome;
+  co_return co_await run_reads(std::move(reads));
 }
 
 Task<Result<void>> SegmentReader::read_within_memory_limit(Batch batch, Deadline deadline) {
@@ -114,7 +118,9 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
                    batch.locations, batch.slices, batch.output, lane);
     // An attempt ends early, because an old layout may name nodes that will never answer.
     Result<void> result =
-        co_await read.run(std::min(deadline, runtime.get_time() + attempt_timeout));
+        co_await read.run(std::min(deadline, runtime.get_time() + attempt_timeout),
+                          batch.stalled_shards, has_several_stripes);
+    batch.stalled_shards = read.get_stalled_shards();
     attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
     if (result) {
       if (read.has_impaired_shard()) layouts_.schedule_refresh(segment_id);
@@ -149,10 +155,12 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
 Task<Result<void>> SegmentReader::read_halves(Batch batch, Deadline deadline) {
   const std::span<const StripeSlice> slices = batch.slices;
   const size_t middle = slices.size() / 2;
-  batch.slices = slices.first(middle);
-  QFS_CO_RETURN_IF_ERROR(co_await read_batch(batch, deadline));
-  batch.slices = slices.subspan(middle);
-  co_return co_await read_batch(std::move(batch), deadline);
+  std::vector<Task<Result<void>>> reads;
+  for (const auto half : {slices.first(middle), slices.subspan(middle)}) {
+    batch.slices = half;
+    reads.push_back(read_batch(batch, deadline));
+  }
+  return run_reads(std::move(reads));
 }
 
 void SegmentReader::report_damage(SegmentId segment_id, const BatchRead& read) {

@@ -23,6 +23,7 @@ class SegmentReader {
     SharedLocations locations;
     char* output = nullptr;
     bool is_layout_fresh = false;
+    ShardSet stalled_shards;
   };
 
   struct LaneState {

@@ -9,6 +9,7 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kShardTimeout = 5s;
+constexpr Duration kQuorumExpiry = 1s;
 constexpr int kMaxSendCount = 4;
 constexpr Duration kOverloadBackoff = 20ms;
 // Approximate memory of a pending request, beyond its payload.
@@ -177,6 +178,7 @@ Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
     if (++check_count <= OverdueSchedule::kToleratedCheckCount || !transfer.is_quorum_impaired())
       continue;
     segment.has_overdue_quorum = true;
+    segment.has_expired_quorum |= runtime.get_time() >= schedule.due_time + kQuorumExpiry;
     health_.get_change_queue().notify_all();
     for (WaitQueue* writer_queue : transfer.writer_queues) writer_queue->notify_all();
   }

@@ -40,6 +40,16 @@ ShardSet StripeWriter::find_silent_members(const StripeTransfer& transfer) const
   return transfer.get_pending_shards() & transfer.segment->select_members(is_silent);
 }
 
+bool StripeWriter::should_wait_for_racks(const StripeTransfer& transfer) const {
+  const OpenSegment& segment = *transfer.segment;
+  if (segment.survives_rack_loss(transfer.durable_shards)) return false;
+  const ShardSet awaited_members = segment.select_members([&](const NodeHealth& node) {
+    return !segment.has_rack_wait_expired || !transfer.write_class.is_node_impaired(node);
+  });
+  return segment.survives_rack_loss(transfer.durable_shards |
+                                    (transfer.get_pending_shards() & awaited_members));
+}
+
 Failure StripeWriter::describe_failure(const StripeTransfer& transfer) const {
   const ShardSet lost_shards = transfer.failed_shards | find_silent_members(transfer);
   ErrorCode code =
@@ -67,6 +77,9 @@ StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, La
           "client_hedged_writes_total", "Late stripes that were also written to another segment")),
       winning_hedge_counter_(context.runtime.get_metrics().get_counter(
           "client_hedged_write_wins_total", "Hedged stripes whose later copy was durable first")),
+      rack_exposure_counter_(context.runtime.get_metrics().get_counter(
+          "client_rack_exposed_stripes_total",
+          "Stripes that were acknowledged before they could survive the loss of a rack")),
       pool_(context, health, layouts, write_class, placement_seed) {}
 
 Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline deadline,
@@ -83,6 +96,16 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
   while (true) {
     const auto winner = std::ranges::find_if(copies, &StripeCopy::has_succeeded);
     if (winner != copies.end()) {
+      const StripeTransfer& transfer = *winner->transfer;
+      // The other half is left for sending the commit.
+      const Deadline rack_deadline = deadline - (deadline - runtime.get_time()) / 2;
+      while (should_wait_for_racks(transfer)) {
+        if (co_await progress.wait(rack_deadline)) continue;
+        transfer.segment->has_rack_wait_expired = true;
+        break;
+      }
+      if (!transfer.segment->survives_rack_loss(transfer.durable_shards))
+        rack_exposure_counter_.Increment();
       stripe_counter_.Increment();
       pool_.record_durable_stripe();
       if (is_hedged && winner != copies.begin()) winning_hedge_counter_.Increment();

@@ -20,6 +20,8 @@ class StripeWriter {
 
  private:
   ShardSet find_silent_members(const StripeTransfer& transfer) const;
+  // Whether pending shards would let a durable stripe survive the loss of a rack.
+  bool should_wait_for_racks(const StripeTransfer& transfer) const;
   Failure describe_failure(const StripeTransfer& transfer) const;
   // Makes later writes avoid the nodes that did not answer, or fail at once without them.
   void record_timeout(const StripeTransfer& transfer);
@@ -30,6 +32,7 @@ class StripeWriter {
   prometheus::Counter& stripe_counter_;
   prometheus::Counter& hedge_counter_;
   prometheus::Counter& winning_hedge_counter_;
+  prometheus::Counter& rack_exposure_counter_;
   SegmentPool pool_;
 };
 

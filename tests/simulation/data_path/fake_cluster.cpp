@@ -14,7 +14,7 @@ FakeStorageNode::FakeStorageNode(SimulatedHost& host, NodeId node_id)
 void FakeStorageNode::start() {
   server_ = std::make_unique<RpcServer>(host, host.get_network(), node_id);
   server_->register_handler(kWriteShard, [this](auto request, RequestContext context) {
-    return handle_write(std::move(request), std::move(context.payload));
+    return handle_write(std::move(request), std::move(context));
   });
   server_->register_handler(kReadFragment, [this](auto request, RequestContext) {
     return handle_read(std::move(request));
@@ -24,8 +24,13 @@ void FakeStorageNode::start() {
 }
 
 Task<Result<proto::FenceToken>> FakeStorageNode::handle_write(proto::WriteShardRequest request,
-                                                              Buffer payload) {
+                                                              RequestContext context) {
+  const Buffer& payload = context.payload;
   ++(payload.empty() ? probe_count : write_request_count);
+  if (hung_segment_ids.contains(request.segment_id()) ||
+      (ignores_connections && context.connection_id != 0)) {
+    co_await host.sleep_for(24h);
+  }
   if (write_error && !(write_error == ErrorCode::kNoSpace && request.may_use_reserve())) {
     co_return make_error(*write_error, "injected");
   }
@@ -48,7 +53,7 @@ Task<Result<proto::FenceToken>> FakeStorageNode::handle_write(proto::WriteShardR
 Task<Result<Envelope<proto::Empty>>> FakeStorageNode::handle_read(
     proto::ReadFragmentRequest request) {
   ++read_request_count;
-  co_await host.sleep_for(disk_delay);
+  co_await host.sleep_for(hung_segment_ids.contains(request.segment_id()) ? 24h : disk_delay);
   const Fragment& fragment = fragments[{request.segment_id(), request.shard_index()}];
   std::string bytes;
   for (const Range range : get_value(RangeSet::from_proto(request.ranges()))) {

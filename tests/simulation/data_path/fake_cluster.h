@@ -35,6 +35,9 @@ class FakeStorageNode {
   // Writes queue for this much time per byte of their shards, before `disk_delay`.
   Duration write_time_per_byte{0};
   std::optional<ErrorCode> write_error;
+  // These get no response: requests for the fragments on a hung disk, and those on a connection.
+  std::set<SegmentId> hung_segment_ids;
+  bool ignores_connections = false;
   std::map<std::pair<SegmentId, int>, Fragment> fragments;
   uint64_t probe_count = 0;
   uint64_t write_request_count = 0;
@@ -42,7 +45,8 @@ class FakeStorageNode {
   uint64_t read_bytes = 0;
 
  private:
-  Task<Result<proto::FenceToken>> handle_write(proto::WriteShardRequest request, Buffer payload);
+  Task<Result<proto::FenceToken>> handle_write(proto::WriteShardRequest request,
+                                               RequestContext context);
   Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request);
 
   TimePoint queue_end_time_;

@@ -1,0 +1,142 @@
+// Reads and writes while a few disks or nodes take longer than a deadline allows.
+#include <gtest/gtest.h>
+
+#include "simulation/data_path/fake_cluster.h"
+#include "support/result_assertions.h"
+
+namespace quorumfs {
+namespace {
+
+TEST(StalledNodeTest, ReadUsesParityForAHungDiskWhoseNodeAnswersWrites) {
+  FakeCluster cluster(kShardCount);
+  const std::string data = cluster.generate_data(13'000);
+  const Extents extents = get_value(cluster.write_data(data));
+  cluster.simulator.run_for(1s);
+  cluster.restart_client();
+  const SegmentId segment_id = extents[0].segment_id();
+  cluster.get_holder(segment_id, 0).hung_segment_ids = {segment_id};
+  const auto write_continuously = [&]() -> Task<void> {
+    while (co_await cluster.data_path->write_data(Buffer::copy_from("data"), kNoDeadline)) {
+      co_await cluster.client_host.sleep_for(100ms);
+    }
+  };
+  TaskScope writer(cluster.client_host);
+  writer.spawn(write_continuously());
+  // More reads than there are hedge tokens.
+  for (int i = 0; i < 100; ++i) {
+    const Result<std::string> result = cluster.read_range(extents, 0, 10);
+    ASSERT_TRUE(is_ok(result));
+    EXPECT_EQ(*result, data.substr(0, 10));
+    EXPECT_LT(cluster.last_latency, 1s);
+  }
+}
+
+TEST(StalledNodeTest, StripesThatLackDifferentShardsAreReadWithTwoSilentNodes) {
+  FakeCluster cluster(kShardCount);
+  const std::string data = cluster.generate_data(400'000);
+  Extents extents;
+  for (size_t offset = 0; offset < data.size(); offset += 1000) {
+    extents.push_back(get_value(cluster.write_data(data.substr(offset, 1000))).front());
+    extents.back().set_file_offset(offset);
+  }
+  cluster.simulator.run_for(1s);
+  const SegmentId segment_id = extents[0].segment_id();
+  for (int i = 0; i < 3; ++i) {
+    const uint64_t offset = extents[300 + i].fragment_offset();
+    cluster.get_fragment(segment_id, i)
+        .durable_ranges.remove(Range{offset, offset + get_shard_length(1000)});
+  }
+  for (const int index : {3, 4}) cluster.get_holder(segment_id, index).host.set_paused(true);
+  const Result<std::string> result = cluster.read_data(extents);
+  ASSERT_TRUE(is_ok(result));
+  EXPECT_TRUE(*result == data);
+  EXPECT_LT(cluster.last_latency, 2s);
+}
+
+TEST(StalledNodeTest, SegmentOnAHungDiskIsReplacedWithoutASpareNode) {
+  FakeCluster cluster(kShardCount);
+  const SegmentId segment_id = cluster.warm_up().segment_id();
+  for (const int index : {0, 1}) cluster.nodes[index]->stop();
+  cluster.nodes[2]->hung_segment_ids = {segment_id};
+  EXPECT_FALSE(cluster.write_data("data"));
+  cluster.simulator.run_for(300ms);
+  for (int i = 0; i < 5; ++i) EXPECT_TRUE(is_ok(cluster.write_data("data")));
+  EXPECT_EQ(cluster.directory.open_count, 2);
+}
+
+TEST(StalledNodeTest, WritesSucceedWhileThreeStalledDisksChangeEveryThreeSeconds) {
+  FakeCluster cluster(18);
+  for (int round = 0; round < 18; ++round) {
+    for (int i = 0; i < 18; ++i) cluster.nodes[i]->disk_delay = i / 3 == round % 6 ? 1500ms : 100us;
+    for (int i = 0; i < 30; ++i) {
+      ASSERT_TRUE(is_ok(cluster.write_data("data"))) << "round " << round;
+      cluster.simulator.run_for(100ms);
+    }
+  }
+}
+
+TEST(StalledNodeTest, NodeThatAnswersOnlyDatagramsStaysAvoided) {
+  FakeCluster cluster(18);
+  const SegmentId segment_id = cluster.warm_up(1 << 20).segment_id();
+  FakeStorageNode& node = cluster.get_holder(segment_id, 0);
+  node.ignores_connections = true;
+  cluster.warm_up(1 << 20);
+  cluster.simulator.run_for(10s);
+  EXPECT_EQ(cluster.data_path->get_slow_nodes(), std::vector{node.node_id});
+  EXPECT_EQ(cluster.count_durable_shards(cluster.warm_up(1 << 20)), kShardCount);
+}
+
+// 18 nodes in 7 racks. Nodes 4, 5 and 6 are in the racks that have only 2.
+class StalledRackTest : public testing::Test {
+ protected:
+  static constexpr int kRackCount = 7;
+
+  StalledRackTest() {
+    for (int i = 0; i < 18; ++i)
+      cluster.map.mutable_nodes(i)->set_rack(std::to_string(i % kRackCount));
+    cluster.publish_map();
+    cluster.warm_up();
+    for (const int index : {4, 5, 6}) cluster.nodes[index]->disk_delay = 3s;
+  }
+
+  int get_rack(SegmentId segment_id, int shard_index) {
+    return static_cast<int>(cluster.get_holder(segment_id, shard_index).node_id - 1) % kRackCount;
+  }
+
+  int count_shards_after_worst_rack_loss(const proto::Extent& extent) {
+    std::array<int, kRackCount> counts{};
+    const Range range{extent.fragment_offset(), extent.fragment_offset() + 1};
+    for (int i = 0; i < kShardCount; ++i) {
+      counts[get_rack(extent.segment_id(), i)] +=
+          cluster.get_fragment(extent.segment_id(), i).durable_ranges.contains(range);
+    }
+    return cluster.count_durable_shards(extent) - std::ranges::max(counts);
+  }
+
+  FakeCluster cluster{18};
+};
+
+TEST_F(StalledRackTest, WritesSucceedAndSurviveTheLossOfAnyRack) {
+  for (int i = 0; i < 600; ++i) {
+    const Result<Extents> extents = cluster.write_data("data");
+    ASSERT_TRUE(is_ok(extents));
+    ASSERT_GE(count_shards_after_worst_rack_loss(extents->front()), kDataShardCount);
+    cluster.simulator.run_for(100ms);
+  }
+  EXPECT_EQ(cluster.get_metric("client_rack_exposed_stripes_total"), 0);
+}
+
+TEST_F(StalledRackTest, WriteWaitsForAThirteenthShardButNotBeyondItsDeadline) {
+  ASSERT_TRUE(is_ok(cluster.write_data("data")));
+  for (const int index : {11, 12}) cluster.nodes[index]->disk_delay = 200ms;
+  EXPECT_GE(count_shards_after_worst_rack_loss(get_value(cluster.write_data("data")).front()),
+            kDataShardCount);
+
+  for (const int index : {11, 12}) cluster.nodes[index]->disk_delay = 3s;
+  EXPECT_TRUE(is_ok(cluster.write_data("data")));
+  EXPECT_LT(cluster.last_latency, 600ms);
+  EXPECT_EQ(cluster.get_metric("client_rack_exposed_stripes_total"), 1);
+}
+
+}  // namespace
+}  // namespace quorumfs
