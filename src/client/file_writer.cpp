@@ -12,6 +12,8 @@ constexpr int kResponseMarginDivisor = 20;
 constexpr int kCommitLatencyDivisor = 3;
 // How often a write stores its parts, if their segments are closed before the commit.
 constexpr int kMaxPartAttemptCount = 3;
+// How long a write that a partition's circuit breaker refuses waits for the state of its file.
+constexpr Duration kRefusalQueryTimeout = 150ms;
 
 // Returns what a commit counts for in its partition's window. The storage window suffices to limit
 // those of large writes, whose latency is mostly the wait behind shards on the client's link.
@@ -58,13 +60,14 @@ FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& dat
                                                                "Bytes of acknowledged writes")),
       pending_write_slots_(options.max_pending_write_count),
       storage_(runtime, options, "a quorum of storage nodes",
-               std::bind_front(&FileWriter::probe_storage, this)) {}
+               std::bind_front(&FileWriter::probe_storage, this), options.write_timeout / 2) {}
 
 FileWriter::Target::Target(Runtime& runtime, const ClientOptions& options, std::string name,
-                           ReachabilityMonitor::Probe probe)
-    : reachability(runtime, std::move(name), std::move(probe)),
+                           ReachabilityMonitor::Probe probe, Duration probe_timeout)
+    : reachability(runtime, std::move(name), std::move(probe), probe_timeout),
       window(runtime, options.data_path.congestion_latency / kCommitLatencyDivisor,
-             options.data_path.write_buffer_bytes) {}
+             options.data_path.write_buffer_bytes),
+      background_query(runtime) {}
 
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
                                                  SetIdBits set_id_bits, Event* commit_gate,
@@ -137,8 +140,8 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
     co_return WriteResult{.offset = write.offset == kAppendOffset ? 0 : write.offset};
   }
   Target& partition = get_partition(write.handle);
-  if (!can_append_under_lease(write)) {
-    QFS_CO_RETURN_IF_ERROR(co_await partition.reachability.admit_write());
+  if (partition.reachability.is_unreachable() && !can_append_under_lease(write)) {
+    QFS_CO_RETURN_IF_ERROR(co_await admit_to_unreachable_partition(write.handle));
   }
   GoneFileTable::UncheckedWrite unchecked_write{.handle = write.handle};
   gone_files_.add_write(unchecked_write);
@@ -157,6 +160,28 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   if (!result && !has_error(result, ErrorCode::kOutcomeUnknown))
     QFS_CO_RETURN_IF_ERROR(gone_files_.check_not_gone(write.handle));
   co_return result;
+}
+
+Task<void> FileWriter::query_unreachable_partition(FileHandle handle) {
+  GoneFileTable::UncheckedWrite unchecked_write{.handle = handle};
+  gone_files_.add_write(unchecked_write);
+  const Result<void> result = co_await gone_files_.query_generation(
+      unchecked_write, runtime_.get_time() + kRefusalQueryTimeout);
+  get_partition(handle).was_last_query_answered = result.has_value();
+}
+
+// A partition that is too slow for commits may still acknowledge deletions and answer queries. A
+// refusal waits for its query only then.
+Task<Result<void>> FileWriter::admit_to_unreachable_partition(FileHandle handle) {
+  Target& partition = get_partition(handle);
+  if (partition.was_last_query_answered) {
+    co_await query_unreachable_partition(handle);
+  } else if (partition.background_query.get_task_count() == 0) {
+    partition.background_query.spawn(query_unreachable_partition(handle));
+  }
+  const Result<void> admission = co_await partition.reachability.admit_write();
+  QFS_CO_RETURN_IF_ERROR(gone_files_.check_not_gone(handle));
+  co_return admission;
 }
 
 Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
@@ -289,7 +314,8 @@ FileWriter::Target& FileWriter::get_partition(FileHandle handle) {
   return partitions_
       .try_emplace(partition_id, runtime_, options_,
                    fmt::format("metadata partition {}", partition_id),
-                   std::bind_front(&MetadataSession::probe_partition, &session_, partition_id))
+                   std::bind_front(&MetadataSession::probe_partition, &session_, partition_id),
+                   options_.write_timeout)
       .first->second;
 }
 

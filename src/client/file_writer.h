@@ -45,16 +45,22 @@ class FileWriter {
   // The storage nodes, or one partition.
   struct Target {
     Target(Runtime& runtime, const ClientOptions& options, std::string name,
-           ReachabilityMonitor::Probe probe);
+           ReachabilityMonitor::Probe probe, Duration probe_timeout);
 
     ReachabilityMonitor reachability;
     WriteWindow window;
+    // For the writes that a partition's circuit breaker refuses.
+    bool was_last_query_answered = false;
+    TaskScope background_query;
   };
 
   void start_timeout(Write& write) const;
   Task<Result<WriteResult>> execute_in_parts(const Write& write, size_t part_length);
   Result<void> validate_write(const Write& write) const;
   Task<Result<WriteResult>> execute_write(const Write& write);
+  Task<void> query_unreachable_partition(FileHandle handle);
+  // Errors: kUnavailable, kFileGone.
+  Task<Result<void>> admit_to_unreachable_partition(FileHandle handle);
   Task<Result<WriteResult>> store_and_commit(const Write& write);
   bool can_append_under_lease(const Write& write) const;
   // Sets `append` if it stores the data under a lease.

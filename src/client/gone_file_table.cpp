@@ -50,9 +50,10 @@ Task<Result<void>> GoneFileTable::query_generation(UncheckedWrite& write, Deadli
       handles.push_back(next_write.handle);
       request.add_inode_ids(next_write.handle.inode_id);
     }
-    QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
-                            co_await session_.send_query(partition_id, kGetAttributes, request,
-                                                         deadline, {.prefers_any_replica = true}));
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::GetAttributesResponse response,
+        co_await session_.send_renewal(partition_id, kGetAttributes, request, deadline,
+                                       {.prefers_any_replica = true}));
     queried_writes.clear();
     for (int i = 0; i < std::min(response.attributes_size(), request.inode_ids_size()); ++i) {
       const proto::InodeAttributes& inode = response.attributes(i);

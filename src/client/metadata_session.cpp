@@ -5,7 +5,9 @@
 namespace quorumfs {
 namespace {
 
-constexpr Duration kAbortTimeout = 1s;
+// Each repetition of an abort is a new log entry, so its timeout grows until it covers a commit.
+constexpr Duration kMinAbortTimeout = 1s;
+constexpr Duration kMaxAbortTimeout = 16s;
 constexpr Duration kAbortRetryDelay = 20ms;
 // An unanswered mutation is aborted this long before its deadline.
 constexpr Duration kAbortMargin = 300ms;
@@ -76,8 +78,14 @@ Task<Result<void>> MetadataSession::probe_partition(PartitionId partition_id, De
   QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
   proto::MutationRequest request;
   request.mutable_abort_mutation();
+  // The probe is harmless at any later time, so its sequence needs no settlement.
+  PartitionState& partition = partitions_[partition_id];
+  const uint64_t sequence = next_sequence_++;
+  partition.unresolved_sequences.insert(sequence);
+  const absl::Cleanup resolve_sequence = [&] { partition.unresolved_sequences.erase(sequence); };
+  set_session_header(request, partition, sequence, cluster_view_.get_map()->epoch());
   Result<proto::MutationResponse> result =
-      co_await send_sequence(partition_id, std::move(request), deadline, {});
+      co_await group_client_.call(partition_id, kRepeatMutation, std::move(request), deadline);
   if (is_transient_failure(result)) co_return Failure(std::move(result.error()));
   co_return Result<void>{};
 }
@@ -122,6 +130,11 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
   if (!has_error(result, ErrorCode::kOutcomeUnknown)) {
     std::move(start_settlement).Cancel();
     partition.unresolved_sequences.erase(sequence);
+    // The leader has answered in time, so the error must not open a circuit breaker.
+    if (has_error(result, ErrorCode::kAborted)) {
+      result = make_error(ErrorCode::kOverloaded,
+                          "partition {} answered the abort before the mutation", partition_id);
+    }
   } else if (should_wait) {
     std::move(start_settlement).Invoke();
     co_await partition.became_settled.wait_until([&] { return settlement->has_value(); });
@@ -166,11 +179,13 @@ Task<void> MetadataSession::settle_sequence(PartitionId partition_id, uint64_t s
   }
   const Epoch epoch = partition.unsettled_epochs.at(sequence);
   bool reports_decision = true;
+  Duration timeout = kMinAbortTimeout;
   // Once the sequence is settled, only a caller that waits needs its result.
   while (reports_decision || settlement.use_count() > 1) {
     Result<proto::MutationResponse> result = co_await send_abort(
-        partition_id, sequence, epoch, runtime_.get_time() + kAbortTimeout, reports_decision);
+        partition_id, sequence, epoch, runtime_.get_time() + timeout, reports_decision);
     if (is_transient_failure(result)) {
+      timeout = std::min(2 * timeout, kMaxAbortTimeout);
       co_await runtime_.sleep_for(runtime_.add_jitter(kAbortRetryDelay));
       continue;
     }

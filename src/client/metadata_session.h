@@ -48,9 +48,9 @@ class MetadataSession {
   template <typename Request, typename Response>
   Task<Result<Response>> send_renewal(PartitionId partition_id,
                                       GroupMethod<Request, Response> method, Request request,
-                                      Deadline deadline) {
-    return group_client_.call(partition_id, method, std::move(request), deadline,
-                              {.is_read_only = true});
+                                      Deadline deadline, GroupCallOptions options = {}) {
+    options.is_read_only = true;
+    return group_client_.call(partition_id, method, std::move(request), deadline, options);
   }
 
   bool is_settled(PartitionId partition_id) const;

@@ -5,17 +5,18 @@
 namespace quorumfs {
 namespace {
 
-constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kProbeInterval = 50ms;
 constexpr Duration kProbeWaitTimeout = 150ms;
 constexpr Duration kMinSilence = 500ms;
 
 }  // namespace
 
-ReachabilityMonitor::ReachabilityMonitor(Runtime& runtime, std::string target_name, Probe probe)
+ReachabilityMonitor::ReachabilityMonitor(Runtime& runtime, std::string target_name, Probe probe,
+                                         Duration probe_timeout)
     : runtime_(runtime),
       target_name_(std::move(target_name)),
       probe_(std::move(probe)),
+      probe_timeout_(probe_timeout),
       scope_(runtime) {}
 
 Task<Result<void>> ReachabilityMonitor::admit_write() {
@@ -37,21 +38,26 @@ void ReachabilityMonitor::record_failure(const Error& error, TimePoint start_tim
   if (cause_) return;
   cause_ = error;
   QFS_LOG_WARNING("refusing writes until {} answers again: {}", target_name_, format_error(error));
+  scope_.cancel_all();
   scope_.spawn(run_probes());
 }
 
 Task<void> ReachabilityMonitor::run_probes() {
-  while (true) {
-    const Result<void> result = co_await probe_(runtime_.get_time() + kProbeTimeout);
+  while (cause_) {
+    const Result<void> result = co_await probe_(runtime_.get_time() + probe_timeout_);
     // A full or busy target answers, and its writes must get those errors.
     if (result || has_error(result, ErrorCode::kNoSpace) ||
         has_error(result, ErrorCode::kOverloaded))
-      break;
+      co_return record_response();
     co_await runtime_.sleep_for(runtime_.add_jitter(kProbeInterval));
   }
+}
+
+void ReachabilityMonitor::record_response() {
+  last_response_time_ = runtime_.get_time();
+  if (!cause_) return;
   QFS_LOG_INFO("{} answers again", target_name_);
   cause_.reset();
-  record_response();
   became_reachable_.notify_all();
 }
 
