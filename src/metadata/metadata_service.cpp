@@ -24,11 +24,9 @@ Task<void> lead_partition(ServiceContext& context, Replica& replica) {
 // the network or in a socket must not start after its caller has returned. Errors: kUnavailable.
 Result<Deadline> get_caller_deadline(const RequestContext& request_context, TimePoint now) {
   QFS_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(request_context.payload));
-  const Duration connection_age = now - request_context.connection_start_time;
-  if (connection_age >= header.max_connection_age) {
-    return make_error(ErrorCode::kUnavailable, "the mutation arrived after its deadline");
-  }
-  return now + std::min(request_context.deadline - now, header.max_connection_age - connection_age);
+  QFS_ASSIGN_OR_RETURN(const Duration remaining_time,
+                       header.get_remaining_time(request_context.connection_start_time, now));
+  return now + std::min(request_context.deadline - now, remaining_time);
 }
 
 Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& context, Replica& replica,

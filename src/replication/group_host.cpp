@@ -181,6 +181,13 @@ GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcSer
                                      options, std::move(state_machine_factory))) {
   state_->register_handlers(rpc_server);
   register_handler<StateMachine>(
+      kGetLeaderTime,
+      [&runtime](Replica&, StateMachine&, auto, RequestContext) -> Task<Result<proto::LeaderTime>> {
+        proto::LeaderTime response;
+        response.set_time_ns(runtime.get_time().time_since_epoch() / 1ns);
+        co_return response;
+      });
+  register_handler<StateMachine>(
       kReplaceVoter, [this](Replica& replica, StateMachine&, auto request, RequestContext context) {
         return replace_voter(static_cast<RaftReplica&>(replica), state_->environment,
                              std::move(request), context.deadline);
@@ -264,9 +271,25 @@ Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& co
   if (routing != Routing::kLeaderEvenIfSuspended) QFS_CO_RETURN_IF_ERROR(replica->check_writable());
   if (!replica->is_stopped() && replica->get_leader_id() == node_id &&
       (is_for_any_term || header.term == replica->get_term())) {
+    if (header.is_relayed) {
+      QFS_CO_RETURN_IF_ERROR(header.get_remaining_time(context.connection_start_time,
+                                                       state_->environment.runtime.get_time()));
+    }
     co_return route;
   }
   route.leader = state_->environment.cluster_view.find_peer(replica->get_leader_id());
+  if (header.is_relayed && !header.is_forwarded) {
+    // Only the term's leader may report kNotLeader, because this replica may lag.
+    if (!route.leader || header.term != replica->get_term()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "node_id={:016x} does not follow term={} of group_id={}", node_id,
+                           header.term, header.group_id);
+    }
+    RoutingHeader forwarded_header = header;
+    forwarded_header.is_forwarded = true;
+    route.forwarded_header = encode_routing_header(forwarded_header);
+    co_return route;
+  }
   if (!is_for_any_term || header.is_forwarded || !route.leader) {
     co_return make_error(ErrorCode::kNotLeader,
                          "node_id={:016x} does not lead term={} of group_id={}", node_id,

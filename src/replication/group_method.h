@@ -7,8 +7,8 @@ namespace quorumfs {
 // Which replica of a Raft group serves a request.
 enum class Routing {
   kAnyReplica,
-  // The request names a term, and only that term's leader serves it. No replica forwards it, so a
-  // node that resumes after a pause cannot deliver it late.
+  // The request names a term, and only that term's leader serves it. A follower forwards it only
+  // with RoutingHeader::is_relayed, whose deadline keeps a paused node from delivering it late.
   kLeader,
   kLeaderEvenIfSuspended,
   // Any replica forwards it to the leader. It must be harmless at any later time.

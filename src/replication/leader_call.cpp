@@ -8,6 +8,8 @@ constexpr int kSendMarginDivisor = 10;
 // The search for a successor starts within this fraction of a long timeout, and then asks a member
 // in each such fraction of that delay. Slow calls therefore cause few queries.
 constexpr int kSearchTimeDivisor = 4;
+// A call that has no result for this long has its route checked. Most failovers end sooner.
+constexpr Duration kMinRouteCheckDelay = 300ms;
 
 class LeaderCall {
  public:
@@ -24,6 +26,7 @@ class LeaderCall {
     std::optional<Error> last_error;
     for (Duration retry_delay{0}; runtime_.get_time() < get_end_time();) {
       leadership_ = call_.locator.get_leadership();
+      relay_id_ = route_.get_relay_id();
       const bool had_possible_effect = may_have_effect_;
       std::optional<Result<Buffer>> response = co_await run_attempt();
       if (!response) continue;
@@ -53,7 +56,8 @@ class LeaderCall {
 
   bool is_leader_known() const { return call_.locator.get_leadership().leader_id != 0; }
 
-  // Returns nullopt if there is a later leader or the call ends before a response arrives.
+  // Returns nullopt if there is a later leader or another route, or the call ends before a response
+  // arrives.
   Task<std::optional<Result<Buffer>>> run_attempt() {
     TaskScope attempt(runtime_);
     TimePoint search_time = runtime_.get_time();
@@ -69,17 +73,26 @@ class LeaderCall {
   Task<void> connect_and_send(Peer leader) {
     GroupCallContext& context = call_.context;
     call_.locator.hold_connection(leader);
-    const Result<void> connected =
-        co_await context.rpc_client.wait_until_connected(leader, Lane::kLatency, get_end_time());
+    const std::optional<LeaderRoute::Relay> relay = route_.get_relay();
+    // The direct route may work again, and the relay's reading of the leader's clock ages.
+    if (relay) check_route();
+    const Peer& destination = relay ? relay->member : leader;
+    const Result<void> connected = co_await context.rpc_client.wait_until_connected(
+        destination, Lane::kLatency, get_end_time());
     if (connected) {
       if (std::exchange(has_sent_attempt_, true)) context.retry_counter.Increment();
       const bool is_repetition = std::exchange(may_have_effect_, true);
       const TimePoint start_time = runtime_.get_time();
-      const RoutingHeader header{.group_id = call_.locator.get_group_id(),
-                                 .term = call_.locator.get_leadership().term,
-                                 .max_connection_age = context.rpc_client.get_connection_age_at(
-                                     leader, Lane::kLatency, call_.deadline)};
-      response_ = co_await call_.send_attempt(leader, encode_routing_header(header), is_repetition);
+      // A reading of the leader's clock is valid only for its term.
+      const RoutingHeader header{
+          .group_id = call_.locator.get_group_id(),
+          .term = relay ? leadership_.term : call_.locator.get_leadership().term,
+          .max_connection_age = relay ? relay->get_leader_time_at(call_.deadline)
+                                      : context.rpc_client.get_connection_age_at(
+                                            leader, Lane::kLatency, call_.deadline),
+          .is_relayed = relay.has_value()};
+      response_ =
+          co_await call_.send_attempt(destination, encode_routing_header(header), is_repetition);
       if (*response_ && !call_.options.is_long_running) {
         context.leader_latency.record_sample(runtime_.get_time() - start_time);
       }
@@ -89,16 +102,30 @@ class LeaderCall {
     subscription_.changed.notify_all();
   }
 
-  // Also returns at `end_time`, and once there is a response. Searches from `search_time` on.
+  void check_route() {
+    const Leadership& leadership = call_.locator.get_leadership();
+    if (const auto leader = call_.context.cluster_view.find_peer(leadership.leader_id)) {
+      route_.start_check(*leader, leadership.term);
+    }
+  }
+
+  // Also returns at `end_time`, and once there is a response or another route. Searches from
+  // `search_time` on.
   Task<void> wait_for_successor(TimePoint search_time, Deadline end_time) {
-    while (!response_ && !call_.locator.get_leadership().is_later_than(leadership_)) {
+    while (!response_ && route_.get_relay_id() == relay_id_ &&
+           !call_.locator.get_leadership().is_later_than(leadership_)) {
       const TimePoint now = runtime_.get_time();
       if (now >= std::min(end_time, get_end_time())) co_return;
       if (now >= search_time)
         search_time =
             std::max(call_.locator.continue_search(),
                      is_leader_known() ? now + silence_timeout_ / kSearchTimeDivisor : now);
-      co_await subscription_.changed.wait(std::min({search_time, end_time, get_end_time()}));
+      if (now >= route_check_time_) {
+        route_check_time_ = now + route_check_delay_;
+        check_route();
+      }
+      co_await subscription_.changed.wait(
+          std::min({search_time, route_check_time_, end_time, get_end_time()}));
     }
   }
 
@@ -110,8 +137,12 @@ class LeaderCall {
                std::max<Duration>(call_.context.options.attempt_timeout,
                                   (call_.deadline - runtime_.get_time()) / kSearchTimeDivisor));
   LeaderLocator::Subscription subscription_;
+  LeaderRoute& route_ = call_.locator.get_route();
+  const Duration route_check_delay_ = std::max(kMinRouteCheckDelay, silence_timeout_);
+  TimePoint route_check_time_ = runtime_.get_time() + route_check_delay_;
   // Of the current attempt.
   Leadership leadership_;
+  NodeId relay_id_ = 0;
   std::optional<Result<Buffer>> response_;
   bool has_sent_attempt_ = false;
   // True if an attempt was sent and has not been refused.

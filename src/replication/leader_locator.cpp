@@ -15,6 +15,7 @@ LeaderLocator::LeaderLocator(RpcClient& rpc_client, ReplicaSelector& selector, G
       selector_(selector),
       group_id_(group_id),
       routing_header_(encode_routing_header({group_id})),
+      route_(rpc_client, selector, group_id, [this] { notify_subscribers(); }),
       queries_(runtime_) {}
 
 void LeaderLocator::record_leadership(const Leadership& leadership) {
@@ -23,6 +24,11 @@ void LeaderLocator::record_leadership(const Leadership& leadership) {
   routing_header_ = encode_routing_header({group_id_, leadership.term});
   failure_counts_.clear();
   next_query_time_ = {};
+  route_.restore_direct_route();
+  notify_subscribers();
+}
+
+void LeaderLocator::notify_subscribers() {
   for (Subscription& subscription : subscriptions_) subscription.changed.notify_all();
 }
 

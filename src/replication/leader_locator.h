@@ -3,6 +3,7 @@
 #include <map>
 
 #include "io/task_scope.h"
+#include "replication/leader_route.h"
 #include "replication/replica_selector.h"
 #include "replication/routing_header.h"
 
@@ -13,7 +14,8 @@ namespace quorumfs {
 // and never add load to the leader.
 class LeaderLocator {
  public:
-  // `changed` is notified whenever the leadership changes, until the subscription is destroyed.
+  // `changed` is notified whenever the leadership or the route changes, until the subscription is
+  // destroyed.
   struct Subscription : ListHook {
     WaitQueue changed;
   };
@@ -28,6 +30,7 @@ class LeaderLocator {
   const Leadership& get_leadership() const { return leadership_; }
   // Names the term of get_leadership().
   const Buffer& get_routing_header() const { return routing_header_; }
+  LeaderRoute& get_route() { return route_; }
   void add_subscription(Subscription& subscription) { subscriptions_.push_back(subscription); }
 
   // Keeps the connection to the leader open while the client is idle.
@@ -44,6 +47,7 @@ class LeaderLocator {
   TimePoint continue_search();
 
  private:
+  void notify_subscribers();
   void start_query(bool may_ask_suspected_member);
   Task<void> run_query(Peer peer);
 
@@ -60,6 +64,7 @@ class LeaderLocator {
   // The failed queries of each member since the last change of the leadership.
   std::map<NodeId, int> failure_counts_;
   TimePoint next_query_time_;
+  LeaderRoute route_;
   TaskScope queries_;
 };
 

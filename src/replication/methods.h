@@ -1,6 +1,7 @@
 #pragma once
 
 #include "proto/common.pb.h"
+#include "proto/leader_clock.pb.h"
 #include "proto/raft.pb.h"
 #include "proto/replication.pb.h"
 #include "replication/group_method.h"
@@ -15,6 +16,9 @@ inline constexpr Method<proto::GetReplicaStatusesRequest, proto::GetReplicaStatu
 inline constexpr Method<proto::ReplicaTerm, proto::Empty> kWaitForLeader{308, "wait_for_leader",
                                                                          Access::kClient};
 inline constexpr Duration kLeaderWaitDuration = 10s;
+// The probe of LeaderRoute. It does not queue, so that a busy leader does not seem unreachable.
+inline constexpr GroupMethod<proto::Empty, proto::LeaderTime> kGetLeaderTime{
+    {314, "get_leader_time", Access::kClient, Queueing::kNone}, Routing::kLeaderEvenIfSuspended};
 
 // Addressed to a group through GroupClient. The added node must be in the group's
 // GroupRecord::member_ids before the first call, and the removed node must stay there until the

@@ -3,9 +3,23 @@
 #include "common/key_encoding.h"
 
 namespace quorumfs {
+namespace {
+
+constexpr uint8_t kForwardedFlag = 1;
+constexpr uint8_t kRelayedFlag = 2;
+
+}  // namespace
+
+Result<Duration> RoutingHeader::get_remaining_time(TimePoint connection_start_time,
+                                                   TimePoint now) const {
+  const Duration age = now - (is_relayed ? TimePoint() : connection_start_time);
+  if (age < max_connection_age) return max_connection_age - age;
+  return make_error(ErrorCode::kUnavailable, "the request arrived after its deadline");
+}
 
 Buffer encode_routing_header(RoutingHeader header) {
-  const uint8_t flags = header.is_forwarded;
+  const uint8_t flags =
+      (header.is_forwarded ? kForwardedFlag : 0) | (header.is_relayed ? kRelayedFlag : 0);
   const uint64_t max_age_ns = header.max_connection_age / 1ns;
   return Buffer::copy_from(encode_key(header.group_id, header.term, max_age_ns, flags));
 }
@@ -18,13 +32,14 @@ Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
                       kHeaderBytes, payload.size());
   }
   const uint8_t flags = payload.get_view().back();
-  if (flags > 1) {
+  if (flags > (kForwardedFlag | kRelayedFlag)) {
     return make_error(ErrorCode::kProtocolError, "routing header: unknown flags {:#x}", flags);
   }
   return RoutingHeader{decode_key_integer<GroupId>(payload.get_view(), 0),
                        decode_key_integer<uint64_t>(payload.get_view(), sizeof(GroupId)),
-                       flags != 0,
-                       Duration(decode_key_integer<uint64_t>(payload.get_view(), kMaxAgeOffset))};
+                       (flags & kForwardedFlag) != 0,
+                       Duration(decode_key_integer<uint64_t>(payload.get_view(), kMaxAgeOffset)),
+                       (flags & kRelayedFlag) != 0};
 }
 
 Buffer encode_leadership(const Leadership& leadership) {

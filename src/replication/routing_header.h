@@ -17,6 +17,12 @@ struct RoutingHeader {
   bool is_forwarded = false;
   // The deadline of a call to the leader, from RpcClient::get_connection_age_at().
   Duration max_connection_age = Duration::max();
+  // The client has sent the request to a follower, for the leader of `term`. `max_connection_age`
+  // is then a time of that leader's clock, so that no delay on the follower can extend it.
+  bool is_relayed = false;
+
+  // Returns the time that the call has left, on its leader. Errors: kUnavailable if there is none.
+  Result<Duration> get_remaining_time(TimePoint connection_start_time, TimePoint now) const;
 };
 
 Buffer encode_routing_header(RoutingHeader header);

@@ -147,13 +147,12 @@ TEST_F(ClientWriteTest, ClientThatLosesOnlyTheLeadersGetsADefiniteResult) {
       simulator.block_link(leader_name, "first");
       if (loses_requests) simulator.block_link("first", leader_name);
     }
-    const Result<WriteResult> result = append_text(*first, "b");
-    EXPECT_TRUE(loses_requests ? is_error(result, ErrorCode::kUnavailable) : is_ok(result));
+    EXPECT_TRUE(is_ok(append_text(*first, "b")));
     EXPECT_LT(elapsed, 2s);
     simulator.unblock_all_links();
     simulator.run_for(2s);
   }
-  EXPECT_EQ(read_text(*second), "aba");
+  EXPECT_EQ(read_text(*second), "abab");
 }
 
 TEST_F(ClientWriteTest, PausedVoterDoesNotDeliverTheMutationOfADeadClient) {

@@ -141,6 +141,9 @@ TEST(GroupOverloadTest, CallThatIsUnsentAtItsSendDeadlineHasNoEffect) {
   ReplicatedCluster cluster;
   ReadingClient client(cluster, "new_client");
   cluster.simulator.block_link("new_client", cluster.get_host(cluster.find_leader()).get_name());
+  // The client learns who leads, and then finds no relay.
+  cluster.simulator.schedule_event(cluster.simulator.get_time() + 250ms,
+                                   [&] { cluster.simulator.isolate_host("new_client"); });
   proto::KeyValueRecord record;
   record.set_key("a");
   const Deadline send_deadline = cluster.simulator.get_time() + 500ms;

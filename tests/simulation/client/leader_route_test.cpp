@@ -1,0 +1,77 @@
+// A client that cannot reach a leader which the other members still follow.
+#include "client_fixture.h"
+
+namespace quorumfs {
+namespace {
+
+// The parameter is `use_write_leases`.
+class LeaderRouteTest : public ClientFixture, public testing::WithParamInterface<bool> {
+ protected:
+  LeaderRouteTest() : ClientFixture(get_default_options(), {.use_write_leases = GetParam()}) {
+    simulator.run_for(5s);
+    for (int i = 0; i < 3; ++i) get_value(append_text(*first, "a"));
+    for (const int index : cluster.get_leader_indexes()) {
+      simulator.block_both_directions("first", cluster.get_host(index).get_name());
+    }
+  }
+
+  Result<WriteResult> overwrite_text(std::string_view text) {
+    return run(*first, first->write_file(file, 0, Buffer::copy_from(text)));
+  }
+
+  double count_route_probes() {
+    return cluster.sum_metric("rpc_requests_total{method=\"get_leader_time\"}");
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Leases, LeaderRouteTest, testing::Bool());
+
+TEST_P(LeaderRouteTest, ClientWritesThroughAFollowerUntilTheLeaderIsReachable) {
+  ASSERT_TRUE(is_ok(append_text(*first, "b")));
+  EXPECT_EQ(read_text(*first), "aaab");
+  for (int i = 0; i < 20; ++i) {
+    ASSERT_TRUE(is_ok(overwrite_text("c")));
+    simulator.run_for(1s);
+  }
+  EXPECT_EQ(read_text(*second), "caab");
+
+  simulator.unblock_all_links();
+  simulator.run_for(5s);
+  EXPECT_TRUE(is_ok(overwrite_text("d")));
+  simulator.run_for(1s);
+  const double probe_count = count_route_probes();
+  EXPECT_GT(probe_count, 0);
+  EXPECT_TRUE(is_ok(overwrite_text("e")));
+  EXPECT_EQ(count_route_probes(), probe_count);
+}
+
+TEST_P(LeaderRouteTest, PausedRelayDoesNotDeliverTheMutationOfADeadClient) {
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(is_ok(overwrite_text("b")));
+  SimulatedHost* relay_host = nullptr;
+  for (int index = 0; index < kMetadataNodeCount; ++index) {
+    SimulatedHost& host = cluster.get_host(index);
+    if (!simulator.is_link_blocked("first", host.get_name()) &&
+        host.get_metrics().get_values()["rpc_requests_total{method=\"commit\"}"] > 0) {
+      relay_host = &host;
+    }
+  }
+  ASSERT_NE(relay_host, nullptr);
+  relay_host->set_paused(true);
+  {
+    std::optional<Result<WriteResult>> result;
+    TaskScope scope(first->get_runtime());
+    scope.spawn(
+        detail::store_result(first->write_file(file, 0, Buffer::copy_from("late")), result));
+    simulator.run_for(50ms);
+    ASSERT_FALSE(result.has_value());
+    simulator.isolate_host("first");
+  }
+  first.reset();
+  simulator.run_for(2s);
+  relay_host->set_paused(false);
+  simulator.run_for(1s);
+  EXPECT_EQ(read_text(*second), "baa");
+}
+
+}  // namespace
+}  // namespace quorumfs
