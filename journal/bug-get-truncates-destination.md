@@ -19,6 +19,9 @@ A destination on FUSE with the inode number and access time of the source is ref
 
 The rename alone keeps the bytes in the reported case, but it would fence the writers of the source and lose their appends during the copy.
 
+A model testing the first version found two regressions. The new file took the mode of the old one without its ACL, so the mask became the group's
+permission; extended attributes are now copied. And `get /f - >> MOUNTPOINT/f` read its own output without end; standard output is now checked too.
+
 ## Test
 
 `test_get_refuses_to_overwrite_its_source` and `test_failed_get_keeps_the_old_file` in `tests/cluster/test_file_command_safety.py`.

@@ -1,10 +1,11 @@
 #include "library/session_registry.h"
 
-#include <openssl/ssl.h>
+#include <openssl/crypto.h>
 
 #include <cstdlib>
 #include <set>
 
+#include "common/check.h"
 #include "io/fork_lock.h"
 
 namespace quorumfs::api::detail {
@@ -38,8 +39,13 @@ void finish_fork_in_child() {
   registry_mutex.unlock();
 }
 
-[[maybe_unused]] const int kForkHandlerStatus =
-    pthread_atfork(prepare_fork, finish_fork_in_parent, finish_fork_in_child);
+// Exit handlers run in reverse order. Registered while the library is loaded, ours follows the
+// destructors of the application's globals, which may still write, and precedes OpenSSL's cleanup.
+[[gnu::constructor]] void register_process_handlers() {
+  QFS_CHECK(OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, nullptr) == 1);
+  QFS_CHECK(std::atexit(stop_all_sessions) == 0);
+  QFS_CHECK(pthread_atfork(prepare_fork, finish_fork_in_parent, finish_fork_in_child) == 0);
+}
 
 void destroy_session(Session* session) {
   const std::lock_guard lock(registry_mutex);
@@ -51,10 +57,6 @@ void destroy_session(Session* session) {
 std::shared_ptr<Session> register_session(const std::function<Session*()>& create_session) {
   std::unique_lock lock(registry_mutex);
   if (is_exiting) throw_error({ErrorCode::kUnavailable, "the process is exiting"});
-  // OpenSSL registers its cleanup first, so that it runs after stop_all_sessions().
-  static const bool has_exit_handler =
-      OPENSSL_init_ssl(0, nullptr) == 1 && std::atexit(stop_all_sessions) == 0;
-  if (!has_exit_handler) throw_error({ErrorCode::kUnavailable, "OpenSSL cannot be initialized"});
   Session* const session = *sessions.insert(create_session()).first;
   lock.unlock();
   return {session, destroy_session};

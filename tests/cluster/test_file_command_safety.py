@@ -123,6 +123,8 @@ def test_get_refuses_to_overwrite_its_source(shared_cluster, mounted_directory, 
         result = shared_cluster.run_command("get", *options, f"{directory}/log", mounted_directory,
                                             check=False)
         assert result.returncode == 1 and "same file" in result.stderr
+        download = start_command(shared_cluster, "get", f"{directory}/log", "-", stdout=log)
+        assert download.wait(60) == 1
         log.write(b"second")
     assert (mounted_directory / "log").read_bytes() == b"first second"
 
@@ -143,9 +145,13 @@ def test_get_follows_a_symlink_and_keeps_the_permissions(shared_cluster, mounted
     (mounted_directory / "frame").write_text("new")
     (tmp_path / "private").write_text("old")
     (tmp_path / "private").chmod(0o640)
+    # In the kernel's format: user::rw-, user:1234:r--, group::---, mask::r--, other::---.
+    acl = struct.pack("<I" + "HHi" * 5, 2, 1, 6, -1, 2, 4, 1234, 4, 0, -1, 16, 4, -1, 32, 0, -1)
+    os.setxattr(tmp_path / "private", "system.posix_acl_access", acl)
     (tmp_path / "link").symlink_to("private")
     shared_cluster.run_command("get", f"{directory}/frame", tmp_path / "link")
     assert (tmp_path / "private").read_text() == "new"
+    assert os.getxattr(tmp_path / "private", "system.posix_acl_access") == acl
     assert stat.S_IMODE((tmp_path / "private").stat().st_mode) == 0o640
 
 

@@ -33,12 +33,17 @@ time.sleep(0.2)
         run_python_program(shared_cluster, program, path)
 
 
-def test_exit_ends_the_client_threads_before_openssl(shared_cluster, path, tmp_path):
+def test_exit_stops_clients_after_global_destructors_and_before_openssl(shared_cluster, path, tmp_path):
     program = """
 #include <openssl/crypto.h>
 #include <quorumfs/file_system.h>
 #include <unistd.h>
 #include <filesystem>
+#include <optional>
+struct Logger {
+  ~Logger() { file->append("last line"); }
+  std::optional<quorumfs::api::File> file;
+} logger;
 int main(int, char** arguments) {
   OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG, nullptr);
   OPENSSL_atexit([] {
@@ -49,7 +54,8 @@ int main(int, char** arguments) {
     _exit(1);
   });
   quorumfs::api::FileSystem file_system;
-  file_system.create_file(arguments[1]).append(std::string(1000000, 'x'));
+  logger.file = file_system.create_file(arguments[1]);
+  logger.file->append(std::string(1000000, 'x'));
   std::exit(0);
 }
 """

@@ -55,8 +55,9 @@ Result<void> apply_metadata(const std::string& path, const CopiedMetadata& metad
 
 // A mount shows the cluster's inode numbers. The access time, which reads do not change, separates
 // equal numbers of other FUSE file systems.
-Result<void> check_not_source(const std::string& path, const FileAttributes& source) {
-  const Result<Descriptor> entry = Descriptor::open_path(path, O_PATH | O_NOFOLLOW);
+Result<void> check_not_source(const std::string& path, const FileAttributes& source,
+                              int flags = O_NOFOLLOW) {
+  const Result<Descriptor> entry = Descriptor::open_path(path, O_PATH | flags);
   struct stat status{};
   struct statfs file_system{};
   const timespec atime = to_timespec(source.atime_ns);
@@ -76,18 +77,43 @@ bool is_descriptor_link(const std::string& path) {
   return entry.get_number() < 0 && errno == ELOOP;
 }
 
+// Gives `new_path` the owner, if permitted, and the group, extended attributes, ACL and mode of the
+// file that it replaces.
+Result<void> copy_permissions(const std::string& path, const struct stat& status,
+                              const std::string& new_path) {
+  if (chown(new_path.c_str(), status.st_uid, status.st_gid) != 0 &&
+      chown(new_path.c_str(), -1, status.st_gid) != 0) {
+    return make_system_error(errno, "keep the group of " + path);
+  }
+  // The new file may have inherited the directory's default ACL.
+  removexattr(new_path.c_str(), "system.posix_acl_access");
+  QFS_ASSIGN_OR_RETURN(ExtendedAttributes attributes, read_all_extended_attributes({path}));
+  // A write would clear it.
+  attributes.erase("security.capability");
+  for (const auto& [name, value] : attributes) {
+    if (setxattr(new_path.c_str(), name.c_str(), value.data(), value.size(), 0) != 0) {
+      return make_system_error(errno, fmt::format("keep the attribute {} of {}", name, path));
+    }
+  }
+  if (chmod(new_path.c_str(), status.st_mode & ACCESSPERMS) == 0) return {};
+  return make_system_error(errno, "keep the mode of " + path);
+}
+
 // Sets `replacement` unless the file is written in place.
 Result<std::shared_ptr<LocalFile>> create_file(std::string path, const CopiedMetadata& metadata,
                                                std::optional<LocalReplacement>& replacement) {
   mode_t mode = metadata.is_preserved ? S_IRUSR | S_IWUSR : metadata.attributes.mode & ACCESSPERMS;
-  if (path == "-") return LocalFile::open_for_writing(path, 0, mode);
+  const auto open_in_place = [&]() -> Result<std::shared_ptr<LocalFile>> {
+    QFS_RETURN_IF_ERROR(
+        check_not_source(path == "-" ? "/dev/stdout" : path, metadata.attributes, 0));
+    return LocalFile::open_for_writing(path, O_TRUNC, mode);
+  };
+  if (path == "-") return open_in_place();
   struct stat status{};
   const bool keeps_permissions = !metadata.is_preserved && lstat(path.c_str(), &status) == 0;
   if (keeps_permissions) {
     if (stat(path.c_str(), &status) != 0) return make_system_error(errno, "stat " + path);
-    if (!S_ISREG(status.st_mode) || is_descriptor_link(path)) {
-      return LocalFile::open_for_writing(path, O_TRUNC, mode);
-    }
+    if (!S_ISREG(status.st_mode) || is_descriptor_link(path)) return open_in_place();
     if (eaccess(path.c_str(), W_OK) != 0) return make_system_error(errno, "open " + path);
     std::error_code error;
     const std::string target_path = std::filesystem::canonical(path, error);
@@ -98,15 +124,7 @@ Result<std::shared_ptr<LocalFile>> create_file(std::string path, const CopiedMet
   QFS_RETURN_IF_ERROR(check_not_source(path, metadata.attributes));
   const std::string& temporary_path = replacement.emplace(path).get_temporary_path();
   QFS_ASSIGN_OR_RETURN(auto file, LocalFile::open_for_writing(temporary_path, O_EXCL, mode));
-  if (keeps_permissions) {
-    if (chown(temporary_path.c_str(), status.st_uid, status.st_gid) != 0 &&
-        chown(temporary_path.c_str(), -1, status.st_gid) != 0) {
-      status.st_mode &= ~S_IRWXG;
-    }
-    if (chmod(temporary_path.c_str(), status.st_mode & ACCESSPERMS) != 0) {
-      return make_system_error(errno, "chmod " + temporary_path);
-    }
-  }
+  if (keeps_permissions) QFS_RETURN_IF_ERROR(copy_permissions(path, status, temporary_path));
   return file;
 }
 

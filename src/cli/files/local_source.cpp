@@ -46,26 +46,6 @@ Result<FileAttributes> read_attributes(const std::string& path) {
   return attributes;
 }
 
-Result<ExtendedAttributes> read_all_extended_attributes(const SourceEntry& entry) {
-  // The path of a root entry may be a symlink to it.
-  const auto list_names = entry.attributes.is_symlink() ? llistxattr : listxattr;
-  const auto get_value = entry.attributes.is_symlink() ? lgetxattr : getxattr;
-  ExtendedAttributes attributes;
-  std::array<char, XATTR_SIZE_MAX> buffer;
-  ssize_t length = list_names(entry.path.c_str(), buffer.data(), buffer.size());
-  if (length < 0 && errno == ENOTSUP) return attributes;
-  if (length < 0) return make_system_error(errno, "listxattr " + entry.path);
-  const std::vector<std::string> names =
-      absl::StrSplit(std::string(buffer.data(), length), '\0', absl::SkipEmpty());
-  for (const std::string& name : names) {
-    length = get_value(entry.path.c_str(), name.c_str(), buffer.data(), buffer.size());
-    if (length < 0)
-      return make_system_error(errno, fmt::format("getxattr {} of {}", name, entry.path));
-    attributes[name].assign(buffer.data(), length);
-  }
-  return attributes;
-}
-
 Result<std::vector<DirectoryEntry>> read_entry_page(
     const std::string& path, std::optional<fs::directory_iterator>& iterator) {
   std::error_code error;
@@ -111,6 +91,26 @@ class LocalSourceFile final : public SourceFile {
 };
 
 }  // namespace
+
+Result<ExtendedAttributes> read_all_extended_attributes(const SourceEntry& entry) {
+  // The path of a root entry may be a symlink to it.
+  const auto list_names = entry.attributes.is_symlink() ? llistxattr : listxattr;
+  const auto get_value = entry.attributes.is_symlink() ? lgetxattr : getxattr;
+  ExtendedAttributes attributes;
+  std::array<char, XATTR_SIZE_MAX> buffer;
+  ssize_t length = list_names(entry.path.c_str(), buffer.data(), buffer.size());
+  if (length < 0 && errno == ENOTSUP) return attributes;
+  if (length < 0) return make_system_error(errno, "listxattr " + entry.path);
+  const std::vector<std::string> names =
+      absl::StrSplit(std::string(buffer.data(), length), '\0', absl::SkipEmpty());
+  for (const std::string& name : names) {
+    length = get_value(entry.path.c_str(), name.c_str(), buffer.data(), buffer.size());
+    if (length < 0)
+      return make_system_error(errno, fmt::format("getxattr {} of {}", name, entry.path));
+    attributes[name].assign(buffer.data(), length);
+  }
+  return attributes;
+}
 
 Result<SourceEntry> LocalSource::get_root_entry(const std::string& path) {
   struct stat status{};

@@ -10,6 +10,9 @@ namespace quorumfs {
 
 inline constexpr size_t kMaxLocalThreadCount = 4;
 
+// Includes ACLs.
+Result<ExtendedAttributes> read_all_extended_attributes(const SourceEntry& entry);
+
 // Below the root entry, refuses everything but files, directories and symlinks. Skips, with a
 // warning, the extended attributes that a mount does not support.
 class LocalSource final : public TreeSource {
