@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import random
 import signal
 import threading
 import time
@@ -10,8 +11,10 @@ import time
 import pytest
 
 from history_checker import system_calls
-from mount_support import expect_errno, join_processes, open_descriptor, start_process
-from mount_variants import mount_directory
+from mount_support import (
+    FORK_CONTEXT, expect_errno, join_processes, open_descriptor, start_process,
+)
+from mount_variants import mount_directory, repeat_in_background
 from test_system_calls import APPEND_FLAGS, requires_io_uring
 
 requires_noappend = pytest.mark.skipif(
@@ -87,6 +90,24 @@ def test_aio_rwf_noappend_of_a_sleeping_thread_writes_at_its_offset(shared_clust
         with system_calls.start_aio(system_calls.IOCB_CMD_PWRITE, descriptor, requests):
             time.sleep(1)
     assert paths[1].read_bytes() == b"HH23"
+
+
+def test_aio_appends_beside_stat_calls_overwrite_nothing(paths):
+    remote_count, local_count = FORK_CONTEXT.Value("i"), 0
+    with open_descriptor(paths[0], APPEND_FLAGS) as first, \
+            open_descriptor(paths[1], APPEND_FLAGS) as second:
+        def append_remotely():
+            os.write(second, b"r")
+            remote_count.value += 1
+
+        with repeat_in_background(append_remotely), \
+                repeat_in_background(lambda: os.fstat(first), 2):
+            end_time = time.monotonic() + 15
+            while time.monotonic() < end_time:
+                time.sleep(random.uniform(0, 0.0015))
+                local_count += system_calls.write_with_aio(first, b"l", 0)
+    contents = paths[1].read_bytes()
+    assert (contents.count(b"l"), contents.count(b"r")) == (local_count, remote_count.value)
 
 
 @pytest.mark.parametrize("append", [system_calls.write_with_vector, system_calls.write_with_aio])

@@ -7,6 +7,7 @@ import mmap
 import os
 import shutil
 import signal
+import subprocess
 import threading
 
 import pytest
@@ -153,6 +154,23 @@ def test_splicing_read_is_current_or_refused(paths, read):
                 assert error.errno == errno.EINVAL
             with system_calls.add_status_flags(descriptor, os.O_DIRECT):
                 assert read(descriptor, 3, 0) == data
+
+
+def test_copy_file_range_between_two_mounts_is_current_or_refused(paths):
+    paths[1].write_bytes(b"...")
+    target_path = paths[1].with_name("target")
+    with open_descriptor(paths[0], os.O_RDONLY) as source, \
+            open_descriptor(paths[1], os.O_WRONLY) as second_descriptor, \
+            open_descriptor(target_path, os.O_WRONLY | os.O_CREAT) as target:
+        for data in (b"old", b"new"):
+            os.pwrite(second_descriptor, data, 0)
+            try:
+                assert os.copy_file_range(source, target, 3, 0, 0) == 3
+                assert target_path.read_bytes() == data
+            except OSError as error:
+                assert error.errno == errno.EINVAL
+    subprocess.run(["cp", paths[0], target_path], check=True)
+    assert target_path.read_bytes() == b"new"
 
 
 def test_copy_that_tries_sendfile_first_succeeds(paths, tmp_path):
