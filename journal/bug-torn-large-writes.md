@@ -16,6 +16,9 @@ request, and on a slow link each MiB, by itself. For an asynchronous call, `fuse
 - *Asynchronous calls.* The kernel queues all parts at once. The first waits until its thread sleeps and the queue is drained, and commits the adjacent requests of that thread together.
 - `Client::write_file` takes a `part_length`. It stores each part under its own deadline and then commits all extents, so a large write still succeeds on a slow link.
 
+The first version failed a slow write during `gc run`. Its segment had no committed extent, so it was reclaimed under shards in progress, and the client took their `aborted` for the failure of all 14 nodes.
+That error now retires the segment, and the commit's `segment_closed` makes the write store its parts again, up to 3 times in all.
+
 **Options that were not built.**
 
 - Answer the first parts from memory and commit with the last. If that fails, the kernel returns a short count for bytes that were never stored.

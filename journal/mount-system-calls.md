@@ -1,5 +1,8 @@
 # System calls other than read and write on the mount
 
+Later fixes replaced the [privilege check](bug-failed-aio-truncation.md) and the [separate commits of a call's parts](bug-torn-large-writes.md), and
+read [io_uring's flags](bug-io-uring-appends-and-offsets.md).
+
 ## Problem
 
 The mount was designed and checked with `read`, `write` and `mmap`. A model-labelled review against the kernel's source found

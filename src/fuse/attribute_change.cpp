@@ -49,7 +49,8 @@ Task<Result<FileAttributes>> apply_as_caller(KernelRequest& request, const Mount
 // fail.
 bool limit_stale_opens(KernelRequest& request, bool is_file_gone) {
   absl::flat_hash_set<pid_t>& thread_ids = request.get_context().stale_opener_ids;
-  if (thread_ids.erase(request.get_caller().pid) > 0) return true;
+  // All threads outside the mount's PID namespace have id 0, so any of their opens may be one.
+  if (request.get_caller().pid == 0 || thread_ids.erase(request.get_caller().pid) > 0) return true;
   if (is_file_gone) {
     if (thread_ids.size() >= kMaxStaleOpenerCount) thread_ids.clear();
     thread_ids.insert(request.get_caller().pid);

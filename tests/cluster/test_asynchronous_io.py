@@ -92,20 +92,25 @@ def test_aio_rwf_noappend_of_a_sleeping_thread_writes_at_its_offset(shared_clust
     assert paths[1].read_bytes() == b"HH23"
 
 
-def test_aio_appends_beside_stat_calls_overwrite_nothing(paths):
-    remote_count, local_count = FORK_CONTEXT.Value("i"), 0
-    with open_descriptor(paths[0], APPEND_FLAGS) as first, \
+@pytest.mark.parametrize("flags", [0, os.RWF_APPEND], ids=["O_APPEND", "RWF_APPEND"])
+def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
+    remote_count = FORK_CONTEXT.Value("i")
+    with open_descriptor(paths[0], os.O_WRONLY if flags else APPEND_FLAGS) as first, \
             open_descriptor(paths[1], APPEND_FLAGS) as second:
         def append_remotely():
             os.write(second, b"r")
             remote_count.value += 1
 
+        local_count = system_calls.write_with_aio(first, b"l", 0, flags)
         with repeat_in_background(append_remotely), \
                 repeat_in_background(lambda: os.fstat(first), 2):
             end_time = time.monotonic() + 15
             while time.monotonic() < end_time:
                 time.sleep(random.uniform(0, 0.0015))
-                local_count += system_calls.write_with_aio(first, b"l", 0)
+                try:
+                    local_count += system_calls.write_with_aio(first, b"l", 0, flags)
+                except OSError as error:
+                    assert flags and error.errno == errno.EOPNOTSUPP
     contents = paths[1].read_bytes()
     assert (contents.count(b"l"), contents.count(b"r")) == (local_count, remote_count.value)
 

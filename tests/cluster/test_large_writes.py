@@ -104,6 +104,19 @@ def test_short_count_covers_exactly_the_applied_bytes(shared_directories):
         assert (shared_directories[1] / write.__name__).stat().st_size == short_length
 
 
+def test_write_on_slow_disks_outlasts_its_deadline_and_a_garbage_collection(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    data = os.urandom(20 << 20)
+    for index in range(14):
+        cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 150)
+    process = start_process((cluster.mounts[0] / "file").write_bytes, data)
+    process.join(0.5)
+    # It closes the segments of the parts that are stored so far.
+    cluster.run_command("gc", "run")
+    join_processes(process)
+    assert (cluster.mounts[1] / "file").read_bytes() == data
+
+
 def test_mount_can_be_killed_while_it_reads_a_buffer_that_maps_its_own_file(start_cluster):
     cluster = start_cluster(node_count=14)
     data = os.urandom(LENGTH)
