@@ -208,7 +208,9 @@ Task<void> ShardSender::send_shard(StripeTransfer& transfer, int shard_index, Bu
       break;
     }
     const ErrorCode code = response.error().code;
-    if (code == ErrorCode::kSegmentClosed || code == ErrorCode::kSegmentReclaimed) {
+    // kAborted: the fragment was reclaimed before the shard became durable.
+    if (code == ErrorCode::kSegmentClosed || code == ErrorCode::kSegmentReclaimed ||
+        code == ErrorCode::kAborted) {
       transfer.segment->is_retired = true;
     } else if (code == ErrorCode::kOverloaded) {
       if (send_count < kMaxSendCount) {
