@@ -44,10 +44,11 @@ struct ClientOptions {
   bool use_file_read_leases = false;
   // Spreads the reads of unleased files over a partition's replicas. Off, the leader serves them.
   bool validate_on_followers = true;
-  // Acknowledges the appends of a file's only writer after one round instead of two, and lets
-  // buffered trees buffer. It is off because such an acknowledgement depends on lease recovery: an
-  // append in an outage is unknown instead of refused, and a third loss before backfill can shorten
-  // a file. Turn it on for data that a job can write again. See journal/bug-write-lease-default.md.
+  // Acknowledges the appends of a file's only writer after one round instead of two, which halves
+  // their latency, and lets buffered trees buffer. It is off because such an acknowledgement
+  // depends on lease recovery: an append in an outage is unknown instead of refused, and a third
+  // loss before backfill can shorten a file. Turn it on for data that a job can write again. See
+  // journal/bug-write-lease-default.md.
   bool use_write_leases = false;
   // A mutation whose outcome is unknown at its deadline waits, without a limit, until its partition
   // reports whether it was applied. Set by the mount option `hard`; not a configuration key.

@@ -64,3 +64,12 @@ def test_backup_covers_the_writes_of_a_killed_mount(cluster, tmp_path):
     assert count_commits(cluster) < WRITE_COUNT
     cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
     assert read_file(cluster, "/log") == expected
+
+
+def test_default_append_is_refused_while_no_node_runs(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    log = quorumfs.FileSystem(cluster.config_path).open("/log", "ab")
+    write_records(log)
+    cluster.kill_nodes(range(14))
+    with pytest.raises(quorumfs.UnavailableError):
+        log.write(b"refused")
