@@ -29,7 +29,10 @@ Task<void> sample_node(ClusterConnection& cluster, NodeId node_id, bool probes_d
   Result<proto::NodeStatus> status =
       co_await cluster.rpc_client.call(*peer, kGetNodeStatus, request, deadline);
   if (!status) {
-    observation.has_timed_out |= cluster.loop.get_time() - start_time >= kRequestTimeout / 2;
+    const TimePoint now = cluster.loop.get_time();
+    observation.has_timed_out |= now >= std::min(deadline, start_time + kRequestTimeout / 2);
+    // The node has stopped since an earlier sample.
+    if (!observation.has_timed_out) observation = {};
     co_return;
   }
   double disk_seconds = 0;

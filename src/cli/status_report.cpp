@@ -6,16 +6,19 @@
 
 #include "cli/group_diagnosis.h"
 #include "cli/identity_problems.h"
-#include "cli/node_survey.h"
+#include "cli/recovery/recovery_survey.h"
 #include "cluster/capacity.h"
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
 #include "maintenance/operations/maintenance_summary.h"
+#include "replication/lineage.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr Duration kPartitionTimeout = 1500ms;
+// The threshold of the alert QuorumfsCapacityLow.
+constexpr uint64_t kLowSpacePercent = 15;
 
 Json to_milliseconds(Duration latency) {
   return latency == Duration::max() ? Json() : Json(std::round(to_seconds(latency) * 1e5) / 100);
@@ -156,12 +159,28 @@ Json describe_maintenance(const MaintenanceSummary& summary) {
           {"unknown_partition_count", summary.unknown_partition_count}};
 }
 
+int64_t count_writable_nodes(const Json& nodes) {
+  return std::ranges::count_if(nodes, [](const Json& node) {
+    return node["is_responding"] && !node["is_full"] && node["capacity_bytes"] != 0;
+  });
+}
+
+bool are_partitions_writable(const ClusterView& view, const NodeObservations& observations) {
+  for (PartitionId id = 0; id < view.get_map()->partition_count(); ++id) {
+    const std::vector<ReachableReplica> replicas = list_reachable_replicas(view, id, observations);
+    const ReachableReplica* leader = find_leader(*view.find_group(id), replicas);
+    if (leader == nullptr ||
+        is_awaiting_voters(id, leader->status.lineage(), leader->status.membership()))
+      return false;
+  }
+  return !view.get_map()->are_partitions_suspended();
+}
+
 std::vector<std::string> list_problems(const Json& report) {
   std::vector<std::string> problems;
   if (report["are_partitions_suspended"]) {
     problems.emplace_back("a restore is running, or was interrupted and must be repeated");
   }
-  int writable_count = 0;
   for (const Json& node : report["nodes"]) {
     const std::string name = node["name"];
     if (node["state"] != "up") {
@@ -182,9 +201,9 @@ std::vector<std::string> list_problems(const Json& report) {
         problems.push_back(fmt::format("{} has a slow or hung disk: {}", name, directory));
       }
     }
-    writable_count += node["is_responding"] && !node["is_full"] && node["capacity_bytes"] != 0;
   }
-  if (writable_count < kWriteQuorum) {
+  if (const auto writable_count = count_writable_nodes(report["nodes"]);
+      writable_count < kWriteQuorum) {
     problems.push_back(fmt::format("{} storage nodes accept writes, and a write needs {}",
                                    writable_count, kWriteQuorum));
   }
@@ -264,6 +283,8 @@ Task<Json> collect_status_report(ClusterConnection& cluster) {
                  {"are_partitions_suspended", map->are_partitions_suspended()},
                  {"backup_retention_seconds", map->backup_retention().duration_seconds()},
                  {"is_healthy", nullptr},
+                 {"is_writable", count_writable_nodes(nodes) >= kWriteQuorum &&
+                                     are_partitions_writable(cluster.view, observations)},
                  {"problems", nullptr},
                  {"capacity", sum_capacity(nodes)},
                  {"backfill", describe_maintenance(maintenance)},
@@ -272,6 +293,11 @@ Task<Json> collect_status_report(ClusterConnection& cluster) {
                  {"controller", controller},
                  {"partitions", partitions}};
   report["problems"] = list_problems(report);
+  if (const ClusterSpace space = estimate_cluster_space(*map);
+      space.writable_bytes < space.capacity_bytes / 100 * kLowSpacePercent) {
+    report["problems"].push_back(
+        fmt::format("less than {}% of the capacity is writable", kLowSpacePercent));
+  }
   for (const std::string& problem : *identity_problems) report["problems"].push_back(problem);
   for (const proto::GroupRecord& group : map->groups()) {
     for (const std::string& fault : diagnose_group(cluster.view, group.group_id(), observations)) {

@@ -73,7 +73,9 @@ Task<void> ActivityReporter::flush_report() {
   const std::optional<Peer> peer = choose_peer();
   if (!timer_.is_scheduled() || !peer) co_return;
   timer_.cancel();
-  std::ignore = co_await rpc_client_.call(*peer, kReportActivity, take_report(),
+  proto::ClientActivity report = take_report();
+  report.set_is_final(true);
+  std::ignore = co_await rpc_client_.call(*peer, kReportActivity, report,
                                           rpc_client_.get_runtime().get_time() + kFlushTimeout);
 }
 

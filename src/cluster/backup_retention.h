@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/ids.h"
 #include "common/time.h"
 #include "proto/cluster.pb.h"
+#include "proto/segments.pb.h"
 
 namespace quorumfs {
 
@@ -38,6 +40,16 @@ inline std::vector<proto::RetainedBackup> list_retained_backups(
 inline bool is_backup_retained(const proto::BackupRetention& retention, uint64_t backup_id) {
   return std::ranges::count(list_retained_backups(retention), backup_id,
                             &proto::RetainedBackup::backup_id) > 0;
+}
+
+// Returns true if a retained backup may refer to the segment.
+inline bool is_needed_by_backup(const proto::SegmentRecord& record,
+                                const proto::BackupRetention& retention) {
+  const Epoch epoch = get_segment_epoch(record.layout().segment_id());
+  if (!record.is_retained() || retention.backups().empty()) return epoch <= retention.epoch();
+  return std::ranges::any_of(retention.backups(), [&](const proto::RetainedBackup& backup) {
+    return epoch <= backup.epoch() && backup.start_clock_ms() <= record.retained_since_clock_ms();
+  });
 }
 
 }  // namespace quorumfs

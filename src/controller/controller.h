@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "cluster/cluster_view.h"
 #include "controller/node_monitor.h"
@@ -33,6 +34,9 @@ class Controller final : public StateMachine {
   // When this replica applied the current epoch, or started.
   TimePoint get_epoch_start_time() const { return epoch_start_time_; }
   NodeMonitor& get_monitor() { return monitor_; }
+  // On the leader: the nodes that send heartbeats but accept no connections, as far as they are
+  // known.
+  std::set<NodeId>& get_unreachable_node_ids() { return unreachable_node_ids_; }
   // Notified when a heartbeat requires a new map version.
   WaitQueue& get_heartbeat_queue() { return heartbeat_queue_; }
 
@@ -47,6 +51,7 @@ class Controller final : public StateMachine {
   proto::ClusterMap map_;
   TimePoint epoch_start_time_;
   NodeMonitor monitor_;
+  std::set<NodeId> unreachable_node_ids_;
   WaitQueue heartbeat_queue_;
   Semaphore change_mutex_{1};
 };

@@ -3,6 +3,7 @@
 #include "cluster/capacity.h"
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
+#include "controller/joining_node_probe.h"
 #include "controller/methods.h"
 #include "controller/node_administration.h"
 #include "controller/replica_mover.h"
@@ -101,7 +102,7 @@ Task<Result<proto::MapVersionResponse>> handle_replace_down_voters(ControllerOpt
         for (proto::NodeRecord& node : *map.mutable_nodes()) {
           if (node.state() == proto::NODE_STATE_DOWN) node.set_state(proto::NODE_STATE_DEAD);
         }
-        for (auto& group : plan_replica_moves(map, options))
+        for (auto& group : plan_replica_moves(map, options, controller.get_unreachable_node_ids()))
           *change.add_groups() = std::move(group);
         return {};
       },
@@ -221,15 +222,16 @@ void ControllerService::register_with(GroupHost& group_host, CloneDetector& clon
       kSuspendPartitions,
       std::bind_front(&handle_rollback_request<proto::SuspendPartitionsRequest>, &plan_suspension));
   group_host.register_handler<Controller>(kGetClusterUsage, &handle_get_cluster_usage);
-  group_host.add_leader_task([this](Replica& replica) -> Task<void> {
+  group_host.add_leader_task([this, &group_host](Replica& replica) -> Task<void> {
     auto* controller = dynamic_cast<Controller*>(&replica.get_state_machine());
-    if (controller != nullptr) co_await run_leader_tasks(*controller);
+    if (controller != nullptr) co_await run_leader_tasks(*controller, group_host.get_rpc_client());
   });
 }
 
-Task<void> ControllerService::run_leader_tasks(Controller& controller) {
+Task<void> ControllerService::run_leader_tasks(Controller& controller, RpcClient& rpc_client) {
   TaskScope scope(Runtime::get_current());
   scope.spawn(run_replica_mover(controller, group_client_, options_));
+  scope.spawn(probe_joining_nodes(controller, rpc_client));
   co_await monitor_nodes(controller);
 }
 

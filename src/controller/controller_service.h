@@ -22,7 +22,7 @@ class ControllerService {
   void register_with(GroupHost& group_host, CloneDetector& clone_detector);
 
  private:
-  Task<void> run_leader_tasks(Controller& controller);
+  Task<void> run_leader_tasks(Controller& controller, RpcClient& rpc_client);
   Task<void> monitor_nodes(Controller& controller);
 
   Runtime& runtime_;

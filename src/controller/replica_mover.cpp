@@ -52,17 +52,20 @@ class ReplicaMover {
       : controller_(controller), group_client_(group_client), scope_(runtime_) {}
 
   Task<void> run(ControllerOptions options) {
-    uint64_t planned_version = 0;
+    std::pair<uint64_t, std::set<NodeId>> planned_inputs;
     TimePoint next_audit_time = runtime_.get_time() + kAuditInterval;
     for (size_t audit_count = runtime_.get_random();; co_await runtime_.sleep_for(kPollInterval)) {
-      if (const uint64_t version = controller_.get_map().version(); version != planned_version) {
+      if (const std::pair inputs(controller_.get_map().version(),
+                                 controller_.get_unreachable_node_ids());
+          inputs != planned_inputs) {
         const Result<void> result = co_await controller_.change_map(
             [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
-              for (auto& group : plan_replica_moves(map, options)) *change.add_groups() = group;
+              for (auto& group : plan_replica_moves(map, options, inputs.second))
+                *change.add_groups() = group;
               return {};
             },
             get_deadline());
-        if (result) planned_version = version;
+        if (result) planned_inputs = inputs;
       }
       const auto& groups = controller_.get_map().groups();
       for (int index = 0; index < groups.size(); ++index) {

@@ -45,9 +45,12 @@ uint64_t compute_tie_breaker(NodeId node_id, GroupId group_id) {
 // Tracks the load of each node as it will be once the planned moves have completed.
 class ReplicaPlanner {
  public:
-  explicit ReplicaPlanner(const proto::ClusterMap& map) : map_(map) {
+  explicit ReplicaPlanner(const proto::ClusterMap& map,
+                          const std::set<NodeId>& unreachable_node_ids = {})
+      : map_(map) {
     for (const proto::NodeRecord& node : map.nodes()) {
-      if (can_receive_replica(&node)) candidates_.push_back(&node);
+      if (can_receive_replica(&node) && !unreachable_node_ids.contains(node.node_id()))
+        candidates_.push_back(&node);
     }
     for (const proto::GroupRecord& group : map.groups()) {
       for (const NodeId node_id : group.member_ids()) ++replica_counts_[node_id];
@@ -71,6 +74,17 @@ class ReplicaPlanner {
     if (group.member_ids_size() > kVoterCount) return record_move(group, 0, leaving_id);
     if (can_keep_replica(find_node_record(map_, leaving_id))) return std::nullopt;
     return start_move(group, choose_target(group, leaving_id), leaving_id);
+  }
+
+  // A group without a working member cannot finish a removal, but a restore needs such a member.
+  std::optional<proto::GroupRecord> plan_restore_target(const proto::GroupRecord& group) {
+    if (group.joining_node_id() != 0 || has_majority(map_, group) ||
+        std::ranges::any_of(group.member_ids(), [&](NodeId node_id) {
+          return can_keep_replica(find_node_record(map_, node_id));
+        })) {
+      return std::nullopt;
+    }
+    return start_move(group, choose_target(group, 0), group.leaving_node_id());
   }
 
   // Each such move lowers the sum of squares of the rack counts, or keeps it and lowers that of the
@@ -210,8 +224,9 @@ Result<proto::ClusterMap> create_initial_map(uint64_t cluster_id,
 }
 
 std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
-                                                   const ControllerOptions& options) {
-  ReplicaPlanner planner(map);
+                                                   const ControllerOptions& options,
+                                                   const std::set<NodeId>& unreachable_node_ids) {
+  ReplicaPlanner planner(map, unreachable_node_ids);
   std::vector<proto::GroupRecord> changes;
   std::multimap<int, const proto::GroupRecord*> idle_groups;
   uint32_t move_count = 0;
@@ -222,10 +237,13 @@ std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
     }
     if (has_majority(map, group)) ++move_count;
     const NodeId joining_id = group.joining_node_id();
-    if (joining_id != 0 && !can_keep_replica(find_node_record(map, joining_id))) {
+    if (joining_id != 0 && (!can_keep_replica(find_node_record(map, joining_id)) ||
+                            unreachable_node_ids.contains(joining_id))) {
       proto::GroupRecord& abandoned = changes.emplace_back(group);
       abandoned.set_joining_node_id(0);
       abandoned.set_leaving_node_id(joining_id);
+    } else if (std::optional<proto::GroupRecord> change = planner.plan_restore_target(group)) {
+      changes.push_back(std::move(*change));
     }
   }
 

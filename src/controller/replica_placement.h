@@ -1,6 +1,7 @@
 // Chooses the nodes of Raft groups. Pure functions of their arguments.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "common/ids.h"
@@ -23,8 +24,10 @@ Result<proto::ClusterMap> create_initial_map(uint64_t cluster_id,
 // Returns the group records that start or abandon a change of voters. Replicas leave dead, removed
 // and draining nodes first, the groups with the fewest working members before others. After that,
 // and only while all members of a group are up, one of them moves to improve the spread.
-std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
-                                                   const ControllerOptions& options);
+// No move to one of `unreachable_node_ids` starts or continues.
+std::vector<proto::GroupRecord> plan_replica_moves(
+    const proto::ClusterMap& map, const ControllerOptions& options,
+    const std::set<NodeId>& unreachable_node_ids = {});
 
 bool has_replica_move(const proto::GroupRecord& group);
 // Returns `group` as it is once its move has completed.

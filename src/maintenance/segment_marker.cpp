@@ -17,15 +17,6 @@ struct Mark {
   // Present if the mark asks only the segment's ReferringPartitions.
   std::optional<Epoch> recorded_watermark;
 };
-
-// `record` has no references.
-bool is_needed_by_backup(const proto::SegmentRecord& record,
-                         const proto::BackupRetention& retention) {
-  return std::ranges::any_of(list_retained_backups(retention), [&](const auto& backup) {
-    return get_segment_epoch(record.layout().segment_id()) <= backup.epoch() &&
-           (!record.is_retained() || backup.start_clock_ms() <= record.retained_since_clock_ms());
-  });
-}
 }  // namespace
 
 SegmentMarker::SegmentMarker(const LeaderContext& context, const EpochTracker& epochs,

@@ -26,7 +26,8 @@ Task<Result<proto::Empty>> ActivityTable::add_report(proto::ClientActivity activ
                          "activity report has interval_ms={} and {} bytes; the limit is {} bytes",
                          activity.interval_ms(), activity.ByteSizeLong(), kMaxReportBytes);
   }
-  reports_.push_back({runtime_.get_time() + kReportLifetime, std::move(activity)});
+  const Duration lifetime = activity.is_final() ? kActivityInterval : kReportLifetime;
+  reports_.push_back({runtime_.get_time() + lifetime, std::move(activity)});
   remove_old_reports();
   co_return proto::Empty();
 }
@@ -36,7 +37,8 @@ Task<Result<proto::ClientActivityList>> ActivityTable::list_reports() {
   proto::ClientActivityList list;
   std::set<uint64_t> client_ids;
   for (const Report& report : reports_ | std::views::reverse) {
-    if (client_ids.insert(report.activity.client_id()).second)
+    if (client_ids.insert(report.activity.client_id()).second &&
+        report.expiry_time >= runtime_.get_time())
       *list.add_clients() = report.activity;
   }
   co_return list;

@@ -46,9 +46,9 @@ def find_node(cluster, name):
 
 
 def is_healthy(cluster):
-    """Ignores slow nodes, which a busy test machine produces."""
+    """Ignores slow nodes and low space, which a busy or nearly full test machine produces."""
     problems = cluster.get_report("status")["problems"]
-    return all(problem.endswith(" is slow") for problem in problems)
+    return all(problem.endswith((" is slow", "capacity is writable")) for problem in problems)
 
 
 def is_running(pid):

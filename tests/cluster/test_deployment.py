@@ -2,14 +2,16 @@
 
 import contextlib
 import random
+import shutil
 import stat
 import tomllib
 
 from administration import run_node
-from local_cluster import run_quorumfs
+from local_cluster import run_quorumfs, wait_until
 
 
-def test_generated_files_start_a_cluster(tmp_path):
+def generate_files(tmp_path):
+    """Return the output directory of `cluster init`, and the lines of the host list."""
     host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
     lines = [f"{host}:{21000 + 2 * i} name=store{i} rack=r{i % 7}" for i in range(14)]
     (tmp_path / "hosts").write_text("\n".join(lines))
@@ -18,6 +20,11 @@ def test_generated_files_start_a_cluster(tmp_path):
         "cluster", "init", tmp_path / "hosts", output, "--directory", "data", "--metrics",
         "--set", "storage.journal_bytes=4194304", "--set", "replication.journal_bytes=4194304",
     )
+    return output, lines
+
+
+def test_generated_files_start_a_cluster(tmp_path):
+    output, lines = generate_files(tmp_path)
     assert {stat.S_IMODE(path.stat().st_mode) for path in output.rglob("*.key")} == {0o600}
     admin = ["--config", output / "admin.toml"]
     client = ["--config", output / "client/client.toml"]
@@ -36,6 +43,26 @@ def test_generated_files_start_a_cluster(tmp_path):
         run_quorumfs("put", tmp_path / "hosts", "/hosts", *client)
         run_quorumfs("get", "/hosts", tmp_path / "copy", *client)
         assert (tmp_path / "copy").read_text() == "\n".join(lines)
+
+
+def test_bootstrap_is_repeated_after_a_failed_disk_is_replaced(tmp_path):
+    output, _ = generate_files(tmp_path)
+    admin = ["--config", output / "admin.toml"]
+    bootstrap = ["cluster", "bootstrap", *admin, "--partitions"]
+    failed_directory = output / "nodes/store0/data"
+    with contextlib.ExitStack() as stack:
+        for index in range(1, 14):
+            stack.enter_context(run_node(output / f"nodes/store{index}/node.toml"))
+        with run_node(output / "nodes/store0/node.toml"):
+            wait_until((failed_directory / "replication/journal").exists)
+            # The node cannot replace a directory with the file of that name.
+            (failed_directory / "cluster_map").mkdir()
+            assert run_quorumfs(*bootstrap, 2, check=False).returncode == 1
+        shutil.rmtree(failed_directory)
+        failed_directory.mkdir()
+        stack.enter_context(run_node(output / "nodes/store0/node.toml"))
+        run_quorumfs(*bootstrap, 2)
+        run_quorumfs("put", tmp_path / "hosts", "/hosts", *admin)
 
 
 def test_repeated_init_keeps_the_keys_and_adds_hosts(tmp_path):

@@ -197,6 +197,18 @@ def test_dashboard_ranks_a_short_lived_client_and_a_mount(start_cluster, tmp_pat
     assert busiest_client["written_bytes_per_second"] == pytest.approx((1 << 20) / 5)
 
 
+def test_dashboard_marks_client_figures_as_partial_while_a_node_is_silent(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0,
+                            settings={"controller.down_timeout_ms": 200_000})
+    with run_dashboard(cluster) as (url, _):
+        cluster.kill_nodes([1, 5, 9])
+        wait_for_state(url, lambda state: len(state["status"]["slow_nodes"]) >= 3
+                       and not state["status"]["nodes"][9]["is_responding"])
+        document = render_page(url, tmp_path / "profile")
+    assert read_figures(document)["writes"] == "\u2265 0/s"
+    assert "Writes fail at" in document
+
+
 def test_alert_rules_use_exported_metrics_and_have_runbooks(shared_cluster, tmp_path):
     rules = RULES_PATH.read_text()
     runbooks = (REPOSITORY_DIRECTORY / "docs/monitoring.md").read_text()

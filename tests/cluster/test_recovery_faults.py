@@ -1,11 +1,13 @@
 """`admin recover` and `admin restore` with slow and lost members, and overlapping commands."""
 
 import contextlib
+import re
 import signal
 import subprocess
 
 from administration import (
-    assert_files_equal, find_node, run_node, start_cluster_with_metadata_nodes, write_tree,
+    assert_files_equal, find_node, read_node_config, run_node, start_cluster_with_metadata_nodes,
+    write_tree,
 )
 from local_cluster import BINARY, wait_until
 
@@ -118,3 +120,39 @@ def test_removed_node_stays_banned_after_controller_recovery(start_cluster):
         finally:
             process.kill()
     assert len(cluster.get_report("status")["nodes"]) == 14
+
+
+def test_restore_does_not_depend_on_a_member_with_a_hung_disk(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=15, mount_count=0, arguments=["--partitions", 1])
+    files = write_tree(cluster, "/tree", directory_count=1)
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.run_command("backfill", "wait")
+    hung_index = list_member_indexes(cluster.get_report("status")["partitions"][0])[0]
+    cluster.run_command("fault", hung_index, "--disk-delay-ms", 50_000)
+    try:
+        cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+    finally:
+        cluster.kill_nodes([hung_index])
+    assert_files_equal(cluster, files)
+
+
+def test_lost_voter_is_replaced_although_a_new_node_accepts_no_connections(start_cluster):
+    cluster = start_cluster(node_count=16, mount_count=0, arguments=["--partitions", 4])
+    cluster.run_command("admin", "drain", 15)
+    cluster.kill_nodes([15])
+    address = read_node_config(cluster, 15)["listen_address"]
+    config_path = cluster.directory / "config/node.15.toml"
+    other_address = "127.0.0.2:" + address.split(":")[1]
+    config_path.write_text(re.sub(
+        "^listen_address = .*",
+        f"advertised_address = '{address}'\nlisten_address = '{other_address}'",
+        config_path.read_text(), flags=re.MULTILINE))
+    wait_until(lambda: find_node(cluster, "node.15")["state"] == "down")
+    with run_node(config_path):
+        wait_until(lambda: find_node(cluster, "node.15")["state"] == "up")
+        cluster.run_command("admin", "drain", 15, "--cancel")
+        partition, *_ = wait_until(lambda: [
+            partition for partition in cluster.get_report("status")["partitions"]
+            if "node.15" in partition["members"]])
+        cluster.kill_nodes(list_member_indexes(partition)[:1])
+        cluster.run_command("backfill", "wait", "--timeout", 120)

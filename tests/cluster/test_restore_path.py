@@ -107,3 +107,15 @@ def test_failed_restore_does_not_create_the_new_path(start_cluster, tmp_path):
     assert_refused("segment_reclaimed", backup, "/tree/0/file", "/new", "--allow-expired")
     assert cluster.run_command("ls", "/").stdout == "file\ntree\n"
     assert_refused("is in /quorumfs-restore-", backup, "/tree", "/new", "--allow-expired")
+
+
+def test_copy_keeps_buffering_instead_of_inheriting_it(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    write_tree(cluster, "/shot", directory_count=2)
+    cluster.run_command("buffering", "-r", "on", "/shot")
+    cluster.run_command("buffering", "-r", "off", "/shot/0")
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    for copy in ["/copy", "/shot/copy"]:
+        cluster.run_command("admin", "restore-path", tmp_path / "backup", "/shot", copy)
+        assert [cluster.get_report("stat", f"{copy}/{name}")["is_buffered"]
+                for name in ["0", "0/file", "1", "1/file"]] == [False, False, True, True]

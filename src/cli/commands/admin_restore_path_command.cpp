@@ -38,7 +38,7 @@ class AdminRestorePathCommand final : public FileCommand {
     QFS_CO_ASSIGN_OR_RETURN(const SourceEntry root, source.find_entry(source_path_));
 
     const DestinationEntry partial = make_partial_entry(loop, entry.directory_id);
-    ClusterDestination destination(client);
+    ClusterDestination destination(client, /*preserves_buffering=*/true);
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
     TreeCopy copy(source, destination, operation, /*preserves_metadata=*/true);
     Result<void> result = operation.finish(co_await copy.copy_entry(root, partial));

@@ -36,6 +36,7 @@ Task<void> publish_samples(ClusterConnection& cluster, PublishedState& published
   std::deque<Json> history;
   while (true) {
     const TimePoint next_sample_time = cluster.get_deadline(kSampleInterval);
+    const auto expiry_time = std::chrono::steady_clock::now() + kSampleLifetime;
     const Json status = co_await collect_status_report(cluster);
     const Json activity = co_await collect_activity_summary(cluster);
     const auto get_if_known = [&backfill = status["backfill"]](const char* key) {
@@ -51,9 +52,8 @@ Task<void> publish_samples(ClusterConnection& cluster, PublishedState& published
                        {"debt_age_seconds", get_if_known("oldest_debt_age_seconds")}});
     if (history.size() > kMaxSampleCount) history.pop_front();
     const Json state = {{"status", status}, {"activity", activity}, {"history", history}};
-    published_state =
-        std::make_shared<const Sample>(state.dump(-1, ' ', false, Json::error_handler_t::replace),
-                                       std::chrono::steady_clock::now() + kSampleLifetime);
+    published_state = std::make_shared<const Sample>(
+        state.dump(-1, ' ', false, Json::error_handler_t::replace), expiry_time);
     co_await cluster.loop.sleep_until(next_sample_time);
   }
 }

@@ -61,22 +61,27 @@ std::string format_redundancy(const Json& backfill) {
           : fmt::format("checked data survives {} node losses", shard_count - kDataShardCount));
 }
 
+std::string_view format_verdict(const Json& report) {
+  if (!report["is_writable"]) return "degraded, WRITES FAIL";
+  return report["is_healthy"] ? "healthy" : "degraded";
+}
+
 void print_summary(const Json& report) {
   const Json& nodes = report["nodes"];
   const auto count_state = [&](const char* state) {
     return std::ranges::count_if(nodes, [&](const Json& node) { return node["state"] == state; });
   };
-  print_table({{"Cluster",
-                fmt::format("{}, {}; map version {}, epoch {}", format_cell(report["cluster_id"]),
-                            report["is_healthy"] ? "healthy" : "degraded",
-                            format_cell(report["map_version"]), format_cell(report["epoch"]))},
-               {"Nodes",
-                fmt::format("{} up, {} down, {} dead; {} slow", count_state("up"),
-                            count_state("down"), count_state("dead"), report["slow_nodes"].size())},
-               {"Capacity", format_capacity(report["capacity"])},
-               {"Redundancy", format_redundancy(report["backfill"])},
-               {"Backfill", format_missing_bytes(report, "debt", "of debt")},
-               {"Repair", format_missing_bytes(report, "repair", "to rebuild")}});
+  print_table(
+      {{"Cluster", fmt::format("{}, {}; map version {}, epoch {}",
+                               format_cell(report["cluster_id"]), format_verdict(report),
+                               format_cell(report["map_version"]), format_cell(report["epoch"]))},
+       {"Nodes",
+        fmt::format("{} up, {} down, {} dead; {} slow", count_state("up"), count_state("down"),
+                    count_state("dead"), report["slow_nodes"].size())},
+       {"Capacity", format_capacity(report["capacity"])},
+       {"Redundancy", format_redundancy(report["backfill"])},
+       {"Backfill", format_missing_bytes(report, "debt", "of debt")},
+       {"Repair", format_missing_bytes(report, "repair", "to rebuild")}});
 }
 
 void print_problems(const Json& problems, bool shows_all) {

@@ -9,7 +9,7 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kListedClientCount = 10;
-constexpr Duration kRequestTimeout = 500ms;
+constexpr Duration kRequestTimeout = 1500ms;
 
 struct Rates {
   void add_activity(const proto::ClientActivity& activity) {
@@ -88,6 +88,8 @@ Task<Json> collect_activity_summary(ClusterConnection& cluster) {
     clients.back()["name"] = activity->name();
   }
   Json summary = total.to_json();
+  summary["silent_node_count"] =
+      std::ranges::count_if(lists, [](const auto& list) { return !list; });
   summary["active_client_count"] = clients.size();
   summary["busiest_clients"] = select_busiest_clients(clients, [](const Json& client) {
     return std::pair(client["writes_per_second"].get<double>(), sum_byte_rates(client));

@@ -127,10 +127,14 @@ function renderClients(id, clients) {
 }
 
 function renderActivity(activity) {
-  renderFigure('writes', `${formatNumber(activity.writes_per_second)}/s`,
-      `${formatBytes(activity.written_bytes_per_second)}/s\nfrom ${activity.active_client_count} clients`);
+  const isPartial = activity.silent_node_count > 0;
+  const note = isPartial ? `\nwithout the reports on ${activity.silent_node_count} silent nodes` : '';
+  const hasFailures = activity.failed_writes_per_second > 0;
+  renderFigure('writes', `${isPartial ? '\u2265 ' : ''}${formatNumber(activity.writes_per_second)}/s`,
+      `${formatBytes(activity.written_bytes_per_second)}/s\nfrom ${activity.active_client_count} clients` +
+      (hasFailures ? `\n${formatNumber(activity.failed_writes_per_second)}/s fail` : '') + note, hasFailures);
   renderFigure('latency', formatMilliseconds(activity.p99_ms),
-      `p50 ${formatMilliseconds(activity.p50_ms)}\np99.9 ${formatMilliseconds(activity.p999_ms)}`);
+      `p50 ${formatMilliseconds(activity.p50_ms)}\np99.9 ${formatMilliseconds(activity.p999_ms)}${note}`);
 }
 
 function renderBackfill(backfill) {
@@ -162,7 +166,8 @@ function renderState({status, activity, history}) {
   document.body.className = '';
   if (status.nodes.some((node) => node.is_responding)) {
     const sampleTime = new Date(history.at(-1).time_ms).toLocaleTimeString('en-GB');
-    renderHealth(`${status.is_healthy ? 'Healthy' : 'Degraded'} at ${sampleTime}`, !status.is_healthy);
+    const verdict = status.is_healthy ? 'Healthy' : status.is_writable ? 'Degraded' : 'Writes fail';
+    renderHealth(`${verdict} at ${sampleTime}`, !status.is_healthy);
     renderActivity(activity);
   }
   if (backfill.unknown_partition_count < status.partitions.length) renderBackfill(backfill);

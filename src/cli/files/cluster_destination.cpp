@@ -16,21 +16,6 @@ InodeTemplate make_inode_template(const CopiedMetadata& metadata) {
           .device_number = attributes.device_number};
 }
 
-Task<Result<void>> apply_metadata(Client& client, FileHandle handle,
-                                  const CopiedMetadata& metadata) {
-  if (!metadata.is_preserved) co_return {};
-  for (const auto& [name, value] : metadata.extended_attributes) {
-    QFS_CO_RETURN_IF_ERROR(co_await client.set_extended_attribute(handle.inode_id, name, value));
-  }
-  const FileAttributes& attributes = metadata.attributes;
-  QFS_CO_RETURN_IF_ERROR(co_await client.set_attributes(handle, {.mode = attributes.mode,
-                                                                 .uid = attributes.uid,
-                                                                 .gid = attributes.gid,
-                                                                 .atime_ns = attributes.atime_ns,
-                                                                 .mtime_ns = attributes.mtime_ns}));
-  co_return {};
-}
-
 // `initialize` may be empty.
 Task<Result<InodeId>> replace_entry(Client& client, const DestinationEntry& entry,
                                     EntryCreator create, InodeInitializer initialize) {
@@ -65,6 +50,25 @@ Task<Result<InodeId>> replace_entry(Client& client, const DestinationEntry& entr
 
 }  // namespace
 
+Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
+                                                      const CopiedMetadata& metadata) {
+  if (!metadata.is_preserved) co_return {};
+  for (const auto& [name, value] : metadata.extended_attributes) {
+    QFS_CO_RETURN_IF_ERROR(co_await client_.set_extended_attribute(handle.inode_id, name, value));
+  }
+  const FileAttributes& attributes = metadata.attributes;
+  std::optional<bool> is_buffered;
+  if (preserves_buffering_ && (attributes.is_directory() || S_ISREG(attributes.mode)))
+    is_buffered = attributes.is_buffered;
+  QFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(handle, {.mode = attributes.mode,
+                                                                  .uid = attributes.uid,
+                                                                  .gid = attributes.gid,
+                                                                  .atime_ns = attributes.atime_ns,
+                                                                  .mtime_ns = attributes.mtime_ns,
+                                                                  .is_buffered = is_buffered}));
+  co_return {};
+}
+
 Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
                                                      CopiedMetadata metadata,
                                                      ContentsWriter write_contents) {
@@ -86,7 +90,7 @@ Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
     if (size > written_end) {
       QFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(handle, {.size = size}));
     }
-    co_return co_await apply_metadata(client_, handle, metadata);
+    co_return co_await apply_metadata(handle, metadata);
   };
   co_return co_await replace_entry(client_, entry, create, initialize);
 }
@@ -100,9 +104,7 @@ Task<Result<InodeId>> ClusterDestination::store_special_file(DestinationEntry en
     return client_.create_symlink(entry.directory_id, name, metadata.attributes.symlink_target,
                                   inode);
   };
-  const auto initialize = [&](FileHandle handle) {
-    return apply_metadata(client_, handle, metadata);
-  };
+  const auto initialize = [&](FileHandle handle) { return apply_metadata(handle, metadata); };
   co_return co_await replace_entry(client_, entry, create, initialize);
 }
 
@@ -131,7 +133,7 @@ Task<Result<InodeId>> ClusterDestination::create_directory(DestinationEntry entr
 
 Task<Result<void>> ClusterDestination::finish_directory(std::string path, InodeId directory_id,
                                                         CopiedMetadata metadata) {
-  co_return add_path_to_error(path, co_await apply_metadata(client_, {directory_id, 0}, metadata));
+  co_return add_path_to_error(path, co_await apply_metadata({directory_id, 0}, metadata));
 }
 
 }  // namespace quorumfs

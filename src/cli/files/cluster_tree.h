@@ -29,7 +29,9 @@ class ClusterSource final : public TreeSource {
 // removes the partial copy, if the cluster allows that.
 class ClusterDestination final : public TreeDestination {
  public:
-  explicit ClusterDestination(Client& client) : client_(client), writer_(client.get_runtime()) {}
+  // Without `preserves_buffering`, copies inherit FileAttributes::is_buffered from their directory.
+  explicit ClusterDestination(Client& client, bool preserves_buffering = false)
+      : client_(client), writer_(client.get_runtime()), preserves_buffering_(preserves_buffering) {}
 
   bool needs_ordered_writes() const override { return false; }
   Task<Result<InodeId>> store_file(DestinationEntry entry, CopiedMetadata metadata,
@@ -43,8 +45,11 @@ class ClusterDestination final : public TreeDestination {
                                       CopiedMetadata metadata) override;
 
  private:
+  Task<Result<void>> apply_metadata(FileHandle handle, const CopiedMetadata& metadata);
+
   Client& client_;
   ChunkWriter writer_;
+  const bool preserves_buffering_;
 };
 
 }  // namespace quorumfs

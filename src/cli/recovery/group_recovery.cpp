@@ -44,9 +44,11 @@ Task<Result<std::vector<ReachableReplica>>> list_fenced_replicas(ClusterConnecti
                                                                  uint64_t map_version) {
   std::vector<NodeId> pending_ids;
   pending_ids.reserve(survey.replicas.size());
-  for (const ReachableReplica& replica : survey.replicas)
-    pending_ids.push_back(replica.peer.node_id);
   NodeObservations observations;
+  for (const ReachableReplica& replica : survey.replicas) {
+    pending_ids.push_back(replica.peer.node_id);
+    observations[replica.peer.node_id].is_slow = replica.is_slow;
+  }
   const Deadline deadline = cluster.get_deadline(kRecoveryRequestTimeout);
   while (true) {
     co_await resurvey_nodes(cluster, pending_ids, observations);
@@ -111,7 +113,7 @@ Task<Result<std::vector<ReachableReplica>>> start_new_lineage(ClusterConnection&
   co_return replicas;
 }
 
-// Prefers the surviving members.
+// Prefers the surviving members, and lists slow ones last.
 std::vector<NodeId> choose_controller_members(const proto::ClusterMap& map,
                                               const NodeObservations& observations) {
   std::vector<NodeId> member_ids;
@@ -124,6 +126,7 @@ std::vector<NodeId> choose_controller_members(const proto::ClusterMap& map,
       }
     }
   }
+  std::ranges::sort(member_ids, {}, [&](NodeId id) { return observations.at(id).is_slow; });
   return member_ids;
 }
 

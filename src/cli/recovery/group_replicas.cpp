@@ -16,27 +16,29 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kSlowMemberTimeout = 2s;
 constexpr Duration kVoterPollInterval = 200ms;
 constexpr Duration kAdoptionTimeout = 10min;
 
-// A large snapshot takes long, so this waits for as long as the node is up.
-Task<Result<void>> promote_replica(ClusterConnection& cluster, GroupId group_id, NodeId node_id) {
+// A large snapshot takes long, so this waits for as long as the node is up. Returns false if it
+// skips the node.
+Task<Result<bool>> promote_replica(ClusterConnection& cluster, GroupId group_id, NodeId node_id) {
   proto::ReplaceVoterRequest request;
   request.set_added_node_id(node_id);
   while (true) {
     const proto::NodeRecord* node = cluster.view.find_node(node_id);
     const proto::GroupRecord& group = *cluster.view.find_group(group_id);
     // A leaving member could become a voter again just before it deletes its replica.
-    if (node == nullptr || node->state() != proto::NODE_STATE_UP ||
+    if (node == nullptr || node->state() != proto::NODE_STATE_UP || !node->has_metadata_role() ||
         !is_group_member(group, node_id) || node_id == group.leaving_node_id()) {
-      co_return {};
+      co_return false;
     }
     QFS_CO_ASSIGN_OR_RETURN(
         const proto::ReplaceVoterResponse response,
         co_await cluster.group_client.call(group_id, kReplaceVoter, request,
                                            cluster.get_deadline(kRecoveryRequestTimeout),
                                            {.is_long_running = true}));
-    if (response.is_complete()) co_return {};
+    if (response.is_complete()) co_return true;
     co_await cluster.loop.sleep_for(kRetryDelay);
   }
 }
@@ -76,23 +78,37 @@ std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, G
     if (found == observations.end() || !found->second.status || !peer) continue;
     for (const proto::ReplicaStatus& status : found->second.status->replicas()) {
       if (status.group_id() == group_id && status.role() != "stopped") {
-        replicas.push_back({*peer, status});
+        replicas.push_back({*peer, status, found->second.is_slow});
       }
     }
   }
   std::ranges::sort(replicas, std::greater(), [](const ReachableReplica& replica) {
     const proto::ReplicaStatus& status = replica.get_recoverable_status();
     return std::tuple(status.last_index() > 0, status.lineage(), status.last_term(),
-                      status.last_index());
+                      status.last_index(), !replica.is_slow);
   });
   return replicas;
 }
 
 Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id,
                                     std::vector<ReachableReplica> replicas) {
-  for (const ReachableReplica& replica : replicas) {
-    QFS_CO_RETURN_IF_ERROR(co_await promote_replica(cluster, group_id, replica.peer.node_id));
-  }
+  size_t pending_count = replicas.size();
+  int voter_count = 0;
+  Result<void> result;
+  WaitQueue promotion_ended;
+  const auto run_promotion = [&](NodeId node_id) -> Task<void> {
+    const Result<bool> is_promoted = co_await promote_replica(cluster, group_id, node_id);
+    if (!is_promoted) result = Failure(is_promoted.error());
+    voter_count += is_promoted.value_or(false);
+    --pending_count;
+    promotion_ended.notify_all();
+  };
+  TaskScope scope(cluster.loop);
+  for (const ReachableReplica& replica : replicas) scope.spawn(run_promotion(replica.peer.node_id));
+  co_await promotion_ended.wait_until(
+      [&] { return pending_count == 0 || voter_count >= kMinWritableVoterCount; });
+  if (voter_count < kMinWritableVoterCount) co_return result;
+  co_await scope.join(cluster.get_deadline(kSlowMemberTimeout));
   co_return {};
 }
 

@@ -15,6 +15,7 @@ inline constexpr int kMaxRecoveryAttemptCount = 8;
 struct ReachableReplica {
   Peer peer;
   proto::ReplicaStatus status;
+  bool is_slow = false;
 
   // Describes the state that a recovery from this replica would continue.
   const proto::ReplicaStatus& get_recoverable_status() const {
@@ -25,12 +26,13 @@ struct ReachableReplica {
 // Returns the id of a node that the map lacks.
 std::string get_node_name(const ClusterView& view, NodeId node_id);
 
-// Returns the working replicas of the group's members, the one with the newest log first.
+// Returns the working replicas of the group's members, by descending log position, and a slow one
+// after its equals.
 std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, GroupId group_id,
                                                       const NodeObservations& observations);
 
 // Makes `replicas` voters again, after an import or a recovery has left one voter. Skips those
-// that the controller is removing.
+// that the controller is removing, and leaves slow ones to it once the group has enough voters.
 Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id,
                                     std::vector<ReachableReplica> replicas);
 

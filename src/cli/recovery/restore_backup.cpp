@@ -119,7 +119,7 @@ class BackupRestoration {
                           "once they are dead",
                           id);
       }
-      imports_[id] = {.target = replicas.front()};
+      imports_[id] = {.target = std::ranges::min(replicas, {}, &ReachableReplica::is_slow)};
       partition_ids.insert(id);
     }
     return partition_ids;

@@ -20,12 +20,25 @@ void merge_findings(PartitionFindings& total, PartitionFindings part,
   total.report.extent_count += part.report.extent_count;
   total.report.extent_bytes += part.report.extent_bytes;
   total.report.problems.merge(part.report.problems);
+  for (const auto& [identity, duplicate] : part.report.problems)
+    total.report.problems.at(identity).ranges.add(duplicate.ranges);
   total.names.merge_inodes(std::move(part.names), suspects.inode_ids);
   for (const auto& [segment_id, range] : part.segment_bounds) {
     Range& bounds = total.segment_bounds.try_emplace(segment_id, range).first->second;
     bounds = {std::min(bounds.begin, range.begin), std::max(bounds.end, range.end)};
   }
   std::ranges::move(part.suspect_extents, std::back_inserter(total.suspect_extents));
+}
+
+// A segment's problem persists if any of its ranges does, because deletions remove the others.
+void erase_transient_problems(const ConsistencyReport& earlier_report, ConsistencyReport& report) {
+  for (auto& [identity, problem] : std::exchange(report.problems, {})) {
+    const auto earlier = earlier_report.problems.find(identity);
+    if (earlier == earlier_report.problems.end()) continue;
+    problem.ranges = problem.ranges.get_intersection(earlier->second.ranges);
+    if (earlier->second.ranges.empty() || !problem.ranges.empty())
+      report.problems[identity] = std::move(problem);
+  }
 }
 
 class ConsistencyCheck {
@@ -39,16 +52,17 @@ class ConsistencyCheck {
 
   Task<Result<ConsistencyReport>> run() {
     // The check covers the committed part of a file whose lease cannot be settled.
-    (void)co_await settle_write_leases(group_client_, view_);
+    Result<void> settlement = co_await settle_write_leases(group_client_, view_);
     QFS_CO_ASSIGN_OR_RETURN(ConsistencyReport report, co_await run_pass());
     for (int pass = 1; pass < kMaxPassCount && !report.problems.empty(); ++pass) {
       co_await rpc_client_.get_runtime().sleep_for(kPassDelay);
-      const auto earlier_problems = std::move(report.problems);
+      const ConsistencyReport earlier_report = std::move(report);
       QFS_CO_ASSIGN_OR_RETURN(report, co_await run_pass());
-      std::erase_if(report.problems,
-                    [&](const auto& entry) { return !earlier_problems.contains(entry.first); });
+      erase_transient_problems(earlier_report, report);
     }
-    if (report.problems.empty()) co_return report;
+    if (report.problems.empty()) unreadable_files_.clear();
+    if (!settlement) settlement = co_await settle_write_leases(group_client_, view_);
+    if (!settlement) report.add_problem("unsettled_write_lease", "", settlement.error().message);
     for (auto& [inode_id, description] : unreadable_files_) {
       report.add_problem("unreadable_file", std::to_string(inode_id), std::move(description));
     }

@@ -4,19 +4,24 @@
 #include <map>
 #include <string>
 
+#include "common/range_set.h"
+
 namespace quorumfs {
 
 struct ConsistencyProblem {
   // A snake_case name that docs/design/reclamation.md explains.
   std::string kind;
   std::string description;
+  // Of a segment's problem: the fragment ranges that have had it in every pass.
+  RangeSet ranges;
 };
 
 // The result of one pass over the file system, or of the whole check.
 struct ConsistencyReport {
   // `identity` stays the same from pass to pass only while the objects involved do not change.
-  void add_problem(const std::string& kind, const std::string& identity, std::string description) {
-    problems.try_emplace(kind + ' ' + identity, kind, std::move(description));
+  void add_problem(const std::string& kind, const std::string& identity, std::string description,
+                   RangeSet ranges = {}) {
+    problems.try_emplace(kind + ' ' + identity, kind, std::move(description), std::move(ranges));
   }
 
   uint64_t directory_count = 0;

@@ -64,10 +64,12 @@ class PartitionCheck {
     const InodeId id_limit = first_page.inode_id_limit();
     const InodeId range_length =
         std::max(id_limit / kInodeRangeCount + 1, make_inode_id(0, kMaxPageLength));
-    co_return co_await run_until_error(
-        id_limit / range_length + 1, kConcurrentRangeCount, [&](size_t index) {
-          return scan_inodes(index * range_length, (index + 1) * range_length);
-        });
+    const size_t range_count = id_limit / range_length + 1;
+    co_return co_await run_until_error(range_count, kConcurrentRangeCount, [&](size_t index) {
+      // A damaged partition may have inodes above its limit.
+      return scan_inodes(index * range_length,
+                         index + 1 < range_count ? (index + 1) * range_length : UINT64_MAX);
+    });
   }
 
   Task<Result<void>> scan_inodes(InodeId start_id, InodeId end_id) {

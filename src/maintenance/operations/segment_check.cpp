@@ -1,9 +1,11 @@
 #include "maintenance/operations/segment_check.h"
 
+#include "cluster/backup_retention.h"
 #include "common/stripe_geometry.h"
 #include "io/concurrent_loop.h"
 #include "maintenance/fragment_prober.h"
 #include "maintenance/partition_calls.h"
+#include "maintenance/segment_assessment.h"
 #include "maintenance/segment_references.h"
 #include "metadata/segment_methods.h"
 
@@ -32,11 +34,22 @@ struct SegmentCheck {
     std::vector<std::pair<const proto::SegmentLayout*, Range>> incomplete_segments;
     std::vector<SegmentId> segment_ids;
     co_await run_concurrently(page.segments_size(), [&](size_t index) -> Task<void> {
-      const proto::SegmentLayout& layout = page.segments(static_cast<int>(index)).layout();
+      const proto::SegmentRecord& record = page.segments(static_cast<int>(index));
+      const proto::SegmentLayout& layout = record.layout();
       const auto entry = bounds.extract(layout.segment_id());
-      if (!entry) co_return;
+      const bool is_in_backup = is_needed_by_backup(record, view.get_map()->backup_retention());
+      if (!entry && !is_in_backup) co_return;
       const SegmentSnapshot snapshot = co_await prober.probe_segment(layout);
-      if (snapshot.get_lowest_shard_count(RangeSet(entry.mapped())) == kShardCount) co_return;
+      if (is_in_backup) {
+        add_segment_problem(
+            report, "unavailable_backup_range", layout.segment_id(),
+            SegmentAssessment(record, snapshot).possibly_committed_ranges,
+            fmt::format(
+                "have fewer than {} reachable shards, and a retained backup may refer to them",
+                kDataShardCount));
+      }
+      if (!entry || snapshot.get_lowest_shard_count(RangeSet(entry.mapped())) == kShardCount)
+        co_return;
       incomplete_segments.emplace_back(&layout, entry.mapped());
       segment_ids.push_back(layout.segment_id());
     });

@@ -14,9 +14,10 @@ bool has_overlap(const SegmentRanges& ranges, const proto::Extent& extent) {
 void add_segment_problem(ConsistencyReport& report, const char* kind, SegmentId segment_id,
                          const RangeSet& ranges, std::string_view detail) {
   if (ranges.empty()) return;
-  report.add_problem(kind, fmt::format("{} {}", segment_id, ranges.begin()->begin),
+  report.add_problem(kind, std::to_string(segment_id),
                      fmt::format("segment {:016x}: {} fragment bytes from offset {} {}", segment_id,
-                                 ranges.get_total_length(), ranges.begin()->begin, detail));
+                                 ranges.get_total_length(), ranges.begin()->begin, detail),
+                     ranges);
 }
 
 }  // namespace quorumfs

@@ -40,6 +40,23 @@ void expect_even_spread(const proto::ClusterMap& map, int max_per_rack, int max_
   EXPECT_LE(*replica_counts.rbegin() - *replica_counts.begin(), max_difference);
 }
 
+TEST(ReplicaPlacementTest, GroupWithoutMembersGetsAnotherNodeAfterLosingTheJoiningOne) {
+  proto::ClusterMap map = make_test_map(18, 1);
+  const auto lose_members_and_plan = [&] {
+    for (proto::NodeRecord& node : *map.mutable_nodes()) {
+      if (is_group_member(map.groups(0), node.node_id())) node.set_state(proto::NODE_STATE_DEAD);
+    }
+    for (int round = 0; round < 3; ++round) {
+      for (const auto& group : plan_replica_moves(map, {})) replace_group_record(map, group);
+    }
+  };
+  lose_members_and_plan();
+  lose_members_and_plan();
+  const proto::NodeRecord* joining_node = find_node_record(map, map.groups(0).joining_node_id());
+  ASSERT_NE(joining_node, nullptr);
+  EXPECT_EQ(joining_node->state(), proto::NODE_STATE_UP);
+}
+
 TEST(ReplicaPlacementTest, InitialMapIsSpreadAndNeedsNoMoves) {
   for (const auto& [node_count, rack_count, max_per_rack] :
        {std::tuple{14, 0, 9}, {18, 3, 3}, {50, 5, 2}, {1000, 40, 1}}) {

@@ -1,0 +1,23 @@
+# `status` and the dashboard were better than the truth
+
+## Symptom
+
+Found by a model testing the dashboard. A cluster with 582 KiB of 2.65 GiB writable was "healthy". One that refused all writes was
+only "degraded". A slow node turned 20 writes/s into "0/s from 0 clients". Short-lived clients counted 20% too high, and nodes
+that stopped during a survey were called slow.
+
+## Cause
+
+Only full nodes were a problem, and the verdict had two values. Client reports that missed a timeout of 500 ms were dropped
+without a mark. A report of 5 s was listed for 6 s. A survey kept a node's first answer after a later refusal.
+
+## Fix
+
+Less than 15% of writable space is a problem, as for the alert. The report has `is_writable`, which both verdicts show. Rates are
+marked as lower bounds while a node is silent. An exiting client's report is listed for 5 s, and a refusal clears the earlier
+answer; these two have no test.
+
+## Test
+
+`test_status_reports_low_space_before_a_node_is_full`, `test_reports_name_unavailable_backup_data_and_refused_writes`,
+`test_dashboard_marks_client_figures_as_partial_while_a_node_is_silent`.

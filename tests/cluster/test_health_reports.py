@@ -1,0 +1,58 @@
+"""`fsck` and `status` never report a better state than the cluster has."""
+
+import os
+
+from administration import run_in_threads, write_file
+from local_cluster import wait_until
+
+
+def test_fsck_lists_unreadable_files_during_a_cleanup(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14)
+    scratch_names = [f"scratch.{index}" for index in range(300)]
+    (cluster.mounts[0] / "shot").mkdir()
+    for name in [*scratch_names, "frame"]:
+        (cluster.mounts[0] / "shot" / name).write_bytes(os.urandom(5000))
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.run_command("admin", "backup", "--release")
+    cluster.run_command("rm", "-r", "/shot")
+    cluster.run_command("gc", "run")
+    cluster.run_command("admin", "restore", tmp_path / "backup", "--yes", "--allow-expired")
+    cluster.kill_mount(0)
+    cluster.start()
+
+    def truncate_scratch_files(_, stop):
+        for name in scratch_names:
+            if stop.wait(0.1):
+                return
+            os.truncate(cluster.mounts[0] / "shot" / name, 0)
+
+    with run_in_threads(truncate_scratch_files, [None]):
+        problems = cluster.get_report("fsck", check=False)["problems"]
+    assert any(problem["description"].startswith("/shot/frame ") for problem in problems)
+
+
+def test_reports_name_unavailable_backup_data_and_refused_writes(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1])
+    write_file(cluster, "/plate")
+    cluster.run_command("gc", "run")
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.run_command("rm", "/plate")
+    cluster.run_command("gc", "run")
+    cluster.run_command("fsck")
+    assert "WRITES FAIL" not in cluster.run_command("status").stdout
+
+    member_names = cluster.get_report("status")["partitions"][0]["members"]
+    cluster.kill_nodes([index for index in range(14) if f"node.{index}" not in member_names])
+    problems = cluster.get_report("fsck", check=False)["problems"]
+    assert {problem["kind"] for problem in problems} == {"unavailable_backup_range"}
+    assert "WRITES FAIL" in cluster.run_command("status").stdout
+
+
+def test_status_reports_low_space_before_a_node_is_full(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0,
+                            settings={"storage.capacity_bytes": 16 << 20})
+    writable_bytes = cluster.get_report("status")["capacity"]["writable_bytes"]
+    write_file(cluster, "/cache", writable_bytes * 92 // 100)
+    wait_until(lambda: "less than 15% of the capacity is writable"
+               in cluster.get_report("status")["problems"])
+    assert not any(node["is_full"] for node in cluster.get_report("status")["nodes"])
