@@ -12,4 +12,7 @@ and an abort that the leader answers in time does not open it: that write now fa
 **Failed attempt.** Letting one refusal per second wait 150 ms for that query broke the promise that refusals in an outage are immediate. A refusal now waits only if the previous query was answered.
 So the refusals within one round trip of the breaker's opening can still be `EIO` for a deleted file.
 
+The longer timeouts alone passed the simulation, but not the real cluster. Each abort, and each of its hedges, was one more log entry, which kept the slow disks busy
+and made the next commit miss its deadline. An abort now waits for its running commit, and returns a stored result without an entry.
+
 **Tests.** `CircuitBreakerTest`.

@@ -81,12 +81,14 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
   if (request.has_create_inode()) get_removal_throttle(partition_id).record_creation();
 
   deadline = std::min(deadline, context_.runtime.get_time() + kMaxHandlingTime);
-  const auto propose = request.has_commit_write() ? &MutationHandler::propose_commit_once
-                                                  : &MutationHandler::propose_mutation;
+  const auto propose = request.has_commit_write() || request.has_abort_mutation()
+                           ? &MutationHandler::propose_commit_once
+                           : &MutationHandler::propose_mutation;
   co_return co_await (this->*propose)(replica, partition, std::move(request), deadline);
 }
 
-// Hedges arrive when this leader is slow, so a log entry for each would make it slower.
+// Repetitions and aborts arrive when this leader is slow, so a log entry for each would make it
+// slower.
 Task<Result<proto::MutationResponse>> MutationHandler::propose_commit_once(
     Replica& replica, Partition& partition, proto::MutationRequest request, Deadline deadline) {
   const proto::SessionHeader& session = request.session();
@@ -100,7 +102,8 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_commit_once(
   }
   const absl::Cleanup end_commit = [&] { running_commits_.extract(key).mapped().notify_all(); };
   const auto stored_result = partition.get_tables().sessions.find_result(session);
-  if (stored_result && stored_result->has_value()) {
+  if (stored_result && stored_result->has_value() &&
+      **stored_result != TransactionCoordinator::get_pending_result()) {
     auto result = decode_result<proto::MutationResponse>(**stored_result);
     count_result(request, result);
     co_return result;

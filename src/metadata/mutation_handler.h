@@ -47,7 +47,7 @@ class MutationHandler {
 
   ServiceContext& context_;
   std::map<PartitionId, RemovalThrottle> removal_throttles_;
-  // Each queue is notified when its commit ends.
+  // Each queue is notified when its commit or abort ends.
   absl::node_hash_map<CommitKey, WaitQueue> running_commits_;
   uint64_t next_directory_index_;
   prometheus::Counter& commit_counter_;

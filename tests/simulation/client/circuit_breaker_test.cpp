@@ -1,5 +1,6 @@
 // A partition's circuit breaker, after a missed deadline and while commits stay slow.
 #include "client_fixture.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -37,6 +38,33 @@ TEST_F(CircuitBreakerTest, ClosesOnceCommitsAreFastEnoughForAWrite) {
 TEST_F(CircuitBreakerTest, DoesNotHideADeletion) {
   ASSERT_TRUE(is_ok(run(*second, second->remove_file(kRootInodeId, "file"))));
   EXPECT_TRUE(is_error(append_text(*first, "c"), ErrorCode::kFileGone));
+}
+
+TEST_F(CircuitBreakerTest, AbortsOfARunningCommitAddNoLogEntries) {
+  set_commit_latency(0s);
+  simulator.run_for(20s);
+  get_value(append_text(*first, "c"));
+  set_commit_latency(1800ms);
+  const double proposal_count = cluster.sum_metric("raft_proposals_total");
+  EXPECT_TRUE(is_ok(append_text(*first, "d")));
+  EXPECT_EQ(cluster.sum_metric("raft_proposals_total"), proposal_count + 1);
+}
+
+using OutageRecoveryTest = ClientFixture;
+
+TEST_F(OutageRecoveryTest, WriteJustAfterANetworkOutageSucceeds) {
+  int refusal_count = 0;
+  for (const Duration outage_duration : {2500ms, 3300ms, 4200ms, 8000ms, 9000ms}) {
+    ASSERT_TRUE(is_ok(append_text(*first, "a")));
+    simulator.isolate_host("first");
+    ASSERT_TRUE(is_error(append_text(*first, "b"), ErrorCode::kUnavailable));
+    simulator.run_for(outage_duration - elapsed);
+    simulator.unblock_all_links();
+    simulator.run_for(200ms);
+    refusal_count += !append_text(*first, "c");
+    simulator.run_for(1500ms);
+  }
+  CHECK_KNOWN_ISSUE(refusal_count == 0) << refusal_count << " writes were refused";
 }
 
 }  // namespace
