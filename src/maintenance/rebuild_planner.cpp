@@ -184,6 +184,12 @@ bool RebuildPlanner::plan_fragment(const Check& check, uint32_t shard_index,
 
 bool RebuildPlanner::is_relocation_due(const Check& check,
                                        const IncompleteFragment& fragment) const {
+  // Nothing could be copied now. If the nodes return, the new location would need a whole copy.
+  const SegmentAssessment& assessment = check.assessment;
+  if (assessment.recoverable_ranges.empty() && !context_.is_node_up(fragment.node_id) &&
+      !assessment.snapshot->get_ranges_with_possible_shards(kDataShardCount).empty()) {
+    return false;
+  }
   if (context_.is_node_leaving(fragment.node_id) &&
       (check.is_closed || !context_.is_node_up(fragment.node_id))) {
     return true;

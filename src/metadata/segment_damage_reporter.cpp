@@ -13,6 +13,8 @@ SegmentDamageReporter::SegmentDamageReporter(Runtime& runtime, GroupClient& grou
     : runtime_(runtime), group_client_(group_client), tasks_(runtime) {}
 
 void SegmentDamageReporter::report_damage(SegmentId segment_id, bool needs_rewrite) {
+  // A segment that only a backup refers to is not rewritten, but a check can repair it.
+  if (needs_rewrite) report_damage(segment_id, /*needs_rewrite=*/false);
   const auto [queue, is_new] = queues_.try_emplace({get_segment_owner(segment_id), needs_rewrite});
   queue->second.insert(segment_id);
   if (is_new) tasks_.spawn(deliver_reports(queue->first));

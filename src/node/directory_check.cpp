@@ -22,9 +22,14 @@ Result<void> check_fstab(const fs::path& directory, const std::string& fstab_pat
   mntent entry{};
   std::array<char, 4096> buffer{};
   while (file && getmntent_r(file.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
-    const bool is_ancestor =
-        (directory / "").native().starts_with((fs::path(entry.mnt_dir) / "").native());
-    if (is_ancestor && *entry.mnt_dir == '/' && !is_mount_point(entry.mnt_dir)) {
+    if (*entry.mnt_dir != '/') continue;
+    // Resolving the mount point itself could wait for a network file system.
+    std::error_code ignored;
+    fs::path mount_point = fs::path(entry.mnt_dir).lexically_normal();
+    if (!mount_point.has_filename()) mount_point = mount_point.parent_path();
+    mount_point = fs::weakly_canonical(mount_point.parent_path(), ignored) / mount_point.filename();
+    const bool is_ancestor = (directory / "").native().starts_with((mount_point / "").native());
+    if (is_ancestor && !is_mount_point(mount_point)) {
       return make_error(ErrorCode::kNotFound, "the disk of {} is not mounted: {} lists {}",
                         directory.native(), fstab_path, entry.mnt_dir);
     }

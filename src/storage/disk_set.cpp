@@ -48,6 +48,9 @@ UnlistedRanges DiskSet::find_unlisted_ranges(FragmentKey key) const {
                               : UnlistedRanges::kNone;
   for (size_t i = 0; i < disks_.size(); ++i) {
     const StorageDisk* disk = disks_[i].get();
+    if (disk != nullptr && disk->get_store().has_unreadable_blocks(key)) {
+      result = UnlistedRanges::kOnDeadDisk;
+    }
     if (disk != nullptr && (disk->is_working() || !directory_.has_entry(key, i))) continue;
     if (!has_timed_out(disk != nullptr ? disk->get_outage_start_time() : start_time_)) {
       return UnlistedRanges::kOnUnavailableDisk;
@@ -108,16 +111,30 @@ Result<StorageDisk*> DiskSet::choose_new_disk() {
   return chosen_disk;
 }
 
-Result<StorageDisk*> DiskSet::choose_write_disk(FragmentKey key) {
+Result<StorageDisk*> DiskSet::choose_write_disk(FragmentKey key, uint64_t length,
+                                                SpaceClass space_class) {
   const DiskList holders = find_holders(key);
-  return holders.empty() ? choose_new_disk() : holders.front();
+  const auto has_space = [&](const StorageDisk* disk) {
+    return disk->get_store().get_space().has_space(length, space_class);
+  };
+  if (const auto holder = std::ranges::find_if(holders, has_space); holder != holders.end()) {
+    return *holder;
+  }
+  QFS_ASSIGN_OR_RETURN(StorageDisk* const new_disk, choose_new_disk());
+  if (has_space(new_disk)) return new_disk;
+  for (size_t i = 0; i < disks_.size(); ++i) {
+    StorageDisk* disk = find_working_disk(i);
+    if (disk != nullptr && has_space(disk)) return disk;
+  }
+  return holders.empty() ? new_disk : holders.front();
 }
 
 // Nothing suspends between the choice of a new fragment's disk and the addition of its first bytes,
 // so concurrent writes agree on the disk.
 Task<Result<void>> DiskSet::write_bytes(FragmentKey key, DataPiece piece, SpaceClass space_class,
                                         Deadline deadline) {
-  QFS_CO_ASSIGN_OR_RETURN(StorageDisk* const disk, choose_write_disk(key));
+  QFS_CO_ASSIGN_OR_RETURN(StorageDisk* const disk,
+                          choose_write_disk(key, piece.bytes.size(), space_class));
   co_return co_await disk->write_bytes(key, std::move(piece), space_class, deadline);
 }
 
@@ -160,7 +177,8 @@ Task<Result<Buffer>> DiskSet::read_from_copies(FragmentKey key, RangeSet ranges,
     if (missing_ranges.empty()) break;
     QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer fragment,
                             co_await disk->load_fragment(key, deadline));
-    const RangeSet part = missing_ranges.get_intersection(fragment->get_ranges());
+    const RangeSet part = missing_ranges.get_intersection(fragment->get_ranges())
+                              .get_difference(fragment->unreadable_blocks);
     QFS_CO_ASSIGN_OR_RETURN(const Buffer bytes,
                             co_await disk->read_ranges(key, part, cache_mode, deadline));
     std::ranges::move(split_into_pieces(part, bytes), std::back_inserter(pieces));
@@ -183,7 +201,7 @@ Task<Result<RangeSet>> DiskSet::get_present_ranges(FragmentKey key, Deadline dea
   for (StorageDisk* disk : find_holders(key)) {
     QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer fragment,
                             co_await disk->load_fragment(key, deadline));
-    ranges.add(fragment->get_ranges());
+    ranges.add(fragment->get_ranges().get_difference(fragment->unreadable_blocks));
   }
   co_return ranges;
 }

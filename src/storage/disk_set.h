@@ -13,7 +13,7 @@ namespace quorumfs {
 // Whether a disk that is not working may hold ranges of a fragment. The highest value applies.
 enum class UnlistedRanges {
   kNone,
-  // The disk was replaced, or has been unavailable for the dead timeout.
+  // The disk was replaced, has been unavailable for the dead timeout, or cannot read some blocks.
   kOnDeadDisk,
   kOnUnavailableDisk,
 };
@@ -36,9 +36,10 @@ class DiskSet {
   // Unless this is kNone, a range that the node does not list may still exist.
   UnlistedRanges find_unlisted_ranges(FragmentKey key) const;
 
-  // Returns the disk that a write to the fragment would use. For a new fragment it is drawn by
-  // available space, from the disks that are not stalled if they have any.
-  Result<StorageDisk*> choose_write_disk(FragmentKey key);
+  // Returns the disk that a write to the fragment would use. For a new fragment, or one whose
+  // disks are full, it is drawn by available space, from the disks that are not stalled if they
+  // have any.
+  Result<StorageDisk*> choose_write_disk(FragmentKey key, uint64_t length, SpaceClass space_class);
 
   // These are the operations of StorageDisk and FragmentStore, over all disks.
   // Errors: kIoError if no disk is working.

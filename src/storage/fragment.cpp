@@ -27,6 +27,7 @@ void Fragment::drop_blocks(Range blocks) {
   ++drop_count_;
   ranges_.remove(blocks);
   file_blocks_.remove(blocks);
+  unreadable_blocks.remove(blocks);
   dropped_during_checkpoint_.add(blocks);
   queued_write_ = {};
   last_intent = {};

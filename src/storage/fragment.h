@@ -85,6 +85,8 @@ class Fragment {
   bool is_direct_writer_running = false;
   bool is_file_being_removed = false;
   DirectWriteIntent last_intent;
+  // Those of get_file_blocks() whose reads keep failing. They stay until a rebuild replaces them.
+  RangeSet unreadable_blocks;
   // The end of the file's blocks after the first direct write. Later pages can hold dropped blocks
   // only if get_drop_count() is not 0.
   std::optional<uint64_t> initial_file_end;

@@ -120,6 +120,11 @@ bool FragmentStore::is_fragment_deleted(FragmentKey key) const {
   return fragment && fragment->is_loaded() && fragment->get_ranges().empty();
 }
 
+bool FragmentStore::has_unreadable_blocks(FragmentKey key) const {
+  return unreadable_fragments_.contains(key) &&
+         !cache_.find_fragment(key)->unreadable_blocks.empty();
+}
+
 Task<Result<std::vector<FragmentPointer>>> FragmentStore::load_fragments(
     std::vector<FragmentKey> keys) {
   QFS_CO_RETURN_IF_ERROR(check_health());
@@ -192,19 +197,33 @@ Task<Result<Buffer>> FragmentStore::read_ranges(FragmentPointer fragment, RangeS
   }
 }
 
+Task<bool> FragmentStore::has_read_error(FragmentPointer fragment, RangeSet ranges) {
+  const Result<Buffer> bytes = co_await read_ranges(
+      fragment, fragment->get_ranges().get_intersection(ranges), CacheMode::kBypassPageCache);
+  co_return !bytes && !has_error(bytes, ErrorCode::kCorruption) &&
+      !has_error(bytes, ErrorCode::kRangeMissing) && !has_error(bytes, ErrorCode::kUnavailable) &&
+      !get_failure();
+}
+
 Task<void> FragmentStore::report_if_still_unreadable(FragmentPointer fragment, RangeSet ranges) {
   co_await runtime_.sleep_for(kRereadDelay);
   const FragmentKey key = fragment->get_key();
-  const Result<Buffer> bytes = co_await read_ranges(
-      fragment, fragment->get_ranges().get_intersection(ranges), CacheMode::kBypassPageCache);
-  unreadable_fragments_.erase(key);
-  if (bytes || has_error(bytes, ErrorCode::kCorruption) ||
-      has_error(bytes, ErrorCode::kRangeMissing)) {
-    co_return;
+  if (co_await has_read_error(fragment, ranges)) {
+    QFS_LOG_WARNING("disk {}: fragment {} is unreadable, so its segment will be rewritten",
+                    disk_index_, format_fragment_key(key));
+    for (const Range& block : list_blocks(get_overlapping_blocks(ranges))) {
+      if (!co_await has_read_error(fragment, RangeSet(block))) continue;
+      fragment->unreadable_blocks.add(fragment->get_file_blocks().get_intersection(block));
+    }
+    damage_handler_(key.segment_id, /*needs_rewrite=*/true);
   }
-  QFS_LOG_WARNING("disk {}: fragment {} is unreadable, so its segment will be rewritten: {}",
-                  disk_index_, format_fragment_key(key), format_error(bytes.error()));
-  damage_handler_(key.segment_id, /*needs_rewrite=*/true);
+  while (!fragment->unreadable_blocks.empty()) {
+    co_await runtime_.sleep_for(kRereadDelay);
+    if (!co_await has_read_error(fragment, fragment->unreadable_blocks)) {
+      fragment->unreadable_blocks = {};
+    }
+  }
+  unreadable_fragments_.erase(key);
 }
 
 void FragmentStore::forget_blocks(const FragmentPointer& fragment, Range blocks) {

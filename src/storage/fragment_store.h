@@ -44,6 +44,7 @@ class FragmentStore {
   FragmentPointer find_loaded_fragment(FragmentKey key);
   // True if an entry of the directory remains only until the next checkpoint.
   bool is_fragment_deleted(FragmentKey key) const;
+  bool has_unreadable_blocks(FragmentKey key) const;
   // Returns one fragment per key. Those that the disk does not hold have no ranges.
   Task<Result<std::vector<FragmentPointer>>> load_fragments(std::vector<FragmentKey> keys);
 
@@ -110,6 +111,7 @@ class FragmentStore {
   void forget_blocks(const FragmentPointer& fragment, Range blocks);
   void drop_blocks(const FragmentPointer& fragment, Range blocks);
   Task<void> report_if_still_unreadable(FragmentPointer fragment, RangeSet ranges);
+  Task<bool> has_read_error(FragmentPointer fragment, RangeSet ranges);
   void drop_damaged_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
   Task<Result<void>> remove_unused_files(std::vector<FragmentPointer> fragments);
 

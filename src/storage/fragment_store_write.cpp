@@ -35,6 +35,13 @@ Result<void> verify_checksum(const Fragment& fragment, const DataPiece& piece) {
 Task<Result<void>> FragmentStore::write_bytes(FragmentPointer fragment, DataPiece piece,
                                               SpaceClass space_class, Deadline deadline) {
   const Range range = piece.get_range();
+  if (!fragment->unreadable_blocks.empty() && piece.is_intact()) {
+    QFS_CO_RETURN_IF_ERROR(check_admission(range.get_length(), space_class));
+    for (const Range& blocks :
+         get_complete_blocks(fragment->unreadable_blocks.get_intersection(range))) {
+      drop_blocks(fragment, blocks);
+    }
+  }
   if (fragment->get_ranges().get_intersection(range).empty()) {
     QFS_CO_RETURN_IF_ERROR(check_admission(range.get_length(), space_class));
     QFS_CO_RETURN_IF_ERROR(check_range_count(*fragment, range));

@@ -98,7 +98,9 @@ Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, const RangeSet& pie
                                             SourceReader& sources, bool is_repair,
                                             Deadline deadline) {
   const uint64_t length = piece.get_total_length();
-  QFS_CO_ASSIGN_OR_RETURN(const StorageDisk* const disk, disks_.choose_write_disk(key));
+  const SpaceClass space_class = is_repair ? SpaceClass::kRepair : SpaceClass::kReserve;
+  QFS_CO_ASSIGN_OR_RETURN(const StorageDisk* const disk,
+                          disks_.choose_write_disk(key, length, space_class));
   MemoryLimits& limits = memory_limits_[disk->get_store().get_disk_index()];
   const auto permit = co_await (is_repair ? limits.repair : limits.backfill)
                           .acquire(std::max(length, kMinChargedLength), deadline);
@@ -109,8 +111,7 @@ Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, const RangeSet& pie
   std::vector<Task<Result<void>>> writes;
   writes.reserve(parts.size());
   for (const DataPiece& part : parts) {
-    writes.push_back(disks_.write_bytes(
-        key, part, is_repair ? SpaceClass::kRepair : SpaceClass::kReserve, deadline));
+    writes.push_back(disks_.write_bytes(key, part, space_class, deadline));
   }
   for (const Result<void>& write_result : co_await run_all(std::move(writes))) {
     QFS_CO_RETURN_IF_ERROR(write_result);

@@ -25,7 +25,8 @@ Task<Result<std::vector<std::optional<RangeSet>>>> load_durable_ranges(
   ranges.reserve(fragments.size());
   for (const FragmentPointer& fragment : fragments) {
     ranges.emplace_back();
-    if (!errors.contains(fragment->get_key())) ranges.back() = store.get_durable_ranges(*fragment);
+    if (errors.contains(fragment->get_key())) continue;
+    ranges.back() = store.get_durable_ranges(*fragment).get_difference(fragment->unreadable_blocks);
   }
   co_return ranges;
 }

@@ -7,9 +7,13 @@ import select
 import shutil
 import signal
 import subprocess
+import time
+
+import pytest
 
 from administration import find_node, read_file, write_file
 from disk_support import freeze_file_system, mount_ext4_image
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import BINARY, wait_until
 
 
@@ -100,3 +104,25 @@ def test_hung_disk_is_named_and_does_not_block_a_restart(start_cluster, tmp_path
         assert read_file(cluster, "/file") == contents
         node.terminate()
         wait_until(lambda: not is_locked(disk.with_name("disk.0")))
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True,
+                   reason="a start recovers its disks on the event loop, without a timeout")
+def test_node_starts_without_a_disk_that_hangs_during_its_recovery(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--disks", 2])
+    cluster.kill_nodes([0])
+    # Opening a FIFO blocks like a hung disk, but only after the node's test write.
+    path = cluster.directory / "node.0/disk.1/storage/index/CURRENT"
+    path.unlink()
+    os.mkfifo(path)
+    with subprocess.Popen(
+        [BINARY, "node", "--config", cluster.directory / "config/node.0.toml"]
+    ) as node:
+        try:
+            deadline = time.monotonic() + 75
+            while not find_node(cluster, "node.0")["is_responding"]:
+                assert node.poll() is None
+                check_known_issue(time.monotonic() < deadline, "node.0 has not started in 75 s")
+                time.sleep(5)
+        finally:
+            node.kill()

@@ -2,7 +2,10 @@
 
 import struct
 
+import pytest
+
 from administration import read_file, write_file
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 
 BLOCK_LENGTH = 4092
@@ -88,3 +91,21 @@ def test_scrub_has_a_segment_with_a_wrong_shard_rewritten(start_cluster):
     cluster.run_command("backfill", "wait")
     cluster.kill_nodes([get_node_index(segment, shard_index) for shard_index in range(10, 14)])
     assert read_file(cluster, "/file") == contents
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True,
+                   reason="only a rewrite corrects a wrong shard, and a backup's data has none")
+def test_wrong_shard_that_only_a_backup_refers_to_is_corrected(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0, settings={
+        "storage.scrub_interval_ms": 1000, "maintenance.reclamation": False})
+    _, segment = store_file_with_wrong_shard(cluster)
+    path = find_fragment_path(cluster, segment, 0)
+    wrong_block = path.read_bytes()[:BLOCK_LENGTH]
+
+    cluster.start()
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.run_command("rm", "/file")
+    wait_until(lambda: is_wrong_shard_logged(cluster, segment))
+    cluster.run_command("gc", "run")
+    cluster.run_command("backfill", "wait")
+    check_known_issue(path.read_bytes()[:BLOCK_LENGTH] != wrong_block, "shard 0 is still wrong")

@@ -26,6 +26,7 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument("--scenarios", nargs="+", default=[], help="default: all")
     run.add_argument("--seed", type=int, default=1, help="of the fault schedule")
     run.add_argument("--nodes", dest="node_count", type=int, default=18)
+    run.add_argument("--disks", dest="disk_count", type=int, default=1, help="per node")
     run.add_argument("--libraries", dest="library_count", type=int, default=3)
     run.add_argument("--mounts", dest="mount_count", type=int, default=3)
     run.add_argument("--load", type=float, default=0, help="writes per second of `bench night`")

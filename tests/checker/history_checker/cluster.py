@@ -57,7 +57,7 @@ def wait_until(predicate: Callable[[], object], description: str, timeout: float
 class Cluster:
     def __init__(
         self, build_directory: Path, directory: Path, node_count: int, interfaces: list[str],
-        has_network_namespace: bool,
+        has_network_namespace: bool, disk_count: int = 1,
     ) -> None:
         """`interfaces` has "library", "mount" or "writeback" for each client that writes.
 
@@ -65,6 +65,7 @@ class Cluster:
         """
         self.directory = directory
         self.node_count = node_count
+        self.disk_count = disk_count
         self.interfaces = interfaces + sorted(set(interfaces) - {"writeback"})
         self.serial_readers = list(range(len(interfaces), len(self.interfaces)))
         self._writer_count = len(interfaces)
@@ -85,7 +86,8 @@ class Cluster:
         host = socket.inet_ntoa((127 << 24 | 1 << 23 | os.getpid()).to_bytes(4))
         (self.directory / "hosts").write_text("".join(
             f"{host}:{FIRST_PORT + node} name=node.{node} "
-            f"directories={self.get_node_directory(node)}\n" for node in range(self.node_count)
+            f"directories={','.join(map(str, self.get_disk_directories(node)))}\n"
+            for node in range(self.node_count)
         ))
         settings = [f"{key}={value}" for key, value in _SETTINGS.items()] + settings
         self.run_command(
@@ -146,9 +148,16 @@ class Cluster:
     def get_node_directory(self, node: int) -> Path:
         return self.directory / f"node.{node}"
 
+    def get_disk_directories(self, node: int) -> list[Path]:
+        """The first contains the others, so that a fault of the node's directory affects all."""
+        first = self.get_node_directory(node)
+        return [first, *(first / f"disk.{index}" for index in range(1, self.disk_count))]
+
     def start_nodes(self, nodes: Iterable[int]) -> None:
         for node in nodes:
-            self.get_node_directory(node).mkdir(exist_ok=True)
+            if not self.get_node_directory(node).exists():
+                for directory in self.get_disk_directories(node):
+                    directory.mkdir()
             config_path = self.directory / f"site/nodes/node.{node}/node.toml"
             command = [self._binary, "node", "--config", config_path]
             self._start_process(f"node.{node}", command, get_node_group(node))

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from .cluster import Cluster, find_faketime_library
+from .cluster import Cluster, ClusterError, find_faketime_library
 from .history import HistoryWriter
 from .network import Network, get_client_group, get_node_group
 from .overload import BUSY_CLIENTS, MANY_CLIENTS, OfferedLoad, Overload, has_enough_cores
@@ -23,6 +23,10 @@ NETWORK_RECOVERY_SECONDS = 6
 OVERLOAD_OBSERVATION_SECONDS = 3
 AUDIT_AGE_SECONDS = 60
 DEPOSITION_COUNT = 5
+# An epoch closes in this time.
+ABSENCE_SECONDS = 10
+# More than the losses that a segment tolerates.
+ABSENCE_DRAIN_COUNT = 5
 MAX_FLIPPED_BITS_PER_FILE = 30
 _FaultScope = contextlib.AbstractContextManager[None]
 
@@ -66,6 +70,8 @@ class FaultInjector:
             "backup": self._back_up_metadata,
             "drain": self._drain_node,
         }
+        if self._cluster.disk_count > 1:
+            scenarios["absent_disks"] = self._start_nodes_without_disks
         if find_faketime_library():
             scenarios["clock_jump"] = self._jump_clocks
         if has_enough_cores():
@@ -187,6 +193,45 @@ class FaultInjector:
             with self._stop_clients(self._clients), self._stop_nodes(self._nodes):
                 pass
             self._cluster.run_audit(AUDIT_AGE_SECONDS)
+
+    def _start_nodes_without_disks(self) -> None:
+        """After a power loss, half of the nodes start with one disk. Later, nodes are drained."""
+        nodes = self._random.sample(self._nodes, len(self._nodes) // 2)
+        paths = [path for node in nodes for path in self._cluster.get_disk_directories(node)[1:]]
+        self._cluster.stop_load()
+        with self._retain_deleted_file():
+            with self._record_fault("kill", self._nodes):
+                with self._stop_clients(self._clients), self._stop_nodes(self._nodes):
+                    for path in paths:
+                        path.rename(f"{path}.absent")
+                self._cluster.wait_until_healthy()
+                time.sleep(ABSENCE_SECONDS)
+                with self._stop_nodes(nodes):
+                    for path in paths:
+                        os.rename(f"{path}.absent", path)
+            for _ in range(ABSENCE_DRAIN_COUNT):
+                self._drain_node()
+
+    @contextlib.contextmanager
+    def _retain_deleted_file(self) -> Iterator[None]:
+        """Checks at the end that a file which only a backup has can be restored."""
+        name = f"sample.{time.monotonic_ns()}"
+        local_path, backup_path = self._cluster.directory / name, self._cluster.directory / "backup"
+        contents = self._random.randbytes(1 << 20)
+        local_path.write_bytes(contents)
+        with self._record_fault("backup", [], recovery_seconds=0):
+            self._cluster.run_command("put", local_path, f"/{name}")
+            self._cluster.run_command("admin", "backup", backup_path, "--retain-hours", 1)
+            self._cluster.run_command("rm", f"/{name}")
+        local_path.unlink()
+        yield
+        self._cluster.run_command("admin", "restore-path", backup_path, f"/{name}", f"/{name}")
+        self._cluster.run_command("get", f"/{name}", local_path)
+        if local_path.read_bytes() != contents:
+            raise ClusterError(f"the restored file {local_path} differs from its backup")
+        self._cluster.run_command("admin", "backup", "--release")
+        local_path.unlink()
+        backup_path.unlink()
 
     def _corrupt_disks(self) -> None:
         """Flips bits in fragments and storage journals, before and after a restart."""

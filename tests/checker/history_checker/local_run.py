@@ -27,6 +27,7 @@ class RunOptions:
     scenarios: list[str] = field(default_factory=list)
     seed: int = 1
     node_count: int = 18
+    disk_count: int = 1
     library_count: int = 3
     mount_count: int = 3
     load: float = 0
@@ -42,7 +43,7 @@ def run_and_check(options: RunOptions) -> Report:
         interfaces.append("writeback")
     cluster = Cluster(
         options.build_directory.resolve(), options.directory.resolve(), options.node_count,
-        interfaces, options.has_network_namespace,
+        interfaces, options.has_network_namespace, options.disk_count,
     )
     network = None
     if options.has_network_namespace:

@@ -16,11 +16,14 @@ class BackupRepairTest : public MaintenanceFixture {
     append_to_file("file", 200'000);
     get_value(wait_for_backfill(1min));
     std::vector<int> nodes = get_shard_nodes("file");
+    segment_id_ = get_inspection("file").extents[0].segment_id();
     create_backup();
     remove_file("file");
     get_value(run_reclamation());
     return nodes;
   }
+
+  SegmentId segment_id_ = 0;
 };
 
 TEST_F(BackupRepairTest, WaitEndsOnlyOnceTheBackupHasAllShards) {
@@ -41,6 +44,53 @@ TEST_F(BackupRepairTest, OnlySpareNodeIsUsedAlthoughItWasRetiredForTheMissingSha
   crash_nodes({cluster_->get_node_count() - 1});
   ASSERT_TRUE(is_ok(wait_for_backfill(2min)));
   crash_nodes({nodes.end() - 4, nodes.end()});
+  EXPECT_TRUE(are_backups_intact());
+}
+
+TEST_F(BackupRepairTest, UnreadableSectorIsRebuilt) {
+  options_.node.storage.scrub_interval = 1min;
+  const std::vector<int> nodes = start_with_retained_segment(kShardCount);
+  SimulatedDisk& disk = cluster_->get_host(nodes[0]).get_disk();
+  const std::string path = get_fragment_path({segment_id_, 0});
+  flip_bit(disk, path, kPageLength);
+  disk.fail_file_reads(path, kPageLength, 2 * kPageLength);
+  ASSERT_TRUE(wait_until([&] { return get_metric("repair_rebuilt_bytes_total") > 0; }, 5min));
+  // A device remaps the sector when it is written.
+  disk.fail_file_reads(path, 0, 0);
+  simulator_.run_for(20s);
+  crash_nodes({nodes.end() - 4, nodes.end()});
+  EXPECT_TRUE(are_backups_intact());
+  EXPECT_EQ(get_metric("repair_rebuilt_bytes_total"), kBlockLength);
+}
+
+TEST_F(BackupRepairTest, UnsealedSegmentStaysOnItsNodesWhileAllAreDead) {
+  start_cluster(2 * kShardCount);
+  append_to_file("file", 200'000);
+  get_value(wait_for_backfill(1min));
+  const std::vector<int> nodes = get_shard_nodes("file");
+  create_backup();
+  remove_file("file");
+  writer_.reset();
+  crash_nodes(nodes);
+  simulator_.run_for(8min);
+  start_nodes(nodes);
+  EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
+  simulator_.run_for(1min);
+  EXPECT_TRUE(are_backups_intact());
+  EXPECT_GT(count_segments(nodes[0]), 0);
+}
+
+TEST_F(BackupRepairTest, WaitEndsAfterEachOfManyFailuresWithOneSpareNode) {
+  shorten_reclamation_delays();
+  start_with_retained_segment(kShardCount + 1);
+  append_to_file("live", 200'000);
+  for (int round = 0; round < 25; ++round) {
+    const int node = kMetadataNodeCount + static_cast<int>(simulator_.get_random_engine()() % 15);
+    crash_nodes({node});
+    ASSERT_TRUE(is_ok(wait_for_backfill(2min))) << "round " << round;
+    start_nodes({node});
+  }
+  EXPECT_TRUE(are_files_intact());
   EXPECT_TRUE(are_backups_intact());
 }
 

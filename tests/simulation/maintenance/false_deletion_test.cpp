@@ -5,6 +5,7 @@
 #include "client/data/remote_segment_directory.h"
 #include "common/key_encoding.h"
 #include "controller/methods.h"
+#include "controller/retention_planning.h"
 #include "maintenance/methods.h"
 #include "metadata/segment_service.h"
 #include "simulation/maintenance/maintenance_fixture.h"
@@ -109,6 +110,34 @@ TEST_F(FalseDeletionTest, SegmentOfABackupSurvivesALongOutageOfFiveNodes) {
       data_path.read_data(extents, 0, contents.size(), simulator_.get_time() + 10s));
   ASSERT_TRUE(is_ok(data));
   EXPECT_TRUE(data->get_view() == contents);
+}
+
+TEST_F(FalseDeletionTest, SegmentOfABackupSurvivesTheLossOfItsRecord) {
+  start_cluster(14);
+  append_to_file("file", 5000);
+  const SegmentId segment_id = get_inspection("file").extents.at(0).segment_id();
+  create_backup();
+  remove_file("file");
+  ASSERT_TRUE(is_ok(run_reclamation()));
+
+  // The controller's part of `admin recover`, without the new lineage.
+  const int leader = get_leader_index(kControllerGroupId);
+  Node& node = *cluster_->find_node(leader);
+  const std::shared_ptr<const proto::ClusterMap> map = node.get_cluster_view().get_map();
+  proto::ControllerCommand command;
+  command.mutable_change()->set_base_version(map->version());
+  plan_retention_for_recovery(*map, *command.mutable_change());
+  get_value(
+      simulator_.run_task(cluster_->get_host(leader),
+                          node.find_group_host()
+                              ->find_replica(kControllerGroupId)
+                              ->propose(command.SerializeAsString(), simulator_.get_time() + 5s)));
+  erase_segment_record(segment_id);
+  ASSERT_TRUE(is_ok(run_reclamation()));
+  EXPECT_TRUE(are_backups_intact());
+
+  release_backups();
+  EXPECT_TRUE(wait_until([&] { return get_stored_bytes() == 0; }, 3min));
 }
 
 TEST_F(FalseDeletionTest, TransientReadErrorsOnFiveNodesLoseNoData) {

@@ -80,6 +80,17 @@ TEST_F(DamageDetectionTest, InaccessibleFileStopsNoQueryWriteDeletionOrScrub) {
   EXPECT_EQ(get_status().failed_disk_count, 0);
 }
 
+TEST_F(DamageDetectionTest, FragmentOnAFullDiskContinuesOnAnother) {
+  disk_indexes = {0, 1};
+  options.capacity_bytes = 100'000;
+  get_value(start_node());
+  for (uint64_t offset = 0; offset < 180'000; offset += 10'000) {
+    ASSERT_TRUE(is_ok(write({offset, offset + 10'000})));
+  }
+  restart_after_power_loss();
+  EXPECT_TRUE(is_ok(read({0, 180'000})));
+}
+
 TEST_F(DamageDetectionTest, ScrubReplacesADamagedIndexAndDropsOnlyTheUnreadableBlocks) {
   start_with_two_fragments();
   get_disk().fail_store_reads("storage/index",

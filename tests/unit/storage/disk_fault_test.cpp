@@ -82,8 +82,13 @@ TEST_F(DiskFaultTest, ScrubberReportsPersistentReadErrorAndDropsNothing) {
   get_disk().fail_file_reads(get_fragment_path(kKey), kPageLength, kPageLength + 1);
   simulator.run_for(30min);
   EXPECT_THAT(damaged_segments, ElementsAre(kKey.segment_id));
-  EXPECT_EQ(get_durable_ranges(), RangeSet(kTenBlocks));
+  EXPECT_EQ(get_durable_ranges(),
+            make_range_set({{0, kBlockLength}, {2 * kBlockLength, kTenBlocks.end}}));
   EXPECT_TRUE(is_ok(read({2 * kBlockLength, kTenBlocks.end})));
+  get_disk().fail_file_reads(get_fragment_path(kKey), 0, 0);
+  simulator.run_for(2min);
+  EXPECT_EQ(get_durable_ranges(), RangeSet(kTenBlocks));
+  EXPECT_TRUE(is_ok(read(kTenBlocks)));
 }
 
 TEST_F(DiskFaultTest, ReadErrorDuringRecoveryKeepsAnAcknowledgedDirectWrite) {
