@@ -29,6 +29,9 @@ Cost: after a loss of backup data, `backfill wait` fails until that retention en
 
 Reusing the retired location would have needed a fence against delayed deletions on the storage node.
 
+The first version compared only epochs. A model that tested the fix found that a restore brings back the records of
+segments that only an expired backup had kept, and that these counted as lost. The check now uses the rule of reclamation.
+
 ## Tests
 
-`BackupRepairTest`.
+`BackupRepairTest` and `ExpiredBackupTest`.

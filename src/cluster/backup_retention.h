@@ -46,10 +46,19 @@ inline bool is_backup_retained(const proto::BackupRetention& retention, uint64_t
 inline bool is_needed_by_backup(const proto::SegmentRecord& record,
                                 const proto::BackupRetention& retention) {
   const Epoch epoch = get_segment_epoch(record.layout().segment_id());
-  if (!record.is_retained() || retention.backups().empty()) return epoch <= retention.epoch();
-  return std::ranges::any_of(retention.backups(), [&](const proto::RetainedBackup& backup) {
-    return epoch <= backup.epoch() && backup.start_clock_ms() <= record.retained_since_clock_ms();
-  });
+  if (!record.is_retained()) return epoch <= retention.epoch();
+  return std::ranges::any_of(
+      list_retained_backups(retention), [&](const proto::RetainedBackup& backup) {
+        // That record stands for many backups, and outlives those that refer to the segment.
+        if (backup.backup_id() == 0 &&
+            retention.clock_ms() >= record.retained_since_clock_ms() +
+                                        backup.duration_seconds() * 1000 +
+                                        get_max_retention_clock_lag(retention) / 1ms) {
+          return false;
+        }
+        return epoch <= backup.epoch() &&
+               backup.start_clock_ms() <= record.retained_since_clock_ms();
+      });
 }
 
 }  // namespace quorumfs

@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "cluster/backup_retention.h"
 #include "common/log.h"
 #include "controller/methods.h"
 #include "maintenance/partition_calls.h"
@@ -46,13 +47,13 @@ bool can_retire_locations(const proto::SegmentRecord& record, const SegmentAsses
 
 // Asks the controller, because the cluster map may be older than a backup.
 Task<Result<std::vector<bool>>> query_backup_coverage(GroupClient& group_client,
-                                                      std::vector<SegmentId> segment_ids) {
+                                                      std::vector<proto::SegmentRecord> records) {
   QFS_CO_ASSIGN_OR_RETURN(
       const proto::DeletionConstraints constraints,
       co_await query_partition(group_client, kControllerGroupId, kGetDeletionConstraints));
-  std::vector<bool> answers(segment_ids.size());
+  std::vector<bool> answers(records.size());
   for (size_t i = 0; i < answers.size(); ++i) {
-    answers[i] = get_segment_epoch(segment_ids[i]) <= constraints.backup_retention().epoch();
+    answers[i] = is_needed_by_backup(records[i], constraints.backup_retention());
   }
   co_return answers;
 }
@@ -108,9 +109,8 @@ SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epoch
                                                      std::move(segment_ids));
                          }),
       retention_batcher_(context.runtime, kMaxReferenceBatchLength, kReferenceBatchDelay,
-                         [&context](int, std::vector<SegmentId> segment_ids) {
-                           return query_backup_coverage(context.group_client,
-                                                        std::move(segment_ids));
+                         [&context](int, std::vector<proto::SegmentRecord> records) {
+                           return query_backup_coverage(context.group_client, std::move(records));
                          }),
       tick_origin_(context.runtime.get_time()),
       scheduler_(context, prober_, sweeper,
@@ -493,8 +493,7 @@ Task<void> SegmentMonitor::resolve_backup_ranges(const proto::SegmentRecord& rec
 
   bool is_retained = false;
   if (!ranges.empty() || assessment.may_have_invisible_writes) {
-    is_retained =
-        (co_await retention_batcher_.submit_item(0, segment_id).take_answer()).value_or(true);
+    is_retained = (co_await retention_batcher_.submit_item(0, record).take_answer()).value_or(true);
   }
   health.unavailable_backup_bytes = is_retained ? ranges.get_total_length() : 0;
   health.may_have_invisible_backup_data = is_retained && assessment.may_have_invisible_writes;

@@ -93,7 +93,7 @@ class SegmentMonitor {
   FragmentProber prober_;
   RequestBatcher<int, SegmentId, SegmentReferences> reference_batcher_;
   // Answers whether a retained backup may refer to a segment.
-  RequestBatcher<int, SegmentId, bool> retention_batcher_;
+  RequestBatcher<int, proto::SegmentRecord, bool> retention_batcher_;
   CheckObserver check_observer_;
   BackfillWaits waits_;
   std::map<SegmentId, TrackedSegment> segments_;

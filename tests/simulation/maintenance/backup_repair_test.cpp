@@ -1,6 +1,7 @@
 // Data that only a retained backup refers to is repaired and reported like any other.
 #include <gmock/gmock.h>
 
+#include "controller/methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "support/disk_faults.h"
 #include "support/fragment_faults.h"
@@ -122,6 +123,36 @@ TEST_F(BackupRepairTest, LossIsReportedUntilTheReleaseAndNotForLaterBackups) {
   EXPECT_TRUE(is_ok(wait_for_backfill(30s)));
   EXPECT_TRUE(are_backups_intact());
 }
+
+class ExpiredBackupTest : public BackupRepairTest, public testing::WithParamInterface<bool> {};
+
+// A restore brings back the records of such segments. With the parameter false, both backups have
+// the id 0, like those of earlier releases.
+TEST_P(ExpiredBackupTest, SegmentThatOnlyAnExpiredBackupReferredToIsNoLoss) {
+  const auto retain_data = [&](uint64_t backup_id) {
+    proto::RetainDataRequest request;
+    request.set_backup_id(GetParam() ? backup_id : 0);
+    request.set_duration_seconds(100);
+    call_group(kControllerGroupId, kRetainData, request);
+  };
+  options_.node.maintenance.is_reclamation_enabled = false;
+  start_cluster(kShardCount);
+  append_to_file("file", 200'000);
+  const SegmentId segment_id = get_inspection("file").extents[0].segment_id();
+  const std::vector<int> nodes = get_shard_nodes("file");
+  retain_data(1);
+  remove_file("file");
+  get_value(run_reclamation());
+  simulator_.run_for(60s);
+  retain_data(2);
+  simulator_.run_for(60s);
+  for (uint8_t i = 0; i < kShardCount; ++i) {
+    truncate_file(cluster_->get_host(nodes[i]).get_disk(), get_fragment_path({segment_id, i}), 0);
+  }
+  EXPECT_TRUE(is_ok(wait_for_backfill(10s)));
+}
+
+INSTANTIATE_TEST_SUITE_P(HasIds, ExpiredBackupTest, testing::Bool());
 
 }  // namespace
 }  // namespace quorumfs
