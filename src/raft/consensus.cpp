@@ -98,7 +98,7 @@ bool Consensus::install_snapshot(const proto::SnapshotMetadata& snapshot) {
       get_log().contains(position)) {
     return false;
   }
-  context_.state.reset_log(position, snapshot.membership());
+  context_.state.reset_log(position, snapshot.membership(), snapshot.term_starts());
   follower_.match_index = position.index;
   needs_snapshot_ = false;
   return true;

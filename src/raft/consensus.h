@@ -108,6 +108,8 @@ class Consensus {
   // Returns true, and sets `conflict_index_`, if a leader's entry at `position` contradicts a
   // committed one.
   bool detect_conflict(LogPosition position);
+  // The same for the discarded entries of a leader that offers a snapshot.
+  bool detect_snapshot_conflict(const Message& request);
   bool append_entries(const Message& request);
   void advance_follower();
   Message& add_append_response(NodeId leader_id, uint64_t sequence, uint64_t log_index);

@@ -7,7 +7,8 @@ constexpr uint64_t kMaxWriteBytes = 1 << 20;
 }  // namespace
 
 Result<DurableState> DurableState::from_proto(const proto::RaftState& state) {
-  DurableState result(Log({state.base_term(), state.base_index()}, state.base_membership()));
+  DurableState result(
+      Log({state.base_term(), state.base_index()}, state.base_membership(), state.term_starts()));
   result.commit_index_ = state.base_index();
   proto::RaftWrite write;
   write.set_term(state.term());
@@ -27,6 +28,7 @@ proto::RaftState DurableState::to_proto(uint64_t base_index) const {
   state.set_base_index(base_index);
   state.set_base_term(log_.get_term(base_index));
   *state.mutable_base_membership() = log_.get_memberships_from(base_index).front();
+  *state.mutable_term_starts() = log_.get_term_starts(base_index);
   log_.encode_entries(base_index + 1, UINT64_MAX, *state.mutable_entries());
   return state;
 }
@@ -84,9 +86,10 @@ void DurableState::discard_prefix(uint64_t index) {
   log_.discard_prefix(std::min(index, written_index_));
 }
 
-void DurableState::reset_log(LogPosition base, Membership membership) {
+void DurableState::reset_log(LogPosition base, Membership membership,
+                             const Log::TermStarts& term_starts) {
   limit_written_index(commit_index_);
-  log_ = Log(base, std::move(membership));
+  log_ = Log(base, std::move(membership), term_starts);
   commit_index_ = written_index_ = base.index;
   // Forces a write, whose completion marks the new base as durable.
   ++vote_version_;

@@ -36,7 +36,7 @@ class DurableState {
   // Discards entries up to `index`, except those that take_write() has not returned yet.
   void discard_prefix(uint64_t index);
   // Replaces the log. The owner must make to_proto() durable before it next calls take_write().
-  void reset_log(LogPosition base, Membership membership);
+  void reset_log(LogPosition base, Membership membership, const Log::TermStarts& term_starts = {});
 
   // Returns the changes since the last call, if there are any.
   std::optional<proto::RaftWrite> take_write();

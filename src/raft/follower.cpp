@@ -63,10 +63,20 @@ bool Consensus::detect_conflict(LogPosition position) {
   return conflict_index_ != 0;
 }
 
+bool Consensus::detect_snapshot_conflict(const Message& request) {
+  uint64_t committed_term = 0;
+  for (const proto::TermStart& start : request.term_starts()) {
+    if (detect_conflict({start.term(), start.index()})) return true;
+    if (start.index() <= get_commit_index()) committed_term = start.term();
+  }
+  const uint64_t committed_index = std::min(get_commit_index(), request.log_index());
+  return (committed_term != 0 && detect_conflict({committed_term, committed_index})) ||
+         detect_conflict({request.term(), request.term_start_index()});
+}
+
 bool Consensus::append_entries(const Message& request) {
   if (detect_conflict(get_log_position(request)) ||
-      (request.offers_snapshot() &&
-       detect_conflict({request.term(), request.term_start_index()}))) {
+      (request.offers_snapshot() && detect_snapshot_conflict(request))) {
     return false;
   }
   DurableState& state = context_.state;

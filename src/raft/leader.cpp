@@ -334,7 +334,10 @@ void Leader::send_append(Follower& follower, bool includes_entries, bool needs_r
   message.set_is_active(is_active_);
   message.set_typical_round_trip_us(context_.timeouts.get_typical_round_trip() / 1us);
   message.set_offers_snapshot(previous_index >= follower.next_index);
-  if (message.offers_snapshot()) message.set_term_start_index(first_index_);
+  if (message.offers_snapshot()) {
+    message.set_term_start_index(first_index_);
+    *message.mutable_term_starts() = log_.get_term_starts(previous_index);
+  }
   if (includes_entries) {
     const uint64_t last_index = log_.encode_entries(
         follower.next_index, context_.options.max_batch_bytes, *message.mutable_entries());

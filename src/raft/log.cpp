@@ -4,7 +4,10 @@
 
 namespace quorumfs::raft {
 
-Log::Log(LogPosition base, Membership base_membership) : base_(base) {
+Log::Log(LogPosition base, Membership base_membership, const TermStarts& term_starts)
+    : base_(base) {
+  for (const proto::TermStart& start : term_starts)
+    term_starts_.push_back({start.term(), start.index()});
   memberships_.push_back({base.index, std::move(base_membership)});
 }
 
@@ -46,7 +49,22 @@ std::vector<Membership> Log::get_memberships_from(uint64_t index) const {
   return result;
 }
 
+Log::TermStarts Log::get_term_starts(uint64_t index) const {
+  TermStarts term_starts;
+  for (const LogPosition& position : term_starts_) {
+    if (position.index > index) break;
+    proto::TermStart& start = *term_starts.Add();
+    start.set_term(position.term);
+    start.set_index(position.index);
+  }
+  return term_starts;
+}
+
 void Log::append(LogEntry entry) {
+  if (entry.term != get_last_position().term) {
+    term_starts_.push_back({entry.term, get_last_index() + 1});
+    if (term_starts_.size() > kMaxTermStartCount) term_starts_.pop_front();
+  }
   if (entry.kind == EntryKind::kMembership) {
     Membership membership;
     QFS_CHECK(membership.ParseFromArray(entry.data.data(), static_cast<int>(entry.data.size())));
@@ -60,6 +78,7 @@ void Log::truncate(uint64_t first_index) {
   QFS_CHECK(first_index > base_.index);
   while (get_last_index() >= first_index) entries_.pop_back();
   while (memberships_.back().index >= first_index) memberships_.pop_back();
+  while (!term_starts_.empty() && term_starts_.back().index >= first_index) term_starts_.pop_back();
 }
 
 void Log::discard_prefix(uint64_t index) {

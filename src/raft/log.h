@@ -12,7 +12,11 @@ namespace quorumfs::raft {
 // the base have been discarded; they are committed and applied.
 class Log {
  public:
-  Log(LogPosition base, Membership base_membership);
+  using TermStarts = google::protobuf::RepeatedPtrField<proto::TermStart>;
+
+  static constexpr size_t kMaxTermStartCount = 256;
+
+  Log(LogPosition base, Membership base_membership, const TermStarts& term_starts = {});
 
   LogPosition get_base() const { return base_; }
   uint64_t get_last_index() const { return base_.index + entries_.size(); }
@@ -26,6 +30,9 @@ class Log {
   uint64_t get_bytes_after(uint64_t index) const;
   // Returns the lowest index, not below the base, with at most `byte_count` bytes after it.
   uint64_t find_suffix_start(uint64_t byte_count) const;
+
+  // Returns the first entries of the last terms up to `index`, also if they have been discarded.
+  TermStarts get_term_starts(uint64_t index) const;
 
   // A membership takes effect when it is appended.
   const Membership& get_membership() const { return memberships_.back().membership; }
@@ -59,6 +66,7 @@ class Log {
   LogPosition base_;
   uint64_t base_offset_ = 0;
   std::deque<Slot> entries_;
+  std::deque<LogPosition> term_starts_;
   // The first one is in effect at the base.
   std::vector<IndexedMembership> memberships_;
 };

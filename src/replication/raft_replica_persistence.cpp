@@ -53,6 +53,7 @@ Task<Result<void>> RaftReplica::write_descriptor_in_strand() {
   applied.set_last_index(applied_index_);
   applied.set_last_term(log.get_term(applied_index_));
   applied.set_source_term(get_term());
+  *applied.mutable_term_starts() = log.get_term_starts(applied_index_);
   *applied.mutable_membership() = log.get_memberships_from(applied_index_).front();
   *descriptor_.mutable_raft_state() = consensus_.get_state().to_proto(
       std::min(applied_index_, log.find_suffix_start(kSavedLogBytes)));

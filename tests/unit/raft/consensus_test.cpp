@@ -146,6 +146,20 @@ TEST_F(ConflictTest, EntryThatReplacesDiscardedOneStopsReplica) {
   expect_conflict(make_conflicting_append());
 }
 
+TEST_F(ConflictTest, SnapshotOfALaterLeaderStopsReplica) {
+  proto::RaftState state;
+  state.set_base_term(1);
+  state.set_base_index(1);
+  DurableState leader_state = DurableState::from_proto(state).value();
+  for (const uint64_t term : {3, 3, 3, 4, 4}) leader_state.append({.term = term});
+  const Log restarted_log = DurableState::from_proto(leader_state.to_proto(6)).value().get_log();
+  Message append = make_message(proto::RAFT_APPEND, 4, restarted_log.get_base());
+  append.set_offers_snapshot(true);
+  append.set_term_start_index(5);
+  *append.mutable_term_starts() = restarted_log.get_term_starts(6);
+  expect_conflict(append);
+}
+
 TEST_F(ConflictTest, HeartbeatAfterReplacedEntryStopsReplica) {
   expect_conflict(make_message(proto::RAFT_APPEND, 3, {3, 2}));
 }
