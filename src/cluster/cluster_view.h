@@ -33,6 +33,10 @@ class ClusterView {
   bool is_confirmed() const { return is_confirmed_; }
   void set_confirmed(bool is_confirmed) { is_confirmed_ = is_confirmed; }
 
+  // True from a node's start until it has compared its stored map with those of other nodes.
+  bool is_unverified() const { return is_unverified_; }
+  void set_unverified(bool is_unverified) { is_unverified_ = is_unverified; }
+
   // Reports evidence that the map is old. Whatever feeds this view then fetches it early.
   void request_refresh() { refresh_requested_.notify_all(); }
   WaitQueue& get_refresh_queue() { return refresh_requested_; }
@@ -41,6 +45,7 @@ class ClusterView {
   std::shared_ptr<const proto::ClusterMap> map_ = std::make_shared<proto::ClusterMap>();
   absl::flat_hash_map<NodeId, const proto::NodeRecord*> nodes_by_id_;
   bool is_confirmed_ = false;
+  bool is_unverified_ = false;
   WaitQueue changed_;
   WaitQueue refresh_requested_;
 };

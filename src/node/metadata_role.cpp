@@ -1,6 +1,7 @@
 #include "node/metadata_role.h"
 
 #include "cluster/map_records.h"
+#include "cluster/map_verification.h"
 #include "io/run_all_to_completion.h"
 
 namespace quorumfs {
@@ -14,11 +15,15 @@ MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_ser
       metadata_service_(rpc_client.get_runtime(), group_client, view, options.metadata),
       maintenance_service_(rpc_client, group_client, view, options.maintenance),
       host_(rpc_client.get_runtime(), disk, rpc_client, rpc_server, view, node_id,
-            options.replication, [this](Replica& replica) {
+            options.replication,
+            [this](Replica& replica) {
               return replica.get_group_id() == kControllerGroupId
                          ? controller_service_.create_controller(replica)
                          : metadata_service_.create_partition(replica);
-            }) {
+            }),
+      map_verification_(rpc_client.get_runtime()) {
+  view.set_unverified(true);
+  map_verification_.spawn(verify_stored_map(rpc_client, view, node_id));
   controller_service_.register_with(host_, clone_detector_);
   metadata_service_.register_with(host_);
   maintenance_service_.register_with(host_);

@@ -28,6 +28,7 @@ class MetadataRole {
   MetadataService metadata_service_;
   MaintenanceService maintenance_service_;
   GroupHost host_;
+  TaskScope map_verification_;
 };
 
 }  // namespace quorumfs

@@ -34,6 +34,13 @@ uint64_t get_map_lineage(const ClusterView& view, GroupId group_id) {
   return group == nullptr ? 0 : group->lineage();
 }
 
+// A replaced voter has an old log, and must not count as a witness for a replica with an old disk.
+bool may_have_been_replaced(const ReplicaEnvironment& environment, GroupId group_id) {
+  const proto::GroupRecord* group = environment.cluster_view.find_group(group_id);
+  return environment.cluster_view.is_unverified() ||
+         (group != nullptr && std::ranges::count(group->member_ids(), environment.node_id) == 0);
+}
+
 }  // namespace
 
 ReplicaSet::ReplicaSet(ReplicaEnvironment& environment)
@@ -78,6 +85,9 @@ Result<std::shared_ptr<RaftReplica>> ReplicaSet::get_replica(GroupId group_id) c
 void ReplicaSet::deliver_message(NodeId sender_id, const proto::RaftMessage& message) {
   const auto found = replicas_.find(message.group_id());
   if (found == replicas_.end()) return environment_.cluster_view.request_refresh();
+  if (message.type() == proto::RAFT_RECOVERY_POLL &&
+      may_have_been_replaced(environment_, message.group_id()))
+    return;
   // Whatever such a lineage committed would be lost when the later one replaces it.
   if (message.lineage() < get_map_lineage(environment_.cluster_view, message.group_id())) return;
   const uint64_t lineage = found->second->get_descriptor().lineage();
