@@ -7,6 +7,8 @@
  *
  * The other voters are interchangeable, so only their number in each state is stored. Their terms
  * only rise and their logs are fixed after term 1, so each phase of a poll can be one step.
+ * REPLACED_COUNT of them never get the entry, and have been replaced before the first rollback. They
+ * learn that from the cluster map, and answer no poll.
  * Entries of later leaders, learners, snapshots and timers are left to the simulations.
  */
 #ifndef VOTER_COUNT
@@ -14,6 +16,9 @@
 #endif
 #ifndef OLD_DISK_COUNT
 #define OLD_DISK_COUNT 2
+#endif
+#ifndef REPLACED_COUNT
+#define REPLACED_COUNT 0
 #endif
 #ifndef ELECTION_TERM
 #define ELECTION_TERM 3
@@ -48,6 +53,8 @@ Voter voters[OLD_DISK_COUNT];
 /* Intact voters by term. Those that have voted stay counted in ELECTION_TERM. */
 byte lacking_counts[ELECTION_TERM + 1];
 byte holding_counts[ELECTION_TERM + 1];
+/* Of all terms, without the replaced ones. */
+byte lacking_member_count = VOTER_COUNT - OLD_DISK_COUNT - REPLACED_COUNT;
 byte voted_lacking_count;
 byte voted_holding_count;
 
@@ -90,6 +97,14 @@ inline count_poll_responses(min_term, max_term) {
     response_count = response_count + lacking_counts[index] + holding_counts[index];
     lacking_response_count = lacking_response_count + lacking_counts[index]
   }
+#ifndef WITHOUT_MAP_VERIFICATION
+  if
+  :: lacking_response_count > lacking_member_count ->
+     response_count = response_count - lacking_response_count + lacking_member_count;
+     lacking_response_count = lacking_member_count
+  :: else
+  fi;
+#endif
   for (index : 0 .. OLD_DISK_COUNT - 1) {
     if
     :: index != voter_index && (voters[index].was_rolled_back ||
@@ -194,8 +209,8 @@ end:
 proctype run_intact_voters() {
 end:
   do
-  :: d_step { lacking_counts[1] > 0 ->
-       lacking_counts[1]--; holding_counts[1]++; acknowledgement_count++ }
+  :: d_step { lacking_counts[1] > 0 && lacking_member_count > 0 ->
+       lacking_counts[1]--; lacking_member_count--; holding_counts[1]++; acknowledgement_count++ }
   :: d_step { has_campaign_started && voted_lacking_count < lacking_counts[ELECTION_TERM] ->
        voted_lacking_count++; vote_count++ }
 #ifdef WITH_RIVAL

@@ -7,6 +7,7 @@ from spin_runner import find_violation
 MODEL = "restart_rule.pml"
 LOST_ENTRY = "is_committed_entry_kept"
 TWO_LEADERS = "has_one_leader_per_term"
+REPLACED_VOTERS = "VOTER_COUNT=7 OLD_DISK_COUNT=3 REPLACED_COUNT=3"
 
 
 @pytest.mark.parametrize("definitions", [
@@ -18,6 +19,7 @@ TWO_LEADERS = "has_one_leader_per_term"
     "VOTER_COUNT=5 WITH_RIVAL ELECTION_TERM=2",
     "VOTER_COUNT=6 ENTRY_REMOVES_VOTER",
     "POLL_SIZE=5 OLD_DISK_COUNT=1",
+    REPLACED_VOTERS,
 ])
 def test_rule_has_no_counterexample(definitions, tmp_path):
     assert find_violation(MODEL, definitions, tmp_path) is None
@@ -25,6 +27,7 @@ def test_rule_has_no_counterexample(definitions, tmp_path):
 
 @pytest.mark.parametrize("definitions, expected_violation", [
     ("POLL_SIZE=5", LOST_ENTRY),
+    (f"{REPLACED_VOTERS} WITHOUT_MAP_VERIFICATION", LOST_ENTRY),
     ("VOTER_COUNT=5 POLL_SIZE=3 WITH_RIVAL", TWO_LEADERS),
     ("VOTER_COUNT=6 POLL_SIZE=4 ENTRY_REMOVES_VOTER", LOST_ENTRY),
     ("VOTER_COUNT=5 WITHOUT_FENCE", LOST_ENTRY),
