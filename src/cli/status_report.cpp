@@ -298,6 +298,10 @@ Task<Json> collect_status_report(ClusterConnection& cluster) {
     report["problems"].push_back(
         fmt::format("less than {}% of the capacity is writable", kLowSpacePercent));
   }
+  for (const InodeId inode_id : maintenance.total.blocked_inode_ids()) {
+    report["problems"].push_back(fmt::format(
+        "the file with inode {} is blocked until the nodes of its write lease return", inode_id));
+  }
   for (const std::string& problem : *identity_problems) report["problems"].push_back(problem);
   for (const proto::GroupRecord& group : map->groups()) {
     for (const std::string& fault : diagnose_group(cluster.view, group.group_id(), observations)) {

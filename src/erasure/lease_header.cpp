@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <bitset>
 #include <boost/endian/arithmetic.hpp>
 #include <numeric>
 
@@ -60,6 +61,10 @@ HeaderBytes translate_header(const char* bytes, const ByteTable& table) {
   return output;
 }
 
+uint16_t get_header_prefix(const char* bytes) {
+  return static_cast<uint8_t>(bytes[0]) | static_cast<uint8_t>(bytes[1]) << 8;
+}
+
 }  // namespace
 
 Buffer encode_lease_header(const LeaseHeader& header) {
@@ -71,22 +76,24 @@ Buffer encode_lease_header(const LeaseHeader& header) {
   return data;
 }
 
-std::vector<LeaseHeader> find_lease_headers(uint64_t lease_id, SegmentId segment_id,
-                                            int shard_index, uint64_t fragment_offset,
-                                            std::string_view bytes) {
+std::vector<LeaseHeader> find_lease_headers(const std::set<uint64_t>& lease_ids,
+                                            SegmentId segment_id, int shard_index,
+                                            uint64_t fragment_offset, std::string_view bytes) {
   const ByteTable encoding_table = compute_encoding_table(shard_index);
   const ByteTable decoding_table = invert_table(encoding_table);
-  const HeaderBytes pattern =
-      translate_header(serialize_header({.lease_id = lease_id}).data(), encoding_table);
-  const std::string_view encoded_id(pattern.data(), sizeof lease_id);
+  std::bitset<UINT16_MAX + 1> encoded_prefixes;
+  for (const uint64_t lease_id : lease_ids) {
+    const HeaderBytes header = serialize_header({.lease_id = lease_id});
+    encoded_prefixes.set(get_header_prefix(translate_header(header.data(), encoding_table).data()));
+  }
 
   std::vector<LeaseHeader> headers;
-  for (size_t offset = bytes.find(encoded_id);
-       offset != std::string_view::npos && offset + kLeaseHeaderLength <= bytes.size();
-       offset = bytes.find(encoded_id, offset + 1)) {
+  for (size_t offset = 0; offset + kLeaseHeaderLength <= bytes.size(); ++offset) {
+    if (!encoded_prefixes[get_header_prefix(&bytes[offset])]) continue;
     const auto stored =
         std::bit_cast<StoredHeader>(translate_header(&bytes[offset], decoding_table));
-    const LeaseHeader header{lease_id, stored.file_offset, stored.stripe_length, segment_id,
+    if (!lease_ids.contains(stored.lease_id)) continue;
+    const LeaseHeader header{stored.lease_id, stored.file_offset, stored.stripe_length, segment_id,
                              fragment_offset + offset};
     if (stored.checksum == compute_checksum(header)) headers.push_back(header);
   }

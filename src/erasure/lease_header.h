@@ -3,6 +3,7 @@
 // fragment, and rebuilds preserve it like any other bytes.
 #pragma once
 
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -31,10 +32,10 @@ inline constexpr uint32_t kLeaseHeaderShardLength =
 // Returns the data of the header's stripe.
 Buffer encode_lease_header(const LeaseHeader& header);
 
-// Returns the headers of `lease_id` in `bytes`, which begin at `fragment_offset` of a fragment.
+// Returns the headers of `lease_ids` in `bytes`, which begin at `fragment_offset` of a fragment.
 // It needs no stripe boundary.
-std::vector<LeaseHeader> find_lease_headers(uint64_t lease_id, SegmentId segment_id,
-                                            int shard_index, uint64_t fragment_offset,
-                                            std::string_view bytes);
+std::vector<LeaseHeader> find_lease_headers(const std::set<uint64_t>& lease_ids,
+                                            SegmentId segment_id, int shard_index,
+                                            uint64_t fragment_offset, std::string_view bytes);
 
 }  // namespace quorumfs

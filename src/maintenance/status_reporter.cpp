@@ -9,6 +9,7 @@ namespace {
 using Status = proto::MaintenanceStatus;
 
 constexpr uint32_t kMaxWriteDelayMs = 200;
+constexpr int kMaxBlockedInodeCount = 100;
 
 struct GaugeDefinition {
   const char* name;
@@ -127,6 +128,10 @@ Status StatusReporter::compute_status(const proto::GetMaintenanceStatusRequest& 
   *status.mutable_admission() = admission_;
   for (const auto& [segment_id, segment] : segments_.get_tracked_segments()) {
     add_segment(segment.health, now, status);
+  }
+  for (const auto& [inode_id, lease] : context_.partition.get_tables().write_leases.get_leases()) {
+    if (lease.is_blocked() && status.blocked_inode_ids_size() < kMaxBlockedInodeCount)
+      status.add_blocked_inode_ids(inode_id);
   }
   redundancy_counter_.count_redundancy(request, status);
   return status;

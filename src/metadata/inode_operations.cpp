@@ -52,8 +52,12 @@ Result<void> check_required_locks(PartitionTables& tables, const proto::Mutation
 Result<proto::MutationResponse> commit_write(PartitionTables& tables,
                                              const proto::CommitWrite& request, int64_t time_ns,
                                              bool is_segment_leased) {
-  QFS_ASSIGN_OR_RETURN(proto::InodeRecord* const inode,
-                       find_writable_file(tables, request.inode_id(), request.generation()));
+  // A file that was deleted with a blocked lease still gets its writes, for its readers.
+  QFS_ASSIGN_OR_RETURN(
+      proto::InodeRecord* const inode,
+      is_segment_leased
+          ? Result<proto::InodeRecord*>(tables.inodes.find_inode_for_update(request.inode_id()))
+          : find_writable_file(tables, request.inode_id(), request.generation()));
   if (!is_segment_leased) QFS_RETURN_IF_ERROR(check_segments_open(tables, request.extents()));
   proto::InodeAttributes& attributes = *inode->mutable_attributes();
   const uint64_t offset = request.is_append() ? attributes.size() : request.offset();

@@ -29,6 +29,39 @@ Result<Deadline> get_caller_deadline(const RequestContext& request_context, Time
   return now + std::min(request_context.deadline - now, remaining_time);
 }
 
+Task<Result<proto::MutationResponse>> serve_mutation(ServiceContext& context,
+                                                     MutationHandler& handler, Replica& replica,
+                                                     Partition& partition,
+                                                     proto::MutationRequest request,
+                                                     RequestContext request_context) {
+  QFS_CO_ASSIGN_OR_RETURN(request_context.deadline,
+                          get_caller_deadline(request_context, context.runtime.get_time()));
+  QFS_CO_RETURN_IF_ERROR(
+      co_await prepare_leases_for_mutation(context, partition, request, request_context));
+  co_return co_await handler.handle_mutation(replica, partition, std::move(request),
+                                             request_context.deadline);
+}
+
+// A refusal says nothing about the unanswered earlier attempt. So if no time is left for another,
+// the mutation is aborted, which gives it a definite result.
+Task<Result<proto::MutationResponse>> serve_repeated_mutation(
+    ServiceContext& context, MutationHandler& handler, Replica& replica, Partition& partition,
+    proto::MutationRequest request, RequestContext request_context) {
+  // Above the margins with which a wait for a lease or a lock ends.
+  constexpr Duration kAbortMargin = 150ms;
+  QFS_CO_ASSIGN_OR_RETURN(const Deadline deadline,
+                          get_caller_deadline(request_context, context.runtime.get_time()));
+  proto::MutationRequest abort;
+  *abort.mutable_session() = request.session();
+  abort.mutable_abort_mutation();
+  Result<proto::MutationResponse> response = co_await serve_mutation(
+      context, handler, replica, partition, std::move(request), std::move(request_context));
+  if (!has_error(response, ErrorCode::kUnavailable) ||
+      context.runtime.get_time() + kAbortMargin < deadline)
+    co_return response;
+  co_return co_await handler.handle_mutation(replica, partition, std::move(abort), deadline);
+}
+
 Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& context, Replica& replica,
                                                           Partition& partition,
                                                           proto::PrepareBranchRequest request,
@@ -137,18 +170,10 @@ void MetadataService::register_with(GroupHost& group_host) {
   register_read_lease_service(group_host, context);
   register_write_lease_service(group_host, context);
   for (const auto& method : {kMutate, kCommit, kRepeatMutation, kAbort}) {
+    const auto handler =
+        method.id == kRepeatMutation.id ? &serve_repeated_mutation : &serve_mutation;
     group_host.register_handler<Partition>(
-        method,
-        [this](Replica& replica, Partition& partition, proto::MutationRequest request,
-               RequestContext request_context) -> Task<Result<proto::MutationResponse>> {
-          QFS_CO_ASSIGN_OR_RETURN(
-              request_context.deadline,
-              get_caller_deadline(request_context, state_->context.runtime.get_time()));
-          QFS_CO_RETURN_IF_ERROR(co_await prepare_leases_for_mutation(state_->context, partition,
-                                                                      request, request_context));
-          co_return co_await state_->mutation_handler.handle_mutation(
-              replica, partition, std::move(request), request_context.deadline);
-        });
+        method, std::bind_front(handler, std::ref(context), std::ref(state_->mutation_handler)));
   }
   group_host.register_handler<Partition>(
       kPrepareBranch, std::bind_front(&handle_prepare_branch, std::ref(context)));

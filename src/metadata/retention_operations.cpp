@@ -11,6 +11,7 @@ constexpr size_t kExpiredFileBatchLength = 16;
 
 void delete_retained_file(PartitionTables& tables, proto::InodeRecord& inode) {
   tables.retained_files.erase_file(inode);
+  tables.write_leases.erase_lease(inode.attributes().inode_id());
   delete_inode(tables, inode);
 }
 

@@ -23,9 +23,17 @@ Task<Result<Response>> run_settled_read(ServiceContext& context, Replica& replic
     last_grant_index = std::min(last_grant_index, leases.get_last_grant_index());
 
     proto::SettleWriteLeasesRequest settlement;
+    if constexpr (std::is_same_v<Response, proto::ReadDirectoryResponse>) {
+      settlement.set_skips_blocked_leases(true);
+      for (proto::DirectoryEntry& entry : *response->mutable_entries()) {
+        if (leases.has_blocked_lease(entry.inode_id())) entry.clear_attributes();
+      }
+    }
     for (proto::InodeAttributes* attributes : list_attributes(*response)) {
-      // A retained generation has the inode id of the current one.
-      if (attributes->link_count() == 0) continue;
+      // A retained generation has the inode id of the current one. Only a blocked lease outlasts a
+      // deletion.
+      if (attributes->link_count() == 0 && !leases.has_blocked_lease(attributes->inode_id()))
+        continue;
       const proto::WriteLeaseRecord* record = leases.find_lease(attributes->inode_id());
       if (record == nullptr) continue;
       attributes->set_write_lease_id(record->lease().lease_id());

@@ -92,7 +92,9 @@ Result<void> prepare_step(PartitionTables& tables, const proto::MutationRequest&
     step.mutable_attributes()->set_parent_id(inode->attributes().parent_id());
     return {};
   }
-  QFS_RETURN_IF_ERROR(tables.write_leases.check_not_leased(step.inode_id()));
+  if (step.kind() != Step::DROP_LINK || !tables.write_leases.has_blocked_lease(step.inode_id())) {
+    QFS_RETURN_IF_ERROR(tables.write_leases.check_not_leased(step.inode_id()));
+  }
   if (step.kind() == Step::ADD_LINK)
     QFS_RETURN_IF_ERROR(check_may_add_link(inode, step.inode_id()));
   QFS_RETURN_IF_ERROR(check_readable(inode, step.inode_id(), 0));

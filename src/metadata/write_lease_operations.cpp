@@ -86,6 +86,9 @@ proto::CommitLeasedWritesResponse commit_leased_writes(
   }
   if (request.ends_lease()) {
     leases.erase_lease(request.inode_id());
+    // With the final size of a deleted file, the holder would acknowledge a write to it.
+    const proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
+    if (inode != nullptr && inode->attributes().link_count() == 0) return response;
     response.set_final_size(size);
     if (!request.keeps_final_size()) return response;
     record.mutable_lease()->clear_segments();
@@ -107,6 +110,7 @@ void revoke_write_lease(PartitionTables& tables, const proto::WriteLeaseId& id) 
   if (const auto* current = tables.write_leases.find_lease(id.inode_id(), id.lease_id())) {
     proto::WriteLeaseRecord record = *current;
     record.set_is_revoked(true);
+    if (id.is_blocked()) record.set_is_blocked(true);
     tables.write_leases.put_record(std::move(record));
   }
 }

@@ -16,6 +16,10 @@ constexpr Duration kMaxRecoveryTimeout = 4s;
 // released the lease by then, and so can refuse it.
 constexpr Duration kIncompleteWriteDelay = 2s;
 constexpr Duration kProposalTimeout = 5s;
+// A lease is marked as blocked if an attempt with this timeout cannot decide it.
+constexpr Duration kBlockedRecoveryTimeout = 1s;
+// Concurrent attempts per partition. Those of one holder share the scans of its fragments.
+constexpr uint64_t kMaxRecoveryCount = 64;
 
 }  // namespace
 
@@ -32,6 +36,10 @@ WriteLeaseRecaller::WriteLeaseRecaller(ServiceContext& context, GroupHost& group
           "metadata_write_lease_recoveries_total", "Write leases that this node recovered")),
       recovered_write_counter_(runtime_.get_metrics().get_counter(
           "metadata_recovered_writes_total", "Uncommitted writes that those recoveries found")),
+      dropped_write_counter_(runtime_.get_metrics().get_counter(
+          "metadata_dropped_leased_writes_total",
+          "Recoveries that dropped a write which may have been acknowledged")),
+      recovery_slots_(kMaxRecoveryCount),
       tasks_(runtime_) {}
 
 Task<void> WriteLeaseRecaller::watch_leases() {
@@ -96,10 +104,12 @@ Task<void> WriteLeaseRecaller::end_lease(proto::WriteLeaseId id) {
           std::min(last_deadline, holders_[id.lease_id()].request_time + kWriteLeaseRecallTimeout);
     }
   }
-  std::map<uint64_t, TimePoint> discovery_times;
+  RecoveryProgress progress;
   for (Duration timeout = kMinRecoveryTimeout; !has_ended();
        timeout = std::min(2 * timeout, kMaxRecoveryTimeout)) {
-    const Result<void> result = co_await revoke_and_recover(id, timeout, discovery_times);
+    // In a long wait, nodes can lose the shards that they have reported.
+    if (timeout == kMaxRecoveryTimeout) progress.segments.clear();
+    const Result<void> result = co_await revoke_and_recover(id, timeout, progress);
     if (result) break;
     QFS_LOG_WARNING("the write lease of inode_id={} is not recovered yet: {}", id.inode_id(),
                     format_error(result.error()));
@@ -109,12 +119,18 @@ Task<void> WriteLeaseRecaller::end_lease(proto::WriteLeaseId id) {
   backoff_end_times_[id.inode_id()] = runtime_.get_time() + kWriteLeaseBackoff;
 }
 
-Task<Result<void>> WriteLeaseRecaller::revoke_and_recover(
-    proto::WriteLeaseId id, Duration timeout, std::map<uint64_t, TimePoint>& discovery_times) {
+Task<Result<void>> WriteLeaseRecaller::revoke_and_recover(proto::WriteLeaseId id, Duration timeout,
+                                                          RecoveryProgress& progress) {
+  // The attempts for a blocked lease mostly wait for silent nodes, and would delay other leases.
+  std::optional<Semaphore::Permit> slot;
+  if (!get_table().has_blocked_lease(id.inode_id())) slot = co_await recovery_slots_.acquire();
   proto::PartitionCommand command;
   *command.mutable_revoke_write_lease() = id;
-  QFS_CO_RETURN_IF_ERROR(
-      co_await propose_command(replica_, command, runtime_.get_time() + kProposalTimeout));
+  if (const auto* current = get_table().find_lease(id.inode_id(), id.lease_id());
+      current != nullptr && !current->is_revoked()) {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await propose_command(replica_, command, runtime_.get_time() + kProposalTimeout));
+  }
   const proto::WriteLeaseRecord* record = get_table().find_lease(id.inode_id(), id.lease_id());
   if (record == nullptr) co_return {};
 
@@ -122,11 +138,22 @@ Task<Result<void>> WriteLeaseRecaller::revoke_and_recover(
   const proto::InodeRecord* inode =
       partition_.get_tables().inodes.find_inode(id.inode_id(), buffer);
   QFS_CO_RETURN_IF_ERROR(check_readable(inode, id.inode_id(), 0));
-  QFS_CO_ASSIGN_OR_RETURN(
-      const LeaseRecoveryPlan plan,
-      co_await recover_leased_writes(group_host_.get_rpc_client(), context_.group_client,
-                                     context_.cluster_view, record->lease(),
-                                     inode->attributes().size(), timeout));
+  const LeaseRecoveryPlan plan = co_await recover_leased_writes(
+      group_host_.get_rpc_client(), context_.group_client, context_.cluster_view, record->lease(),
+      inode->attributes().size(), timeout, progress.segments);
+  if (!plan.is_end_decided) {
+    if (plan.is_holder_fenced && timeout >= kBlockedRecoveryTimeout &&
+        !get_table().has_blocked_lease(id.inode_id())) {
+      command.mutable_revoke_write_lease()->set_is_blocked(true);
+      QFS_CO_RETURN_IF_ERROR(
+          co_await propose_command(replica_, command, runtime_.get_time() + kProposalTimeout));
+      partition_.get_write_lease_queue().notify_all();
+    }
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "too few storage nodes answer to tell whether a write follows the {} known ones",
+        plan.extents.size());
+  }
 
   command.set_time_ns(runtime_.get_wall_time_ns());
   proto::CommitLeasedWritesRequest& commit = *command.mutable_commit_leased_writes();
@@ -138,7 +165,8 @@ Task<Result<void>> WriteLeaseRecaller::revoke_and_recover(
   if (!plan.incomplete_extents.empty()) {
     const TimePoint now = runtime_.get_time();
     const auto discovery =
-        discovery_times.try_emplace(plan.incomplete_extents.back().file_offset(), now).first;
+        progress.discovery_times.try_emplace(plan.incomplete_extents.back().file_offset(), now)
+            .first;
     if (now < discovery->second + kIncompleteWriteDelay) {
       co_return make_error(ErrorCode::kUnavailable, "{} of {} writes have fewer than {} shards",
                            plan.incomplete_extents.size(), plan.extents.size(), kWriteQuorum);
@@ -147,6 +175,13 @@ Task<Result<void>> WriteLeaseRecaller::revoke_and_recover(
   }
   QFS_CO_RETURN_IF_ERROR(
       co_await propose_command(replica_, command, runtime_.get_time() + kProposalTimeout));
+  if (plan.is_undecodable_write_dropped) {
+    QFS_LOG_WARNING(
+        "inode_id={}: dropped a leased write with fewer than {} shards, which may have been "
+        "acknowledged",
+        id.inode_id(), kDataShardCount);
+    dropped_write_counter_.Increment();
+  }
   recovery_counter_.Increment();
   recovered_write_counter_.Increment(static_cast<double>(plan.extents.size()));
   co_return {};

@@ -5,6 +5,7 @@
 
 #include "metadata/partition.h"
 #include "metadata/service_context.h"
+#include "metadata/write_lease_recovery_plan.h"
 #include "replication/group_host.h"
 
 namespace quorumfs {
@@ -34,12 +35,18 @@ class WriteLeaseRecaller {
     std::optional<uint64_t> connection_id;
   };
 
+  // What the attempts to recover one lease share.
+  struct RecoveryProgress {
+    std::vector<FencedSegment> segments;
+    // By file offset, when an attempt first found a write with few shards.
+    std::map<uint64_t, TimePoint> discovery_times;
+  };
+
   const WriteLeaseTable& get_table() const { return partition_.get_tables().write_leases; }
   Task<void> expire_leases();
   Task<void> end_lease(proto::WriteLeaseId id);
-  // `discovery_times` has, by file offset, when an attempt first found a write with few shards.
   Task<Result<void>> revoke_and_recover(proto::WriteLeaseId id, Duration timeout,
-                                        std::map<uint64_t, TimePoint>& discovery_times);
+                                        RecoveryProgress& progress);
 
   ServiceContext& context_;
   Runtime& runtime_;
@@ -54,6 +61,8 @@ class WriteLeaseRecaller {
   prometheus::Counter& recall_counter_;
   prometheus::Counter& recovery_counter_;
   prometheus::Counter& recovered_write_counter_;
+  prometheus::Counter& dropped_write_counter_;
+  Semaphore recovery_slots_;
   TaskScope tasks_;
 };
 

@@ -1,6 +1,5 @@
 #include "metadata/write_lease_recovery.h"
 
-#include "common/log.h"
 #include "io/task_scope.h"
 #include "metadata/file_extent.h"
 #include "metadata/segment_layout.h"
@@ -16,15 +15,18 @@ using State = FencedFragment::State;
 class LeaseRecovery {
  public:
   LeaseRecovery(RpcClient& rpc_client, GroupClient& group_client, const ClusterView& view,
-                const proto::WriteLease& lease, Duration timeout)
+                const proto::WriteLease& lease, Duration timeout,
+                std::vector<FencedSegment>& segments)
       : rpc_client_(rpc_client),
         group_client_(group_client),
         view_(view),
         lease_(lease),
         timeout_(timeout),
-        segments_(lease.segments_size()) {}
+        segments_(segments) {
+    segments_.resize(lease.segments_size());
+  }
 
-  Task<Result<LeaseRecoveryPlan>> recover_writes(uint64_t committed_size) {
+  Task<LeaseRecoveryPlan> recover_writes(uint64_t committed_size) {
     TaskScope tasks(runtime_);
     for (int i = 0; i < lease_.segments_size(); ++i) {
       tasks.spawn(fence_segment(lease_.segments(i), segments_[i]));
@@ -35,18 +37,7 @@ class LeaseRecovery {
     for (FencedSegment& segment : segments_) start_rebuilds(first_plan, segment, tasks);
     co_await tasks.join();
 
-    LeaseRecoveryPlan plan = plan_lease_recovery(segments_, committed_size);
-    if (!plan.is_end_decided) {
-      co_return make_error(
-          ErrorCode::kUnavailable,
-          "too few storage nodes answer to tell whether a write follows the {} known ones",
-          plan.extents.size());
-    }
-    if (plan.is_undecodable_write_dropped) {
-      QFS_LOG_WARNING("write lease {:x}: dropping a write with fewer than {} shards",
-                      lease_.lease_id(), kDataShardCount);
-    }
-    co_return plan;
+    co_return plan_lease_recovery(segments_, committed_size);
   }
 
  private:
@@ -55,12 +46,17 @@ class LeaseRecovery {
   Task<void> fence_segment(const proto::LeasedSegment& leased, FencedSegment& segment) {
     segment.segment_id = leased.segment_id();
     TaskScope tasks(runtime_);
+    const std::vector<FencedFragment> previous_fragments = std::exchange(segment.fragments, {});
     const auto start_fence = [&](const proto::FragmentLocation& location, uint64_t incarnation) {
       segment.fragments.push_back({location, incarnation});
       tasks.spawn(fence_fragment(leased, segment, segment.fragments.size() - 1));
     };
     for (int i = 0; i < kShardCount; ++i) {
-      start_fence(make_location(i, leased.node_ids(i)), leased.incarnations(i));
+      if (!previous_fragments.empty() && previous_fragments[i].state == State::kContinuous) {
+        segment.fragments.push_back(previous_fragments[i]);
+      } else {
+        start_fence(make_location(i, leased.node_ids(i)), leased.incarnations(i));
+      }
     }
 
     proto::GetLayoutsRequest request;
@@ -173,17 +169,16 @@ class LeaseRecovery {
   const ClusterView& view_;
   const proto::WriteLease& lease_;
   const Duration timeout_;
-  std::vector<FencedSegment> segments_;
+  std::vector<FencedSegment>& segments_;
 };
 
 }  // namespace
 
-Task<Result<LeaseRecoveryPlan>> recover_leased_writes(RpcClient& rpc_client,
-                                                      GroupClient& group_client,
-                                                      const ClusterView& view,
-                                                      proto::WriteLease lease,
-                                                      uint64_t committed_size, Duration timeout) {
-  LeaseRecovery recovery(rpc_client, group_client, view, lease, timeout);
+Task<LeaseRecoveryPlan> recover_leased_writes(RpcClient& rpc_client, GroupClient& group_client,
+                                              const ClusterView& view, proto::WriteLease lease,
+                                              uint64_t committed_size, Duration timeout,
+                                              std::vector<FencedSegment>& segments) {
+  LeaseRecovery recovery(rpc_client, group_client, view, lease, timeout, segments);
   co_return co_await recovery.recover_writes(committed_size);
 }
 

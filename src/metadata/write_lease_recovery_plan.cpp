@@ -25,6 +25,12 @@ bool are_only_tolerated_losses_silent(const FencedSegment& segment) {
          });
 }
 
+bool has_unfenced_quorum(const FencedSegment& segment) {
+  return std::ranges::count_if(segment.fragments, [](const FencedFragment& fragment) {
+           return fragment.leased_incarnation != 0 && fragment.state == State::kSilent;
+         }) >= kWriteQuorum;
+}
+
 // Without `range`, it judges a copy whose header no answering node has.
 Verdict judge_copy(const FencedSegment& segment, std::optional<Range> range) {
   std::bitset<kShardCount> present_shards;
@@ -72,6 +78,7 @@ std::pair<Verdict, const proto::Extent*> judge_write(const std::vector<FencedSeg
 LeaseRecoveryPlan plan_lease_recovery(const std::vector<FencedSegment>& segments,
                                       uint64_t committed_size) {
   LeaseRecoveryPlan plan;
+  plan.is_holder_fenced = std::ranges::none_of(segments, has_unfenced_quorum);
   for (uint64_t file_offset = committed_size;; file_offset += plan.extents.back().length()) {
     const auto [verdict, extent] = judge_write(segments, file_offset);
     if (verdict < Verdict::kDecodable || extent == nullptr) {

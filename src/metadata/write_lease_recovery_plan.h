@@ -54,6 +54,8 @@ struct LeaseRecoveryPlan {
   bool is_end_decided = false;
   // That write may have been acknowledged, but more nodes have lost it than the code tolerates.
   bool is_undecodable_write_dropped = false;
+  // No segment has enough unfenced nodes for the holder to acknowledge a write.
+  bool is_holder_fenced = false;
 };
 
 LeaseRecoveryPlan plan_lease_recovery(const std::vector<FencedSegment>& segments,

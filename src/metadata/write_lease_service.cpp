@@ -35,7 +35,8 @@ Task<void> run_recaller(ServiceContext& context, GroupHost& group_host, Replica&
 
 // Ends the present leases of `inode_ids`.
 Task<Result<void>> settle_leases(ServiceContext& context, Partition& partition,
-                                 std::vector<InodeId> inode_ids, Deadline deadline) {
+                                 std::vector<InodeId> inode_ids, Deadline deadline,
+                                 bool skips_blocked_leases) {
   WriteLeaseRecaller* recaller = find_recaller(context, partition.get_tables().partition_id);
   std::map<InodeId, uint64_t> lease_ids;
   for (const InodeId inode_id : inode_ids) {
@@ -48,6 +49,8 @@ Task<Result<void>> settle_leases(ServiceContext& context, Partition& partition,
   deadline = std::min(deadline, context.runtime.get_time() + kMaxWaitTime);
   for (const auto& [inode_id, lease_id] : lease_ids) {
     while (partition.get_tables().write_leases.find_lease(inode_id, lease_id) != nullptr) {
+      if (skips_blocked_leases && partition.get_tables().write_leases.has_blocked_lease(inode_id))
+        break;
       if (!co_await partition.get_write_lease_queue().wait(deadline)) {
         co_return make_error(ErrorCode::kUnavailable, "inode_id={} has an unsettled write lease",
                              inode_id);
@@ -75,8 +78,8 @@ Task<Result<proto::Empty>> handle_settle(ServiceContext& context, Replica& repli
       inode_ids.push_back(inode_id);
     }
   }
-  QFS_CO_RETURN_IF_ERROR(
-      co_await settle_leases(context, partition, std::move(inode_ids), deadline));
+  QFS_CO_RETURN_IF_ERROR(co_await settle_leases(context, partition, std::move(inode_ids), deadline,
+                                                request.skips_blocked_leases()));
   co_return proto::Empty();
 }
 
@@ -161,7 +164,8 @@ Task<Result<void>> prepare_leases_for_mutation(ServiceContext& context, Partitio
   std::vector<InodeId> inode_ids = list_conflicting_inodes(partition.get_tables(), request);
   if (!inode_ids.empty()) {
     QFS_CO_RETURN_IF_ERROR(co_await settle_leases(context, partition, std::move(inode_ids),
-                                                  request_context.deadline - kRefusalMargin));
+                                                  request_context.deadline - kRefusalMargin,
+                                                  request.has_remove_entry()));
   }
   filter_lease_request(context, partition.get_tables().partition_id, request,
                        request_context.connection_id);

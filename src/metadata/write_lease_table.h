@@ -45,6 +45,11 @@ class WriteLeaseTable {
   // The inodes whose leases the leader must recall. Not part of the replicated state.
   const std::set<InodeId>& get_contended_inodes() const { return contended_inodes_; }
 
+  bool has_blocked_lease(InodeId inode_id) const {
+    const proto::WriteLeaseRecord* record = find_lease(inode_id);
+    return record != nullptr && record->is_blocked();
+  }
+
  private:
   void index_record(proto::WriteLeaseRecord record);
 

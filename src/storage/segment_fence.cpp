@@ -1,6 +1,6 @@
 #include "storage/segment_fence.h"
 
-#include "erasure/lease_header.h"
+#include <absl/cleanup/cleanup.h>
 
 namespace quorumfs {
 namespace {
@@ -40,6 +40,39 @@ Task<Result<proto::FenceFragmentResponse>> SegmentFence::fence_fragment(Fragment
                                                                         uint64_t start_offset,
                                                                         Deadline deadline) {
   ++fence_counts_[key.segment_id % kCounterCount];
+  ScanQueue& queue = scan_queues_[key];
+  ++queue.caller_count;
+  const absl::Cleanup leave_queue = [&] {
+    if (--queue.caller_count == 0) scan_queues_.erase(key);
+  };
+  if (!queue.next_scan) queue.next_scan = std::make_shared<Scan>();
+  const std::shared_ptr<Scan> scan = queue.next_scan;
+  scan->lease_ids.insert(lease_id);
+  scan->start_offset = std::min(scan->start_offset, start_offset);
+  scan->deadline = std::max(scan->deadline, deadline);
+
+  const auto permit = co_await queue.mutex.acquire(1, deadline);
+  if (!permit) {
+    co_return make_error(ErrorCode::kDeadlineExceeded,
+                         "an earlier scan of fragment {} has not ended", format_fragment_key(key));
+  }
+  if (queue.next_scan == scan) queue.next_scan.reset();
+  if (!scan->response) scan->response = co_await scan_fragment(key, *scan);
+  Result<proto::FenceFragmentResponse> response = *scan->response;
+  if (!response) co_return response;
+  *response->mutable_durable_ranges() =
+      scan->durable_ranges.get_intersection(Range{start_offset, UINT64_MAX}).to_proto();
+  const auto [begin, end] = scan->headers_by_lease.equal_range(lease_id);
+  for (auto entry = begin; entry != end; ++entry) {
+    if (entry->second.fragment_offset >= start_offset)
+      *response->add_extents() = make_extent(entry->second);
+  }
+  co_return response;
+}
+
+Task<Result<proto::FenceFragmentResponse>> SegmentFence::scan_fragment(FragmentKey key,
+                                                                       Scan& scan) {
+  const Deadline deadline = scan.deadline;
   const uint64_t initial_incarnation = get_incarnation(key.segment_id);
   const std::vector<FragmentKey> keys{key};
   QFS_CO_ASSIGN_OR_RETURN(const auto answers,
@@ -48,22 +81,21 @@ Task<Result<proto::FenceFragmentResponse>> SegmentFence::fence_fragment(Fragment
     co_return make_error(ErrorCode::kDeadlineExceeded, "the disk of fragment {} has not answered",
                          format_fragment_key(key));
   }
-  const RangeSet ranges = answers.front()->get_intersection(Range{start_offset, UINT64_MAX});
+  scan.durable_ranges = answers.front()->get_intersection(Range{scan.start_offset, UINT64_MAX});
 
   proto::FenceFragmentResponse response;
-  for (const Range range : ranges) {
+  for (const Range range : scan.durable_ranges) {
     for (uint64_t begin = range.begin; begin < range.end; begin += kScanLength) {
       const Range piece{begin, std::min(range.end, begin + kScanLength + kLeaseHeaderLength - 1)};
       QFS_CO_ASSIGN_OR_RETURN(
           const Buffer bytes,
           co_await disks_.read_ranges(key, RangeSet(piece), CacheMode::kUsePageCache, deadline));
-      for (const LeaseHeader& header :
-           find_lease_headers(lease_id, key.segment_id, key.shard_index, begin, bytes.get_view())) {
-        *response.add_extents() = make_extent(header);
+      for (const LeaseHeader& header : find_lease_headers(
+               scan.lease_ids, key.segment_id, key.shard_index, begin, bytes.get_view())) {
+        scan.headers_by_lease.emplace(header.lease_id, header);
       }
     }
   }
-  *response.mutable_durable_ranges() = ranges.to_proto();
   // The calls above can find damage, and a disk can fail or return during them.
   if (get_incarnation(key.segment_id) != initial_incarnation) {
     co_return make_error(ErrorCode::kUnavailable,

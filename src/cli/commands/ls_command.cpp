@@ -9,18 +9,25 @@ namespace {
 
 constexpr size_t kAttributeConcurrency = 64;
 
-// Fetches the attributes that a page lacks, and drops entries that were removed meanwhile.
+// Fetches the attributes that a page lacks, and drops the entries without any. Those that were
+// removed meanwhile are no error.
 Task<Result<void>> complete_attributes(Client& client, std::vector<DirectoryEntry>& entries) {
+  Result<void> result;
+  size_t failure_count = 0;
   const auto fetch_attributes = [&](size_t index) -> Task<Result<void>> {
     DirectoryEntry& entry = entries[index];
     if (entry.attributes) co_return Result<void>();
     const auto attributes = co_await client.get_attributes({entry.inode_id, 0});
     if (has_error(attributes, ErrorCode::kFileGone)) co_return Result<void>();
-    QFS_CO_ASSIGN_OR_RETURN(entry.attributes, attributes);
-    co_return Result<void>();
+    if (attributes) {
+      entry.attributes = *attributes;
+    } else if (failure_count++ == 0) {
+      result = add_path_to_error(entry.name, Result<void>(Failure(attributes.error())));
+    }
+    // In an outage, each further request would take a whole timeout.
+    co_return failure_count < kAttributeConcurrency ? Result<void>() : result;
   };
-  Result<void> result =
-      co_await run_until_error(entries.size(), kAttributeConcurrency, fetch_attributes);
+  std::ignore = co_await run_until_error(entries.size(), kAttributeConcurrency, fetch_attributes);
   std::erase_if(entries, [](const DirectoryEntry& entry) { return !entry.attributes; });
   co_return result;
 }
@@ -52,13 +59,17 @@ class ListCommand final : public FileCommand {
 
   Task<Result<void>> print_directory(Client& client, InodeId directory_id) {
     const bool needs_attributes = is_long_ || is_json_;
+    Result<void> result;
     for (DirectoryReader reader(directory_id, needs_attributes); reader.has_more();) {
       QFS_CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
                               co_await reader.read_page(client));
-      if (needs_attributes) QFS_CO_RETURN_IF_ERROR(co_await complete_attributes(client, entries));
+      if (needs_attributes) {
+        if (auto completed = co_await complete_attributes(client, entries); !completed)
+          result = std::move(completed);
+      }
       for (const DirectoryEntry& entry : entries) print_entry(entry);
     }
-    co_return Result<void>{};
+    co_return result;
   }
 
   void print_entry(const DirectoryEntry& entry) {

@@ -41,9 +41,14 @@ class RemoveCommand final : public FileCommand {
 
   Task<Result<void>> remove_path(Client& client, TreeOperation& operation, std::string path) {
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
-    QFS_CO_ASSIGN_OR_RETURN(
-        const FileAttributes attributes,
-        add_path_to_error(path, co_await client.look_up_entry(entry.directory_id, entry.name)));
+    Result<FileAttributes> lookup = co_await client.look_up_entry(entry.directory_id, entry.name);
+    // A file with a blocked write lease has no attributes, but can be removed.
+    if (has_error(lookup, ErrorCode::kUnavailable) && !entry.requires_directory) {
+      co_return add_path_to_error(path,
+                                  co_await client.remove_file(entry.directory_id, entry.name));
+    }
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            add_path_to_error(path, std::move(lookup)));
     if (attributes.is_directory() && !options_.is_recursive) {
       co_return make_error(ErrorCode::kIsDirectory, "{} is a directory; use -r", path);
     }

@@ -48,6 +48,7 @@ void add_status(const Status& status, Status& total) {
                                     status.misplaced_segment_count());
   total.set_unreachable_fragment_count(total.unreachable_fragment_count() +
                                        status.unreachable_fragment_count());
+  total.mutable_blocked_inode_ids()->MergeFrom(status.blocked_inode_ids());
   total.set_lowest_shard_count(std::min(total.lowest_shard_count(), status.lowest_shard_count()));
   total.set_is_redundancy_known(total.is_redundancy_known() && status.is_redundancy_known());
   if (status.admission().delay_ms() > total.admission().delay_ms()) {

@@ -1,4 +1,5 @@
 // Recovery of a write lease whose nodes answer, but have unavailable or busy disks.
+#include "client/transient_error.h"
 #include "client_fixture.h"
 #include "io/stall_detector.h"
 #include "metadata/write_lease_methods.h"
@@ -78,6 +79,8 @@ TEST_F(LeaseRecoveryTest, HolderReportsLostWritesInsteadOfReplacingThemByAHole) 
     get_fragment_disk(i).erase_contents();
     get_value(cluster.start_node(kMetadataNodeCount + i));
   }
+  // Until then, an empty disk may only be unmounted.
+  simulator.run_for(ControllerOptions().dead_timeout);
   const std::string recovered_text = expected_text.substr(0, expected_text.size() - 3);
   ASSERT_EQ(get_value(run(*second, second->get_attributes(file))).size, recovered_text.size());
   simulator.get_host("first").set_paused(false);
@@ -86,6 +89,62 @@ TEST_F(LeaseRecoveryTest, HolderReportsLostWritesInsteadOfReplacingThemByAHole) 
                ErrorCode::kCorruption));
   EXPECT_EQ(get_value(run(*second, second->read_file(file, recovered_text.size(), 9))).get_view(),
             "");
+}
+
+TEST_F(LeaseRecoveryTest, BlockedFileIsListedWithoutAttributesAndItsDeletionFencesTheHolder) {
+  const FileClaim claim = second->claim_file(file);
+  block_responses_from_metadata("first");
+  block_requests_to_metadata("first");
+  for (int i = 0; i < 5; ++i) cluster.get_host(kMetadataNodeCount + i).set_paused(true);
+  const DirectoryPage page =
+      get_value(run(*second, second->read_directory(kRootInodeId, "", true)));
+  ASSERT_EQ(page.entries.size(), 1);
+  EXPECT_FALSE(page.entries.front().attributes);
+  ASSERT_TRUE(is_ok(run(*second, second->remove_file(kRootInodeId, "file"))));
+  for (int i = 0; i < 5; ++i) cluster.get_host(kMetadataNodeCount + i).set_paused(false);
+  EXPECT_FALSE(append_text(*first, "late").has_value());
+  EXPECT_TRUE(read_text(*second).starts_with(expected_text));
+}
+
+TEST_F(LeaseRecoveryTest, WriteThatWaitsForRecoveryOnANewLeaderGetsADefiniteResult) {
+  get_value(run(*second, second->write_file(create_file("other"), 0, Buffer::copy_from("a"))));
+  first.reset();
+  for (int index = 0; index < kMetadataNodeCount; ++index) {
+    for (int i = 0; i < 3; ++i) {
+      simulator.block_both_directions(cluster.get_host(index).get_name(),
+                                      cluster.get_host(kMetadataNodeCount + i).get_name());
+    }
+    const auto replica = cluster.find_node(index)->find_group_host()->find_replica(
+        get_inode_partition(file.inode_id));
+    if (replica->is_leader()) cluster.get_host(index).set_paused(true);
+  }
+  const Result<WriteResult> result = append_text(*second, "b");
+  ASSERT_FALSE(result.has_value());
+  EXPECT_TRUE(is_definite_refusal(result.error())) << format_error(result.error());
+  EXPECT_EQ(read_text(*second), expected_text);
+}
+
+TEST_F(LeaseRecoveryTest, ManyLeasesOfOneHolderShareTheScansOfItsFragments) {
+  constexpr int kLogCount = 200;
+  for (int i = 0; i < kLogCount; ++i) {
+    const FileHandle log =
+        get_value(run(*first, first->create_file(kRootInodeId, fmt::format("log{}", i),
+                                                 CreateMode::kExclusive)))
+            .handle;
+    get_value(run(*first, first->write_file(log, 0, Buffer::copy_from("line"))));
+  }
+  for (int i = 0; i < 150; ++i) get_value(append_text(*first, std::string(200'000, 'r')));
+  first.reset();
+  // After a checkpoint, a scan must read from the disk.
+  simulator.run_for(kWriteLeaseTimeout / 2);
+  for (int i = 0; i < kStorageNodeCount; ++i) get_fragment_disk(i).get_queue().set_limits({1ms});
+  const DirectoryPage page =
+      get_value(run(*second, second->read_directory(kRootInodeId, "file", true)));
+  EXPECT_LT(elapsed, 1s);
+  ASSERT_EQ(page.entries.size(), kLogCount);
+  for (const DirectoryEntry& entry : page.entries) {
+    EXPECT_EQ(entry.attributes.value_or(FileAttributes()).size, 4);
+  }
 }
 
 TEST_F(LeaseRecoveryTest, FileGoneTakesPrecedenceOverOverloadAfterAMissedRecall) {

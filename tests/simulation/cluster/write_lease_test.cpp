@@ -484,7 +484,7 @@ TEST_P(WriteLeaseTest, RecoveryWaitsForTenShardsAcrossLeaderChanges) {
   for (int i = 0; i < 5; ++i) cluster.crash_node(kVoterCount + i);
   EXPECT_TRUE(is_error(run_other(other->get_attributes(handle)), ErrorCode::kUnavailable));
   EXPECT_TRUE(
-      is_error(run_other(other->remove_file(kRootInodeId, "file")), ErrorCode::kUnavailable));
+      is_error(run_other(other->set_attributes(handle, {.size = 0})), ErrorCode::kUnavailable));
   for (const int index : cluster.get_leader_indexes()) restart_nodes(index, 1);
   for (int i = 0; i < 2; ++i) get_value(cluster.start_node(kVoterCount + i));
   verify_contents();

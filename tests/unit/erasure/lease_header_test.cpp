@@ -31,7 +31,7 @@ class LeaseHeaderTest : public testing::TestWithParam<int> {
 
   static std::vector<LeaseHeader> find_headers(uint64_t offset, std::string_view bytes,
                                                uint64_t lease_id = kHeader.lease_id) {
-    return find_lease_headers(lease_id, kHeader.segment_id, GetParam(), offset, bytes);
+    return find_lease_headers({lease_id}, kHeader.segment_id, GetParam(), offset, bytes);
   }
 
   std::string fragment = encode_fragment(GetParam());

@@ -1,0 +1,16 @@
+# After a power loss, a leased file could not be read or deleted
+
+**Found by** the history checker, and again by a model that checked histories against the promises.
+
+**Symptom.** An append had reached nine nodes at a power loss, and another node stayed off. For five minutes, the file could not be opened or deleted, `ls -l` of its directory failed, and `status` did not mention it.
+
+**Cause.** Restarted nodes cannot prove that they never had a shard. If two of them had lost theirs, the append was acknowledged, and the silent node has its tenth shard. So recovery waits until that node is dead.
+
+**Fix.** [By default there are no write leases](bug-write-lease-default.md). With them, the leader logs the lease as blocked once its holder is fenced. `status` then names the inode, listings omit only
+its attributes, and it can be deleted. The first version discarded such a file at once, and the cluster simulation showed that its readers lost it.
+Now the lease stays on the retained file until it is recovered or the last reader closes it. Its holder never learns the final size, so it acknowledges nothing after the deletion.
+
+**Still open, with write leases.** The file stays unreadable. Deciding at once would be within P1, but would drop a write that is still recoverable, on the evidence of a node that is only off. A mount cannot delete the file,
+because the kernel first needs its attributes, and the committed size would be a wrong answer.
+
+**Tests.** `tests/cluster/test_lease_recovery.py`, where the read is expected to fail, and `LeaseRecoveryTest.BlockedFileIsListedWithoutAttributesAndItsDeletionFencesTheHolder`.

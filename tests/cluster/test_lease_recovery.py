@@ -1,0 +1,81 @@
+"""Files with a write lease while storage nodes are down."""
+
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
+from local_cluster import BUILD_DIRECTORY
+from test_group_diagnosis import run_nodes, wait_for_problem
+
+sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
+import quorumfs  # noqa: E402
+
+RECORD = b"acknowledged\n"
+RECORD_COUNT = 10
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(node_count=14, settings={"client.use_write_leases": True,
+                                                  "client.operation_timeout_ms": 5000})
+
+
+def append_under_lease(file):
+    for _ in range(RECORD_COUNT):
+        file.write(RECORD)
+        time.sleep(0.15)
+
+
+def cut_power_during_append(cluster):
+    """Return the inode of /log, whose last append has reached only the first 9 nodes."""
+    with open(cluster.mounts[0] / "log", "ab", buffering=0) as file:
+        inode = (cluster.mounts[0] / "log").stat().st_ino
+        append_under_lease(file)
+        cluster.pause_nodes(range(9, 14))
+        write = ThreadPoolExecutor(1).submit(file.write, b"in flight\n")
+        time.sleep(0.3)
+        cluster.pause_nodes(range(9))
+        cluster.kill_mount(0)
+        assert write.exception()
+        with pytest.raises(OSError):
+            file.close()
+    cluster.kill_nodes(range(14))
+    return inode
+
+
+def test_blocked_file_is_reported_listed_and_deleted(cluster):
+    inode = cut_power_during_append(cluster)
+    with run_nodes(cluster, range(13)):
+        cluster.get_leader_indexes()
+        client = quorumfs.FileSystem(cluster.config_path)
+        client.mkdir("/other")
+        listing = cluster.run_command("ls", "-l", "/", check=False)
+        assert "other" in listing.stdout
+        wait_for_problem(cluster, f"the file with inode {inode} is blocked")
+        cluster.run_command("rm", "/log")
+        assert client.listdir("/") == ["other"]
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False,
+                   reason="the stopped node may have the tenth shard of an acknowledged append")
+def test_file_is_readable_after_a_power_loss_with_one_node_down(cluster):
+    cut_power_during_append(cluster)
+    with run_nodes(cluster, range(13)):
+        cluster.get_leader_indexes()
+        result = cluster.run_command("get", "/log", "-", check=False)
+    check_known_issue(result.returncode == 0, result.stderr)
+    assert result.stdout.encode().startswith(RECORD * RECORD_COUNT)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False,
+                   reason="only its partition can refuse an append that was sent under a lease")
+def test_append_is_refused_when_no_node_runs(cluster):
+    file = quorumfs.FileSystem(cluster.config_path).open("/log", "xb")
+    append_under_lease(file)
+    cluster.kill_nodes(range(14))
+    with pytest.raises(OSError) as failure:
+        file.write(RECORD)
+    check_known_issue(not isinstance(failure.value, quorumfs.OutcomeUnknownError), failure.value)
