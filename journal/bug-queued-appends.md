@@ -2,7 +2,7 @@
 
 **Not fixed.** Found by a model that tested the documented limits of the mount against the brief.
 
-**How it shows.** 16 threads append to one file on one mount, and every disk has a delay of 200 ms. Single calls take 3 to 5 s. Nothing is lost.
+**How it shows.** 16 threads append to one file on one mount, and every disk has a delay of 200 ms. Single calls take up to 11 s, or 5.6 s with write leases. Nothing is lost.
 
 **Cause.** `fuse_dio_wr_exclusive_lock` takes the inode's lock exclusively for `IOCB_APPEND` and for any write beyond the cached size, whatever `FOPEN_PARALLEL_DIRECT_WRITES` says, and holds it until the reply.
 Threads that share a descriptor also wait for `f_pos_lock`. So the mount receives one append at a time, and no request says how long its caller has waited or how many others wait.

@@ -43,12 +43,16 @@ uint32_t get_process_session_id(pid_t thread_id) {
 }
 
 Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id) {
-  MountContext& context = request.get_context();
-  LockManager& locks = context.client.get_lock_manager();
-  if (!locks.has_locks()) co_return Result<void>{};
-  co_return co_await locks.verify_locks(get_process_session_id(request.get_caller().pid),
-                                        written_inode_id,
-                                        context.get_time() + kVerificationTimeout);
+  Client& client = request.get_context().client;
+  if (!client.get_lock_manager().has_locks()) co_return Result<void>{};
+  co_return co_await verify_session_locks(client, get_process_session_id(request.get_caller().pid),
+                                          written_inode_id);
+}
+
+Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session_id,
+                                        InodeId written_inode_id) {
+  return client.get_lock_manager().verify_locks(
+      process_session_id, written_inode_id, client.get_runtime().get_time() + kVerificationTimeout);
 }
 
 Task<Result<WriteResult>> write_under_caller_locks(

@@ -14,6 +14,7 @@
 
 namespace quorumfs {
 
+class Client;
 class KernelRequest;
 
 // All threads outside the mount's PID namespace have session 0.
@@ -22,6 +23,8 @@ uint32_t get_process_session_id(pid_t thread_id);
 // Succeeds if the caller's session still holds its exclusive locks. The commit of a write checks
 // those on its own inode. Errors: kLockLost, kUnavailable, kOverloaded.
 Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id);
+Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session_id,
+                                        InodeId written_inode_id);
 
 // Runs `write` during that check, with a commit gate for Client::write_file(), which may be null.
 Task<Result<WriteResult>> write_under_caller_locks(

@@ -266,7 +266,9 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   Result<void> result;
   for (const Range& range : node->shared_pages.list_ranges_to_write(write.offset, write.data)) {
     const Buffer data = write.data.get_slice(range.begin - write.offset, range.end - range.begin);
-    result = co_await context.page_writer.write_pages(node->handle, range.begin, data);
+    result = co_await context.page_writer.write_pages(
+        node->handle, range.begin, data,
+        context.open_files.at(write.open_handle).process_session_id);
     if (!result) break;
   }
   node->shared_pages.record_contents(write.offset, write.data.size(),

@@ -35,6 +35,8 @@ struct OpenFile {
   std::shared_ptr<MountNode> node;
   // Of the open. Failures of buffered writes and of page writes are logged with it.
   RequestOrigin origin;
+  // Of the opener, if the handle can have writable mappings.
+  std::optional<uint32_t> process_session_id;
   // Present if this handle's writes are buffered.
   std::shared_ptr<WriteBuffer> write_buffer;
   // Why pages of a mapping of the file were lost while this handle was open.

@@ -19,6 +19,9 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   const RequestOrigin origin{node->handle.inode_id, request.get_caller().uid,
                              request.get_caller().pid};
   OpenFile open_file{.node = node, .origin = origin};
+  if ((file.flags & O_ACCMODE) == O_RDWR) {
+    open_file.process_session_id = get_process_session_id(request.get_caller().pid);
+  }
   if ((file.flags & O_ACCMODE) != O_WRONLY) {
     open_file.claim = context.client.claim_file(node->handle);
   }

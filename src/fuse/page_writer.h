@@ -15,14 +15,18 @@ class PageWriter {
  public:
   PageWriter(Client& client, const MountOptions& options);
 
+  // With `process_session_id`, each attempt first verifies that session's locks on other files.
   // Errors: those of Client::write_file(). Transient ones only after no page write has succeeded
   // until MountOptions::get_retry_deadline().
-  Task<Result<void>> write_pages(FileHandle handle, uint64_t offset, Buffer data);
+  Task<Result<void>> write_pages(FileHandle handle, uint64_t offset, Buffer data,
+                                 std::optional<uint32_t> process_session_id = {});
 
  private:
-  Task<Result<void>> write_part(FileHandle handle, uint64_t offset, Buffer data);
+  Task<Result<void>> write_part(FileHandle handle, uint64_t offset, Buffer data,
+                                std::optional<uint32_t> process_session_id);
   Task<Result<void>> attempt_write(FileHandle handle, uint64_t offset, Buffer data,
-                                   TimePoint arrival_time);
+                                   TimePoint arrival_time,
+                                   std::optional<uint32_t> process_session_id);
   bool has_expired(TimePoint arrival_time) const;
 
   Client& client_;

@@ -6,6 +6,7 @@ import errno
 import fcntl
 import mmap
 import os
+import signal
 import time
 
 import pytest
@@ -132,3 +133,24 @@ def test_page_write_keeps_the_record_that_another_mount_has_locked(shared_direct
 
     join_processes(*[start_process(increment_record, paths[i % 2], i) for i in range(4)])
     assert list(paths[0].read_bytes()[:5]) == [100, 100, 100, 100, 0]
+
+
+def test_store_fails_after_the_loss_of_a_lock_on_another_file(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    first_mount, second_mount = cluster.mounts
+    (first_mount / "data").write_bytes(b"...")
+    mount_pid = cluster.get_pid(0, role="client")
+    with map_file(first_mount / "data") as (_, mapping), \
+            open_descriptor(first_mount / "lock", os.O_RDONLY | os.O_CREAT) as first_lock, \
+            open_descriptor(second_mount / "lock", os.O_RDONLY) as second_lock:
+        fcntl.flock(first_lock, fcntl.LOCK_EX)
+        os.kill(mount_pid, signal.SIGSTOP)
+        try:
+            fcntl.flock(second_lock, fcntl.LOCK_EX)
+            (second_mount / "data").write_bytes(b"new")
+        finally:
+            os.kill(mount_pid, signal.SIGCONT)
+        mapping[:] = b"old"
+        with expect_errno(errno.EIO):
+            mapping.flush()
+    assert (second_mount / "data").read_bytes() == b"new"
