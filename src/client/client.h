@@ -105,11 +105,11 @@ class Client {
                                   RenameMode mode = RenameMode::kReplace);
 
   // Errors: kNoAttribute.
-  Task<Result<std::string>> get_extended_attribute(InodeId inode_id, std::string name);
-  Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode_id);
+  Task<Result<std::string>> get_extended_attribute(FileHandle handle, std::string name);
+  Task<Result<std::vector<std::string>>> list_extended_attributes(FileHandle handle);
   // Removes the attribute if `value` is absent. Errors: kAlreadyExists, kNoAttribute, kTooLarge.
   Task<Result<void>> set_extended_attribute(
-      InodeId inode_id, std::string name, std::optional<std::string> value,
+      FileHandle handle, std::string name, std::optional<std::string> value,
       ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace);
 
   LockManager& get_lock_manager();

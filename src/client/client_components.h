@@ -25,7 +25,7 @@ struct Client::Components {
   Task<Result<FileAttributes>> mutate_inode(proto::MutationRequest request);
   // An empty `name` lists the names.
   Task<Result<proto::GetExtendedAttributesResponse>> query_extended_attributes(
-      InodeId inode_id, const std::string& name);
+      FileHandle handle, const std::string& name);
 
   Runtime& runtime;
   const ClientOptions options;

@@ -208,12 +208,13 @@ Task<Result<FileAttributes>> Client::allocate_range(FileHandle handle, uint64_t 
   return components_->mutate_inode(std::move(request));
 }
 
-Task<Result<void>> Client::set_extended_attribute(InodeId inode_id, std::string name,
+Task<Result<void>> Client::set_extended_attribute(FileHandle handle, std::string name,
                                                   std::optional<std::string> value,
                                                   ExtendedAttributeMode mode) {
   proto::MutationRequest request;
   proto::SetExtendedAttribute& change = *request.mutable_set_extended_attribute();
-  change.set_inode_id(inode_id);
+  change.set_inode_id(handle.inode_id);
+  change.set_generation(handle.generation);
   change.set_name(std::move(name));
   if (value) change.set_value(std::move(*value));
   change.set_must_create(mode == ExtendedAttributeMode::kCreate);

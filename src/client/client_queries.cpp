@@ -119,25 +119,26 @@ Task<Result<std::string>> Client::read_symlink(InodeId inode_id) {
   co_return std::move(attributes.symlink_target);
 }
 
-Task<Result<std::string>> Client::get_extended_attribute(InodeId inode_id, std::string name) {
+Task<Result<std::string>> Client::get_extended_attribute(FileHandle handle, std::string name) {
   if (name.empty()) co_return make_error(ErrorCode::kInvalidArgument, "empty attribute name");
   QFS_CO_ASSIGN_OR_RETURN(proto::GetExtendedAttributesResponse response,
-                          co_await components_->query_extended_attributes(inode_id, name));
+                          co_await components_->query_extended_attributes(handle, name));
   co_return std::move(*response.mutable_value());
 }
 
-Task<Result<std::vector<std::string>>> Client::list_extended_attributes(InodeId inode_id) {
+Task<Result<std::vector<std::string>>> Client::list_extended_attributes(FileHandle handle) {
   QFS_CO_ASSIGN_OR_RETURN(const proto::GetExtendedAttributesResponse response,
-                          co_await components_->query_extended_attributes(inode_id, ""));
+                          co_await components_->query_extended_attributes(handle, ""));
   co_return std::vector(response.names().begin(), response.names().end());
 }
 
 Task<Result<proto::GetExtendedAttributesResponse>> Client::Components::query_extended_attributes(
-    InodeId inode_id, const std::string& name) {
+    FileHandle handle, const std::string& name) {
   proto::GetExtendedAttributesRequest request;
-  request.set_inode_id(inode_id);
+  request.set_inode_id(handle.inode_id);
+  request.set_generation(handle.generation);
   request.set_name(name);
-  return session.send_query(get_inode_partition(inode_id), kGetExtendedAttributes,
+  return session.send_query(get_inode_partition(handle.inode_id), kGetExtendedAttributes,
                             std::move(request), get_operation_deadline());
 }
 

@@ -183,7 +183,7 @@ KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_i
   }
   QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   QFS_CO_ASSIGN_OR_RETURN(const std::string value, co_await context.client.get_extended_attribute(
-                                                       node->handle.inode_id, std::move(name)));
+                                                       node->handle, std::move(name)));
   co_return reply_with_value(request, value, buffer_size);
 }
 
@@ -192,7 +192,7 @@ KernelRequest::Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_
   MountContext& context = request.get_context();
   QFS_CO_ASSIGN_OR_RETURN(
       const std::vector<std::string> names,
-      co_await context.client.list_extended_attributes(context.nodes.get_inode_id(node_id)));
+      co_await context.client.list_extended_attributes(context.nodes.get_node(node_id)->handle));
   std::string list;
   for (const std::string& name : names) {
     if (name.starts_with("trusted.") && request.get_caller().uid != 0) continue;
@@ -237,7 +237,7 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
   if (flags & XATTR_CREATE) mode = ExtendedAttributeMode::kCreate;
   if (flags & XATTR_REPLACE) mode = ExtendedAttributeMode::kReplace;
   QFS_CO_RETURN_IF_ERROR(co_await context.client.set_extended_attribute(
-      context.nodes.get_inode_id(node_id), std::move(name), std::move(value), mode));
+      context.nodes.get_node(node_id)->handle, std::move(name), std::move(value), mode));
   co_return request.reply_success();
 }
 

@@ -29,7 +29,7 @@ Result<proto::MutationResponse> set_extended_attribute(PartitionTables& tables,
                                                        int64_t time_ns) {
   const InodeId inode_id = request.inode_id();
   proto::InodeRecord* inode = tables.inodes.find_inode_for_update(inode_id);
-  QFS_RETURN_IF_ERROR(check_writable(inode, inode_id, 0));
+  QFS_RETURN_IF_ERROR(check_writable(inode, inode_id, request.generation()));
   const std::string key = keys::make_extended_attribute_key(inode_id, request.name());
   const std::optional<std::string_view> old_value = tables.store.get_view(key);
   if (!old_value && (request.must_replace() || !request.has_value())) {
@@ -65,7 +65,7 @@ Result<proto::GetExtendedAttributesResponse> get_extended_attributes(
     const PartitionTables& tables, const proto::GetExtendedAttributesRequest& request) {
   proto::InodeRecord buffer;
   const proto::InodeRecord* inode = tables.inodes.find_inode(request.inode_id(), buffer);
-  QFS_RETURN_IF_ERROR(check_readable(inode, request.inode_id(), 0));
+  QFS_RETURN_IF_ERROR(check_readable(inode, request.inode_id(), request.generation()));
   proto::GetExtendedAttributesResponse response;
   if (request.name().empty()) {
     for (std::string& name : list_names(tables, *inode)) response.add_names(std::move(name));

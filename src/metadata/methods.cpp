@@ -31,7 +31,8 @@ std::optional<FileHandle> find_mutated_handle(const proto::MutationRequest& requ
     case Request::kAllocateRange:
       return FileHandle{request.allocate_range().inode_id(), request.allocate_range().generation()};
     case Request::kSetExtendedAttribute:
-      return FileHandle{request.set_extended_attribute().inode_id(), 0};
+      return FileHandle{request.set_extended_attribute().inode_id(),
+                        request.set_extended_attribute().generation()};
     case Request::kSetFileLock:
       return FileHandle{request.set_file_lock().inode_id(), 0};
     default:

@@ -54,7 +54,7 @@ Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
                                                       const CopiedMetadata& metadata) {
   if (!metadata.is_preserved) co_return {};
   for (const auto& [name, value] : metadata.extended_attributes) {
-    QFS_CO_RETURN_IF_ERROR(co_await client_.set_extended_attribute(handle.inode_id, name, value));
+    QFS_CO_RETURN_IF_ERROR(co_await client_.set_extended_attribute(handle, name, value));
   }
   const FileAttributes& attributes = metadata.attributes;
   std::optional<bool> is_buffered;

@@ -72,15 +72,15 @@ Task<Result<FileAttributes>> ClusterSource::get_attributes(std::string path, Dir
 }
 
 Task<Result<ExtendedAttributes>> ClusterSource::read_extended_attributes(SourceEntry entry) {
-  const InodeId inode_id = entry.attributes.handle.inode_id;
+  const FileHandle handle = entry.attributes.handle;
   QFS_CO_ASSIGN_OR_RETURN(
       const std::vector<std::string> names,
-      add_path_to_error(entry.path, co_await client_.list_extended_attributes(inode_id)));
+      add_path_to_error(entry.path, co_await client_.list_extended_attributes(handle)));
   ExtendedAttributes attributes;
   for (const std::string& name : names) {
     QFS_CO_ASSIGN_OR_RETURN(
         attributes[name],
-        add_path_to_error(entry.path, co_await client_.get_extended_attribute(inode_id, name)));
+        add_path_to_error(entry.path, co_await client_.get_extended_attribute(handle, name)));
   }
   co_return attributes;
 }

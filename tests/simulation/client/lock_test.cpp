@@ -198,8 +198,7 @@ TEST_F(ClientLockTest, LostLockFencesEveryMutationOfItsInode) {
   EXPECT_TRUE(is_error(run(*first, first->set_attributes(file, {.mode = 0})), kExpected));
   EXPECT_TRUE(
       is_error(run(*first, first->allocate_range(file, 0, 6, {.clears_range = true})), kExpected));
-  EXPECT_TRUE(is_error(run(*first, first->set_extended_attribute(file.inode_id, "user.a", "b")),
-                       kExpected));
+  EXPECT_TRUE(is_error(run(*first, first->set_extended_attribute(file, "user.a", "b")), kExpected));
   EXPECT_TRUE(is_error(set_lock(*first, LockType::kExclusive), kExpected));
   EXPECT_TRUE(is_error(append_text(*first, "first"), kExpected));
   EXPECT_EQ(read_text(*second), "second");

@@ -140,7 +140,7 @@ TEST_F(ReadLeaseTest, EveryChangeRecallsTheLeasesOfOtherClientsAndOfItsOwn) {
   apply_change(second->write_file(file, 0, Buffer::copy_from("n")));
   apply_change(second->set_attributes(file, {.size = 2}));
   apply_change(second->allocate_range(file, 0, 10, {}));
-  apply_change(second->set_extended_attribute(file.inode_id, "user.a", "b"));
+  apply_change(second->set_extended_attribute(file, "user.a", "b"));
   apply_change(second->create_hard_link(file.inode_id, remote_directory_id, "link"));
   apply_change(second->rename_entry(remote_directory_id, "link", kRootInodeId, "link"));
   // No client has looked this name up, so the leader learns of the conflict from the log.
