@@ -17,7 +17,12 @@ Less than 15% of writable space is a problem, as for the alert. The report has `
 marked as lower bounds while a node is silent. An exiting client's report is listed for 5 s, and a refusal clears the earlier
 answer; these two have no test.
 
+## Failed attempts and alternatives
+
+The first `is_writable` required space on 12 nodes. A model testing the fix found that placement needs 14, and that low metadata space
+refuses writes too. The report now calls the functions that the clients and partitions use.
+
 ## Test
 
-`test_status_reports_low_space_before_a_node_is_full`, `test_reports_name_unavailable_backup_data_and_refused_writes`,
+`test_status_reports_low_space_and_then_refused_writes`, `test_reports_name_unavailable_backup_data_and_refused_writes`,
 `test_dashboard_marks_client_figures_as_partial_while_a_node_is_silent`.

@@ -9,6 +9,7 @@
 #include "cli/recovery/recovery_survey.h"
 #include "cluster/capacity.h"
 #include "cluster/map_records.h"
+#include "cluster/placement.h"
 #include "common/stripe_geometry.h"
 #include "maintenance/operations/maintenance_summary.h"
 #include "replication/lineage.h"
@@ -176,6 +177,18 @@ bool are_partitions_writable(const ClusterView& view, const NodeObservations& ob
   return !view.get_map()->are_partitions_suspended();
 }
 
+// Each of them makes writes fail.
+std::vector<std::string> list_space_problems(const proto::ClusterMap& map) {
+  std::vector<std::string> problems;
+  if (const Result<SegmentNodes> placement = choose_segment_nodes(map, {}); !placement)
+    problems.push_back(placement.error().message);
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
+    if (lacks_metadata_space(map, id))
+      problems.push_back(fmt::format("the metadata disks of partition {} are nearly full", id));
+  }
+  return problems;
+}
+
 std::vector<std::string> list_problems(const Json& report) {
   std::vector<std::string> problems;
   if (report["are_partitions_suspended"]) {
@@ -277,22 +290,25 @@ Task<Json> collect_status_report(ClusterConnection& cluster) {
   }
   const Json controller = partitions.back();
   partitions.erase(partitions.size() - 1);
-  Json report = {{"cluster_id", format_id(map->cluster_id())},
-                 {"map_version", map->version()},
-                 {"epoch", map->epoch()},
-                 {"are_partitions_suspended", map->are_partitions_suspended()},
-                 {"backup_retention_seconds", map->backup_retention().duration_seconds()},
-                 {"is_healthy", nullptr},
-                 {"is_writable", count_writable_nodes(nodes) >= kWriteQuorum &&
-                                     are_partitions_writable(cluster.view, observations)},
-                 {"problems", nullptr},
-                 {"capacity", sum_capacity(nodes)},
-                 {"backfill", describe_maintenance(maintenance)},
-                 {"slow_nodes", slow_nodes},
-                 {"nodes", nodes},
-                 {"controller", controller},
-                 {"partitions", partitions}};
+  const std::vector<std::string> space_problems = list_space_problems(*map);
+  Json report = {
+      {"cluster_id", format_id(map->cluster_id())},
+      {"map_version", map->version()},
+      {"epoch", map->epoch()},
+      {"are_partitions_suspended", map->are_partitions_suspended()},
+      {"backup_retention_seconds", map->backup_retention().duration_seconds()},
+      {"is_healthy", nullptr},
+      {"is_writable", space_problems.empty() && count_writable_nodes(nodes) >= kWriteQuorum &&
+                          are_partitions_writable(cluster.view, observations)},
+      {"problems", nullptr},
+      {"capacity", sum_capacity(nodes)},
+      {"backfill", describe_maintenance(maintenance)},
+      {"slow_nodes", slow_nodes},
+      {"nodes", nodes},
+      {"controller", controller},
+      {"partitions", partitions}};
   report["problems"] = list_problems(report);
+  for (const std::string& problem : space_problems) report["problems"].push_back(problem);
   if (const ClusterSpace space = estimate_cluster_space(*map);
       space.writable_bytes < space.capacity_bytes / 100 * kLowSpacePercent) {
     report["problems"].push_back(

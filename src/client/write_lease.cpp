@@ -89,6 +89,9 @@ Task<Result<std::optional<WriteResult>>> WriteLease::Append::wait_for_result(
   if (is_acknowledged())
     co_return WriteResult{write_->stripe.file_offset, state.size, state.version};
   if (lease.has_final_size_) co_return std::nullopt;
+  if (lease.is_inode_absent_) {
+    co_return make_error(ErrorCode::kFileGone, "inode_id={} no longer exists", lease.inode_id_);
+  }
   co_return make_error(ErrorCode::kOutcomeUnknown,
                        "partition {} has not reported how the write lease of inode_id={} ended",
                        get_inode_partition(lease.inode_id_), lease.inode_id_);
@@ -341,6 +344,7 @@ Task<void> WriteLease::send_release(CommitMethod method, Deadline deadline) {
                                                             std::move(request), deadline);
   if (!response || std::exchange(has_ended_, true)) co_return;
   has_final_size_ = response->has_final_size();
+  is_inode_absent_ = response->is_inode_absent();
   if (response->has_incomplete_offset()) incomplete_offset_ = response->incomplete_offset();
   record_committed_size(response->final_size(), context_.release_fallback_counter);
 }

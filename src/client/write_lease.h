@@ -176,6 +176,7 @@ class WriteLease {
   TimePoint next_forwarding_time_;
   bool has_ended_ = false;
   bool has_final_size_ = false;
+  bool is_inode_absent_ = false;
   // See proto::CommitLeasedWritesRequest.
   uint64_t incomplete_offset_ = UINT64_MAX;
   // Notified when a write is acknowledged or committed, and at the end of the lease.

@@ -68,6 +68,9 @@ proto::CommitLeasedWritesResponse commit_leased_writes(
       response.set_final_size(ended->final_size());
       if (ended->has_incomplete_offset())
         response.set_incomplete_offset(ended->incomplete_offset());
+    } else {
+      proto::InodeRecord buffer;
+      response.set_is_inode_absent(tables.inodes.find_inode(request.inode_id(), buffer) == nullptr);
     }
     return response;
   }

@@ -1,8 +1,9 @@
 """`fsck` and `status` never report a better state than the cluster has."""
 
+import contextlib
 import os
 
-from administration import run_in_threads, write_file
+from administration import run_in_threads, run_node, write_file
 from local_cluster import wait_until
 
 
@@ -48,7 +49,7 @@ def test_reports_name_unavailable_backup_data_and_refused_writes(start_cluster, 
     assert "WRITES FAIL" in cluster.run_command("status").stdout
 
 
-def test_status_reports_low_space_before_a_node_is_full(start_cluster):
+def test_status_reports_low_space_and_then_refused_writes(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0,
                             settings={"storage.capacity_bytes": 16 << 20})
     writable_bytes = cluster.get_report("status")["capacity"]["writable_bytes"]
@@ -56,3 +57,15 @@ def test_status_reports_low_space_before_a_node_is_full(start_cluster):
     wait_until(lambda: "less than 15% of the capacity is writable"
                in cluster.get_report("status")["problems"])
     assert not any(node["is_full"] for node in cluster.get_report("status")["nodes"])
+    assert cluster.get_report("status")["is_writable"]
+
+    cluster.stop()
+    config_path = cluster.directory / "config/node.13.toml"
+    config_path.write_text(config_path.read_text().replace(
+        f"capacity_bytes = {16 << 20}", f"capacity_bytes = {12 << 20}"))
+    with contextlib.ExitStack() as stack:
+        for path in cluster.directory.glob("config/node.*.toml"):
+            stack.enter_context(run_node(path))
+        wait_until(lambda: "node.13 is full" in cluster.run_command("status", check=False).stdout)
+        cluster.get_leader_indexes()
+        assert not cluster.get_report("status")["is_writable"]

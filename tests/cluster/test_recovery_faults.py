@@ -1,15 +1,21 @@
 """`admin recover` and `admin restore` with slow and lost members, and overlapping commands."""
 
 import contextlib
+import errno
+import os
 import re
 import signal
 import subprocess
+import sys
+
+import pytest
 
 from administration import (
     assert_files_equal, find_node, read_node_config, run_node, start_cluster_with_metadata_nodes,
     write_tree,
 )
-from local_cluster import BINARY, wait_until
+from known_issue import KnownIssue, check_known_issue
+from local_cluster import BINARY, BUILD_DIRECTORY, wait_until
 
 
 def list_member_indexes(group):
@@ -156,3 +162,44 @@ def test_lost_voter_is_replaced_although_a_new_node_accepts_no_connections(start
             if "node.15" in partition["members"]])
         cluster.kill_nodes(list_member_indexes(partition)[:1])
         cluster.run_command("backfill", "wait", "--timeout", 120)
+
+
+def test_leased_append_to_a_file_that_a_restore_discarded_gives_estale(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    # New leaders grant leases at once, instead of 10 s after the backup.
+    cluster.stop()
+    cluster.start()
+    # The timeout lets an append that starts during the restore outlast it.
+    writer_program = f"""
+import itertools, time, quorumfs
+client = quorumfs.FileSystem(
+    "{cluster.config_path}", {{"client.use_write_leases": True, "client.write_timeout_ms": 60000}})
+log_file = client.open("/log", "ab")
+for line_count in itertools.count():
+    log_file.write(b"line")
+    time.sleep(0.002)
+    if line_count == 5:
+        print(flush=True)
+"""
+    with subprocess.Popen([sys.executable, "-c", writer_program], stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE, text=True,
+                          env=os.environ | {"PYTHONPATH": BUILD_DIRECTORY / "python"}) as writer:
+        try:
+            writer.stdout.readline()
+            cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+            _, errors = writer.communicate(timeout=120)
+        finally:
+            writer.kill()
+    assert f"[Errno {errno.ESTALE}]" in errors.splitlines()[-1]
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True,
+                   reason="a restore skips 2^24 inodes per partition and epoch")
+def test_inode_numbers_of_a_small_cluster_fit_32_bits_after_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+    cluster.run_command("mkdir", "/shot")
+    inode_id = cluster.get_report("stat", "/shot")["inode"]
+    check_known_issue(inode_id < 1 << 32, f"inode_id={inode_id} exceeds 32 bits")

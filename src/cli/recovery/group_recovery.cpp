@@ -68,16 +68,14 @@ Task<Result<std::vector<ReachableReplica>>> list_fenced_replicas(ClusterConnecti
   co_return make_error(ErrorCode::kConflict, "a replica stopped during the command");
 }
 
-// Returns the replicas to promote. Errors: kConflict if the group changed meanwhile.
-Task<Result<std::vector<ReachableReplica>>> start_new_lineage(ClusterConnection& cluster,
-                                                              PartitionId partition_id,
-                                                              bool discards_unresponsive_members) {
+// Errors: kConflict if the group changed meanwhile.
+Task<Result<void>> start_new_lineage(ClusterConnection& cluster, PartitionId partition_id,
+                                     bool discards_unresponsive_members) {
   const RecoverySurvey survey = co_await survey_partition(cluster, partition_id);
   if (const Result<void> lost = check_majority_is_lost(survey.group, survey.replicas); !lost) {
     // An earlier command may have been interrupted after this step.
     const proto::ReplicaStatus& newest = survey.replicas.front().status;
-    if (is_awaiting_voters(partition_id, newest.lineage(), newest.membership()))
-      co_return survey.replicas;
+    if (is_awaiting_voters(partition_id, newest.lineage(), newest.membership())) co_return {};
     co_return Failure(lost.error());
   }
   if (!survey.unresponsive_ids.empty() && !discards_unresponsive_members) {
@@ -110,7 +108,7 @@ Task<Result<std::vector<ReachableReplica>>> start_new_lineage(ClusterConnection&
   QFS_CO_RETURN_IF_ERROR(
       co_await cluster.rpc_client.call(replicas.front().peer, kRecoverGroup, request,
                                        cluster.get_deadline(kRecoveryRequestTimeout)));
-  co_return replicas;
+  co_return {};
 }
 
 // Prefers the surviving members, and lists slow ones last.
@@ -167,8 +165,8 @@ Task<Result<void>> recover_partition(ClusterConnection& cluster, PartitionId par
       fmt::print(stderr, "Starting again: {}\n", result.error().message);
       continue;
     }
-    QFS_CO_ASSIGN_OR_RETURN(std::vector<ReachableReplica> replicas, std::move(result));
-    QFS_CO_RETURN_IF_ERROR(co_await promote_replicas(cluster, partition_id, std::move(replicas)));
+    QFS_CO_RETURN_IF_ERROR(std::move(result));
+    QFS_CO_RETURN_IF_ERROR(co_await promote_replicas(cluster, partition_id));
     co_return co_await wait_until_writable(cluster, std::set{partition_id});
   }
 }
@@ -223,17 +221,15 @@ Task<Result<void>> recover_controller(ClusterConnection& cluster, std::string ne
   QFS_CO_RETURN_IF_ERROR(co_await install_map(cluster, map, observations));
   cluster.view.update_map(map);
 
-  std::vector<ReachableReplica> replicas;
-  replicas.reserve(member_ids.size());
-  for (const NodeId node_id : member_ids) replicas.push_back({*cluster.view.find_peer(node_id)});
   proto::ImportGroupRequest request;
   request.set_group_id(kControllerGroupId);
   request.set_is_last(true);
   request.set_lineage(group.lineage());
   request.set_first_command(encode_initial_command(map));
-  QFS_CO_RETURN_IF_ERROR(co_await cluster.rpc_client.call(
-      replicas.front().peer, kImportGroup, request, cluster.get_deadline(kRecoveryRequestTimeout)));
-  co_return co_await promote_replicas(cluster, kControllerGroupId, replicas);
+  QFS_CO_RETURN_IF_ERROR(
+      co_await cluster.rpc_client.call(*cluster.view.find_peer(member_ids.front()), kImportGroup,
+                                       request, cluster.get_deadline(kRecoveryRequestTimeout)));
+  co_return co_await promote_replicas(cluster, kControllerGroupId);
 }
 
 }  // namespace quorumfs

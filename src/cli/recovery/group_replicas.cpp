@@ -90,9 +90,9 @@ std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, G
   return replicas;
 }
 
-Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id,
-                                    std::vector<ReachableReplica> replicas) {
-  size_t pending_count = replicas.size();
+Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id) {
+  const auto member_ids = cluster.view.find_group(group_id)->member_ids();
+  int pending_count = member_ids.size();
   int voter_count = 0;
   Result<void> result;
   WaitQueue promotion_ended;
@@ -104,7 +104,7 @@ Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id
     promotion_ended.notify_all();
   };
   TaskScope scope(cluster.loop);
-  for (const ReachableReplica& replica : replicas) scope.spawn(run_promotion(replica.peer.node_id));
+  for (const NodeId node_id : member_ids) scope.spawn(run_promotion(node_id));
   co_await promotion_ended.wait_until(
       [&] { return pending_count == 0 || voter_count >= kMinWritableVoterCount; });
   if (voter_count < kMinWritableVoterCount) co_return result;

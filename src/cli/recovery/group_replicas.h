@@ -31,10 +31,10 @@ std::string get_node_name(const ClusterView& view, NodeId node_id);
 std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, GroupId group_id,
                                                       const NodeObservations& observations);
 
-// Makes `replicas` voters again, after an import or a recovery has left one voter. Skips those
-// that the controller is removing, and leaves slow ones to it once the group has enough voters.
-Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id,
-                                    std::vector<ReachableReplica> replicas);
+// Makes the members that are up voters again, after an import or a recovery has left one voter.
+// Skips those that the controller is removing, and leaves slow ones to it once the group has enough
+// voters.
+Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id);
 
 // Has the controller replace the members that are down, and waits until these restored or recovered
 // partitions accept changes and have adopted the fragment locations of the storage nodes that are

@@ -70,11 +70,8 @@ class BackupRestoration {
     QFS_CO_RETURN_IF_ERROR(co_await suspend_partitions(/*starts_switch=*/true));
     QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(
         cluster_.view, std::bind_front(&BackupRestoration::finish_import, this)));
-    const NodeObservations observations = co_await survey_nodes(cluster_);
-    QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(cluster_.view, [&](PartitionId id) {
-      return promote_replicas(cluster_, id,
-                              list_reachable_replicas(cluster_.view, id, observations));
-    }));
+    QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(
+        cluster_.view, [&](PartitionId id) { return promote_replicas(cluster_, id); }));
     co_return co_await resume_partitions(/*is_cancellation=*/false);
   }
 
