@@ -182,7 +182,10 @@ GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcSer
   state_->register_handlers(rpc_server);
   register_handler<StateMachine>(
       kGetLeaderTime,
-      [&runtime](Replica&, StateMachine&, auto, RequestContext) -> Task<Result<proto::LeaderTime>> {
+      [this, &runtime](Replica&, StateMachine&, auto,
+                       RequestContext context) -> Task<Result<proto::LeaderTime>> {
+        QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(context.payload));
+        if (header.is_relayed) state_->listener_probe.request_packet_size_check();
         proto::LeaderTime response;
         response.set_time_ns(runtime.get_time().time_since_epoch() / 1ns);
         co_return response;

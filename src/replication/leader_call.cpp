@@ -8,8 +8,8 @@ constexpr int kSendMarginDivisor = 10;
 // The search for a successor starts within this fraction of a long timeout, and then asks a member
 // in each such fraction of that delay. Slow calls therefore cause few queries.
 constexpr int kSearchTimeDivisor = 4;
-// A call that has no result for this long has its route checked. Most failovers end sooner.
-constexpr Duration kMinRouteCheckDelay = 300ms;
+// Leaves time to find a relay before the send deadline of a write.
+constexpr Duration kMaxRouteCheckDelay = 800ms;
 
 class LeaderCall {
  public:
@@ -93,6 +93,7 @@ class LeaderCall {
           .is_relayed = relay.has_value()};
       response_ =
           co_await call_.send_attempt(destination, encode_routing_header(header), is_repetition);
+      if (*response_ && !relay) route_.record_direct_response();
       if (*response_ && !call_.options.is_long_running) {
         context.leader_latency.record_sample(runtime_.get_time() - start_time);
       }
@@ -103,6 +104,8 @@ class LeaderCall {
   }
 
   void check_route() {
+    // No write needs the controller, and a late heartbeat must not add load to a congested node.
+    if (call_.locator.get_group_id() == kControllerGroupId) return;
     const Leadership& leadership = call_.locator.get_leadership();
     if (const auto leader = call_.context.cluster_view.find_peer(leadership.leader_id)) {
       route_.start_check(*leader, leadership.term);
@@ -138,7 +141,9 @@ class LeaderCall {
                                   (call_.deadline - runtime_.get_time()) / kSearchTimeDivisor));
   LeaderLocator::Subscription subscription_;
   LeaderRoute& route_ = call_.locator.get_route();
-  const Duration route_check_delay_ = std::max(kMinRouteCheckDelay, silence_timeout_);
+  const Duration route_check_delay_ =
+      std::clamp(call_.context.get_silence_timeout(call_.context.leader_latency, call_.options),
+                 LeaderRoute::kMinSilence, kMaxRouteCheckDelay);
   TimePoint route_check_time_ = runtime_.get_time() + route_check_delay_;
   // Of the current attempt.
   Leadership leadership_;

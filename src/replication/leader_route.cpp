@@ -10,6 +10,7 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kCheckTimeout = 1s;
+constexpr Duration kSuccessorCheckDelay = 1s;
 // Between the checks of a leader that is reachable and only slow.
 constexpr Duration kDirectCheckInterval = 500ms;
 // If no route answers, this machine's own link may be congested.
@@ -39,10 +40,14 @@ void LeaderRoute::start_check(const Peer& leader, uint64_t term) {
   check_.spawn(run_check(leader, term));
 }
 
+void LeaderRoute::record_direct_response() {
+  next_check_time_ = std::max(next_check_time_, runtime_.get_time() + kMinSilence);
+}
+
 void LeaderRoute::restore_direct_route() {
   check_.cancel_all();
   relay_.reset();
-  next_check_time_ = {};
+  next_check_time_ = runtime_.get_time() + kSuccessorCheckDelay;
 }
 
 Task<void> LeaderRoute::run_check(Peer leader, uint64_t term) {
@@ -69,15 +74,19 @@ Task<void> LeaderRoute::run_check(Peer leader, uint64_t term) {
 }
 
 Task<void> LeaderRoute::probe_route(Peer peer, RoutingHeader header, Event& has_response) {
+  const TimePoint start_time = runtime_.get_time();
   const auto response = co_await rpc_client_.call_with_payload(peer, kGetLeaderTime, proto::Empty(),
                                                                encode_routing_header(header),
                                                                runtime_.get_time() + kCheckTimeout);
-  if (!response || has_response.is_set()) co_return;
+  if (!response) co_return;
+  const TimePoint response_time = runtime_.get_time();
+  // A busy leader answers its connections in any order.
+  if (header.is_relayed) co_await runtime_.sleep_for(2 * (response_time - start_time));
+  if (has_response.is_set()) co_return;
   has_response.set();
   const NodeId previous_id = get_relay_id();
   relay_.reset();
-  if (header.is_relayed)
-    relay_ = {peer, Duration(response->message.time_ns()), runtime_.get_time()};
+  if (header.is_relayed) relay_ = {peer, Duration(response->message.time_ns()), response_time};
   if (get_relay_id() != previous_id) handle_change_();
 }
 

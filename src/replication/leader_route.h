@@ -23,6 +23,8 @@ class LeaderRoute {
     TimePoint response_time;
   };
 
+  // A route is checked only after this long without a result. Most failovers end sooner.
+  static constexpr Duration kMinSilence = 300ms;
   // A route that has failed silently delays the choice by this long.
   static constexpr Duration kProbeInterval = 100ms;
 
@@ -37,7 +39,10 @@ class LeaderRoute {
   // Probes the direct route and then one member after another in the background, and chooses the
   // first route on which `leader` answers. Does nothing during and shortly after another check.
   void start_check(const Peer& leader, uint64_t term);
-  // For a new leader.
+  // The direct route works, so a call that is only slow needs no check.
+  void record_direct_response();
+  // For the successor of a known leader. It is not checked at once, because the handshakes and
+  // repeated calls of all its clients delay it.
   void restore_direct_route();
 
  private:

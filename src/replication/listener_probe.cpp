@@ -14,6 +14,20 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kConnectTimeout = 1s;
 // More than one, because a failure may be the peer's fault.
 constexpr int kPeerCount = 3;
+// Fills a jumbo frame.
+constexpr size_t kLargePayloadBytes = 9000;
+
+// Returns nullopt if `peer` does not answer a small request either.
+Task<std::optional<bool>> exchange_large_payload(RpcClient& rpc_client, Peer peer) {
+  const auto exchange_payload = [&](size_t length) {
+    return rpc_client.call_with_payload(peer, kEchoPayload, {},
+                                        Buffer::copy_from(std::string(length, '\0')),
+                                        rpc_client.get_runtime().get_time() + kConnectTimeout);
+  };
+  if (!co_await exchange_payload(0)) co_return std::nullopt;
+  co_return (co_await exchange_payload(kLargePayloadBytes)).has_value();
+}
+
 }  // namespace
 
 ListenerProbe::ListenerProbe(RpcClient& rpc_client, RpcServer& rpc_server,
@@ -26,6 +40,10 @@ ListenerProbe::ListenerProbe(RpcClient& rpc_client, RpcServer& rpc_server,
   rpc_server.register_handler(kProbeListener, [this](auto request, RequestContext) {
     return connect_to_node(request.node_id());
   });
+  rpc_server.register_handler(
+      kEchoPayload, [](auto, RequestContext context) -> Task<Result<Envelope<proto::Empty>>> {
+        co_return Envelope<proto::Empty>{{}, std::move(context.payload)};
+      });
 }
 
 Task<void> ListenerProbe::run(std::function<void()> handle_failure) {
@@ -34,9 +52,12 @@ Task<void> ListenerProbe::run(std::function<void()> handle_failure) {
   for (TimePoint probe_time = runtime_.get_time();;) {
     co_await runtime_.sleep_until(probe_time + runtime_.add_jitter(kProbeInterval));
     probe_time = runtime_.get_time();
-    const bool has_failed = co_await is_unreachable();
+    if (needs_packet_size_check_) needs_packet_size_check_ = co_await are_large_packets_lost();
+    const bool loses_large_packets = needs_packet_size_check_;
+    const bool has_failed = loses_large_packets || co_await is_unreachable();
     if (has_failed && gauge.Value() == 0) {
-      QFS_LOG_WARNING("peers cannot connect to this node, so it gives up its leaderships");
+      QFS_LOG_WARNING("peers cannot {} this node, so it gives up its leaderships",
+                      loses_large_packets ? "exchange large packets with" : "connect to");
     }
     gauge.Set(has_failed);
     if (has_failed) handle_failure();
@@ -81,6 +102,17 @@ Task<bool> ListenerProbe::is_unreachable() {
     ++failure_count;
   }
   co_return failure_count > kPeerCount / 2;
+}
+
+Task<bool> ListenerProbe::are_large_packets_lost() {
+  // A lost packet blocks its connection, so these calls share none with Raft.
+  RpcClient probe_client(runtime_, rpc_client_.get_network());
+  std::vector<Task<std::optional<bool>>> exchanges;
+  for (const Peer& peer : choose_peers())
+    exchanges.push_back(exchange_large_payload(probe_client, peer));
+  const auto results = co_await run_all(std::move(exchanges));
+  co_return std::ranges::count(results, std::optional(true)) == 0 &&
+      std::ranges::count(results, std::optional(false)) > kPeerCount / 2;
 }
 
 Task<Result<proto::ProbeListenerResponse>> ListenerProbe::connect_to_node(NodeId node_id) {

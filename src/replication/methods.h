@@ -51,5 +51,8 @@ inline constexpr Method<proto::RaftBatch, proto::Empty> kDeliverRaftBatch{
 // Errors: kNotFound if the receiver's cluster map lacks the node.
 inline constexpr Method<proto::ProbeListenerRequest, proto::ProbeListenerResponse> kProbeListener{
     312, "probe_listener", Access::kNode};
+// The response has the request's payload.
+inline constexpr Method<proto::Empty, proto::Empty> kEchoPayload{315, "echo_payload", Access::kNode,
+                                                                 Queueing::kNone};
 
 }  // namespace quorumfs

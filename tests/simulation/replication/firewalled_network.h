@@ -11,10 +11,31 @@ namespace quorumfs {
 struct Firewall {
   std::set<std::string> blocked_source_names;
   std::set<std::string> blocked_addresses;
+  // The connections that these hosts open stall at their first send of over 1,500 bytes.
+  std::set<std::string> small_mtu_source_names;
   // The connections to one address open in arrival order, and each takes this long.
   Duration handshake_duration{0};
   std::map<std::string, TimePoint> queue_end_times;
   std::map<std::string, int> connection_counts;
+};
+
+class SmallMtuStream final : public Stream {
+ public:
+  explicit SmallMtuStream(std::unique_ptr<Stream> transport) : transport_(std::move(transport)) {}
+
+  void start_receiving(Receiver& receiver) override { transport_->start_receiving(receiver); }
+  void send(std::span<const Buffer> buffers) override {
+    size_t length = 0;
+    for (const Buffer& buffer : buffers) length += buffer.size();
+    is_stalled_ |= length > 1500;
+    if (!is_stalled_) transport_->send(buffers);
+  }
+  size_t get_queued_bytes() const override { return transport_->get_queued_bytes(); }
+  std::string get_remote_address() const override { return transport_->get_remote_address(); }
+
+ private:
+  std::unique_ptr<Stream> transport_;
+  bool is_stalled_ = false;
 };
 
 // The network of `host` behind `firewall`.
@@ -33,7 +54,9 @@ class FirewalledNetwork final : public Network {
       end_time = std::max(end_time, host_.get_time()) + firewall_.handshake_duration;
       co_await host_.sleep_until(end_time);
     }
-    co_return co_await host_.get_network().connect(std::move(address));
+    QFS_CO_ASSIGN_OR_RETURN(auto stream, co_await host_.get_network().connect(std::move(address)));
+    if (!firewall_.small_mtu_source_names.contains(host_.get_name())) co_return std::move(stream);
+    co_return std::make_unique<SmallMtuStream>(std::move(stream));
   }
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,

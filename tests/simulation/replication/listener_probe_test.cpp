@@ -55,6 +55,21 @@ TEST(ListenerProbeTest, QueuedHandshakesDoNotDeposeLeader) {
   EXPECT_EQ(cluster.get_status(leader_id).term(), term);
 }
 
+TEST(ListenerProbeTest, LeaderWithARelayedClientHandsOverOnlyIfItLosesLargePackets) {
+  ReplicatedCluster cluster;
+  const NodeId leader_id = cluster.find_leader();
+  const std::string& leader_name = cluster.get_host(leader_id).get_name();
+  cluster.simulator.block_link("client", leader_name);
+  EXPECT_TRUE(is_ok(cluster.insert("first")));
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(cluster.find_leader(), leader_id);
+
+  cluster.firewall.small_mtu_source_names = {leader_name};
+  EXPECT_TRUE(is_ok(cluster.insert("second")));
+  cluster.simulator.run_for(5s);
+  EXPECT_NE(cluster.find_leader(), leader_id);
+}
+
 struct ProbingNode {
   ProbingNode(SimulatedHost& host, Firewall& firewall, const proto::ClusterMap& map, NodeId node_id)
       : network(host, firewall),
