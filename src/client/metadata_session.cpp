@@ -109,9 +109,7 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
   // The abort can take any route to the leader, and gives a definite result in place of a lost one.
   std::optional<Result<proto::MutationResponse>> abort_result;
   TaskScope abort_scope(runtime_);
-  Callback start_abort([&, leader_id = group_client_.get_presumed_leader(partition_id)] {
-    // A new leader has received the mutation again, and an abort would only lengthen its queue.
-    if (leader_id != 0 && group_client_.get_presumed_leader(partition_id) != leader_id) return;
+  Callback start_abort([&] {
     abort_scope.spawn(
         detail::store_result(send_abort(partition_id, sequence, epoch, deadline), abort_result));
   });
