@@ -2,7 +2,16 @@
 
 #include <gtest/gtest.h>
 
-// The last assertion of a test that shows one of the README's known issues. GoogleTest has no
-// expected failure, so the test is reported as skipped while `is_promise_kept` is false.
-#define CHECK_KNOWN_ISSUE(is_promise_kept) \
-  if (!(is_promise_kept)) GTEST_SKIP() << "known issue: expected " #is_promise_kept "; "
+#include <string_view>
+
+namespace quorumfs {
+
+// An expectation that one of the README's known issues can break. GoogleTest has no expected
+// failure, so the test continues, and is reported as skipped unless something else fails.
+template <typename Observation>
+void check_known_issue(bool is_promise_kept, std::string_view issue,
+                       const Observation& observation) {
+  if (!is_promise_kept) GTEST_SKIP() << "known issue: " << issue << ": " << observation;
+}
+
+}  // namespace quorumfs

@@ -8,6 +8,8 @@ namespace {
 class CircuitBreakerTest : public ClientFixture {
  protected:
   CircuitBreakerTest() {
+    // A leased append has no commit.
+    first = cluster.connect_client("first", {.use_write_leases = false});
     simulator.run_for(5s);
     const std::vector<int> leader_indexes = cluster.get_leader_indexes();
     for (int index = 0; slow_indexes.size() <= kVoterCount / 2; ++index) {
@@ -53,6 +55,7 @@ TEST_F(CircuitBreakerTest, AbortsOfARunningCommitAddNoLogEntries) {
 using OutageRecoveryTest = ClientFixture;
 
 TEST_F(OutageRecoveryTest, WriteJustAfterANetworkOutageSucceeds) {
+  first = cluster.connect_client("first", {.use_write_leases = false});
   int refusal_count = 0;
   for (const Duration outage_duration : {2500ms, 3300ms, 4200ms, 8000ms, 9000ms}) {
     ASSERT_TRUE(is_ok(append_text(*first, "a")));
@@ -64,7 +67,7 @@ TEST_F(OutageRecoveryTest, WriteJustAfterANetworkOutageSucceeds) {
     refusal_count += !append_text(*first, "c");
     simulator.run_for(1500ms);
   }
-  CHECK_KNOWN_ISSUE(refusal_count == 0) << refusal_count << " writes were refused";
+  check_known_issue(refusal_count == 0, "writes are refused just after an outage", refusal_count);
 }
 
 }  // namespace

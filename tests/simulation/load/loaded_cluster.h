@@ -17,7 +17,7 @@ struct Hardware {
   SimulatedHost::ProcessorCosts metadata_processor;
   SimulatedResource::Limits storage_disk;
   SimulatedResource::Limits storage_link;
-  bool use_write_leases = true;
+  bool use_write_leases = false;
 };
 
 struct WriteRecord {

@@ -7,6 +7,7 @@
 
 #include "client/data/data_path_options.h"
 #include "io/concurrent_loop.h"
+#include "support/known_issue.h"
 #include "support/open_loop_load.h"
 
 namespace quorumfs {
@@ -77,7 +78,6 @@ TEST(WriteWindowTest, WithoutItGoodputCollapses) {
   EXPECT_EQ(model.offer_load(4000, 5s).success_count, 0);
 }
 
-// Thousands of clients keep less of it; see the limits in docs/design/overload.md.
 TEST(WriteWindowTest, GoodputStaysAtTheCapacityAndRefusalsEndWithTheOverload) {
   for (const auto [client_count, capacity] : {std::pair{1, 2000}, {8, 2000}, {100, 5000}}) {
     SCOPED_TRACE(fmt::format("client_count={} capacity={}", client_count, capacity));
@@ -86,6 +86,22 @@ TEST(WriteWindowTest, GoodputStaysAtTheCapacityAndRefusalsEndWithTheOverload) {
     const WriteCounts counts = model.offer_load(2 * capacity, 10s);
     EXPECT_GT(counts.success_count, 0.98 * capacity * 10);
     EXPECT_LT(counts.other_error_count, 0.01 * capacity * 10);
+
+    model.offer_load(0.5 * capacity, 5s);
+    EXPECT_EQ(model.offer_load(0.5 * capacity, 5s).get_error_count(), 0);
+  }
+}
+
+// With a capacity of 1,500, each client has less than one write in flight.
+TEST(WriteWindowTest, GoodputOf3000ClientsStaysAtTheCapacity) {
+  for (const int capacity : {5000, 1500}) {
+    QueueModel model(3000, capacity);
+    model.offer_load(2 * capacity, 15s);
+    const WriteCounts counts = model.offer_load(2 * capacity, 10s);
+    check_known_issue(counts.success_count > 0.98 * capacity * 10 &&
+                          counts.other_error_count < 0.01 * capacity * 10,
+                      "thousands of clients keep only a share of the capacity",
+                      counts.success_count / (10.0 * capacity));
 
     model.offer_load(0.5 * capacity, 5s);
     EXPECT_EQ(model.offer_load(0.5 * capacity, 5s).get_error_count(), 0);
