@@ -18,6 +18,7 @@ def test_history_under_faults_has_no_violation(tmp_path, uses_leases):
         "--build-directory", BUILD_DIRECTORY, "--libraries", "2",
         "--set", f"client.use_write_leases={uses_leases}",
         "--set", f"client.use_file_read_leases={uses_leases}",
+        "--set", f"client.use_file_read_leases={uses_leases}",
         "--mounts", "2" if os.access("/dev/fuse", os.R_OK | os.W_OK) else "0",
         "--scenarios", "kill_2", "client_pause", "wipe_2",
     ]
