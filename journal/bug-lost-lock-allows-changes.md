@@ -23,6 +23,8 @@ Trusting a recent renewal would save the request, but not for a machine whose cl
 A model testing the first version found that a deleted lock file fenced its holder after 5 s, if it was open only for writing: nothing claimed it, and
 its removal ended its locks. A descriptor now claims its file when it requests a lock.
 
+Another model read that a write in several parts was checked only at its start. Nine pauses did not reproduce a loss; the check is now repeated every 2 s.
+
 **Cost.** A session with an exclusive lock pays one more request for each change, except for writes to its only locked file. A write sends it together with its shards; other changes take a round trip longer. Its changes are refused
 while a lock's partition is unavailable, because the holder cannot tell that from being cut off while the lock passes to another client. After a loss, unrelated processes of the same session get `EIO` too, until the holder unlocks or closes.
 

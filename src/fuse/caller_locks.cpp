@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kVerificationTimeout = 900ms;
 // For changes other than writes, which also outlast a slow election.
 constexpr Duration kVerificationRetryTimeout = 5s;
+// Covers a write of one part.
+constexpr Duration kVerificationLifetime = 2s;
 
 constexpr std::array kVerifiedOpcodes{FUSE_CREATE,   FUSE_MKNOD,   FUSE_MKDIR,    FUSE_SYMLINK,
                                       FUSE_LINK,     FUSE_UNLINK,  FUSE_RMDIR,    FUSE_RENAME,
@@ -60,13 +62,24 @@ Task<Result<WriteResult>> write_under_caller_locks(
     std::function<Task<Result<WriteResult>>(Event*)> write) {
   Client& client = request.get_context().client;
   if (!client.get_lock_manager().has_locks()) co_return co_await write(nullptr);
-  Event commit_gate;
+  std::optional<Event> commit_gate(std::in_place);
   std::optional<Result<WriteResult>> result;
   TaskScope scope(client.get_runtime());
-  scope.spawn(detail::store_result(write(&commit_gate), result));
+  scope.spawn(detail::store_result(write(&*commit_gate), result));
   const Result<void> verified = co_await verify_locks_before_write(request, written_inode_id);
   if (!verified && !result) co_return Failure(verified.error());
-  commit_gate.set();
+  commit_gate->set();
+  // Each part of a large write has its own deadline, so its commit needs a recent check.
+  const auto refresh_gate = [&]() -> Task<void> {
+    while (true) {
+      co_await client.get_runtime().sleep_for(kVerificationLifetime);
+      // Nothing waits for an open gate.
+      if (commit_gate->is_set()) commit_gate.emplace();
+      if (co_await verify_locks_before_write(request, written_inode_id)) commit_gate->set();
+    }
+  };
+  TaskScope refresh_scope(client.get_runtime());
+  refresh_scope.spawn(refresh_gate());
   co_await scope.join();
   co_return std::move(*result);
 }

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -86,6 +87,26 @@ def test_holder_of_a_lock_in_a_failed_partition_writes_to_a_healthy_one(start_cl
         cluster.kill_nodes(victims)
         wait_until(lambda: try_write(is_new_session=True))
         check_known_issue(try_write(is_new_session=False), "the holder's write was refused")
+
+
+def test_write_in_several_parts_does_not_outlast_the_lock(cluster):
+    first, second = cluster.mounts
+    with open_descriptor(first / "lock", os.O_RDWR | os.O_CREAT) as lock, \
+            open_descriptor(first / "data", os.O_RDWR | os.O_CREAT) as data, \
+            ThreadPoolExecutor(1) as executor:
+        def write_until_error():
+            end_time = time.monotonic() + 20
+            while time.monotonic() < end_time:
+                os.pwrite(data, bytes(32 << 20), 0)
+
+        for _ in range(3):
+            wait_until(lambda: try_flock(lock))
+            writes = executor.submit(write_until_error)
+            time.sleep(0.5)
+            take_over_lock(cluster)
+            assert isinstance(writes.exception(), OSError)
+            assert (second / "data").stat().st_size == len(b"new")
+            fcntl.flock(lock, fcntl.LOCK_UN)
 
 
 def test_command_under_flock_is_fenced(cluster):
