@@ -12,7 +12,7 @@ import pytest
 from local_cluster import run_quorumfs, wait_until
 
 FRAME_MAGIC = 0x31534651
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 HEADER_FORMAT = struct.Struct("<IBBHQQIIII")
 CLIENT_METHOD_IDS = {
     100, 101, 110, 111, 200, 201, 202, 300, 307, 308, 400, 401, 402, 403, 404, 405, 406,
@@ -95,7 +95,7 @@ def test_malformed_and_oversized_frames_get_errors(cluster):
     address = get_listen_address(cluster)
     for request, expected_message in [
         (encode_header(magic=7), b"malformed frame: magic is 0x7"),
-        (encode_header(version=1), b"protocol version 1"),
+        (encode_header(version=2), b"protocol version 2"),
         (encode_header(kind=9), b"unknown kind 9"),
         (encode_header(payload_length=2**32 - 1), b"oversized frame"),
         (encode_header(message_length=4) + b"data", b"expected checksum"),
