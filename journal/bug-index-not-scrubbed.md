@@ -28,6 +28,9 @@ because one changed bit there stopped the whole node.
 Failing the disk would rebuild terabytes for one block. A RocksDB compaction rewrites a damaged table only if every
 block is cached, and otherwise stops the store.
 
+The first version also created an absent identity file. A model that tested it showed that this marked the bare mount point of
+a detached disk as a disk of the node.
+
 ## Tests
 
 `test_store_scrub.py`, `DamageDetectionTest.ScrubReplacesADamagedIndexAndDropsOnlyTheUnreadableBlocks` and

@@ -21,6 +21,11 @@ retry of an applied mutation still gets its first result. Appends under an exist
 
 Deciding by the leader's own disk would miss full followers, and one full disk would stop the partition.
 
+A model that tested the first version found that the refusals outlasted the deletion of every file: RocksDB frees space only
+in compactions, which further writes would have started. A node that is low on space now compacts its store, for at most a
+tenth of the time, and the limit is twice the space that this needs.
+
 ## Tests
 
+`test_deletions_end_the_refusals_of_full_metadata_disks` and
 `SpaceLimitTest.NearlyFullMetadataDisksRefuseGrowthAndAllowDeletion`.

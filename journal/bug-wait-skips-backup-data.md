@@ -31,6 +31,8 @@ Reusing the retired location would have needed a fence against delayed deletions
 
 The first version compared only epochs. A model that tested the fix found that a restore brings back the records of
 segments that only an expired backup had kept, and that these counted as lost. The check now uses the rule of reclamation.
+The false report remains after the restore of a 0.4.0 backup, if a later backup of that release had a longer retention:
+its single retention period does not tell when a segment was reclaimed.
 
 ## Tests
 

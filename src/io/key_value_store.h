@@ -63,6 +63,9 @@ class KeyValueStore : public KeyValueReader {
   virtual std::unique_ptr<KeyValueReader> create_snapshot() = 0;
   // Makes all earlier writes durable. Blocks; call it inside Disk::run().
   virtual Result<void> flush() = 0;
+  // Starts to free the space of deleted keys in the background. It does nothing while such a
+  // compaction runs, and for nine times its duration afterwards.
+  virtual void start_compaction() = 0;
   // Returns the arguments for verify_file() that together cover what a restart depends on.
   virtual std::vector<std::string> list_files() = 0;
   // Verifies the checksums on the device, bypassing all caches, and returns the file's size. A file

@@ -12,6 +12,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
+#include <future>
 #include <mutex>
 #include <shared_mutex>
 
@@ -183,6 +185,7 @@ class RocksDbStore final : public KeyValueStore {
  public:
   explicit RocksDbStore(rocksdb::DB* database)
       : database_(database), reader_(create_reader(nullptr)) {}
+  ~RocksDbStore() override { database_->DisableManualCompaction(); }
 
   Result<std::optional<std::string>> get(std::string_view key) const override {
     return reader_->get(key);
@@ -224,6 +227,22 @@ class RocksDbStore final : public KeyValueStore {
     return convert_status(database_->Flush({}), database_->GetName());
   }
 
+  void start_compaction() override {
+    using Clock = std::chrono::steady_clock;
+    const std::lock_guard lock(compaction_mutex_);
+    if (Clock::now() < next_compaction_time_.load()) return;
+    next_compaction_time_ = Clock::time_point::max();
+    // It can take longer than a disk's operations may.
+    compaction_ = std::async(std::launch::async, [this] {
+      const Clock::time_point start_time = Clock::now();
+      rocksdb::CompactRangeOptions options;
+      options.exclusive_manual_compaction = false;
+      // The next write or flush reports a failure.
+      database_->CompactRange(options, nullptr, nullptr).PermitUncheckedError();
+      next_compaction_time_ = start_time + 10 * (Clock::now() - start_time);
+    });
+  }
+
   std::vector<std::string> list_files() override { return list_rocksdb_files(*database_); }
 
   Result<uint64_t> verify_file(const std::string& name) override {
@@ -262,6 +281,10 @@ class RocksDbStore final : public KeyValueStore {
   // Shared by the writes in progress.
   std::shared_mutex write_mutex_;
   std::atomic<uint64_t> skipped_key_count_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> next_compaction_time_;
+  std::mutex compaction_mutex_;
+  // Guarded by `compaction_mutex_`. Its destructor waits for the compaction.
+  std::future<void> compaction_;
 };
 
 }  // namespace

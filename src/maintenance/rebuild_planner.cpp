@@ -97,7 +97,7 @@ std::optional<proto::FragmentLocation> RebuildPlanner::find_unblocking_move(
       continue;
     }
     for (const proto::FragmentLocation& source : record.layout().locations()) {
-      const proto::FragmentLocation target = make_location(source.shard_index(), node->node_id());
+      proto::FragmentLocation target = make_location(source.shard_index(), node->node_id());
       const proto::NodeRecord* source_node = context_.view.find_node(source.node_id());
       if (source_node != nullptr && can_receive_fragment(*source_node) &&
           is_location_allowed(record, target) &&

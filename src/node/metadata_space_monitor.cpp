@@ -7,6 +7,7 @@ namespace {
 
 constexpr char kStorePath[] = "replication/store";
 constexpr Duration kMeasurementInterval = 500ms;
+constexpr Duration kCompactionInterval = 10s;
 // RocksDB limits the input of one compaction to 25 table files of 64 MiB.
 constexpr uint64_t kMaxCompactionBytes = uint64_t{2} << 30;
 
@@ -24,25 +25,42 @@ uint64_t measure_store_bytes(Disk& disk) {
   return byte_count;
 }
 
-bool lacks_space(Disk& disk, uint64_t journal_bytes) {
+enum class SpaceLevel { kSufficient, kLow, kTooLowForCompaction };
+
+SpaceLevel measure_space(Disk& disk, uint64_t journal_bytes) {
   const Result<DiskUsage> usage = disk.get_usage();
-  return usage && usage->available_bytes < journal_bytes + kMaxCompactionBytes &&
-         usage->available_bytes < journal_bytes + measure_store_bytes(disk);
+  if (!usage || usage->available_bytes >= journal_bytes + 2 * kMaxCompactionBytes) {
+    return SpaceLevel::kSufficient;
+  }
+  const uint64_t compaction_bytes = std::min(measure_store_bytes(disk), kMaxCompactionBytes);
+  if (usage->available_bytes < journal_bytes / 2 + compaction_bytes) {
+    return SpaceLevel::kTooLowForCompaction;
+  }
+  // The store grows further until the leaders refuse that, and a compaction must still fit then.
+  return usage->available_bytes < journal_bytes + 2 * compaction_bytes ? SpaceLevel::kLow
+                                                                       : SpaceLevel::kSufficient;
 }
 
 }  // namespace
 
-MetadataSpaceMonitor::MetadataSpaceMonitor(Runtime& runtime, Disk& disk, uint64_t journal_bytes)
+MetadataSpaceMonitor::MetadataSpaceMonitor(Runtime& runtime, Disk& disk, GroupHost& host,
+                                           uint64_t journal_bytes)
     : tasks_(runtime) {
-  tasks_.spawn(measure_periodically(runtime, disk, journal_bytes));
+  tasks_.spawn(measure_periodically(runtime, disk, host, journal_bytes));
 }
 
-Task<void> MetadataSpaceMonitor::measure_periodically(Runtime& runtime, Disk& disk,
+Task<void> MetadataSpaceMonitor::measure_periodically(Runtime& runtime, Disk& disk, GroupHost& host,
                                                       uint64_t journal_bytes) {
+  TimePoint next_compaction_time;
   while (true) {
-    const bool is_low = co_await disk.run([&] { return lacks_space(disk, journal_bytes); });
+    const SpaceLevel level = co_await disk.run([&] { return measure_space(disk, journal_bytes); });
+    const bool is_low = level != SpaceLevel::kSufficient;
     if (is_low && !is_space_low_) QFS_LOG_WARNING("the disk of the replicas is nearly full");
     is_space_low_ = is_low;
+    if (level == SpaceLevel::kLow && runtime.get_time() >= next_compaction_time) {
+      co_await host.compact_store();
+      next_compaction_time = runtime.get_time() + kCompactionInterval;
+    }
     co_await runtime.sleep_for(kMeasurementInterval);
   }
 }

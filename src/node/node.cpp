@@ -73,7 +73,7 @@ Task<Result<void>> Node::start_roles() {
     has_started_replicas_ = started.has_value();
     if (started) {
       metadata_space_monitor_.emplace(environment_.runtime, get_metadata_disk(),
-                                      options_.replication.journal_bytes);
+                                      metadata_->get_host(), options_.replication.journal_bytes);
     }
     if (started && options_.storage.scrub_bytes_per_second != 0) {
       metadata_->get_host().start_scrubber(
@@ -110,6 +110,7 @@ Task<Result<void>> Node::start_roles() {
 void Node::stop_roles() {
   rpc_server_.stop();
   has_started_replicas_ = false;
+  metadata_space_monitor_.reset();
   metadata_.reset();
   extent_copier_.reset();
   storage_.reset();
@@ -135,7 +136,9 @@ Task<void> Node::rewrite_identity(size_t disk_index) {
   Disk& disk = *identity_.disks[disk_index];
   const auto write_after_delay = [&](Duration delay) -> Task<void> {
     co_await environment_.runtime.sleep_for(delay);
-    const Result<void> result = co_await disk.run([&] {
+    const Result<void> result = co_await disk.run([&]() -> Result<void> {
+      // Below the mount point of a detached disk, the file must not be created.
+      QFS_RETURN_IF_ERROR(disk.open_file(kIdentityPath, {}));
       return write_record_file(disk, kIdentityPath, identity_.disk_identities[disk_index]);
     });
     if (!result) QFS_LOG_WARNING("cannot rewrite an identity: {}", format_error(result.error()));

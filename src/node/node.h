@@ -96,8 +96,8 @@ class Node {
   std::optional<ExtentCopier> extent_copier_;
   RateLimiter metadata_scrub_limiter_{environment_.runtime,
                                       options_.storage.scrub_bytes_per_second};
-  std::optional<MetadataSpaceMonitor> metadata_space_monitor_;
   std::optional<MetadataRole> metadata_;
+  std::optional<MetadataSpaceMonitor> metadata_space_monitor_;
   bool has_started_replicas_ = false;
   std::optional<MapSubscriber> map_subscriber_;
   std::optional<HeartbeatSender> heartbeat_sender_;

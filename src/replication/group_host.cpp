@@ -251,6 +251,14 @@ std::shared_ptr<Replica> GroupHost::find_replica(GroupId group_id) {
 
 std::vector<proto::ReplicaStatus> GroupHost::get_statuses() const { return state_->get_statuses(); }
 
+Task<void> GroupHost::compact_store() {
+  const ReplicaSet::Replicas replicas = state_->replicas.get_replicas();
+  for (const auto& [group_id, replica] : replicas) {
+    if (!co_await replica->save_state()) co_return;
+  }
+  if (co_await state_->storage.flush_store()) state_->storage.get_store().start_compaction();
+}
+
 void GroupHost::start_scrubber(Duration interval, ScrubThrottle throttle) {
   state_->tasks.spawn(state_->storage.run_scrubber(interval, std::move(throttle)));
 }

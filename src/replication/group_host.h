@@ -113,6 +113,8 @@ class GroupHost {
   std::vector<proto::ReplicaStatus> get_statuses() const;
   // After a disk error, every replica has stopped until the process restarts.
   const std::optional<Error>& get_disk_error() const;
+  // Stores the changes of all replicas, and calls KeyValueStore::start_compaction().
+  Task<void> compact_store();
   // Starts ReplicaStorage::run_scrubber(). Requires a successful start().
   void start_scrubber(Duration interval, ScrubThrottle throttle);
   RpcClient& get_rpc_client() { return rpc_client_; }

@@ -78,6 +78,8 @@ class SimulatedStore final : public KeyValueStore {
     return {};
   }
 
+  void start_compaction() override {}
+
   std::vector<std::string> list_files() override { return {"table"}; }
 
   Result<uint64_t> verify_file(const std::string&) override {

@@ -4,11 +4,12 @@ import contextlib
 import errno
 import os
 import shutil
+import time
 
 import pytest
 
 from disk_support import mount_tmpfs
-from local_cluster import run_quorumfs
+from local_cluster import run_quorumfs, wait_until
 
 
 def fill_file_system(directory):
@@ -59,3 +60,19 @@ def test_nodes_restart_on_full_file_systems(cluster_on_small_disks):
         (disk / "filler").unlink()
     cluster.start()
     assert cluster.run_command("get", "--quiet", "/file", "-").stdout == contents
+
+
+def test_deletions_end_the_refusals_of_full_metadata_disks(cluster_on_small_disks):
+    cluster, _ = cluster_on_small_disks
+    run_quorumfs("cluster", "up", cluster.directory, "--mounts", 1)
+    mount = cluster.directory / "mnt0"
+    with pytest.raises(OSError) as error:
+        for index in range(1000):
+            (mount / str(index)).touch()
+            os.setxattr(mount / str(index), "user.thumbnail", os.urandom(60_000))
+            # The margin of these small disks must outlast the delay of a heartbeat.
+            time.sleep(0.1)
+    assert error.value.errno == errno.ENOSPC
+    for path in mount.iterdir():
+        path.unlink()
+    wait_until(lambda: cluster.run_command("mkdir", "/new", check=False).returncode == 0)

@@ -38,3 +38,19 @@ def test_voter_with_a_damaged_store_is_reported_and_replaced(start_cluster):
     wait_until(lambda: find_node(cluster, name)["failed_disk_count"] == 1)
     wait_until(lambda: name not in cluster.get_report("status")["partitions"][0]["members"])
     cluster.run_command("backfill", "wait")
+
+
+def test_damaged_identity_is_rewritten_but_an_absent_one_is_not_created(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0,
+                            settings={"storage.scrub_interval_ms": 1000})
+    path = cluster.directory / "node.0/identity"
+    contents = path.read_bytes()
+    overwrite_bytes(path, 12)
+    wait_until(lambda: path.read_bytes() == contents)
+
+    def is_rewrite_refused():
+        # As below the mount point of a detached disk. A rewrite may be in progress.
+        path.unlink(missing_ok=True)
+        return "cannot rewrite an identity" in cluster.read_log(0)
+
+    wait_until(is_rewrite_refused)

@@ -62,6 +62,11 @@ TEST_F(SpaceLimitTest, DeletionFreesSpaceAfterARepairOnAFullCluster) {
   simulator_.run_for(30s);
   crash_nodes({kMetadataNodeCount});
   simulator_.run_for(2min);
+  for (int node = kMetadataNodeCount + 1; node < cluster_->get_node_count(); ++node) {
+    // Compaction needs 4% of the capacity, less the last piece of a repair.
+    EXPECT_LT(cluster_->get_host(node).get_metrics().get_values()["storage_used_bytes"],
+              kCapacityBytes * 0.975);
+  }
   for (const char* name : {"0", "1", "2"}) remove_file(name);
   simulator_.run_for(2min);
   EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
