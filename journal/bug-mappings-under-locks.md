@@ -12,6 +12,9 @@ So stores before an unlock need no `msync`.
 That does not cover two mounts that lock different records of one page at the same time. `SharedPages` keeps a copy of each page in which a byte-range lock begins or ends, divides it at those boundaries,
 and omits the unchanged pieces from a page write.
 
+A model that tested the first version found two faults. Dropping a dirty page commits that page alone, so an unlock with 64 MiB of them took 59 s. And 32 such calls occupied every thread of the refresher,
+whose timeout of 2 s then let another unlock skip its pages. The mount now first opens and closes the file itself, which writes the pages in large requests. Lock calls use at most 16 threads, and wait without that timeout.
+
 **Options that were not built.**
 
 - `FUSE_NOTIFY_INVAL_INODE`. It waits for dirty pages inside a write to `/dev/fuse`, which keeps the device open, so a mount that is killed then would never exit. The
@@ -21,4 +24,4 @@ and omits the unchanged pieces from a page write.
 **Cost.** One attribute request per granted lock. A mapped file is read again after each lock call. If the refresher cannot reach the mount, as after `umount -l`, a lock on such a file is refused.
 Mappings without locks still overwrite whole pages.
 
-**Tests.** `test_mappings_of_two_mounts_are_coherent_under_a_lock` and `test_page_write_keeps_the_record_that_another_mount_has_locked` in `tests/cluster/test_page_writes.py`.
+**Tests.** The tests with locks in `tests/cluster/test_page_writes.py`.

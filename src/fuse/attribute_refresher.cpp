@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kCreatedName = "created";
 constexpr const char* kVerifiedName = "verified";
+constexpr const char* kFlushedName = "flushed";
 constexpr double kDirectoryCacheSeconds = 1e6;
 // The first lookup of a directory needs the root's lock, which the waiting caller may hold.
 constexpr Duration kAccessTimeout = 2s;
@@ -42,6 +43,14 @@ Result<void> store_and_read_attributes(const Descriptor& root, const std::string
   return {};
 }
 
+// close(2) writes the dirty pages in large requests and waits for them. Dropping a page writes it
+// too, but with one commit per page, which is the fallback if this process may not open the file.
+Result<void> write_dirty_pages(const Descriptor& root, const std::string& directory_name) {
+  const std::string path = fmt::format("{}/{}", directory_name, kFlushedName);
+  const Descriptor file(openat(root.get_number(), path.c_str(), O_RDONLY | O_CLOEXEC));
+  return {};
+}
+
 }  // namespace
 
 AttributeRefresher::AttributeRefresher(EventLoop& loop, MountContext& context)
@@ -66,10 +75,32 @@ Task<Result<void>> AttributeRefresher::refresh_attributes(std::shared_ptr<MountN
 }
 
 Task<Result<void>> AttributeRefresher::discard_cached_pages(std::shared_ptr<MountNode> node) {
-  while (std::shared_ptr<Refresh> earlier_refresh = find_refresh(*node)) {
-    QFS_CO_RETURN_IF_ERROR(co_await wait_for_result(std::move(earlier_refresh)));
-  }
-  co_return co_await wait_for_result(start_refresh(node, ++discard_count_));
+  const auto discard = std::make_shared<Discard>();
+  scope_.spawn(run_discard(std::move(node), discard));
+  co_await discard->finished.wait();
+  co_return discard->result;
+}
+
+// The caller holds no lock of the kernel, so these waits need no timeout.
+Task<void> AttributeRefresher::run_discard(std::shared_ptr<MountNode> node,
+                                           std::shared_ptr<Discard> discard) {
+  const std::optional<Semaphore::Permit> permit = co_await discard_slots_.acquire();
+  const auto position = flushed_nodes_.insert(flushed_nodes_.end(), node);
+  std::ignore = co_await accessor_.run_call(
+      context_.session.get_clone().get_identity(), node->node_id,
+      [prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
+        return write_dirty_pages(root, prefix + std::to_string(index));
+      });
+  flushed_nodes_.erase(position);
+  const auto wait_for_end = [](const std::shared_ptr<Refresh>& refresh) {
+    return refresh->progressed.wait_until([refresh] { return refresh->result.has_value(); });
+  };
+  while (const std::shared_ptr<Refresh> earlier = find_refresh(*node))
+    co_await wait_for_end(earlier);
+  const std::shared_ptr<Refresh> refresh = start_refresh(node, ++discard_count_);
+  co_await wait_for_end(refresh);
+  discard->result = *refresh->result;
+  discard->finished.set();
 }
 
 Task<void> AttributeRefresher::record_write(MountNode& node, uint64_t end_offset) {
@@ -166,7 +197,15 @@ bool AttributeRefresher::answer_own_request(fuse_req_t request, std::string_view
   const auto access = accessor_.find_access(fuse_req_ctx(request)->pid);
   if (!access) return false;
   const uint32_t opcode = context_.session.get_request_header().opcode;
-  if (opcode == FUSE_GETATTR) {
+  if (opcode == FUSE_OPEN) {
+    fuse_file_info file{};
+    file.direct_io = file.keep_cache = 1;
+    file.fh = kOwnOpenHandle;
+    fuse_reply_open(request, &file);
+  } else if (name == kFlushedName ||
+             context_.session.get_request_header().nodeid == access->node_id) {
+    reply_with_flushed_file(request, access->node_id, opcode);
+  } else if (opcode == FUSE_GETATTR) {
     const MountNode& node = *context_.nodes.get_node(context_.session.get_request_header().nodeid);
     const struct stat status = to_stat(node.kernel_attributes.get_latest());
     fuse_reply_attr(request, &status, node.node_id == FUSE_ROOT_ID ? 0 : kDirectoryCacheSeconds);
@@ -195,6 +234,25 @@ void AttributeRefresher::reply_with_directory(fuse_req_t request, size_t index) 
                                .attr = to_stat(attributes),
                                .attr_timeout = kDirectoryCacheSeconds,
                                .entry_timeout = kDirectoryCacheSeconds};
+  fuse_reply_entry(request, &entry);
+}
+
+// The kernel must ignore these attributes, because a new mtime would make it drop the pages.
+void AttributeRefresher::reply_with_flushed_file(fuse_req_t request, fuse_ino_t node_id,
+                                                 uint32_t opcode) {
+  MountNode& node = **std::ranges::find(flushed_nodes_, node_id, &MountNode::node_id);
+  if (node.lookup_count == 0) {
+    fuse_reply_err(request, ENOENT);
+    return;
+  }
+  context_.session.discard_earlier_attribute_replies(node_id);
+  fuse_entry_param entry{.ino = node_id, .attr = to_stat(node.kernel_attributes.get_latest())};
+  entry.attr.st_size = node.kernel_attributes.get_expected_size();
+  if (opcode == FUSE_GETATTR) {
+    fuse_reply_attr(request, &entry.attr, 0);
+    return;
+  }
+  ++node.lookup_count;
   fuse_reply_entry(request, &entry);
 }
 

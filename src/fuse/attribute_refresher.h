@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <list>
+
 #include "fuse/failure_log.h"
 #include "fuse/mount_accessor.h"
 #include "fuse/node_table.h"
@@ -19,6 +21,9 @@ struct MountContext;
 // See docs/design/kernel-caches.md.
 class AttributeRefresher {
  public:
+  // In fuse_file_info::fh of the files that it opens itself.
+  static constexpr uint64_t kOwnOpenHandle = 0;
+
   AttributeRefresher(EventLoop& loop, MountContext& context);
 
   // Waits until the kernel has the changes that are recorded for `node`. It also succeeds if the
@@ -36,7 +41,8 @@ class AttributeRefresher {
   // before one starts, so that a series of them cannot starve a refresh.
   Task<void> wait_for_refresh(const MountNode& node);
 
-  // Answers the LOOKUP, GETATTR or MKNOD if a refresh has caused it, and returns whether it did.
+  // Answers the LOOKUP, GETATTR, MKNOD or OPEN if a refresh has caused it, and returns whether it
+  // did.
   bool answer_own_request(fuse_req_t request, std::string_view name);
   // Ends all waits. Call it when the session stops receiving.
   void stop_refreshes();
@@ -56,6 +62,15 @@ class AttributeRefresher {
     WaitQueue progressed;
   };
 
+  struct Discard {
+    Result<void> result;
+    Event finished;
+  };
+
+  // A discard can wait for page writes, so it leaves half of MountAccessor's calls to refreshes.
+  static constexpr size_t kMaxDiscardCount = 16;
+
+  Task<void> run_discard(std::shared_ptr<MountNode> node, std::shared_ptr<Discard> discard);
   std::shared_ptr<Refresh> find_refresh(const MountNode& node) const;
   std::shared_ptr<Refresh> start_refresh(const std::shared_ptr<MountNode>& node,
                                          int64_t mtime_offset_ns);
@@ -63,6 +78,7 @@ class AttributeRefresher {
   Task<void> run_refresh(std::shared_ptr<Refresh> refresh);
   Task<Result<void>> attempt_refresh(Refresh& refresh);
   void reply_with_directory(fuse_req_t request, size_t index);
+  void reply_with_flushed_file(fuse_req_t request, fuse_ino_t node_id, uint32_t opcode);
   void reply_with_file(fuse_req_t request, Refresh& refresh);
 
   MountContext& context_;
@@ -71,6 +87,8 @@ class AttributeRefresher {
   FailureLog failure_log_;
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<Refresh>> refreshes_;
   int64_t discard_count_ = 0;
+  Semaphore discard_slots_{kMaxDiscardCount};
+  std::list<std::shared_ptr<MountNode>> flushed_nodes_;
   bool is_stopped_ = false;
   MountAccessor accessor_;
   TaskScope scope_;

@@ -160,7 +160,6 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   if (!call.is_plain_write(transfer.data.size()))
     co_await context.session.wait_for_queued_requests();
   transfer.later_length = ticket->get_later_length();
-  transfer.has_appended = context.open_files.at(write.open_handle).has_appended;
   const Result<WriteKind> kind = co_await classify_write(context.caller_inspector, call, transfer,
                                                          follows_append || position > 0);
   const bool is_overwrite = kind && *kind == WriteKind::kOverwrite;
@@ -188,7 +187,6 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   } else {
     const bool follows_failed_part = follows_append && last_append &&
                                      !last_append->allows_next_part && !call.is_synchronous_write();
-    context.open_files.at(write.open_handle).has_appended = true;
     last_append = {.thread_id = call.thread_id, .end_offset = end_offset};
     if (follows_failed_part) {
       co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");

@@ -46,7 +46,6 @@ struct OpenFile {
   FileClaim claim;
   // Keyed by thread id.
   std::map<pid_t, SplitWrite> split_writes;
-  bool has_appended = false;
   std::optional<off_t> last_read_offset;
 };
 

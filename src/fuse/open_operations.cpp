@@ -178,13 +178,26 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   co_return request.reply_success();
 }
 
+void dispatch_open(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file) {
+  if (KernelSession::get_context(request).attribute_refresher.answer_own_request(request, ""))
+    return;
+  dispatch_request<handle_open>(request, node_id, file);
+}
+
+template <auto kHandler>
+void dispatch_close(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file) {
+  if (file->fh != AttributeRefresher::kOwnOpenHandle)
+    return dispatch_request<kHandler>(request, node_id, file);
+  fuse_reply_err(request, 0);
+}
+
 }  // namespace
 
 void register_open_operations(fuse_lowlevel_ops& operations) {
-  operations.open = dispatch_request<handle_open>;
+  operations.open = dispatch_open;
   operations.create = dispatch_request<handle_create>;
-  operations.flush = dispatch_request<handle_flush>;
-  operations.release = dispatch_request<handle_release>;
+  operations.flush = dispatch_close<handle_flush>;
+  operations.release = dispatch_close<handle_release>;
 }
 
 }  // namespace quorumfs

@@ -187,9 +187,8 @@ Task<Result<WriteKind>> classify_write(CallerInspector& inspector, SystemCall ca
   // The flags of an AIO write are gone once io_submit(2) has returned. It waits for an append,
   // unless the kernel's size grows during the submission.
   const bool may_append = write.is_at_possible_size || follows_append;
-  if ((has_append_flag(write) ? !may_append : may_append && write.has_appended) &&
-      has_left_writing_call(call)) {
-    co_return may_append ? WriteKind::kAmbiguous : WriteKind::kOverwrite;
+  if (has_append_flag(write) && !may_append && has_left_writing_call(call)) {
+    co_return WriteKind::kOverwrite;
   }
   co_return get_descriptor_kind(write);
 }

@@ -21,8 +21,6 @@ struct TransferRequest {
   bool is_at_possible_size = false;
   // Of the thread's later write requests that are queued for the file.
   uint64_t later_length = 0;
-  // An earlier write of the open file was an append.
-  bool has_appended = false;
 };
 
 // kAmbiguous if both an append and an overwrite match the request.

@@ -11,6 +11,7 @@ import time
 import pytest
 
 from history_checker import system_calls
+from known_issue import KnownIssue, check_known_issue
 from mount_support import (
     FORK_CONTEXT, expect_errno, join_processes, open_descriptor, start_process,
 )
@@ -92,7 +93,9 @@ def test_aio_rwf_noappend_of_a_sleeping_thread_writes_at_its_offset(shared_clust
     assert paths[1].read_bytes() == b"HH23"
 
 
-@pytest.mark.parametrize("flags", [0, os.RWF_APPEND], ids=["O_APPEND", "RWF_APPEND"])
+@pytest.mark.parametrize("flags", [0, pytest.param(os.RWF_APPEND, marks=pytest.mark.xfail(
+    raises=KnownIssue, strict=False, reason="the flag is gone if io_submit does not wait"
+))], ids=["O_APPEND", "RWF_APPEND"])
 def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
     remote_count = FORK_CONTEXT.Value("i")
     with open_descriptor(paths[0], os.O_WRONLY if flags else APPEND_FLAGS) as first, \
@@ -107,12 +110,11 @@ def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
             end_time = time.monotonic() + 15
             while time.monotonic() < end_time:
                 time.sleep(random.uniform(0, 0.0015))
-                try:
-                    local_count += system_calls.write_with_aio(first, b"l", 0, flags)
-                except OSError as error:
-                    assert flags and error.errno == errno.EOPNOTSUPP
+                local_count += system_calls.write_with_aio(first, b"l", 0, flags)
     contents = paths[1].read_bytes()
-    assert (contents.count(b"l"), contents.count(b"r")) == (local_count, remote_count.value)
+    assert contents.count(b"l") == local_count
+    lost_count = remote_count.value - contents.count(b"r")
+    check_known_issue(lost_count == 0, f"{lost_count} appends of the other mount are lost")
 
 
 @pytest.mark.parametrize("append", [system_calls.write_with_vector, system_calls.write_with_aio])

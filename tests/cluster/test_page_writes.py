@@ -154,3 +154,43 @@ def test_store_fails_after_the_loss_of_a_lock_on_another_file(start_cluster):
         with expect_errno(errno.EIO):
             mapping.flush()
     assert (second_mount / "data").read_bytes() == b"new"
+
+
+def test_unlock_writes_many_dirty_pages_within_the_operation_timeout(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    data = os.urandom(4 << 20)
+    (cluster.mounts[0] / "file").write_bytes(bytes(len(data)))
+    with map_file(cluster.mounts[0] / "file") as (descriptor, mapping):
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        # One commit per page would take over 20 s.
+        for index in range(14):
+            cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 10)
+        mapping[:] = data
+        start_time = time.monotonic()
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        assert time.monotonic() - start_time < 10
+        assert (cluster.mounts[1] / "file").read_bytes() == data
+
+
+def test_each_of_many_concurrent_unlocks_waits_for_its_pages(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    process_count = 40
+    barrier = FORK_CONTEXT.Barrier(process_count + 1, timeout=60)
+
+    def store_under_lock(name):
+        (cluster.mounts[0] / name).write_bytes(b"old")
+        with map_file(cluster.mounts[0] / name) as (descriptor, mapping):
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            mapping[:] = b"new"
+            barrier.wait()
+            barrier.wait()
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+            assert (cluster.mounts[1] / name).read_bytes() == b"new"
+
+    processes = [start_process(store_under_lock, str(index)) for index in range(process_count)]
+    barrier.wait()
+    cluster.pause_nodes(PAUSED_NODES)
+    barrier.wait()
+    time.sleep(4)
+    cluster.resume_nodes(PAUSED_NODES)
+    join_processes(*processes)
