@@ -35,9 +35,19 @@ def is_locked(directory):
 
 def test_node_keeps_answering_while_it_deletes_a_replica_on_a_hung_disk(start_cluster, tmp_path):
     journal_sizes = {"storage.journal_bytes": 4 << 20, "replication.journal_bytes": 4 << 20}
-    cluster = start_cluster(node_count=16, mount_count=0, settings=journal_sizes,
-                            arguments=["--disks", 2, "--partitions", 12])
-    nodes = sorted(cluster.get_report("status")["nodes"], key=lambda node: node["replica_count"])
+    cluster = start_cluster(node_count=15, mount_count=0, settings=journal_sizes,
+                            arguments=["--disks", 2])
+    # With 10 metadata nodes, each group has exactly one possible target of a move.
+    cluster.stop()
+    for disk in cluster.directory.glob("node.*/disk.*"):
+        shutil.rmtree(disk)
+        disk.mkdir()
+    for index in range(10, cluster.node_count):
+        path = cluster.directory / f"config/node.{index}.toml"
+        path.write_text(f"roles = ['storage']\n{path.read_text()}")
+    cluster.start()
+    nodes = sorted((find_node(cluster, f"node.{index}") for index in range(10)),
+                   key=lambda node: node["replica_count"])
     name = nodes[0]["name"]
     index = int(name.removeprefix("node."))
     cluster.stop()
@@ -55,8 +65,11 @@ def test_node_keeps_answering_while_it_deletes_a_replica_on_a_hung_disk(start_cl
         cluster.run_command("admin", "drain", nodes[-1]["name"], "--no-wait")
         wait_until(lambda: (find_node(cluster, name)["replica_count"] or 0) > replica_count)
         # This reverses the move without the minute after which the disk counts as failed.
+        cluster.run_command("admin", "drain", nodes[-1]["name"], "--cancel")
         cluster.run_command("admin", "drain", name, "--no-wait")
         wait_until(lambda: "deleting the replica" in cluster.read_log(index), timeout=120)
+        wait_until(lambda: find_node(cluster, name)["replica_count"] == 0, timeout=120)
+        wait_until(lambda: cluster.read_log(index).count("deleting the replica") > replica_count)
         wait_until(lambda: find_node(cluster, name)["is_responding"], timeout=20)
 
 

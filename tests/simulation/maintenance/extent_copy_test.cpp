@@ -11,7 +11,6 @@ namespace quorumfs {
 namespace {
 
 constexpr int kAppendCount = 20;
-constexpr char kCopyRequestMetric[] = "rpc_requests_total{method=\"copy_extents\"}";
 
 class ExtentCopyTest : public MaintenanceFixture {
  protected:
@@ -87,7 +86,8 @@ TEST_F(ExtentCopyTest, CopyIntoASegmentThatHasClosedIsRepeatedOnce) {
 
   append_to_file("log", 200, kAppendCount);
   EXPECT_TRUE(wait_until([&] { return get_extent_count() == 1; }, 10s));
-  EXPECT_EQ(get_metric(kCopyRequestMetric), 3);
+  // The number of requests would include the empty ones that ask whether the copier is busy.
+  EXPECT_EQ(get_metric("compaction_written_bytes_total"), kAppendCount * (100 + 2 * (100 + 200)));
   EXPECT_TRUE(are_files_intact());
 }
 
