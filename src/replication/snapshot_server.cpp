@@ -11,13 +11,13 @@ constexpr size_t kPageBytes = 256 << 10;
 constexpr size_t kRecordOverheadBytes = 16;
 
 Result<void> fill_page(const KeyValueReader& reader, uint64_t data_id, std::string_view start_key,
-                       proto::ReadSnapshotResponse& page) {
+                       size_t page_bytes, proto::ReadSnapshotResponse& page) {
   const std::string prefix = get_data_prefix(data_id);
   size_t byte_count = 0;
   proto::KeyValueRecordList list;
   const auto add_record = [&](std::string_view key, std::string_view value) {
     key.remove_prefix(prefix.size());
-    if (byte_count >= kPageBytes) {
+    if (byte_count >= page_bytes) {
       page.set_next_key(std::string(key));
       return false;
     }
@@ -79,12 +79,16 @@ Task<Result<proto::ReadSnapshotResponse>> SnapshotServer::read_page(
   }
   const std::shared_ptr<Snapshot> snapshot = found->second;
   snapshot->expiry_time = runtime_.get_time() + raft::kMaxCatchUpInterruption;
+  // A backup has paused all partitions until their first pages arrive, so these have one record.
+  const size_t page_bytes =
+      request.is_linearizable() && request.snapshot_id() == 0 ? 1 : kPageBytes;
   proto::ReadSnapshotResponse page;
   page.set_snapshot_id(snapshot_id);
   page.set_lineage(snapshot->descriptor.lineage());
   *page.mutable_metadata() = snapshot->descriptor.applied();
   QFS_CO_RETURN_IF_ERROR(storage_.check_result(co_await storage_.get_disk().run([&] {
-    return fill_page(*snapshot->reader, snapshot->descriptor.data_id(), request.start_key(), page);
+    return fill_page(*snapshot->reader, snapshot->descriptor.data_id(), request.start_key(),
+                     page_bytes, page);
   })));
   snapshot->is_complete = page.next_key().empty();
   if (snapshot->is_complete && request.snapshot_id() == 0) snapshots_.erase(snapshot_id);

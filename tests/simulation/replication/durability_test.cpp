@@ -212,6 +212,16 @@ TEST_F(DurabilityTest, VoterIsNotRemovedIfThatWouldCostTheQuorum) {
   EXPECT_TRUE(cluster_.replace_voter(0, followers[0]));
 }
 
+TEST_F(DurabilityTest, CreationOfABackupSnapshotTransfersOneRecord) {
+  cluster_.insert_keys(10);
+  proto::ReadSnapshotRequest request;
+  request.set_is_linearizable(true);
+  proto::KeyValueRecordList list;
+  ASSERT_TRUE(list.ParseFromString(
+      get_value(cluster_.call_node(3, kReadSnapshot, request)).encoded_records()));
+  EXPECT_EQ(list.records_size(), 1);
+}
+
 TEST_F(DurabilityTest, ImportRestoresExportedSnapshot) {
   cluster_.insert_keys(1000);
   Records expected = read_leader_records();
