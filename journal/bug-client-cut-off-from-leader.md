@@ -13,10 +13,11 @@ makes the leader check its packet size with three peers, and hand over if that f
 
 **Failed attempts.** At first, every call that took 300 ms started a check. On overloaded leaders the probes cost goodput, and relays won by chance and repeated the calls: 3 of 6 simulated failovers
 with write leases had unknown outcomes, against none before. The checks of late heartbeats took a seventh of a congested node's link. Now a leader that answers other calls or has just been elected
-is not checked, nor is the controller, and the direct probe gets twice the relay's latency as a grace period.
+is not checked, nor is the controller, and the direct probe gets twice the relay's latency as a grace period. A successor first had 1 s without a check. A model testing the fix
+found that this outlasts the send deadline of a commit, so it has 300 ms.
 
 **Rejected.** Passing the deadline from connection to connection fails if the follower's clock stops during its pause. Deposing the leader would let one client with a bad route disturb all others.
 
-**Cost.** The first write after the fault takes about 0.5 s. A client of a silent leader sends it up to two probes per second. A client that cannot reach a new leader can fail the writes of its first second.
+**Cost.** The first write after the fault takes about 0.5 s. A client of a silent leader sends it up to two probes per second.
 
 **Tests.** `LeaderRouteTest` and `LeaderWithARelayedClientHandsOverOnlyIfItLosesLargePackets`.

@@ -124,7 +124,7 @@ class LeaderCall {
             std::max(call_.locator.continue_search(),
                      is_leader_known() ? now + silence_timeout_ / kSearchTimeDivisor : now);
       if (now >= route_check_time_) {
-        route_check_time_ = now + route_check_delay_;
+        route_check_time_ = now + LeaderRoute::kProbeInterval;
         check_route();
       }
       co_await subscription_.changed.wait(

@@ -24,7 +24,7 @@ void LeaderLocator::record_leadership(const Leadership& leadership) {
   routing_header_ = encode_routing_header({group_id_, leadership.term});
   failure_counts_.clear();
   next_query_time_ = {};
-  if (std::exchange(has_known_leader_, true)) route_.restore_direct_route();
+  route_.restore_direct_route();
   notify_subscribers();
 }
 

@@ -56,8 +56,6 @@ class LeaderLocator {
   ReplicaSelector& selector_;
   const GroupId group_id_;
   Leadership leadership_;
-  // Stays true after the first leadership.
-  bool has_known_leader_ = false;
   Buffer routing_header_;
   std::shared_ptr<void> leader_connection_;
   IntrusiveList<Subscription> subscriptions_;

@@ -10,7 +10,6 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kCheckTimeout = 1s;
-constexpr Duration kSuccessorCheckDelay = 1s;
 // Between the checks of a leader that is reachable and only slow.
 constexpr Duration kDirectCheckInterval = 500ms;
 // If no route answers, this machine's own link may be congested.
@@ -47,7 +46,7 @@ void LeaderRoute::record_direct_response() {
 void LeaderRoute::restore_direct_route() {
   check_.cancel_all();
   relay_.reset();
-  next_check_time_ = runtime_.get_time() + kSuccessorCheckDelay;
+  next_check_time_ = runtime_.get_time() + kMinSilence;
 }
 
 Task<void> LeaderRoute::run_check(Peer leader, uint64_t term) {

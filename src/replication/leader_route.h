@@ -41,7 +41,7 @@ class LeaderRoute {
   void start_check(const Peer& leader, uint64_t term);
   // The direct route works, so a call that is only slow needs no check.
   void record_direct_response();
-  // For the successor of a known leader. It is not checked at once, because the handshakes and
+  // For a new leader. It is not checked at once, because the handshakes and
   // repeated calls of all its clients delay it.
   void restore_direct_route();
 

@@ -73,5 +73,34 @@ TEST_P(LeaderRouteTest, PausedRelayDoesNotDeliverTheMutationOfADeadClient) {
   EXPECT_EQ(read_text(*second), "baa");
 }
 
+using UnreachableSuccessorTest = ClientFixture;
+
+TEST_F(UnreachableSuccessorTest, FirstWriteAfterTheHandOverSucceeds) {
+  simulator.run_for(5s);
+  const auto overwrite_text = [&] {
+    return run(*first, first->write_file(file, 0, Buffer::copy_from("a")));
+  };
+  const auto find_leader_index = [&] {
+    const std::vector<int> indexes = cluster.get_leader_indexes();
+    const auto found = std::ranges::find_if(indexes, [&](int index) {
+      return cluster.find_node(index)
+          ->find_group_host()
+          ->find_replica(get_inode_partition(file.inode_id))
+          ->is_leader();
+    });
+    return indexes.at(found - indexes.begin());
+  };
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(is_ok(overwrite_text()));
+  const int index = find_leader_index();
+  ASSERT_TRUE(simulator.run_task(
+      cluster.get_host(index),
+      cluster.find_node(index)->find_group_host()->hand_over_leaderships(kNoDeadline)));
+  simulator.run_for(5s);
+  simulator.block_both_directions("first", cluster.get_host(find_leader_index()).get_name());
+  EXPECT_TRUE(is_ok(overwrite_text()));
+  // Without an open connection to the successor, the commit would be refused then.
+  EXPECT_LT(elapsed, 1s);
+}
+
 }  // namespace
 }  // namespace quorumfs

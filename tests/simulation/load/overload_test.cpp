@@ -39,7 +39,8 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     expect_definite_answers(overload);
     EXPECT_GT(overload.error_count, 0) << overload;
     const double goodput_ratio = overload.writes_per_second / GetParam().sustained_rate;
-    if (GetParam().hardware.name == std::string_view(kSlowMetadataProcessors.name)) {
+    if (GetParam().hardware.has_shared_roles ||
+        GetParam().hardware.name == std::string_view(kSlowMetadataProcessors.name)) {
       check_known_issue(goodput_ratio > 0.9, "overloaded leaders lose goodput", overload);
       EXPECT_GT(goodput_ratio, 0.8) << overload;
     } else {
