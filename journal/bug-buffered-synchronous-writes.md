@@ -9,6 +9,9 @@ a write with `RWF_DSYNC` succeeded and left a hole.
 
 **Fix.** Each write's flags are tested, `copy_file_range` is never buffered, and every write on a descriptor with a failed buffer returns that failure.
 
+The history checker had recorded every `ETIMEDOUT` from a write with `-o writeback` as an earlier write's error. Its AIO and io_uring writes set `O_DIRECT`, so they now have unknown outcomes of their own,
+as do calls above 1 MiB. It records those as unknown unless the descriptor has already failed.
+
 **Cost.** `copy_file_range` into a buffered file waits for its data, as on an unbuffered one.
 
 **Tests.** `tests/cluster/test_synchronous_writes.py`.

@@ -91,16 +91,16 @@ class MountFile:
             writes += [system_calls.write_with_splice, system_calls.write_with_sendfile]
         if system_calls.has_kernel_version(6, 9):
             writes.append(system_calls.write_with_noappend)
-        self._check_length(random.choice(writes)(self._descriptor, data, offset), data)
+        self._call_write(random.choice(writes), data, offset)
 
     def append(self, data: bytes) -> int | None:
         if random.random() < 0.25:
             append = random.choice([system_calls.write_with_vector, system_calls.write_with_aio])
-            self._check_length(append(self._descriptor, data, 0, os.RWF_APPEND), data)
+            self._call_write(append, data, 0, os.RWF_APPEND)
         else:
             write = random.choice(self._get_plain_writes())
             with system_calls.add_status_flags(self._descriptor, os.O_APPEND):
-                self._check_length(write(self._descriptor, data, 0), data)
+                self._call_write(write, data, 0)
         return None
 
     def truncate(self, size: int) -> None:
@@ -133,8 +133,8 @@ class MountFile:
             writes.append(system_calls.write_with_io_uring)
         return writes
 
-    @staticmethod
-    def _check_length(written_length: int, data: bytes) -> None:
+    def _call_write(self, write: Callable[..., int], data: bytes, *arguments: int) -> None:
+        written_length = write(self._descriptor, data, *arguments)
         if written_length != len(data):
             raise OSError(f"short write: {written_length} of {len(data)} bytes")
 
@@ -142,21 +142,26 @@ class MountFile:
 class WritebackFile(MountFile):
     """Each write includes the fsync that acknowledges it."""
 
-    def write(self, data: bytes, offset: int) -> None:
-        with self._sync_write():
-            super().write(data, offset)
+    _MAX_ALWAYS_BUFFERED_BYTES = 1 << 20
+    # These set O_DIRECT.
+    _UNBUFFERED_WRITES = (system_calls.write_with_aio, system_calls.write_with_io_uring)
+    _has_failed_sync = False
 
-    def append(self, data: bytes) -> int | None:
-        with self._sync_write():
-            return super().append(data)
-
-    @contextlib.contextmanager
-    def _sync_write(self) -> Iterator[None]:
+    def _call_write(self, write: Callable[..., int], data: bytes, *arguments: int) -> None:
+        may_time_out_itself = not self._has_failed_sync and (
+            write in self._UNBUFFERED_WRITES or len(data) > self._MAX_ALWAYS_BUFFERED_BYTES
+        )
         try:
-            yield
+            super()._call_write(write, data, *arguments)
         except TimeoutError as error:
+            if may_time_out_itself:
+                raise
             raise OSError(errno.EIO, f"not buffered, after an earlier write's {error}") from error
-        os.fsync(self._descriptor)
+        try:
+            os.fsync(self._descriptor)
+        except OSError:
+            self._has_failed_sync = True
+            raise
 
 
 class Library:
