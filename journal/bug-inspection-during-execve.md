@@ -10,7 +10,8 @@
 Two related faults were found by reading, and fixed too. A read of the caller's memory can fault on a file of this mount, and that thread would have survived a kill of the mount; it now runs without `/dev/fuse`.
 After `unshare --pid` without a new `/proc`, a thread id named another process there; the mount now inspects nothing in that case.
 
-**Cost.** A hand-off to another thread and back per write request. On a host with a load average of 60 to 80, three alternating runs gave medians of 1.9, 1.7 and 3.3 ms
+**Cost.** A hand-off to another thread and back per overwrite. A write at the end of the file blocks its thread, so it is inspected directly; the hand-offs of queued appends would add up outside their deadline.
+The first version handed off every write. On a host with a load average of 60 to 80, three alternating runs gave medians of 1.9, 1.7 and 3.3 ms
 for a write of 13 KB before, and 2.5, 1.9 and 3.6 ms after. Those runs are too noisy to size the cost.
 
 **Tests.** `test_execve_with_a_write_in_progress_does_not_block_the_mount` in `tests/cluster/test_asynchronous_io.py`, which passes without the fix on 7.3, and

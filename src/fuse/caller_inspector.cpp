@@ -94,9 +94,10 @@ bool SystemCall::is_caching_without_mapping(InodeId inode_id) const {
 CallerInspector::CallerInspector(EventLoop& loop)
     : loop_(loop), file_readers_(loop, kMaxReaderCount), memory_readers_(loop, kMaxReaderCount) {}
 
-Task<std::string> CallerInspector::read_system_call_file(pid_t thread_id) {
-  const auto read_file = [this](const std::shared_ptr<Descriptor>& file) {
-    return file_readers_.run_call([file] { return read_text(*file); });
+Task<std::string> CallerInspector::read_system_call_file(pid_t thread_id, bool is_waiting) {
+  const auto read_file = [this, is_waiting](std::shared_ptr<Descriptor> file) -> Task<std::string> {
+    if (is_waiting) co_return read_text(*file);
+    co_return co_await file_readers_.run_call([file] { return read_text(*file); });
   };
   if (const auto found = system_call_files_.find(thread_id); found != system_call_files_.end()) {
     // Empty if the file is that of an earlier thread with this id.
@@ -110,10 +111,10 @@ Task<std::string> CallerInspector::read_system_call_file(pid_t thread_id) {
                                    std::make_shared<Descriptor>(std::move(*file)));
 }
 
-Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id) {
+Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id, bool is_waiting) {
   SystemCall call{.thread_id = thread_id};
   std::optional<uint64_t> first_tick_count;
-  std::string text = co_await wait_for_read(read_system_call_file(thread_id));
+  std::string text = co_await wait_for_read(read_system_call_file(thread_id, is_waiting));
   for (Duration interval = kMinSleepPollInterval; text.starts_with("running");
        interval = std::min(2 * interval, kMaxSleepPollInterval)) {
     if (interval == kMaxSleepPollInterval) {
@@ -125,7 +126,7 @@ Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id) {
       if (tick_count >= *first_tick_count + kMaxRunningTickCount) co_return call;
     }
     co_await loop_.sleep_for(interval);
-    text = co_await wait_for_read(read_system_call_file(thread_id));
+    text = co_await wait_for_read(read_system_call_file(thread_id, is_waiting));
   }
   char* position = text.data();
   const long number = std::strtol(position, &position, 10);

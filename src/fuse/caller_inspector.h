@@ -44,7 +44,8 @@ class CallerInspector {
   // Waits until the thread sleeps. The call is unknown if the thread keeps running, is in a page
   // fault or in execve(2), is outside this process's PID namespace, or may not be traced by this
   // process. After an asynchronous request, it can be a later call than the request's.
-  Task<SystemCall> read_system_call(pid_t thread_id);
+  // `is_waiting` says that the thread waits in a write, which saves the hand-off to another thread.
+  Task<SystemCall> read_system_call(pid_t thread_id, bool is_waiting = false);
   // Returns the result of `call`, which reads a caller's memory on another thread.
   template <typename Call>
   auto run_memory_reader(Call call) {
@@ -52,7 +53,7 @@ class CallerInspector {
   }
 
  private:
-  Task<std::string> read_system_call_file(pid_t thread_id);
+  Task<std::string> read_system_call_file(pid_t thread_id, bool is_waiting);
 
   EventLoop& loop_;
   std::map<pid_t, std::shared_ptr<Descriptor>> system_call_files_;

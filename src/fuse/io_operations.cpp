@@ -211,7 +211,10 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
                                  node->kernel_attributes.may_have_size(write.offset)};
   std::optional<WriteSequencer::Ticket> ticket(
       std::in_place, *sequencer, WriteSequencer::Entry{thread_id, write.open_handle, transfer});
-  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
+  // The kernel waits for every write that extends the file.
+  const bool is_waiting =
+      transfer.is_at_possible_size && write.offset == node->kernel_attributes.get_expected_size();
+  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id, is_waiting);
   if (const std::shared_ptr<WriteSequencer::Group> group = co_await ticket->wait_until_first()) {
     co_await group->finished.wait();
     QFS_CO_RETURN_IF_ERROR(group->get_result());
