@@ -18,3 +18,6 @@ repeated, even if the lost members return.
 ## Test
 
 `DurabilityTest.OldLineageCommitsNothingAfterAnInterruptedRecovery`.
+
+The original script delays only its target, which a restore now avoids. A copy that delays all nodes fails on release 0.4.0 and passes.
+A cluster that 0.4.0 had restored was upgraded once by a script, and then restored from old and new backups.

@@ -25,3 +25,5 @@ A timeout for moves was rejected, because the copy of a large partition can take
 
 `test_lost_voter_is_replaced_although_a_new_node_accepts_no_connections`,
 `ReplicaPlacementTest.GroupWithoutMembersGetsAnotherNodeAfterLosingTheJoiningOne`.
+
+The original script expects the move to last 10 s, by when it is abandoned. A copy that waits 3 s passes.
