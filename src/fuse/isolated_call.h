@@ -6,8 +6,8 @@
 
 namespace quorumfs {
 
-// Returns the result of `call`, which runs on a new thread that has no file descriptors. Use it on a
-// BlockingPool, for a system call that can wait for a request to this process's own mount.
+// Returns the result of `call`, which runs on a new thread that has no file descriptors. Use it on
+// a BlockingPool, for a system call that can wait for a request to this process's own mount.
 //
 // The kernel ends such a wait only after the last descriptor of /dev/fuse is closed. A thread that
 // shared that descriptor would therefore survive a kill of the process, and so would the mount.
