@@ -33,7 +33,8 @@ time.sleep(0.2)
         run_python_program(shared_cluster, program, path)
 
 
-def test_exit_stops_clients_after_global_destructors_and_before_openssl(shared_cluster, path, tmp_path):
+def test_exit_stops_clients_after_global_destructors_and_before_openssl(
+        shared_cluster, path, tmp_path):
     program = """
 #include <openssl/crypto.h>
 #include <quorumfs/file_system.h>
