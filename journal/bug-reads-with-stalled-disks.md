@@ -9,7 +9,10 @@ so did the read of a log whose records lacked three different shards.
 waited 3 s for the paused nodes, at each of up to nine levels.
 
 **Fix.** A shard is also late after 800 ms of its own, if at most four are that slow. With more, parity cannot help, and the likely cause is the reader's link.
-A batch with missing shards is split as soon as only late ones are pending. The halves run concurrently and inherit the late shards.
+A batch with missing shards is split as soon as only late ones are pending. The halves inherit the late shards, and fail at the first stripe that needs one. The undivided batch then waits.
+
+**Failed attempt.** At first the halves ran concurrently, and each single stripe waited. A model testing the fix found that a log whose stripes all lack the same two shards then
+flooded three slow disks with 1,023 requests per batch, and gave `EIO`. `StripesThatAllNeedASlowDiskAreNotReadOneByOne` covers that.
 
 **Cost.** A read of a hung disk takes 0.8 s until the disk counts as failed. A small read behind a queue of over 0.8 s asks all 14 nodes.
 

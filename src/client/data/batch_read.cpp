@@ -46,7 +46,8 @@ BatchRead::BatchRead(DataPathContext& context, NodeHealthTable& health, ComputeP
   }
 }
 
-Task<Result<void>> BatchRead::run(Deadline deadline, ShardSet stalled_shards, bool is_divisible) {
+Task<Result<void>> BatchRead::run(Deadline deadline, ShardSet stalled_shards,
+                                  StallPolicy stall_policy) {
   Runtime& runtime = context_.runtime;
   deadline_ = deadline;
   stalled_shards_ = stalled_shards;
@@ -85,9 +86,11 @@ Task<Result<void>> BatchRead::run(Deadline deadline, ShardSet stalled_shards, bo
       // After a mismatch any source may be the wrong one, and a hedge may meet more late nodes.
       request_sources(has_checksum_mismatch_ || is_hedged ? kShardCount : kDataShardCount);
     }
-    const bool should_divide =
-        is_divisible && has_damaged_shard_ && (get_pending_shards() & ~get_stalled_shards()).none();
-    if (pending_request_count_ == 0 || now >= deadline || is_failure_certain() || should_divide) {
+    const bool has_failed = pending_request_count_ == 0 || now >= deadline || is_failure_certain();
+    has_ended_early_ = !has_failed && (get_pending_shards() & ~get_stalled_shards()).none() &&
+                       (stall_policy == StallPolicy::kFail ||
+                        (stall_policy == StallPolicy::kFailIfDamaged && has_damaged_shard_));
+    if (has_failed || has_ended_early_) {
       has_transient_failure_ |= now >= deadline;
       requests_.cancel_all();
       co_return describe_failure();

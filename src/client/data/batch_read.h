@@ -29,15 +29,19 @@ struct ReadStatistics {
 // fragments and decodes; if the result fails its checksum, it tries every other set of 10.
 class BatchRead {
  public:
+  // What an attempt does once only stalled shards are pending.
+  enum class StallPolicy { kWait, kFailIfDamaged, kFail };
+
   BatchRead(DataPathContext& context, NodeHealthTable& health, ComputePool& compute_pool,
             ReadStatistics& statistics, SharedLocations locations,
             std::span<const StripeSlice> slices, char* output, Lane lane);
 
-  // Call once. `stalled_shards` are requested only if the others do not suffice. If `is_divisible`,
-  // it does not wait for stalled shards to replace damaged ones, because fewer stripes may need
-  // none. Errors: kUnavailable, kCorruption.
-  Task<Result<void>> run(Deadline deadline, ShardSet stalled_shards, bool is_divisible);
+  // Call once. `stalled_shards` are requested only if the others do not suffice.
+  // Errors: kUnavailable, kCorruption.
+  Task<Result<void>> run(Deadline deadline, ShardSet stalled_shards, StallPolicy stall_policy);
 
+  // The attempt has failed only because of its StallPolicy.
+  bool has_ended_early() const { return has_ended_early_; }
   // Those that have left a request unanswered for long, in this attempt or an earlier one. None
   // if parity could not replace them all.
   ShardSet get_stalled_shards() const;
@@ -98,6 +102,7 @@ class BatchRead {
   uint32_t tried_sources_ = 0;
   int pending_request_count_ = 0;
   bool has_decoded_ = false;
+  bool has_ended_early_ = false;
   bool has_damaged_shard_ = false;
   bool has_checksum_mismatch_ = false;
   bool has_transient_failure_ = false;

@@ -44,15 +44,6 @@ Lane choose_lane(std::span<const StripeSlice> slices) {
   return length < kLargeTransferBytes ? Lane::kSmallData : Lane::kBulk;
 }
 
-Task<Result<void>> run_reads(std::vector<Task<Result<void>>> reads) {
-  Result<void> outcome;
-  for (Result<void>& result : co_await run_all(std::move(reads))) {
-    // After kSegmentReclaimed the caller starts again, and may not need the other ranges.
-    if (!result && !has_error(outcome, ErrorCode::kSegmentReclaimed)) outcome = std::move(result);
-  }
-  co_return outcome;
-}
-
 }  // namespace
 
 SegmentReader::SegmentReader(DataPathContext& context, NodeHealthTable& health,
@@ -87,7 +78,12 @@ Task<Result<void>> SegmentReader::read_slices(std::vector<StripeSlice> slices, c
     rest = rest.subspan(length);
   }
   if (reads.size() == 1) co_return co_await reads.front();
-  co_return co_await run_reads(std::move(reads));
+  Result<void> outcome;
+  for (Result<void>& result : co_await run_all(std::move(reads))) {
+    // After kSegmentReclaimed the caller starts again, and may not need the other ranges.
+    if (!result && !has_error(outcome, ErrorCode::kSegmentReclaimed)) outcome = std::move(result);
+  }
+  co_return outcome;
 }
 
 Task<Result<void>> SegmentReader::read_within_memory_limit(Batch batch, Deadline deadline) {
@@ -111,6 +107,9 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
   const Lane lane = choose_lane(batch.slices);
   const bool has_several_stripes =
       batch.slices.front().fragment_offset != batch.slices.back().fragment_offset;
+  using StallPolicy = BatchRead::StallPolicy;
+  StallPolicy stall_policy = has_several_stripes ? StallPolicy::kFailIfDamaged : StallPolicy::kWait;
+  if (batch.is_speculative) stall_policy = StallPolicy::kFail;
   Duration attempt_timeout = kFirstAttemptTimeout;
   for (Duration retry_delay = kFirstRetryDelay;;
        retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
@@ -119,7 +118,7 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
     // An attempt ends early, because an old layout may name nodes that will never answer.
     Result<void> result =
         co_await read.run(std::min(deadline, runtime.get_time() + attempt_timeout),
-                          batch.stalled_shards, has_several_stripes);
+                          batch.stalled_shards, stall_policy);
     batch.stalled_shards = read.get_stalled_shards();
     attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
     if (result) {
@@ -129,6 +128,17 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
     }
     if (runtime.get_time() >= deadline) co_return result;
 
+    if (read.has_ended_early()) {
+      // Fewer stripes lack fewer shards, and so may not need the stalled ones.
+      if (read.has_damaged_shard() && has_several_stripes) {
+        Batch speculative_batch = batch;
+        speculative_batch.is_speculative = true;
+        result = co_await read_halves(std::move(speculative_batch), deadline);
+      }
+      if (result || batch.is_speculative) co_return result;
+      stall_policy = StallPolicy::kWait;
+      continue;
+    }
     if (!batch.is_layout_fresh) {
       QFS_CO_ASSIGN_OR_RETURN(SharedLocations locations,
                               co_await layouts_.refresh_layout(segment_id, deadline));
@@ -155,12 +165,10 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
 Task<Result<void>> SegmentReader::read_halves(Batch batch, Deadline deadline) {
   const std::span<const StripeSlice> slices = batch.slices;
   const size_t middle = slices.size() / 2;
-  std::vector<Task<Result<void>>> reads;
-  for (const auto half : {slices.first(middle), slices.subspan(middle)}) {
-    batch.slices = half;
-    reads.push_back(read_batch(batch, deadline));
-  }
-  return run_reads(std::move(reads));
+  batch.slices = slices.first(middle);
+  QFS_CO_RETURN_IF_ERROR(co_await read_batch(batch, deadline));
+  batch.slices = slices.subspan(middle);
+  co_return co_await read_batch(std::move(batch), deadline);
 }
 
 void SegmentReader::report_damage(SegmentId segment_id, const BatchRead& read) {

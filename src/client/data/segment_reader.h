@@ -24,6 +24,8 @@ class SegmentReader {
     char* output = nullptr;
     bool is_layout_fresh = false;
     ShardSet stalled_shards;
+    // Fails at the first stripe that needs a stalled shard.
+    bool is_speculative = false;
   };
 
   struct LaneState {

@@ -31,15 +31,32 @@ TEST(StalledNodeTest, ReadUsesParityForAHungDiskWhoseNodeAnswersWrites) {
   }
 }
 
-TEST(StalledNodeTest, StripesThatLackDifferentShardsAreReadWithTwoSilentNodes) {
-  FakeCluster cluster(kShardCount);
-  const std::string data = cluster.generate_data(400'000);
+Extents write_small_stripes(FakeCluster& cluster, const std::string& data) {
   Extents extents;
   for (size_t offset = 0; offset < data.size(); offset += 1000) {
     extents.push_back(get_value(cluster.write_data(data.substr(offset, 1000))).front());
     extents.back().set_file_offset(offset);
   }
   cluster.simulator.run_for(1s);
+  return extents;
+}
+
+TEST(StalledNodeTest, StripesThatAllNeedASlowDiskAreNotReadOneByOne) {
+  FakeCluster cluster(kShardCount);
+  const std::string data = cluster.generate_data(400'000);
+  const Extents extents = write_small_stripes(cluster, data);
+  const SegmentId segment_id = extents[0].segment_id();
+  for (const int index : {0, 1}) cluster.get_fragment(segment_id, index).durable_ranges = {};
+  for (const int index : {2, 3, 4}) cluster.get_holder(segment_id, index).disk_delay = 1500ms;
+  EXPECT_TRUE(get_value(cluster.read_data(extents)) == data);
+  EXPECT_LT(cluster.last_latency, 3s);
+  EXPECT_LT(cluster.get_holder(segment_id, 2).read_request_count, 20);
+}
+
+TEST(StalledNodeTest, StripesThatLackDifferentShardsAreReadWithTwoSilentNodes) {
+  FakeCluster cluster(kShardCount);
+  const std::string data = cluster.generate_data(400'000);
+  const Extents extents = write_small_stripes(cluster, data);
   const SegmentId segment_id = extents[0].segment_id();
   for (int i = 0; i < 3; ++i) {
     const uint64_t offset = extents[300 + i].fragment_offset();
