@@ -325,7 +325,11 @@ rocksdb::Options create_rocksdb_options() {
 }
 
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory) {
-  rocksdb::Options options = create_rocksdb_options();
+  return open_rocksdb_store(directory, create_rocksdb_options());
+}
+
+Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
+                                                          rocksdb::Options options) {
   const auto cache_sizer = std::make_shared<BlockCacheSizer>();
   options.listeners.push_back(cache_sizer);
   install_file_system(options);

@@ -15,6 +15,9 @@ namespace quorumfs {
 rocksdb::Options create_rocksdb_options();
 
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory);
+// The same with a changed copy of create_rocksdb_options().
+Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
+                                                          rocksdb::Options options);
 
 inline constexpr uint64_t kMinBlockCacheBytes = 4 << 20;
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
+#include <rocksdb/comparator.h>
 #include <rocksdb/db.h>
 #include <rocksdb/env.h>
 #include <rocksdb/perf_context.h>
@@ -9,9 +10,11 @@
 #include <rocksdb/sst_file_writer.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <future>
+#include <latch>
 #include <random>
 #include <thread>
 
@@ -230,34 +233,54 @@ TEST(RocksDbStoreTest, OpenFailsWithoutAbortingIfNoFileCanGrow) {
   EXPECT_EQ(get_value(get_value(open_rocksdb_store(directory))->get("key")), "value");
 }
 
+// Blocks the first write of kBlockedKey in its memtable insertion. Like a write that RocksDB
+// delays, it then heads the write queue and does not hold the database's mutex.
+class BlockingComparator final : public rocksdb::Comparator {
+ public:
+  static constexpr const char* kBlockedKey = "blocked";
+
+  void wait_for_blocked_write() const { has_blocked_.wait(false); }
+  void resume_write() { resumed_.count_down(); }
+
+  int Compare(const rocksdb::Slice& left, const rocksdb::Slice& right) const override {
+    if ((left == kBlockedKey || right == kBlockedKey) && !has_blocked_.exchange(true)) {
+      has_blocked_.notify_all();
+      resumed_.wait();
+    }
+    return left.compare(right);
+  }
+  const char* Name() const override { return "BlockingComparator"; }
+  void FindShortestSeparator(std::string*, const rocksdb::Slice&) const override {}
+  void FindShortSuccessor(std::string*) const override {}
+
+ private:
+  mutable std::atomic<bool> has_blocked_ = false;
+  std::latch resumed_{1};
+};
+
 TEST(RocksDbStoreTest, ScanOverDeletedKeysDoesNotWaitForAStalledWrite) {
   const std::string directory = fmt::format("rocksdb-stall-test-{}", getpid());
   const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
-  const auto store = get_value(open_rocksdb_store(directory));
+  BlockingComparator comparator;
+  rocksdb::Options options = create_rocksdb_options();
+  options.comparator = &comparator;
+  const auto store = get_value(open_rocksdb_store(directory, options));
   write_consecutive_keys(*store, KeyValueUpdate::Kind::kPut);
   get_value(store->flush());
-  const std::string key = encode_key(kDeletedKeyCount);
-  const size_t memtable_bytes = create_rocksdb_options().write_buffer_size;
-  const auto write_value = [&](size_t length) {
-    const std::string value(length, 0);
-    get_value(store->write(std::array{KeyValueUpdate{.key = key, .value = value}}));
-  };
+  write_consecutive_keys(*store, KeyValueUpdate::Kind::kErase);
 
-  std::future<void> stalled_write;
-  {
-    const std::vector<FlushBlocker> blockers(
-        rocksdb::Env::Default()->GetBackgroundThreads(rocksdb::Env::HIGH));
-    // With three full memtables, RocksDB delays a write by the size of the previous one, at 16
-    // MB/s.
-    for (int i = 0; i < 3; ++i) write_value(memtable_bytes);
-    write_consecutive_keys(*store, KeyValueUpdate::Kind::kErase);
-    write_value(memtable_bytes * 7 / 8 - (1 << 20));
-    stalled_write = std::async(std::launch::async, write_value, 1);
-    ASSERT_EQ(stalled_write.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
+  auto stalled_write = std::async(std::launch::async, [&] {
+    return store->write(std::array{KeyValueUpdate{.key = BlockingComparator::kBlockedKey}});
+  });
+  comparator.wait_for_blocked_write();
+  auto scans = std::async(std::launch::async, [&] {
     for (int i = 0; i < 2; ++i) EXPECT_GT(count_gaps(*store), 0);
-    EXPECT_EQ(stalled_write.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
-  }
-  stalled_write.get();
+  });
+  // The write cannot end before resume_write(), so the timeout only ends a deadlock.
+  EXPECT_EQ(scans.wait_for(std::chrono::seconds(60)), std::future_status::ready);
+  comparator.resume_write();
+  EXPECT_TRUE(is_ok(stalled_write.get()));
+  scans.get();
   expect_scans_to_remove_gaps(*store);
 }
 
