@@ -59,7 +59,7 @@ AttributeRefresher::AttributeRefresher(EventLoop& loop, MountContext& context)
       // Too long for an entry of the cluster.
       directory_name_prefix_(fmt::format(".quorumfs-{:0{}x}-", loop.get_random(), kMaxNameLength)),
       failure_log_(loop, "the kernel's attributes were not refreshed"),
-      accessor_(loop),
+      accessor_(loop, &MountIdentity::open_any_directory),
       scope_(loop) {}
 
 Task<Result<void>> AttributeRefresher::refresh_attributes(std::shared_ptr<MountNode> node) {
@@ -208,7 +208,7 @@ bool AttributeRefresher::answer_own_request(fuse_req_t request, std::string_view
   } else if (opcode == FUSE_GETATTR) {
     const MountNode& node = *context_.nodes.get_node(context_.session.get_request_header().nodeid);
     const struct stat status = to_stat(node.kernel_attributes.get_latest());
-    fuse_reply_attr(request, &status, node.node_id == FUSE_ROOT_ID ? 0 : kDirectoryCacheSeconds);
+    fuse_reply_attr(request, &status, node.handle.inode_id == 0 ? kDirectoryCacheSeconds : 0);
   } else if (name.starts_with(directory_name_prefix_)) {
     reply_with_directory(request, access->index);
   } else if (Refresh& refresh = *refreshes_.at(access->node_id);

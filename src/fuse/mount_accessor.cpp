@@ -11,9 +11,9 @@ Task<Result<void>> MountAccessor::run_call(MountIdentity mount, fuse_ino_t node_
   const size_t index = std::ranges::find(slots_, 0, &Slot::node_id) - slots_.begin();
   Slot& slot = slots_[index];
   slot.node_id = node_id;
-  const auto access_mount = [&slot, index, mount, call]() -> Result<void> {
+  const auto access_mount = [&slot, index, mount, call, opener = opener_]() -> Result<void> {
     slot.thread_id = gettid();
-    QFS_ASSIGN_OR_RETURN(const Descriptor root, mount.open_root());
+    QFS_ASSIGN_OR_RETURN(const Descriptor root, std::invoke(opener, mount));
     return call(root, index);
   };
   Result<void> result =

@@ -20,12 +20,14 @@ class MountAccessor {
     size_t index = 0;
     fuse_ino_t node_id = 0;
   };
-  // It gets an O_PATH descriptor of the mount's root, and can use no other descriptor.
+  // It gets an O_PATH descriptor from the Opener, and can use no other descriptor.
   using Call = std::function<Result<void>(const Descriptor& root, size_t index)>;
+  using Opener = Result<Descriptor> (MountIdentity::*)() const;
 
-  explicit MountAccessor(EventLoop& loop) : threads_(loop, kMaxCallCount) {}
+  explicit MountAccessor(EventLoop& loop, Opener opener = &MountIdentity::open_root)
+      : opener_(opener), threads_(loop, kMaxCallCount) {}
 
-  // Cancel it only when the mount stops. Errors: those of `call` and of MountIdentity::open_root().
+  // Cancel it only when the mount stops. Errors: those of `call` and of the Opener.
   Task<Result<void>> run_call(MountIdentity mount, fuse_ino_t node_id, Call call);
   // Returns the call that the thread is making.
   std::optional<Access> find_access(pid_t thread_id) const;
@@ -40,6 +42,7 @@ class MountAccessor {
     std::atomic<pid_t> thread_id = 0;
   };
 
+  const Opener opener_;
   std::array<Slot, kMaxCallCount> slots_;
   Semaphore free_slots_{kMaxCallCount};
   BlockingPool threads_;
