@@ -5,8 +5,12 @@ import errno
 import fcntl
 import mmap
 import os
+import shutil
+import subprocess
 import sys
 import termios
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -112,3 +116,31 @@ def test_new_owner_changes_the_mode_through_an_earlier_descriptor(shared_directo
         result = get_errno(os.fchmod, descriptor, 0o600)
         os.seteuid(0)
     check_known_issue(result == 0, f"fchmod failed with errno {result}")
+
+
+@contextlib.contextmanager
+def delay_replies(process_id, delay_seconds):
+    command = ["strace", "-f", "-p", str(process_id), "-o", os.devnull, "-e", "trace=writev",
+               "-e", f"inject=writev:delay_enter={delay_seconds}s:when=1"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as tracer:
+        try:
+            if b"attached" not in tracer.stderr.readline():
+                pytest.skip("strace may not attach to the mount")
+            yield
+        finally:
+            tracer.terminate()
+
+
+@expect_known_issue("the kernel starts a timeout when it gets the reply", strict=False)
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_delayed_reply_does_not_cache_an_old_directory_mode(shared_cluster, shared_directories):
+    def change_mode():
+        time.sleep(0.5)
+        shared_directories[1].chmod(0o751)
+
+    with open_descriptor(shared_directories[0], os.O_PATH) as descriptor, \
+            delay_replies(shared_cluster.get_pid(0, "client"), 3), ThreadPoolExecutor() as executor:
+        change = executor.submit(change_mode)
+        os.fstat(descriptor)
+        change.result()
+        check_known_issue(os.fstat(descriptor).st_mode & 0o777 == 0o751, "fstat gave the old mode")
