@@ -66,9 +66,9 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
   MountContext& context = request.get_context();
   bool follows_lookup = node.open_count == 0;
   Result<FileAttributes> attributes = co_await apply_as_caller(request, node, node.handle, changes);
-  // A cached entry may name a file that was gone before the call.
-  if (has_descriptor || context.options.attribute_timeout > 0s) co_return attributes;
+  if (has_descriptor) co_return attributes;
   const bool is_file_gone = has_error(attributes, ErrorCode::kFileGone);
+  if (is_file_gone && changes.size == 0) context.last_stale_entry = node.entry;
   if (!follows_lookup && changes.size == 0) {
     follows_lookup = limit_stale_opens(request, is_file_gone);
   } else if (!follows_lookup && is_file_gone) {
@@ -78,6 +78,8 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
         is_change_by_path(co_await context.caller_inspector.read_system_call(thread_id));
   }
   if (!is_file_gone || !follows_lookup) co_return attributes;
+  // A cached entry may name a file that was gone before the call.
+  if (context.options.attribute_timeout > 0s && node.may_have_cached_entry) co_return attributes;
 
   // The file was replaced after this call's lookup. A recreation keeps all but the contents.
   if (!changes.size) {

@@ -59,11 +59,12 @@ FileAttributes record_attributes(MountContext& context, MountNode& node,
 
 fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Selection selection,
                                        const FileAttributes& attributes, TimePoint request_time) {
-  const FileAttributes latest = record_attributes(
-      context, *context.nodes.get_node(selection.node_id), attributes, request_time);
+  MountNode& node = *context.nodes.get_node(selection.node_id);
+  const FileAttributes latest = record_attributes(context, node, attributes, request_time);
   const double cache_seconds = selection.is_cacheable && latest.ctime_ns == attributes.ctime_ns
                                    ? get_cache_seconds(context, latest, request_time)
                                    : 0;
+  node.may_have_cached_entry |= cache_seconds > 0;
   return {.ino = selection.node_id,
           .attr = to_stat(latest),
           .attr_timeout = cache_seconds,
@@ -102,8 +103,11 @@ Result<void> reply_with_attributes(KernelRequest& request, const FileAttributes&
 
 Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
                               const FileAttributes& attributes, TimePoint request_time) {
+  // This reply has no entry.
+  const bool may_have_cached_entry = node.may_have_cached_entry;
   const fuse_entry_param parameters =
       make_entry_parameters(request.get_context(), {node.node_id}, attributes, request_time);
+  node.may_have_cached_entry = may_have_cached_entry;
   prepare_unconditional_reply(request, node);
   fuse_reply_attr(request.get_raw_request(), &parameters.attr, parameters.attr_timeout);
   return {};

@@ -5,6 +5,7 @@
 #include "fuse/link_removal.h"
 #include "fuse/mount_context.h"
 #include "fuse/path_calls.h"
+#include "fuse/rename_paths.h"
 
 namespace quorumfs {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kMinRequestDuration = 50us;
 
 Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryKey entry,
+                                                  const std::string& name,
                                                   const FileAttributes& attributes) {
   MountContext& context = request.get_context();
   NodeSelector& selector = context.node_selector;
@@ -26,6 +28,16 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
 
   const SystemCall call = co_await context.caller_inspector.read_system_call(lookup.thread_id);
   const std::optional<uint64_t> rename_flags = find_rename_flags(call);
+  if (rename_flags && attributes.is_directory()) {
+    // A second kernel inode would not share the directory's locks, watches and working directories.
+    const RenameRole role = co_await read_rename_role(context.caller_inspector, call, name);
+    const std::shared_ptr<MountNode> node = context.nodes.find_node(attributes.handle, entry);
+    const bool keeps_parent =
+        node && !node->offered_entry && node->entry.parent_id == entry.parent_id;
+    if (role == RenameRole::kAncestor || (role == RenameRole::kSource && keeps_parent)) {
+      co_return selector.select_node(lookup);
+    }
+  }
   const bool has_one_name = attributes.is_directory() || attributes.link_count == 1;
   if (rename_flags == RENAME_NOREPLACE && has_one_name && selector.report_other_name(lookup)) {
     // The kernel would give EEXIST. It now repeats both lookups.
@@ -50,8 +62,14 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
     QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.look_up_entry(directory_id, name));
   }
   if (node) co_await wait_for_link_removal(context, *node, attributes);
-  QFS_CO_ASSIGN_OR_RETURN(const NodeSelector::Selection selection,
-                          co_await select_node(request, {parent, name}, attributes));
+  QFS_CO_ASSIGN_OR_RETURN(NodeSelector::Selection selection,
+                          co_await select_node(request, {parent, name}, name, attributes));
+  // The truncation of a repeated open can then tell that the file existed during its call.
+  if (attributes.is_regular_file() &&
+      (context.stale_opener_ids.contains(request.get_caller().pid) ||
+       context.last_stale_entry == EntryKey(parent, name))) {
+    selection.is_cacheable = false;
+  }
   const fuse_entry_param entry =
       make_entry_parameters(context, selection, attributes, request_time);
   node = context.nodes.get_node(entry.ino);

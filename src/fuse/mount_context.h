@@ -92,6 +92,8 @@ struct MountContext {
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenDirectory>> open_directories;
   // The threads whose last open with O_TRUNC failed with ESTALE, which the kernel repeats once.
   absl::flat_hash_set<pid_t> stale_opener_ids;
+  // The entry of the latest truncation by path that found its file gone.
+  EntryKey last_stale_entry;
   PendingUnlocks pending_unlocks;
   IntrusiveList<KernelRequest::Link> pending_requests;
   // Per node, the latest request that timed out.

@@ -84,6 +84,8 @@ struct MountNode {
   // For each (owner, is_flock) that may hold locks, the open file through which it last locked.
   std::map<std::pair<uint64_t, bool>, uint64_t> lock_owners;
   bool may_have_cached_pages = false;
+  // A reply has allowed the kernel to resolve a name to this node without a lookup.
+  bool may_have_cached_entry = false;
   SharedPages shared_pages;
   // Present while the file is open for buffered writes.
   std::weak_ptr<WriteBuffer> write_buffer;

@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import os
 import threading
 import time
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from known_issue import check_known_issue
+from known_issue import KnownIssue, check_known_issue
 from mount_support import open_descriptor
 from mount_variants import mark_known_race, mount_directory, repeat_in_background
 
@@ -124,6 +125,54 @@ def test_moved_directory_can_be_moved_again(directories):
     (remote / "old/job").rename(remote / "new/job")
     (local / "new/job").rename(local / "job")
     assert sorted(os.listdir(remote)) == ["job", "new", "old"]
+
+
+def check_kernel_inode_after_renames(directories, remote_target, rename_locally):
+    """rename_locally() returns the final path of the directory that the other mount has renamed."""
+    local, remote = directories
+    (local / "old/job").mkdir()
+    os.mknod(local / "old/job/source")
+    with open_descriptor(local / "old/job", os.O_RDONLY) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        (remote / "old/job").rename(remote / remote_target)
+        path = rename_locally(local / remote_target)
+        check_known_issue(os.readlink(f"/proc/self/fd/{descriptor}") == str(path),
+                          "the descriptor kept its old path")
+        with open_descriptor(path, os.O_RDONLY) as second, pytest.raises(BlockingIOError):
+            fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def mark_second_inode(value, reason):
+    mark = pytest.mark.xfail(raises=KnownIssue, strict=True, reason=reason)
+    return pytest.param(value, marks=mark)
+
+
+@pytest.mark.parametrize("directories", [
+    "rw", mark_second_inode("pid_namespace", "any lookup may be that of a rename's target"),
+], indirect=True)
+@pytest.mark.parametrize("remote_target", ["old/renamed", "new/job"])
+@pytest.mark.parametrize("rename", [os.rename, rename_without_replacing])
+def test_ancestor_of_a_rename_keeps_its_kernel_inode(directories, remote_target, rename):
+    def rename_file(directory):
+        rename(directory / "source", directory / "target")
+        return directory
+
+    check_kernel_inode_after_renames(directories, remote_target, rename_file)
+
+
+@pytest.mark.parametrize("directories", ["rw"], indirect=True)
+@pytest.mark.parametrize("remote_target", [
+    "old/renamed", mark_second_inode("new/job", "the rename may hold the locks that a move needs"),
+])
+def test_source_of_a_rename_keeps_its_kernel_inode(directories, remote_target):
+    check_kernel_inode_after_renames(directories, remote_target,
+                                     lambda path: path.rename(path.with_name("final")))
+
+
+@pytest.mark.parametrize("directories", ["rw"], indirect=True)
+def test_one_of_two_renames_of_a_directory_within_its_parent_succeeds(directories):
+    check_competing_renames(directories, os.mkdir,
+                            lambda source, _: os.rename(f"{source}/", f"{source}.claimed//"))
 
 
 def test_directory_is_found_below_its_former_child(directories):
