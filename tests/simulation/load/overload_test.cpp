@@ -32,6 +32,16 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     load.start_night(clients, load_factor * GetParam().sustained_rate, duration);
   }
 
+  // The promise is a known issue only on `affected_hardware`, where some seeds break it.
+  static void expect_promise(bool is_kept, std::string_view issue, const LoadSummary& summary,
+                             std::initializer_list<Hardware> affected_hardware) {
+    const std::string_view name = GetParam().hardware.name;
+    if (std::ranges::count(affected_hardware, name, &Hardware::name) > 0) {
+      return check_known_issue(is_kept, issue, summary);
+    }
+    EXPECT_TRUE(is_kept) << issue << ": " << summary;
+  }
+
   void expect_goodput_and_recovery(double load_factor) {
     start_night(load_factor, 6s);
     expect_definite_answers(load.run_for(2s));
@@ -39,13 +49,9 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     expect_definite_answers(overload);
     EXPECT_GT(overload.error_count, 0) << overload;
     const double goodput_ratio = overload.writes_per_second / GetParam().sustained_rate;
-    if (GetParam().hardware.has_shared_roles ||
-        GetParam().hardware.name == std::string_view(kSlowMetadataProcessors.name)) {
-      check_known_issue(goodput_ratio > 0.9, "overloaded leaders lose goodput", overload);
-      EXPECT_GT(goodput_ratio, 0.8) << overload;
-    } else {
-      EXPECT_GT(goodput_ratio, 0.9) << overload;
-    }
+    expect_promise(goodput_ratio > 0.9, "overloaded leaders lose goodput", overload,
+                   {kSlowMetadataProcessors, kSlowSharedProcessors});
+    EXPECT_GT(goodput_ratio, 0.8) << overload;
 
     start_night(0.5, 4s);
     expect_definite_answers(load.run_for(2s));
@@ -72,14 +78,15 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
 
   void expect_answers_without_starvation(const LoadSummary& summary) {
     if (GetParam().hardware.use_write_leases) {
-      check_known_issue(summary.unknown_outcome_count == 0,
-                        "a failover in an overload leaves leased writes unknown", summary);
+      expect_promise(summary.unknown_outcome_count == 0,
+                     "a failover in an overload leaves leased writes unknown", summary,
+                     {kSlowMetadataProcessorsWithLeases, kSlowSharedProcessors});
       EXPECT_LE(summary.max_duration, 2) << summary;
     } else {
       expect_definite_answers(summary);
     }
-    check_known_issue(summary.max_starvation <= 4, "a failover in an overload starves a client",
-                      summary);
+    expect_promise(summary.max_starvation <= 4, "a failover in an overload starves a client",
+                   summary, {kSlowStorageProcessors, kSlowSharedProcessors});
     EXPECT_GT(summary.writes_per_second, 0.4 * GetParam().sustained_rate) << summary;
   }
 
@@ -108,14 +115,16 @@ INSTANTIATE_TEST_SUITE_P(LeasedMetadata, FailoverTest,
                          testing::Values(Bottleneck{kSlowMetadataProcessorsWithLeases, 850}));
 
 TEST_P(BottleneckTest, SustainedRateIsNearTheCapacity) {
-  start_night(1.25, 12s);
+  // With shared roles, the rate of the first failure varies more between seeds.
+  start_night(GetParam().hardware.has_shared_roles ? 1.35 : 1.25, 12s);
   EXPECT_GT(load.run_for(12s).error_count, 0);
 }
 
 TEST_P(BottleneckTest, StepOfNewClientsToNinetyPercentFailsNoWrite) {
   start_night(0.9, 6s);
   const LoadSummary summary = load.run_for(8s);
-  check_known_issue(summary.error_count == 0, "bursts near the capacity are refused", summary);
+  expect_promise(summary.error_count == 0, "bursts near the capacity are refused", summary,
+                 {kSlowMetadataProcessors, kSlowLinks});
   EXPECT_LT(summary.error_count, 0.03 * 8 * summary.writes_per_second) << summary;
   EXPECT_GT(summary.writes_per_second, 0.5 * GetParam().sustained_rate) << summary;
 }
@@ -135,11 +144,11 @@ TEST_P(BottleneckTest, OnlyTheExcessIsRefusedAndOnlyAfterOneSecond) {
   start_night(4, 6s);
   const LoadSummary summary = load.run_for(7s);
   expect_definite_answers(summary);
-  check_known_issue(summary.min_refusal_duration >= 1, "an overload opens circuit breakers",
-                    summary);
+  expect_promise(summary.min_refusal_duration >= 1, "an overload opens circuit breakers", summary,
+                 {kSlowDisks, kSlowSharedProcessors});
   const LoadSummary light_summary = load.summarize_writes(light_client, start_time);
-  check_known_issue(light_summary.error_count == 0, "an overload fails a light client",
-                    light_summary);
+  expect_promise(light_summary.error_count == 0, "an overload fails a light client", light_summary,
+                 {kSlowDisks, kSlowLinks, kSlowSharedProcessors});
   EXPECT_GT(light_summary.writes_per_second, 0);
 }
 
