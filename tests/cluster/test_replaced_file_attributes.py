@@ -1,0 +1,32 @@
+"""Changes of extended attributes by path, while another client replaces the file."""
+
+import errno
+import os
+import time
+
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
+from mount_variants import repeat_in_background
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel repeats a lookup only once")
+def test_setxattr_by_path_succeeds_during_put(shared_cluster, shared_directories, tmp_path):
+    path, source_path = shared_directories[0] / "file", tmp_path / "source"
+    source_path.write_bytes(b"data")
+
+    def put_file():
+        # Concurrent replacements may fence each other.
+        shared_cluster.run_command("put", source_path, f"/{path.parent.name}/file", check=False)
+
+    put_file()
+    stale_count = 0
+    with repeat_in_background(put_file, process_count=6):
+        deadline = time.monotonic() + 8
+        while time.monotonic() < deadline:
+            try:
+                os.setxattr(path, "user.tag", b"1")
+            except OSError as error:
+                assert error.errno == errno.ESTALE
+                stale_count += 1
+    check_known_issue(stale_count == 0, f"{stale_count} calls gave ESTALE")
