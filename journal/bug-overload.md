@@ -22,7 +22,8 @@ average at 80 to 230 on 32 cores, so they do not show whether the fixes help. A 
 | A light client's write fails in an overload | 3 of 20 | 5 of 16 |
 
 Earlier builds also refused up to 22 writes at 90% of the sustained rate, kept 88% instead of 90% of it with overloaded leaders, and once starved a client with separate roles.
-Any change of the code shifts the random stream. Each expectation is therefore a known issue, with its original limit, on the hardware where it has failed. It must hold on all other hardware.
+Any change of the code shifts the random stream. Every expectation that had ever failed was first made a known issue, which [a review](changed-tests-review.md) judged too weak.
+The known issues are now the cases with shared roles and the light client with slow disks or links. All others are assertions, which another seed or a later change can fail.
 
 **The commit weight.** With 8, failovers under write leases also have unknown outcomes, in 2 of 8 runs with slow leaders. So its 12 passing runs, against 8 of 12 for the weights
 4 and 16, may have been chance. Those weights were not run again.

@@ -148,7 +148,7 @@ TEST_F(LeaseRecoveryTest, ManyLeasesOfOneHolderShareTheScansOfItsFragments) {
 }
 
 TEST_F(LeaseRecoveryTest, FileGoneTakesPrecedenceOverOverloadAfterAMissedRecall) {
-  first = cluster.connect_client("first", {.max_pending_write_count = 1});
+  first = cluster.connect_client("first", {.max_pending_write_count = 1, .use_write_leases = true});
   const FileHandle other_file = create_file("other");
   file = get_value(run(*first, first->create_file(kRootInodeId, "new", CreateMode::kExclusive)))
              .handle;

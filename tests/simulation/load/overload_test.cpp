@@ -48,10 +48,7 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     const LoadSummary overload = load.run_for(4s);
     expect_definite_answers(overload);
     EXPECT_GT(overload.error_count, 0) << overload;
-    const double goodput_ratio = overload.writes_per_second / GetParam().sustained_rate;
-    expect_promise(goodput_ratio > 0.9, "overloaded leaders lose goodput", overload,
-                   {kSlowMetadataProcessors, kSlowSharedProcessors});
-    EXPECT_GT(goodput_ratio, 0.8) << overload;
+    EXPECT_GT(overload.writes_per_second, 0.9 * GetParam().sustained_rate) << overload;
 
     start_night(0.5, 4s);
     expect_definite_answers(load.run_for(2s));
@@ -80,13 +77,13 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     if (GetParam().hardware.use_write_leases) {
       expect_promise(summary.unknown_outcome_count == 0,
                      "a failover in an overload leaves leased writes unknown", summary,
-                     {kSlowMetadataProcessorsWithLeases, kSlowSharedProcessors});
+                     {kSlowSharedProcessors});
       EXPECT_LE(summary.max_duration, 2) << summary;
     } else {
       expect_definite_answers(summary);
     }
     expect_promise(summary.max_starvation <= 4, "a failover in an overload starves a client",
-                   summary, {kSlowStorageProcessors, kSlowSharedProcessors});
+                   summary, {kSlowSharedProcessors});
     EXPECT_GT(summary.writes_per_second, 0.4 * GetParam().sustained_rate) << summary;
   }
 
@@ -115,17 +112,16 @@ INSTANTIATE_TEST_SUITE_P(LeasedMetadata, FailoverTest,
                          testing::Values(Bottleneck{kSlowMetadataProcessorsWithLeases, 850}));
 
 TEST_P(BottleneckTest, SustainedRateIsNearTheCapacity) {
-  // With shared roles, the rate of the first failure varies more between seeds.
-  start_night(GetParam().hardware.has_shared_roles ? 1.35 : 1.25, 12s);
+  // With shared roles and leases, the rate of the first failure varies more between seeds.
+  const Hardware& hardware = GetParam().hardware;
+  start_night(hardware.has_shared_roles && hardware.use_write_leases ? 1.35 : 1.25, 12s);
   EXPECT_GT(load.run_for(12s).error_count, 0);
 }
 
 TEST_P(BottleneckTest, StepOfNewClientsToNinetyPercentFailsNoWrite) {
   start_night(0.9, 6s);
   const LoadSummary summary = load.run_for(8s);
-  expect_promise(summary.error_count == 0, "bursts near the capacity are refused", summary,
-                 {kSlowMetadataProcessors, kSlowLinks});
-  EXPECT_LT(summary.error_count, 0.03 * 8 * summary.writes_per_second) << summary;
+  EXPECT_EQ(summary.error_count, 0) << summary;
   EXPECT_GT(summary.writes_per_second, 0.5 * GetParam().sustained_rate) << summary;
 }
 
@@ -145,7 +141,7 @@ TEST_P(BottleneckTest, OnlyTheExcessIsRefusedAndOnlyAfterOneSecond) {
   const LoadSummary summary = load.run_for(7s);
   expect_definite_answers(summary);
   expect_promise(summary.min_refusal_duration >= 1, "an overload opens circuit breakers", summary,
-                 {kSlowDisks, kSlowSharedProcessors});
+                 {kSlowSharedProcessors});
   const LoadSummary light_summary = load.summarize_writes(light_client, start_time);
   expect_promise(light_summary.error_count == 0, "an overload fails a light client", light_summary,
                  {kSlowDisks, kSlowLinks, kSlowSharedProcessors});
