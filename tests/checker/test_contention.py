@@ -1,4 +1,4 @@
-"""Hand-made histories for the rules `overwritten_append` and `repeated_rename`."""
+"""Constructed histories for the rules `overwritten_append` and `repeated_rename`."""
 
 import dataclasses
 

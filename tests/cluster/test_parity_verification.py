@@ -5,21 +5,13 @@ import struct
 import pytest
 
 from administration import read_file, write_file
+from checksum import compute_crc32c
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 
 BLOCK_LENGTH = 4092
 # Shards of this file bypass the journal, so they are in their fragment files at once.
 FILE_LENGTH = 3 << 20
-
-
-def compute_crc32c(data):
-    checksum = 0xFFFFFFFF
-    for byte in data:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = (checksum >> 1) ^ (0x82F63B78 * (checksum & 1))
-    return checksum ^ 0xFFFFFFFF
 
 
 def encode_first_page(segment, shard_index, block):

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from checksum import compute_crc32c
 from local_cluster import LocalCluster, run_quorumfs, wait_until
 from stored_cluster import CLUSTER_SIZE, MOVED_NAMES, OPEN_LOG_LINES, describe_tree, write_files
 
@@ -94,6 +95,10 @@ def test_node_refuses_unknown_versions_and_leaves_the_file_unchanged(cluster):
         contents = path.read_bytes()
         assert contents.startswith(old_prefix)
         edited_contents = new_prefix + contents.removeprefix(old_prefix)
+        if new_prefix.startswith(b"QFSR"):
+            # The checksum covers the version, so that a damaged one is not taken for a new one.
+            checksum = compute_crc32c(new_prefix[4:] + contents[12:])
+            edited_contents = new_prefix + checksum.to_bytes(4, "big") + contents[12:]
         path.write_bytes(edited_contents)
         config_path = cluster.directory / "config/node.0.toml"
         result = run_quorumfs("node", "--config", config_path, check=False, timeout=60)
