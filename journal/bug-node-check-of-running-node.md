@@ -6,6 +6,6 @@ Found by a model that tested the latest fixes.
 
 **Cause.** The [check](bug-node-check.md) skipped every directory whose lock was held, even by the check itself.
 
-**Fix.** None yet.
+**Fix.** The check reads the identities without taking the locks, and compares the device and inode numbers of the directories.
 
 **Test.** `tests/cluster/test_running_node_check.py`.

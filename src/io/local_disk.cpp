@@ -244,4 +244,10 @@ Result<std::unique_ptr<Disk>> open_local_disk(EventLoop& loop, const std::string
   return std::make_unique<LocalDisk>(loop, std::move(root), std::move(lock));
 }
 
+Result<std::unique_ptr<Disk>> open_local_disk_without_lock(EventLoop& loop,
+                                                           const std::string& directory) {
+  QFS_ASSIGN_OR_RETURN(Descriptor root, Descriptor::open_path(directory, O_RDONLY | O_DIRECTORY));
+  return std::make_unique<LocalDisk>(loop, directory, std::move(root));
+}
+
 }  // namespace quorumfs

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "io/concurrent_loop.h"
+#include "io/local_disk.h"
 #include "node/directory_check.h"
 #include "node/node_identity.h"
 
@@ -29,6 +30,19 @@ Task<Result<void>> check_key_with_seeds(Runtime& runtime, Network& network,
   co_return is_accepted ? Result<void>() : refusal;
 }
 
+Result<void> check_distinct_directories(const std::vector<std::string>& directories) {
+  for (size_t index = 0; index < directories.size(); ++index) {
+    for (const std::string& earlier : std::span(directories).first(index)) {
+      if (std::error_code ignored;
+          std::filesystem::equivalent(earlier, directories[index], ignored)) {
+        return make_error(ErrorCode::kInvalidArgument, "{} and {} are the same directory", earlier,
+                          directories[index]);
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<ClusterKey> read_node_key(const NodeConfig& config) {
@@ -43,16 +57,14 @@ Result<void> check_node_setup(const NodeConfig& config) {
   EventLoop loop;
   const auto network = create_secure_network(loop, loop.get_network(), key, config.encrypt);
   QFS_RETURN_IF_ERROR(loop.run_task(check_key_with_seeds(loop, *network, config)));
+  QFS_RETURN_IF_ERROR(check_distinct_directories(config.directories));
   std::vector<std::unique_ptr<Disk>> open_disks;
   std::vector<NodeDisk> disks;
   for (const std::string& directory : config.directories) {
     QFS_RETURN_IF_ERROR(check_disk_is_mounted(directory, config.directories));
     // Opening would create it.
     if (std::error_code ignored; !std::filesystem::exists(directory, ignored)) continue;
-    Result<std::unique_ptr<Disk>> disk = loop.open_disk(directory);
-    // A running node holds its lock.
-    if (has_error(disk, ErrorCode::kBusy)) continue;
-    QFS_ASSIGN_OR_RETURN(open_disks.emplace_back(), std::move(disk));
+    QFS_ASSIGN_OR_RETURN(open_disks.emplace_back(), open_local_disk_without_lock(loop, directory));
     disks.push_back({.disk = open_disks.back().get(), .name = directory});
   }
   return check_identity(disks, config.options.cluster_name);

@@ -2,13 +2,9 @@
 
 import re
 
-import pytest
-
-from known_issue import KnownIssue, check_known_issue
 from local_cluster import run_quorumfs
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the check skips locked directories")
 def test_foreign_and_repeated_directories_are_refused(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0)
     config_path = cluster.directory / "config/node.0.toml"
@@ -22,5 +18,5 @@ def test_foreign_and_repeated_directories_are_refused(start_cluster):
     ]:
         config_path.write_text(re.sub(pattern, replacement, original_text))
         result = run_quorumfs("node", "--config", config_path, "--check", check=False)
-        check_known_issue(result.returncode != 0, f"--check accepts {replacement}")
+        assert result.returncode != 0, f"--check accepts {replacement}"
         assert result.returncode == 1 and expected_message in result.stderr
