@@ -227,8 +227,9 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
                                                  std::string name, std::optional<std::string> value,
                                                  int flags) {
   MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   // The change ends the write lease that makes them visible.
-  co_await wait_for_buffered_writes(*context.nodes.get_node(node_id));
+  co_await wait_for_buffered_writes(*node);
   if (name == kBufferedAttributeName) {
     co_return co_await change_buffering(request, node_id, value.value_or("0"));
   }
@@ -236,8 +237,20 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
   ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace;
   if (flags & XATTR_CREATE) mode = ExtendedAttributeMode::kCreate;
   if (flags & XATTR_REPLACE) mode = ExtendedAttributeMode::kReplace;
-  QFS_CO_RETURN_IF_ERROR(co_await context.client.set_extended_attribute(
-      context.nodes.get_node(node_id)->handle, std::move(name), std::move(value), mode));
+  Result<void> result =
+      co_await context.client.set_extended_attribute(node->handle, name, value, mode);
+  // A cached entry may name a file that was gone before the call.
+  const bool may_be_cached = context.options.attribute_timeout > 0s && node->may_have_cached_entry;
+  if (has_error(result, ErrorCode::kFileGone) && S_ISREG(node->mode) && !may_be_cached &&
+      is_change_by_path(
+          co_await context.caller_inspector.read_system_call(request.get_caller().pid))) {
+    // The file was replaced after this call's lookup. A recreation keeps its extended attributes.
+    result = co_await context.client.set_extended_attribute({node->handle.inode_id, 0}, name, value,
+                                                            mode);
+    // Otherwise an unconditional change counts as made just before the replacement.
+    if (has_error(result, ErrorCode::kFileGone) && flags == 0) result = {};
+  }
+  QFS_CO_RETURN_IF_ERROR(result);
   co_return request.reply_success();
 }
 

@@ -7,11 +7,14 @@ import time
 import pytest
 
 from known_issue import KnownIssue, check_known_issue
+from mount_support import expect_errno, open_descriptor
 from mount_variants import repeat_in_background
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel repeats a lookup only once")
-def test_setxattr_by_path_succeeds_during_put(shared_cluster, shared_directories, tmp_path):
+@pytest.mark.parametrize("flags", [0, pytest.param(os.XATTR_CREATE, marks=pytest.mark.xfail(
+    raises=KnownIssue, strict=False, reason="the condition is not evaluated on a replaced file"
+))], ids=["unconditional", "XATTR_CREATE"])
+def test_setxattr_by_path_succeeds_during_put(shared_cluster, shared_directories, tmp_path, flags):
     path, source_path = shared_directories[0] / "file", tmp_path / "source"
     source_path.write_bytes(b"data")
 
@@ -25,8 +28,18 @@ def test_setxattr_by_path_succeeds_during_put(shared_cluster, shared_directories
         deadline = time.monotonic() + 8
         while time.monotonic() < deadline:
             try:
-                os.setxattr(path, "user.tag", b"1")
+                os.setxattr(path, "user.tag", b"1", flags)
+            except FileExistsError:
+                assert flags == os.XATTR_CREATE
             except OSError as error:
                 assert error.errno == errno.ESTALE
                 stale_count += 1
     check_known_issue(stale_count == 0, f"{stale_count} calls gave ESTALE")
+
+
+def test_setxattr_by_descriptor_fails_after_a_replacement(shared_directories):
+    with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        (shared_directories[1] / "new").touch()
+        (shared_directories[1] / "new").rename(shared_directories[1] / "file")
+        with expect_errno(errno.ESTALE):
+            os.setxattr(descriptor, "user.tag", b"1")
