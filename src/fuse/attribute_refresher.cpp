@@ -47,7 +47,8 @@ Result<void> store_and_read_attributes(const Descriptor& root, const std::string
 // too, but with one commit per page, which is the fallback if this process may not open the file.
 Result<void> write_dirty_pages(const Descriptor& root, const std::string& directory_name) {
   const std::string path = fmt::format("{}/{}", directory_name, kFlushedName);
-  const Descriptor file(openat(root.get_number(), path.c_str(), O_RDONLY | O_CLOEXEC));
+  // O_NONBLOCK: the holder of a kernel lease may be the thread that waits for this call.
+  const Descriptor file(openat(root.get_number(), path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   return {};
 }
 
@@ -74,8 +75,10 @@ Task<Result<void>> AttributeRefresher::refresh_attributes(std::shared_ptr<MountN
   co_return Result<void>{};
 }
 
-Task<Result<void>> AttributeRefresher::discard_cached_pages(std::shared_ptr<MountNode> node) {
+Task<Result<void>> AttributeRefresher::discard_cached_pages(std::shared_ptr<MountNode> node,
+                                                            bool may_open_file) {
   const auto discard = std::make_shared<Discard>();
+  discard->may_open_file = may_open_file;
   scope_.spawn(run_discard(std::move(node), discard));
   co_await discard->finished.wait();
   co_return discard->result;
@@ -85,13 +88,15 @@ Task<Result<void>> AttributeRefresher::discard_cached_pages(std::shared_ptr<Moun
 Task<void> AttributeRefresher::run_discard(std::shared_ptr<MountNode> node,
                                            std::shared_ptr<Discard> discard) {
   const std::optional<Semaphore::Permit> permit = co_await discard_slots_.acquire();
-  const auto position = flushed_nodes_.insert(flushed_nodes_.end(), node);
-  std::ignore = co_await accessor_.run_call(
-      context_.session.get_clone().get_identity(), node->node_id,
-      [prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
-        return write_dirty_pages(root, prefix + std::to_string(index));
-      });
-  flushed_nodes_.erase(position);
+  if (discard->may_open_file) {
+    const auto position = flushed_nodes_.insert(flushed_nodes_.end(), node);
+    std::ignore = co_await accessor_.run_call(
+        context_.session.get_clone().get_identity(), node->node_id,
+        [prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
+          return write_dirty_pages(root, prefix + std::to_string(index));
+        });
+    flushed_nodes_.erase(position);
+  }
   const auto wait_for_end = [](const std::shared_ptr<Refresh>& refresh) {
     return refresh->progressed.wait_until([refresh] { return refresh->result.has_value(); });
   };

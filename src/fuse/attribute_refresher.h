@@ -30,8 +30,9 @@ class AttributeRefresher {
   // mount cannot be reached by its path. Errors: kUnavailable if the kernel keeps other values.
   Task<Result<void>> refresh_attributes(std::shared_ptr<MountNode> node);
   // The same, and the kernel writes the file's dirty pages and drops all of its pages.
+  // With `may_open_file`, an open and close of the file writes them in large requests.
   // Errors: also kNotSupported if the mount cannot be reached by its path.
-  Task<Result<void>> discard_cached_pages(std::shared_ptr<MountNode> node);
+  Task<Result<void>> discard_cached_pages(std::shared_ptr<MountNode> node, bool may_open_file);
 
   // Call it directly before a reply after which the kernel raises its size to `end_offset`.
   Task<void> record_write(MountNode& node, uint64_t end_offset);
@@ -63,6 +64,7 @@ class AttributeRefresher {
   };
 
   struct Discard {
+    bool may_open_file = false;
     Result<void> result;
     Event finished;
   };

@@ -1,4 +1,5 @@
 // flock and fcntl locks.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
@@ -6,6 +7,7 @@
 #include "fuse/attribute_replies.h"
 #include "fuse/caller_locks.h"
 #include "fuse/mount_context.h"
+#include "fuse/thread_files.h"
 
 namespace quorumfs {
 namespace {
@@ -77,6 +79,18 @@ Task<Result<void>> wait_for_lock(KernelRequest& request, InodeId inode_id, FileL
   co_return make_error(ErrorCode::kInterrupted, "a signal interrupted the wait for a lock");
 }
 
+// An open by the mount would break a write lease (F_SETLEASE). Such a lease excludes other opens,
+// so it can only belong to the descriptor of the lock call.
+Task<Result<void>> discard_mapped_pages(KernelRequest& request, std::shared_ptr<MountNode> node) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
+  const std::string descriptor_info = read_thread_file(
+      thread_id, fmt::format("fdinfo/{}", static_cast<uint32_t>(call.arguments[0])));
+  const bool may_open_file = descriptor_info.find(" LEASE ") == std::string::npos;
+  co_return co_await context.attribute_refresher.discard_cached_pages(node, may_open_file);
+}
+
 // Makes the kernel's size and pages include the changes of the lock's earlier holders.
 Task<Result<void>> refresh_kernel_caches(KernelRequest& request, std::shared_ptr<MountNode> node) {
   MountContext& context = request.get_context();
@@ -89,7 +103,7 @@ Task<Result<void>> refresh_kernel_caches(KernelRequest& request, std::shared_ptr
   context.session.discard_earlier_attribute_replies(node->node_id);
   AttributeRefresher& refresher = context.attribute_refresher;
   const Result<void> result =
-      co_await (node->may_have_cached_pages ? refresher.discard_cached_pages(node)
+      co_await (node->may_have_cached_pages ? discard_mapped_pages(request, node)
                                             : refresher.refresh_attributes(node));
   if (result) co_return result;
   co_return make_error(ErrorCode::kOutcomeUnknown, "the lock was granted, but {}",
@@ -102,6 +116,15 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   LockManager& locks = context.client.get_lock_manager();
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   const InodeId inode_id = node->handle.inode_id;
+  const bool is_mapped = node->may_have_cached_pages;
+  if (is_mapped && context.is_stopping) {
+    fuse_reply_err(request.get_raw_request(), ENOTCONN);
+    co_return Result<void>{};
+  }
+  if (is_mapped) ++context.mapped_lock_call_count;
+  const absl::Cleanup decrement_call_count = [&] {
+    if (is_mapped) --context.mapped_lock_call_count;
+  };
   // The removal of a deleted file that nobody claims would end its locks.
   if (FileClaim& claim = context.open_files.at(open_handle).claim; !claim) {
     claim = context.client.claim_file(node->handle);
@@ -111,7 +134,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   // The next holder must see what this one wrote.
   co_await wait_for_buffered_writes(*node);
   if (node->may_have_cached_pages) {
-    const Result<void> result = co_await context.attribute_refresher.discard_cached_pages(node);
+    const Result<void> result = co_await discard_mapped_pages(request, node);
     if (!result && lock.type != LockType::kUnlocked) co_return result;
   }
   while (true) {

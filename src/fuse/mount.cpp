@@ -13,6 +13,22 @@ constexpr Duration kShutdownTimeout = 3s;
 constexpr Duration kShutdownPollInterval = 5ms;
 constexpr Duration kLateShardTimeout = 200ms;
 
+void interrupt_lock_waits(MountContext& context) {
+  for (KernelRequest::Link& link : context.pending_requests) {
+    link.request->get_interrupt_event().set();
+  }
+}
+
+// The session must still be receiving, because these calls wait for page writes and refreshes.
+Task<void> finish_mapped_lock_calls(MountContext& context) {
+  context.is_stopping = true;
+  interrupt_lock_waits(context);
+  const Deadline deadline = context.get_time() + kShutdownTimeout;
+  while (context.mapped_lock_call_count > 0 && context.get_time() < deadline) {
+    co_await context.client.get_runtime().sleep_for(kShutdownPollInterval);
+  }
+}
+
 }  // namespace
 
 MountContext::MountContext(EventLoop& loop, Client& mount_client, MountOptions mount_options)
@@ -58,6 +74,7 @@ Result<void> Mount::start(const std::string& mount_point) {
 
 Task<void> Mount::run_until_stopped() {
   co_await stop_requested_.wait();
+  co_await finish_mapped_lock_calls(*context_);
   context_->session.stop_receiving();
   context_->attribute_refresher.stop_refreshes();
   Runtime& runtime = context_->client.get_runtime();
@@ -68,10 +85,7 @@ Task<void> Mount::run_until_stopped() {
 }
 
 Task<bool> Mount::finish_work() {
-  // Ends the waits for locks.
-  for (KernelRequest::Link& link : context_->pending_requests) {
-    link.request->get_interrupt_event().set();
-  }
+  interrupt_lock_waits(*context_);
   while (!context_->pending_requests.empty() ||
          context_->write_buffer_memory.get_available_units() < kWriteBufferBytes) {
     co_await context_->client.get_runtime().sleep_for(kShutdownPollInterval);

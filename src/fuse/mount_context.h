@@ -95,6 +95,10 @@ struct MountContext {
   // The entry of the latest truncation by path that found its file gone.
   EntryKey last_stale_entry;
   PendingUnlocks pending_unlocks;
+  // The lock calls in progress on mapped files. They need further kernel requests to finish.
+  size_t mapped_lock_call_count = 0;
+  // No further such call is admitted.
+  bool is_stopping = false;
   IntrusiveList<KernelRequest::Link> pending_requests;
   // Per node, the latest request that timed out.
   struct Timeout {

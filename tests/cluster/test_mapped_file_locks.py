@@ -10,7 +10,6 @@ import time
 import pytest
 
 from history_checker import system_calls
-from known_issue import KnownIssue, check_known_issue
 from mount_support import FORK_CONTEXT, add_mount, start_process
 
 pytestmark = pytest.mark.skipif(
@@ -26,7 +25,6 @@ def create_mapped_file(path):
     return descriptor, mapping
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the mount opens the leased file")
 def test_lock_calls_keep_the_kernel_lease_of_the_caller(shared_directories):
     def store_under_lease():
         descriptor, mapping = create_mapped_file(shared_directories[0] / "file")
@@ -40,11 +38,10 @@ def test_lock_calls_keep_the_kernel_lease_of_the_caller(shared_directories):
 
     process = start_process(store_under_lease)
     process.join(60)
-    check_known_issue(process.exitcode != -signal.SIGIO, "SIGIO terminated the caller")
+    assert process.exitcode != -signal.SIGIO, "SIGIO terminated the caller"
     assert process.exitcode == 0
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the mount stops receiving too early")
 def test_sigterm_finishes_the_lock_calls_in_progress(shared_cluster, shared_directories):
     process_count = 8
     barrier = FORK_CONTEXT.Barrier(process_count + 1, timeout=60)
@@ -71,6 +68,6 @@ def test_sigterm_finishes_the_lock_calls_in_progress(shared_cluster, shared_dire
     for process in processes:
         process.join(60)
     exit_codes = {process.exitcode for process in processes}
-    check_known_issue(errno.ETIMEDOUT not in exit_codes, "a lock call gave ETIMEDOUT")
+    assert errno.ETIMEDOUT not in exit_codes, "a lock call gave ETIMEDOUT"
     # The results of a call or page fault that began after the signal.
     assert exit_codes <= {errno.ENOTCONN, errno.ECONNABORTED, -signal.SIGBUS}
