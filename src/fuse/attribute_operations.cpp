@@ -140,6 +140,19 @@ Result<void> check_attribute_namespace(const std::string& name) {
   return make_error(ErrorCode::kNotSupported, "unsupported extended attribute namespace");
 }
 
+// Returns whether the request's call has looked up the regular file `node` in the cluster. After
+// kFileGone, it may then use generation 0, because a recreation keeps the extended attributes.
+Task<bool> follows_own_lookup(KernelRequest& request, const MountNode& node) {
+  MountContext& context = request.get_context();
+  // A cached entry may name a file that was gone before the call.
+  if (!S_ISREG(node.mode) ||
+      (context.options.attribute_timeout > 0s && node.may_have_cached_entry)) {
+    co_return false;
+  }
+  co_return is_extended_attribute_call_by_path(
+      co_await context.caller_inspector.read_system_call(request.get_caller().pid));
+}
+
 // A `buffer_size` of 0 asks for the length.
 Result<void> reply_with_value(KernelRequest& request, const std::string& value,
                               size_t buffer_size) {
@@ -182,17 +195,23 @@ KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_i
     co_return reply_with_value(request, attributes.is_buffered ? "1" : "0", buffer_size);
   }
   QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
-  QFS_CO_ASSIGN_OR_RETURN(const std::string value, co_await context.client.get_extended_attribute(
-                                                       node->handle, std::move(name)));
+  Result<std::string> result = co_await context.client.get_extended_attribute(node->handle, name);
+  if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node)) {
+    result = co_await context.client.get_extended_attribute({node->handle.inode_id, 0}, name);
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const std::string value, std::move(result));
   co_return reply_with_value(request, value, buffer_size);
 }
 
 KernelRequest::Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_id,
                                         size_t buffer_size) {
   MountContext& context = request.get_context();
-  QFS_CO_ASSIGN_OR_RETURN(
-      const std::vector<std::string> names,
-      co_await context.client.list_extended_attributes(context.nodes.get_node(node_id)->handle));
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  auto result = co_await context.client.list_extended_attributes(node->handle);
+  if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node)) {
+    result = co_await context.client.list_extended_attributes({node->handle.inode_id, 0});
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, std::move(result));
   std::string list;
   for (const std::string& name : names) {
     if (name.starts_with("trusted.") && request.get_caller().uid != 0) continue;
@@ -239,15 +258,10 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
   if (flags & XATTR_REPLACE) mode = ExtendedAttributeMode::kReplace;
   Result<void> result =
       co_await context.client.set_extended_attribute(node->handle, name, value, mode);
-  // A cached entry may name a file that was gone before the call.
-  const bool may_be_cached = context.options.attribute_timeout > 0s && node->may_have_cached_entry;
-  if (has_error(result, ErrorCode::kFileGone) && S_ISREG(node->mode) && !may_be_cached &&
-      is_change_by_path(
-          co_await context.caller_inspector.read_system_call(request.get_caller().pid))) {
-    // The file was replaced after this call's lookup. A recreation keeps its extended attributes.
+  if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node)) {
     result = co_await context.client.set_extended_attribute({node->handle.inode_id, 0}, name, value,
                                                             mode);
-    // Otherwise an unconditional change counts as made just before the replacement.
+    // After a rename, an unconditional change counts as made just before it.
     if (has_error(result, ErrorCode::kFileGone) && flags == 0) result = {};
   }
   QFS_CO_RETURN_IF_ERROR(result);

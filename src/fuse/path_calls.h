@@ -40,8 +40,7 @@ inline bool is_status_by_descriptor(const SystemCall& call) {
          (call.number == SYS_statx && (call.arguments[2] & AT_EMPTY_PATH) != 0);
 }
 
-// Returns whether `call` changes the mode, owner, times or extended attributes of a file that it
-// looks up.
+// Returns whether `call` changes the mode, owner or times of a file that it looks up.
 inline bool is_change_by_path(const SystemCall& call) {
   switch (call.number) {
 #ifdef SYS_chmod
@@ -52,15 +51,27 @@ inline bool is_change_by_path(const SystemCall& call) {
     case SYS_utimes:
 #endif
     case SYS_fchmodat:
-    case SYS_setxattr:
-    case SYS_lsetxattr:
-    case SYS_removexattr:
-    case SYS_lremovexattr:
       return true;
     case SYS_fchownat:
       return (call.arguments[4] & AT_EMPTY_PATH) == 0;
     case SYS_utimensat:
       return call.arguments[1] != 0;
+    default:
+      return false;
+  }
+}
+
+inline bool is_extended_attribute_call_by_path(const SystemCall& call) {
+  switch (call.number) {
+    case SYS_getxattr:
+    case SYS_lgetxattr:
+    case SYS_listxattr:
+    case SYS_llistxattr:
+    case SYS_setxattr:
+    case SYS_lsetxattr:
+    case SYS_removexattr:
+    case SYS_lremovexattr:
+      return true;
     default:
       return false;
   }

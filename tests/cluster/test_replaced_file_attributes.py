@@ -1,5 +1,6 @@
-"""Changes of extended attributes by path, while another client replaces the file."""
+"""Calls on extended attributes by path, while another client replaces the file."""
 
+import concurrent.futures
 import errno
 import os
 import time
@@ -7,6 +8,7 @@ import time
 import pytest
 
 from known_issue import KnownIssue, check_known_issue
+from library_support import run_python_program
 from mount_support import expect_errno, open_descriptor
 from mount_variants import repeat_in_background
 
@@ -43,3 +45,23 @@ def test_setxattr_by_descriptor_fails_after_a_replacement(shared_directories):
         (shared_directories[1] / "new").rename(shared_directories[1] / "file")
         with expect_errno(errno.ESTALE):
             os.setxattr(descriptor, "user.tag", b"1")
+
+
+def test_calls_by_path_succeed_during_recreations(shared_cluster, shared_directories):
+    path = shared_directories[0] / "file"
+    path.touch()
+    program = """
+import sys, quorumfs
+file_system = quorumfs.FileSystem(sys.argv[1])
+for _ in range(500):
+    file_system.recreate(sys.argv[2]).close()
+"""
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        recreations = executor.submit(run_python_program, shared_cluster, program,
+                                      shared_cluster.config_path, f"/{path.parent.name}/file")
+        while not recreations.done():
+            os.setxattr(path, "user.tag", b"1", os.XATTR_CREATE)
+            assert os.getxattr(path, "user.tag") == b"1"
+            assert os.listxattr(path) == ["user.tag"]
+            os.removexattr(path, "user.tag")
+        recreations.result()
