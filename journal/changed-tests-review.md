@@ -43,4 +43,5 @@ In one run each, the three adapted scripts failed on 3b7592b and passed on 13ea9
 
 - The four overload tests have their original assertions again, for all of their old cases but one: with slow disks and leases, the default seed fails a light client's writes. [The overload entry](bug-overload.md) has the rates at which other seeds fail.
 - `FileGoneTakesPrecedenceOverOverloadAfterAMissedRecall` turns write leases on.
-- The calibration `SustainedRateIsNearTheCapacity` offers shared roles with leases 1.35 times their rate, because no write failed at 1.25. Raising that rate from 1,500 to 1,620 instead gave a goodput of only 78% in the fourfold overload. The review above does not cover this change.
+- The calibration `SustainedRateIsNearTheCapacity` offers shared roles with leases 1.35 times their rate, because no write failed at 1.25. Raising that rate from 1,500 to 1,620 instead gave a goodput of only 78% in the fourfold overload. A second model judged this **weaker** for that one case.
+- `test_node_refuses_unknown_versions_and_leaves_the_file_unchanged` gives its edited record a valid checksum, as the reviewed unit test does. Nobody else has checked that change.
