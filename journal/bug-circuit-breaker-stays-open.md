@@ -15,4 +15,6 @@ So the refusals within one round trip of the breaker's opening can still be `EIO
 The longer timeouts alone passed the simulation, but not the real cluster. Each abort, and each of its hedges, was one more log entry, which kept the slow disks busy
 and made the next commit miss its deadline. An abort now waits for its running commit, and returns a stored result without an entry.
 
-**Tests.** `CircuitBreakerTest`.
+**Still open.** With those disks, about half of the writes of both clients fail. In a later run of the original script, the breaker closed but none of the first client's 9 writes succeeded, so the script still fails at times.
+
+**Tests.** `CircuitBreakerTest`. `tests/cluster/test_slow_commits.py` is expected to fail.

@@ -18,6 +18,9 @@ that share is used, and are then no targets of repair. A rewrite in place of a r
 may still use everything, because it has a deadline. Cost: on a full cluster, repair stops after 1% of the capacity,
 until files are deleted or nodes added.
 
+In one later run, space was freed, but a write directly after `status` first showed it gave `no_space`, because two nodes were still marked as full.
+Three further runs did not repeat that. The mark in the cluster map may lag behind the nodes' own figures; this is not confirmed.
+
 ## Tests
 
 `SpaceLimitTest.DeletionFreesSpaceAfterARepairOnAFullCluster`.
