@@ -115,6 +115,7 @@ Task<Result<FileSystemUsage>> Client::get_usage() {
 }
 
 LockManager& Client::get_lock_manager() { return components_->lock_manager; }
+MetadataSession& Client::get_metadata_session() { return components_->session; }
 Runtime& Client::get_runtime() { return components_->runtime; }
 ClusterView& Client::get_cluster_view() { return components_->cluster_view; }
 RpcClient& Client::get_rpc_client() { return components_->rpc_client; }

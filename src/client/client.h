@@ -19,6 +19,7 @@
 namespace quorumfs {
 
 class LockManager;
+class MetadataSession;
 
 // One session with a cluster, with its own connections, cluster map and segments. Operations name
 // inodes; client/path_resolution.h maps paths to them. Any number may run concurrently, and each
@@ -113,6 +114,7 @@ class Client {
       ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace);
 
   LockManager& get_lock_manager();
+  MetadataSession& get_metadata_session();
 
   // A few seconds old, or the last known value while the controller does not answer.
   Task<Result<FileSystemUsage>> get_usage();
