@@ -16,14 +16,14 @@ run: build
 
 test: build install-test-packages
 	cmake --build build/release
-	ctest --test-dir build/release/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
+	ctest --test-dir build/release/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error --timeout 900
 	$(PYTHON) -m pytest tests --numprocesses $(CLUSTER_TEST_JOBS)
 
 test-tsan: export TSAN_OPTIONS := suppressions=$(CURDIR)/tests/tsan_suppressions.txt
 test-asan test-tsan: test-%: install-packages install-test-packages
 	cmake --preset $* --log-level=WARNING
 	cmake --build build/$*
-	ctest --test-dir build/$*/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
+	ctest --test-dir build/$*/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error --timeout 7200
 
 lint: build install-test-packages
 	clang-format-19 --dry-run --Werror $(CPP_FILES)

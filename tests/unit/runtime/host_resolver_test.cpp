@@ -45,9 +45,13 @@ class HostResolverTest : public testing::Test {
     return result ? format_socket_address(result->front()) : result.error().message;
   }
 
-  bool prefetch_with_response(std::string response) {
-    dns->add_response(std::move(response));
-    return loop.run_task(resolver->prefetch_address(loop, kNamedAddress));
+  // Adds `response` once the prefetch waits. A pending lookup could take an earlier one.
+  bool prefetch_with_response(const std::string& response) {
+    const auto prefetch_address = [&]() -> Task<bool> {
+      loop.post([this, response] { dns->add_response(response); });
+      co_return co_await resolver->prefetch_address(loop, kNamedAddress);
+    };
+    return loop.run_task(prefetch_address());
   }
 
   bool resolve_until(const std::string& expected_address) {
