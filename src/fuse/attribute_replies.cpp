@@ -22,13 +22,13 @@ double get_cache_seconds(MountContext& context, const FileAttributes& attributes
   return std::max(to_seconds(expiry - context.get_time()), 0.0);
 }
 
+}  // namespace
+
 void prepare_unconditional_reply(KernelRequest& request, MountNode& node) {
   MountContext& context = request.get_context();
   node.kernel_attributes.record_unconditional_reply(request.get_caller().pid, context.get_time());
   context.session.write_next_reply_immediately();
 }
-
-}  // namespace
 
 struct stat to_stat(const FileAttributes& attributes) {
   struct stat status{};

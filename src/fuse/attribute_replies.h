@@ -21,6 +21,9 @@ fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Sele
 fuse_entry_param make_created_entry(KernelRequest& request, EntryKey entry,
                                     const FileAttributes& attributes, TimePoint request_time);
 
+// Call it directly before a KernelAttributes::UnconditionalReply.
+void prepare_unconditional_reply(KernelRequest& request, MountNode& node);
+
 // For a new inode.
 Result<void> reply_with_entry(KernelRequest& request, EntryKey entry,
                               const FileAttributes& attributes);

@@ -15,6 +15,7 @@
 #include "fuse/mount_options.h"
 #include "fuse/node_selector.h"
 #include "fuse/node_table.h"
+#include "fuse/open_file_updater.h"
 #include "fuse/page_writer.h"
 #include "fuse/pending_unlocks.h"
 #include "fuse/write_sizer.h"
@@ -44,6 +45,8 @@ struct OpenFile {
   // Present if the handle can read or has requested a lock. The kernel releases a handle only after
   // its last mapping.
   FileClaim claim;
+  // Present if the handle can read. See OpenFileUpdater.
+  std::shared_ptr<void> watch;
   // Keyed by thread id.
   std::map<pid_t, SplitWrite> split_writes;
   std::optional<off_t> last_read_offset;
@@ -111,6 +114,7 @@ struct MountContext {
   FailureLog repeated_request_log;
   AttributeRefresher attribute_refresher;
   DirectoryRelocator directory_relocator;
+  OpenFileUpdater open_file_updater{*this};
   // Last, because its destruction ends the system calls that other members wait for.
   KernelSession session;
 };

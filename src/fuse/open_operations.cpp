@@ -11,18 +11,19 @@ namespace {
 constexpr int kMaxCreateAttemptCount = 100;
 
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 
 // Sets the fields of `file` for the reply that the caller sends next.
 void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode>& node,
-                   fuse_file_info& file) {
+                   fuse_file_info& file, std::shared_ptr<void> watch) {
   MountContext& context = request.get_context();
   const RequestOrigin origin{node->handle.inode_id, request.get_caller().uid,
                              request.get_caller().pid};
-  OpenFile open_file{.node = node, .origin = origin};
+  OpenFile open_file{.node = node, .origin = origin, .watch = std::move(watch)};
   if ((file.flags & O_ACCMODE) == O_RDWR) {
     open_file.process_session_id = get_process_session_id(request.get_caller().pid);
   }
-  if ((file.flags & O_ACCMODE) != O_WRONLY) {
+  if (is_readable(file.flags)) {
     open_file.claim = context.client.claim_file(node->handle);
   }
   if (is_writable(file.flags)) context.client.prepare_for_writes();
@@ -83,7 +84,13 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   if (node_id != node->node_id) {
     co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
   }
-  add_open_file(request, node, file);
+  std::shared_ptr<void> watch;
+  if (is_readable(file.flags)) {
+    watch = co_await context.open_file_updater.watch_file(node->kernel_attributes.get_latest());
+    // The watch does not report the changes that a lookup has recorded since the getattr.
+    QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
+  }
+  add_open_file(request, node, file, std::move(watch));
   fuse_reply_open(request.get_raw_request(), &file);
   co_return Result<void>{};
 }
@@ -97,8 +104,8 @@ bool is_open_certainly_permitted(const fuse_ctx& caller, const FileAttributes& f
   } else if (caller.gid != file.gid) {
     granted_bits &= file.mode;
   }
-  const uint32_t required_bits = ((flags & O_ACCMODE) != O_WRONLY ? S_IROTH : 0) |
-                                 (is_writable(flags) || (flags & O_TRUNC) ? S_IWOTH : 0);
+  const uint32_t required_bits =
+      (is_readable(flags) ? S_IROTH : 0) | (is_writable(flags) || (flags & O_TRUNC) ? S_IWOTH : 0);
   return (granted_bits & required_bits) == required_bits;
 }
 
@@ -135,10 +142,14 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                           co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
                                                        name, mode, file.flags));
+  std::shared_ptr<void> watch;
+  if (is_readable(file.flags)) watch = co_await context.open_file_updater.watch_file(attributes);
   const fuse_entry_param entry =
       make_created_entry(request, {parent, name}, attributes, request_time);
   const std::shared_ptr<MountNode> node = context.nodes.get_node(entry.ino);
-  add_open_file(request, node, file);
+  // An update may otherwise reach the kernel before the creator applies this reply.
+  if (watch) prepare_unconditional_reply(request, *node);
+  add_open_file(request, node, file, std::move(watch));
   node->creator_thread_id = request.get_caller().pid;
   fuse_reply_create(request.get_raw_request(), &entry, &file);
   co_return Result<void>{};

@@ -32,6 +32,7 @@ class WriteBuffer {
   // The same, but all of those writes share one retry deadline, which bounds the wait.
   // Errors: that of the first write that failed.
   Task<Result<void>> flush_writes();
+  bool is_empty() const { return runs_.empty(); }
   bool has_failed() const { return error_.has_value(); }
   WriteSizer& get_sizer() { return sizer_; }
 

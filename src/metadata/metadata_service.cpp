@@ -1,5 +1,6 @@
 #include "metadata/metadata_service.h"
 
+#include "metadata/file_watch_service.h"
 #include "metadata/methods.h"
 #include "metadata/mutation_handler.h"
 #include "metadata/partition_leader.h"
@@ -38,8 +39,11 @@ Task<Result<proto::MutationResponse>> serve_mutation(ServiceContext& context,
                           get_caller_deadline(request_context, context.runtime.get_time()));
   QFS_CO_RETURN_IF_ERROR(
       co_await prepare_leases_for_mutation(context, partition, request, request_context));
-  co_return co_await handler.handle_mutation(replica, partition, std::move(request),
-                                             request_context.deadline);
+  const proto::SessionHeader session = request.session();
+  Result<proto::MutationResponse> response = co_await handler.handle_mutation(
+      replica, partition, std::move(request), request_context.deadline);
+  co_await wait_for_watchers(context, replica.get_group_id(), session, request_context.deadline);
+  co_return response;
 }
 
 // A refusal says nothing about the unanswered earlier attempt. So if no time is left for another,
@@ -76,13 +80,17 @@ Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& contex
                                                             request_context.deadline);
 }
 
-Task<Result<proto::BranchResponse>> handle_finish_branch(Replica& replica, Partition& partition,
+Task<Result<proto::BranchResponse>> handle_finish_branch(ServiceContext& context, Replica& replica,
+                                                         Partition& partition,
                                                          proto::FinishBranchRequest request,
-                                                         const RequestContext& request_context) {
+                                                         RequestContext request_context) {
+  const proto::SessionHeader session = request.transaction().request().session();
   proto::PartitionCommand command;
   *command.mutable_finish_branch() = std::move(request);
-  return propose_command<proto::BranchResponse>(replica, std::move(command),
-                                                request_context.deadline);
+  Result<proto::BranchResponse> response = co_await propose_command<proto::BranchResponse>(
+      replica, std::move(command), request_context.deadline);
+  co_await wait_for_watchers(context, replica.get_group_id(), session, request_context.deadline);
+  co_return response;
 }
 
 Task<Result<proto::PartitionStatistics>> handle_raise_commit_watermark(
@@ -166,6 +174,7 @@ void MetadataService::register_with(GroupHost& group_host) {
   ServiceContext& context = state_->context;
   group_host.add_leader_task(
       [&context](Replica& replica) { return lead_partition(context, replica); });
+  register_file_watch_service(group_host, context);
   register_read_handlers(group_host, context);
   register_read_lease_service(group_host, context);
   register_write_lease_service(group_host, context);
@@ -177,7 +186,8 @@ void MetadataService::register_with(GroupHost& group_host) {
   }
   group_host.register_handler<Partition>(
       kPrepareBranch, std::bind_front(&handle_prepare_branch, std::ref(context)));
-  group_host.register_handler<Partition>(kFinishBranch, &handle_finish_branch);
+  group_host.register_handler<Partition>(kFinishBranch,
+                                         std::bind_front(&handle_finish_branch, std::ref(context)));
   group_host.register_handler<Partition>(kRaiseCommitWatermark, &handle_raise_commit_watermark);
   group_host.register_handler<Partition>(kSwapExtents,
                                          std::bind_front(&handle_swap_extents, std::ref(context)));

@@ -13,6 +13,8 @@ struct MetadataOptions {
   Duration directory_lease = 900ms;
   // A client's flock and fcntl locks are released after this long without a renewal.
   Duration lock_timeout = 10s;
+  // The response to a change waits this long for the mounts that have the file open.
+  Duration watch_timeout = 300ms;
   // How long the sessions of an epoch are kept after it has ended.
   Duration session_retention = 15min;
   // Off: a write to a dead file takes a log entry like any other.
@@ -30,6 +32,7 @@ struct MetadataOptions {
   void visit_fields(Visitor& visit) {
     visit("directory_lease_ms", directory_lease);
     visit("lock_timeout_ms", lock_timeout);
+    visit("watch_timeout_ms", watch_timeout);
     visit("session_retention_ms", session_retention);
     visit("early_file_gone", is_early_file_gone_enabled);
     visit("commit_priority", is_commit_priority_enabled);

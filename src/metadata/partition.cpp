@@ -202,7 +202,13 @@ std::string Partition::apply_mutation(const Command& command) {
     state_->tables.sessions.erase_result(request.session());
     return encode_failure(unleased.error());
   }
-  return result = encode_result(apply_inode_mutation(request, command.time_ns()));
+  const Result<proto::MutationResponse> response = apply_inode_mutation(request, command.time_ns());
+  if (response && state_->tables.file_change_handler &&
+      (request.has_commit_write() || request.has_set_attributes() ||
+       request.has_allocate_range())) {
+    state_->tables.file_change_handler(find_mutated_handle(request)->inode_id, request);
+  }
+  return result = encode_result(response);
 }
 
 bool Partition::needs_transaction(const Request& request) {

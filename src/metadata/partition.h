@@ -36,6 +36,11 @@ class Partition final : public StateMachine {
   // The commits that this replica has applied since it started.
   uint64_t get_applied_commit_count() const { return applied_commit_count_; }
 
+  // A snapshot, which no leader installs, removes the handler.
+  void set_file_change_handler(FileChangeHandler handler) {
+    state_->tables.file_change_handler = std::move(handler);
+  }
+
   // Notified when the coordinator has new records.
   WaitQueue& get_new_transaction_queue() { return transaction_started_; }
   // Notified when a pending mutation may have its result, or a key may have been unlocked.

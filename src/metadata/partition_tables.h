@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "metadata/claim_table.h"
 #include "metadata/extent_map.h"
 #include "metadata/file_lock_table.h"
@@ -10,6 +12,10 @@
 #include "metadata/write_lease_table.h"
 
 namespace quorumfs {
+
+// Called with each inode whose contents or attributes a request has changed. It must not use the
+// tables.
+using FileChangeHandler = std::function<void(InodeId, const proto::MutationRequest&)>;
 
 // The tables over one partition's store, which its operations share.
 struct PartitionTables {
@@ -36,6 +42,8 @@ struct PartitionTables {
   ClaimTable claims;
   ReadLeaseTable read_leases{store};
   WriteLeaseTable write_leases{store};
+  // Empty except on the leader.
+  FileChangeHandler file_change_handler;
 };
 
 // A replica that cannot interpret its store or log would diverge, so the process must stop.

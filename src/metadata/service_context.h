@@ -11,6 +11,7 @@
 
 namespace quorumfs {
 
+class FileWatchTable;
 class PartitionLeader;
 class ReadLeaseGrantor;
 class WriteLeaseRecaller;
@@ -30,6 +31,7 @@ struct ServiceContext {
   absl::flat_hash_map<PartitionId, PartitionLeader*> leaders;
   absl::flat_hash_map<PartitionId, ReadLeaseGrantor*> read_lease_grantors;
   absl::flat_hash_map<PartitionId, WriteLeaseRecaller*> lease_recallers;
+  absl::flat_hash_map<PartitionId, FileWatchTable*> file_watch_tables;
   MutationDeadlines mutation_deadlines;
   absl::node_hash_map<PartitionId, DirectoryMoveQueue> directory_move_queues;
 

@@ -157,6 +157,9 @@ void commit_open(PartitionTables& tables, proto::InodeRecord& inode,
   }
   if (truncates_existing_file(transaction.request())) {
     resize_file(tables, inode, 0, transaction.time_ns());
+    if (!recreates && tables.file_change_handler) {
+      tables.file_change_handler(inode.attributes().inode_id(), transaction.request());
+    }
   }
   if (recreates) {
     inode.mutable_attributes()->set_generation(

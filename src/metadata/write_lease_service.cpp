@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "metadata/file_watch_service.h"
 #include "metadata/methods.h"
 #include "metadata/proposal.h"
 #include "metadata/request_validation.h"
@@ -137,7 +138,9 @@ void filter_lease_request(ServiceContext& context, PartitionId partition_id,
                           proto::MutationRequest& request, uint64_t connection_id) {
   if (!request.has_requested_lease()) return;
   WriteLeaseRecaller* recaller = find_recaller(context, partition_id);
+  // Watchers would not be notified of the appends under a lease.
   if (recaller != nullptr && !recaller->are_grants_suspended() &&
+      !is_commit_watched(context, partition_id, request) &&
       (request.has_create_inode() || recaller->should_grant(request.commit_write().inode_id()))) {
     recaller->record_holder_request(request.requested_lease().lease_id(), connection_id);
   } else {

@@ -3,18 +3,14 @@
 import contextlib
 import errno
 import fcntl
-import mmap
 import os
 import shutil
 import subprocess
-import sys
-import termios
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor
@@ -40,47 +36,6 @@ def test_directory_lock_excludes_another_mount(shared_directories):
         fcntl.flock(first, fcntl.LOCK_EX)
         result = get_errno(fcntl.flock, second, fcntl.LOCK_EX | fcntl.LOCK_NB)
     check_known_issue(result == errno.EAGAIN, "two mounts hold the lock")
-
-
-def count_copied_bytes(descriptor):
-    return os.copy_file_range(descriptor, descriptor, 100, 0, 1000)
-
-
-def count_readable_bytes(descriptor):
-    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
-
-
-def count_aio_bytes(descriptor):
-    return len(system_calls.read_with_aio(descriptor, 100, 0))
-
-
-@expect_known_issue("the kernel ends these calls at its cached size")
-@pytest.mark.parametrize("count_bytes", [count_copied_bytes, count_readable_bytes, count_aio_bytes])
-def test_idle_descriptor_sees_the_append_of_another_mount(shared_directories, count_bytes):
-    flags = os.O_RDWR | os.O_CREAT | os.O_DIRECT
-    with open_descriptor(shared_directories[0] / "file", flags) as descriptor:
-        (shared_directories[1] / "file").write_bytes(b"data")
-        check_known_issue(count_bytes(descriptor) == 4, "the call ended at the old size")
-
-
-@expect_known_issue("some kernels serve sendfile from cached pages", strict=False)
-@pytest.mark.parametrize("variant", ["rw", "pid_namespace"])
-def test_sendfile_sees_the_write_of_another_mount(shared_cluster, shared_directories, variant):
-    def read_with_sendfile():
-        try:
-            return system_calls.read_with_sendfile(descriptor, 3, 0)
-        except OSError as error:
-            assert error.errno == errno.EINVAL
-
-    (shared_directories[1] / "file").write_bytes(b"old")
-    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
-            open_descriptor(directory / "file", os.O_RDONLY) as descriptor:
-        if variant == "rw":
-            with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
-                assert mapping[:] == b"old"
-        read_with_sendfile()
-        (shared_directories[1] / "file").write_bytes(b"new")
-        check_known_issue(read_with_sendfile() != b"old", "sendfile returned the old bytes")
 
 
 @expect_known_issue("the kernel answers getcwd from its dentries")
@@ -109,8 +64,8 @@ def test_getcwd_works_after_a_failed_lookup(start_cluster):
 
 @expect_known_issue("the kernel refuses the change by its cached owner")
 @pytest.mark.skipif(os.geteuid() != 0, reason="switching users needs root")
-def test_new_owner_changes_the_mode_through_an_earlier_descriptor(shared_directories):
-    with open_descriptor(shared_directories[0] / "file", os.O_RDONLY | os.O_CREAT) as descriptor:
+def test_new_owner_changes_the_mode_through_a_write_only_descriptor(shared_directories):
+    with open_descriptor(shared_directories[0] / "file", os.O_WRONLY | os.O_CREAT) as descriptor:
         os.chown(shared_directories[1] / "file", 5001, 5001)
         os.seteuid(5001)
         result = get_errno(os.fchmod, descriptor, 0o600)

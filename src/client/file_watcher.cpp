@@ -1,0 +1,154 @@
+#include "client/file_watcher.h"
+
+#include "metadata/file_watch_methods.h"
+
+namespace quorumfs {
+namespace {
+
+// The watches of closed files are removed this often.
+constexpr Duration kRemovalInterval = 1s;
+constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kRetryDelay = 100ms;
+
+Task<void> set_after_task(Task<void> task, std::shared_ptr<Event> finished) {
+  co_await task;
+  finished->set();
+}
+
+}  // namespace
+
+FileWatcher::FileWatcher(RpcClient& rpc_client, MetadataSession& session)
+    : runtime_(rpc_client.get_runtime()),
+      session_(session),
+      subscription_(rpc_client.subscribe_to_notifications(
+          kNotifyWatcher, std::bind_front(&FileWatcher::handle_notification, this))),
+      tasks_(runtime_) {}
+
+Task<void> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Observer> observer) {
+  const PartitionId partition_id = get_inode_partition(handle.inode_id);
+  PartitionState& partition = partitions_[partition_id];
+  const auto [position, is_new] = partition.watches.try_emplace(handle);
+  Watch& watch = position->second;
+  if (is_new || (watch.observer.expired() && !(watch.is_reusable && watch.registered->is_set()))) {
+    watch = {};
+    partition.unregistered_handles.insert(handle);
+    start_updates(partition_id);
+  }
+  watch.observer = std::move(observer);
+  const std::shared_ptr<Event> registered = watch.registered;
+  co_await registered->wait(runtime_.get_time() + kRequestTimeout);
+}
+
+void FileWatcher::handle_notification(const proto::WatchNotification& notification) {
+  const PartitionId partition_id = notification.partition_id();
+  PartitionState& partition = partitions_[partition_id];
+  if (!notification.has_changed_file()) {
+    partition.renewal_time = {};
+    return partition.has_work.notify_all();
+  }
+  if (const auto watch = partition.watches.find(decode_watched_file(notification.changed_file()));
+      watch != partition.watches.end()) {
+    watch->second.is_reusable = false;
+    if (const std::shared_ptr<Observer> observer = watch->second.observer.lock()) {
+      return tasks_.spawn(acknowledge_change(observer->handle_change(std::nullopt), partition_id,
+                                             notification.change_id()));
+    }
+  }
+  // The closed file's watch ends with the acknowledgement.
+  partition.watches[decode_watched_file(notification.changed_file())];
+  partition.removal_time = {};
+  add_acknowledgement(partition_id, notification.change_id());
+}
+
+Task<void> FileWatcher::acknowledge_change(Task<void> handler, PartitionId partition_id,
+                                           uint64_t change_id) {
+  co_await handler;
+  add_acknowledgement(partition_id, change_id);
+}
+
+void FileWatcher::add_acknowledgement(PartitionId partition_id, uint64_t change_id) {
+  partitions_.at(partition_id).handled_change_ids.push_back(change_id);
+  start_updates(partition_id);
+}
+
+void FileWatcher::start_updates(PartitionId partition_id) {
+  PartitionState& partition = partitions_.at(partition_id);
+  partition.has_work.notify_all();
+  if (!std::exchange(partition.is_running, true)) tasks_.spawn(send_updates(partition_id));
+}
+
+Task<void> FileWatcher::send_updates(PartitionId partition_id) {
+  PartitionState& partition = partitions_.at(partition_id);
+  while (!partition.watches.empty() || !partition.handled_change_ids.empty()) {
+    proto::UpdateWatchesRequest request = collect_updates(partition);
+    if (request.ByteSizeLong() == 0 && runtime_.get_time() < partition.renewal_time) {
+      co_await partition.has_work.wait(std::min(partition.renewal_time, partition.removal_time));
+      continue;
+    }
+    request.set_client_id(session_.get_client_id());
+    partition.renewal_time = runtime_.get_time() + kWatchRenewalInterval;
+    while (true) {
+      const Result<proto::UpdateWatchesResponse> response = co_await session_.send_renewal(
+          partition_id, kUpdateWatches, request, runtime_.get_time() + kRequestTimeout,
+          // Its latency must not count as that of a commit.
+          {.is_long_running = true});
+      if (response && response->states_size() == request.added_files_size()) {
+        record_response(partition, request, *response);
+        break;
+      }
+      co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+    }
+  }
+  partition.is_running = false;
+}
+
+proto::UpdateWatchesRequest FileWatcher::collect_updates(PartitionState& partition) const {
+  proto::UpdateWatchesRequest request;
+  if (runtime_.get_time() >= partition.removal_time) {
+    std::erase_if(partition.watches, [&](const auto& entry) {
+      if (!entry.second.observer.expired() ||
+          std::cmp_equal(request.removed_files_size(), kMaxPageLength)) {
+        return false;
+      }
+      *request.add_removed_files() = encode_watched_file(entry.first);
+      partition.unregistered_handles.erase(entry.first);
+      return true;
+    });
+    if (std::cmp_less(request.removed_files_size(), kMaxPageLength)) {
+      partition.removal_time = runtime_.get_time() + kRemovalInterval;
+    }
+  }
+  absl::btree_set<FileHandle>& handles = partition.unregistered_handles;
+  while (!handles.empty() && std::cmp_less(request.added_files_size(), kMaxPageLength)) {
+    *request.add_added_files() = encode_watched_file(handles.extract(handles.begin()).value());
+  }
+  for (const uint64_t change_id : std::exchange(partition.handled_change_ids, {})) {
+    request.add_acknowledged_change_ids(change_id);
+  }
+  return request;
+}
+
+void FileWatcher::record_response(PartitionState& partition,
+                                  const proto::UpdateWatchesRequest& request,
+                                  const proto::UpdateWatchesResponse& response) {
+  absl::btree_set<FileHandle> added_handles;
+  for (int index = 0; index < request.added_files_size(); ++index) {
+    const FileHandle handle = decode_watched_file(request.added_files(index));
+    // The next request registers a later observer.
+    if (partition.unregistered_handles.contains(handle)) continue;
+    added_handles.insert(handle);
+    const Watch& watch = partition.watches.at(handle);
+    if (const std::shared_ptr<Observer> observer = watch.observer.lock()) {
+      tasks_.spawn(
+          set_after_task(observer->handle_change(response.states(index)), watch.registered));
+    }
+  }
+  if (std::exchange(partition.session_id, response.session_id()) == response.session_id()) return;
+  for (auto& [handle, watch] : partition.watches) {
+    if (added_handles.contains(handle)) continue;
+    watch.is_reusable = false;
+    partition.unregistered_handles.insert(handle);
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+
+#include "client/metadata_session.h"
+#include "proto/file_watch.pb.h"
+
+namespace quorumfs {
+
+// Registers watches with the partitions' leaders, and acknowledges their notifications. It must not
+// outlive its Client. See docs/design/file-watches.md.
+class FileWatcher {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // `state` is the result of a registration, before which changes may have been missed. Without
+    // it the file has changed, and the writer waits for the end of the task. The task must not
+    // depend on the lifetime of the observer.
+    virtual Task<void> handle_change(std::optional<proto::WatchedFileState> state) = 0;
+  };
+
+  FileWatcher(RpcClient& rpc_client, MetadataSession& session);
+
+  // Watches the file while `observer` exists. A file has one observer at a time. Waits until the
+  // observer has handled the registration, which continues in the background after 2 s.
+  Task<void> watch_file(FileHandle handle, std::weak_ptr<Observer> observer);
+
+ private:
+  struct Watch {
+    std::weak_ptr<Observer> observer;
+    std::shared_ptr<Event> registered = std::make_shared<Event>();
+    // A later observer needs no registration of its own, because the file has not changed.
+    bool is_reusable = true;
+  };
+  struct PartitionState {
+    uint64_t session_id = 0;
+    std::map<FileHandle, Watch> watches;
+    absl::btree_set<FileHandle> unregistered_handles;
+    std::vector<uint64_t> handled_change_ids;
+    TimePoint renewal_time;
+    TimePoint removal_time;
+    bool is_running = false;
+    WaitQueue has_work;
+  };
+
+  void handle_notification(const proto::WatchNotification& notification);
+  Task<void> acknowledge_change(Task<void> handler, PartitionId partition_id, uint64_t change_id);
+  void add_acknowledgement(PartitionId partition_id, uint64_t change_id);
+  void start_updates(PartitionId partition_id);
+  Task<void> send_updates(PartitionId partition_id);
+  proto::UpdateWatchesRequest collect_updates(PartitionState& partition) const;
+  void record_response(PartitionState& partition, const proto::UpdateWatchesRequest& request,
+                       const proto::UpdateWatchesResponse& response);
+
+  Runtime& runtime_;
+  MetadataSession& session_;
+  std::map<PartitionId, PartitionState> partitions_;
+  std::shared_ptr<void> subscription_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

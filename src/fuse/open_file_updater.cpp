@@ -1,0 +1,133 @@
+#include "fuse/open_file_updater.h"
+
+#include "client/file_watcher.h"
+#include "fuse/attribute_replies.h"
+#include "fuse/link_removal.h"
+
+namespace quorumfs {
+namespace {
+
+// An update writes the dirty pages, which another mount with dirty pages would answer with its own
+// update. So after a page write, updates are this far apart, and no writer waits for them.
+constexpr Duration kMappedUpdateInterval = 5s;
+constexpr Duration kRetryDelay = 200ms;
+
+}  // namespace
+
+struct OpenFileUpdater::FileState {
+  // As of the last update. The kernel's pages include `attributes.version`.
+  FileAttributes attributes;
+  bool is_open = true;
+  // run_updates() is running while these differ.
+  uint64_t change_count = 0;
+  uint64_t applied_count = 0;
+  TimePoint deferral_end_time;
+  WaitQueue progressed;
+};
+
+class OpenFileUpdater::Watch final : public FileWatcher::Observer {
+ public:
+  Watch(OpenFileUpdater& updater, const FileAttributes& attributes)
+      : updater_(updater), file_(std::make_shared<FileState>(attributes)) {}
+  Watch(const Watch&) = delete;
+  ~Watch() override {
+    file_->is_open = false;
+    file_->progressed.notify_all();
+    updater_.watches_.erase(file_->attributes.handle);
+  }
+
+  FileState& get_file() { return *file_; }
+
+  Task<void> handle_change(std::optional<proto::WatchedFileState> state) override {
+    const bool has_changed = !state || state->has_write_lease() ||
+                             state->version() != file_->attributes.version ||
+                             state->ctime_ns() != file_->attributes.ctime_ns;
+    if (has_changed) {
+      if (file_->change_count == file_->applied_count) {
+        updater_.tasks_.spawn(updater_.run_updates(file_));
+      }
+      ++file_->change_count;
+    }
+    return wait_for_update(updater_.context_, file_, file_->change_count);
+  }
+
+ private:
+  static Task<void> wait_for_update(MountContext& context, std::shared_ptr<FileState> file,
+                                    uint64_t change_count) {
+    co_await file->progressed.wait_until([&] {
+      return file->applied_count >= change_count || !file->is_open ||
+             context.get_time() < file->deferral_end_time;
+    });
+  }
+
+  OpenFileUpdater& updater_;
+  const std::shared_ptr<FileState> file_;
+};
+
+OpenFileUpdater::OpenFileUpdater(MountContext& context)
+    : context_(context),
+      watcher_(std::make_unique<FileWatcher>(context.client.get_rpc_client(),
+                                             context.client.get_metadata_session())),
+      tasks_(context.client.get_runtime()) {}
+
+// The watches refer to this object.
+OpenFileUpdater::~OpenFileUpdater() {
+  for (auto& [open_handle, file] : context_.open_files) file.watch.reset();
+}
+
+Task<std::shared_ptr<void>> OpenFileUpdater::watch_file(FileAttributes attributes) {
+  std::shared_ptr<Watch> watch = watches_[attributes.handle].lock();
+  if (!watch) watches_[attributes.handle] = watch = std::make_shared<Watch>(*this, attributes);
+  co_await watcher_->watch_file(attributes.handle, watch);
+  co_return watch;
+}
+
+void OpenFileUpdater::record_page_write(FileHandle handle) {
+  const auto watch = watches_.find(handle);
+  if (watch == watches_.end()) return;
+  FileState& file = watch->second.lock()->get_file();
+  file.deferral_end_time = context_.get_time() + kMappedUpdateInterval;
+  file.progressed.notify_all();
+}
+
+Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
+  Runtime& runtime = context_.client.get_runtime();
+  while (file->applied_count < file->change_count) {
+    if (runtime.get_time() < file->deferral_end_time) {
+      co_await runtime.sleep_until(file->deferral_end_time);
+    }
+    if (!file->is_open || context_.is_stopping) co_return;
+    const uint64_t change_count = file->change_count;
+    if (is_transient_failure(co_await update_kernel(*file))) {
+      co_await runtime.sleep_for(runtime.add_jitter(kRetryDelay));
+      continue;
+    }
+    file->applied_count = change_count;
+    file->progressed.notify_all();
+  }
+}
+
+Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file) {
+  const FileHandle handle = file.attributes.handle;
+  std::shared_ptr<MountNode> node = context_.nodes.find_node(handle);
+  // Two mounts must not wait for each other's buffered writes. The result may lack those, so it
+  // counts as requested before them.
+  const std::shared_ptr<WriteBuffer> buffer = node ? node->write_buffer.lock() : nullptr;
+  const TimePoint request_time = buffer && !buffer->is_empty() ? TimePoint() : context_.get_time();
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await context_.client.get_attributes(handle));
+  node = context_.nodes.find_node(handle);
+  if (!node) co_return make_error(ErrorCode::kUnavailable, "the creation is not answered yet");
+  if (!file.is_open) co_return Result<void>{};
+  co_await wait_for_link_removal(context_, *node, attributes);
+  record_attributes(context_, *node, attributes, request_time);
+  AttributeRefresher& refresher = context_.attribute_refresher;
+  if (node->may_have_cached_pages && attributes.version != file.attributes.version) {
+    QFS_CO_RETURN_IF_ERROR(co_await refresher.discard_cached_pages(node, false));
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await refresher.refresh_attributes(node));
+  file.attributes = attributes;
+  co_return Result<void>{};
+}
+
+}  // namespace quorumfs

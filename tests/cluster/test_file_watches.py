@@ -1,0 +1,204 @@
+"""Calls that the kernel answers without a request, after another client has changed the file."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import sys
+import termios
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from conftest import run_cluster
+from history_checker import system_calls
+from known_issue import KnownIssue, check_known_issue
+from library_support import run_python_program
+from local_cluster import wait_until
+from mount_support import open_descriptor, run_as_user
+from mount_variants import mount_directory
+
+
+@pytest.fixture(scope="module", params=[False, True], ids=["default", "write_leases"])
+def shared_cluster(request):
+    """No reader times out in this cluster, even on a loaded machine."""
+    settings = {"metadata.watch_timeout_ms": 20_000, "client.write_timeout_ms": 30_000,
+                "client.operation_timeout_ms": 30_000, "client.use_write_leases": request.param}
+    with run_cluster(node_count=14, mount_count=2, settings=settings) as cluster:
+        yield cluster
+
+
+def count_copied_bytes(descriptor):
+    return os.copy_file_range(descriptor, descriptor, 100, 0, 1000)
+
+
+def count_readable_bytes(descriptor):
+    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+
+def count_aio_bytes(descriptor):
+    return len(system_calls.read_with_aio(descriptor, 100, 0))
+
+
+def read_with_sendfile(descriptor):
+    """Return None if the mount refuses the call."""
+    try:
+        return system_calls.read_with_sendfile(descriptor, 3, 0)
+    except OSError as error:
+        assert error.errno == errno.EINVAL
+
+
+@pytest.mark.parametrize("count_bytes", [count_copied_bytes, count_readable_bytes, count_aio_bytes])
+def test_idle_descriptor_sees_the_append_of_another_mount(shared_directories, count_bytes):
+    flags = os.O_RDWR | os.O_CREAT | os.O_DIRECT
+    with open_descriptor(shared_directories[0] / "file", flags) as descriptor:
+        (shared_directories[1] / "file").write_bytes(b"data")
+        assert count_bytes(descriptor) == 4
+
+
+def test_size_is_current_after_each_change(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    with open_descriptor(remote, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer, \
+            open_descriptor(local, os.O_RDONLY) as reader:
+        for size in range(1, 30):
+            os.write(writer, b"x")
+            assert count_readable_bytes(reader) == size
+        os.posix_fallocate(writer, 0, 5000)
+        assert count_readable_bytes(reader) == 5000
+        os.ftruncate(writer, 7)
+        assert count_readable_bytes(reader) == 7
+
+
+def test_reopened_file_is_watched(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    with open_descriptor(remote, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer, \
+            ThreadPoolExecutor(1) as executor:
+        for size in range(2, 60, 2):
+            concurrent_write = executor.submit(os.write, writer, b"x")
+            os.close(os.open(local, os.O_RDONLY))
+            with open_descriptor(local, os.O_RDONLY) as reader:
+                concurrent_write.result(60)
+                assert count_readable_bytes(reader) == size - 1
+                os.write(writer, b"x")
+                assert count_readable_bytes(reader) == size
+
+
+def test_size_includes_the_concurrent_appends_of_both_mounts(shared_directories):
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2) as executor:
+        writers, readers = (
+            [stack.enter_context(open_descriptor(directory / "file", flags))
+             for directory in shared_directories]
+            for flags in (os.O_WRONLY | os.O_CREAT | os.O_APPEND, os.O_RDONLY)
+        )
+        for size in range(2, 60, 2):
+            list(executor.map(os.write, writers, [b"a", b"b"], timeout=60))
+            assert [count_readable_bytes(reader) for reader in readers] == [size, size]
+
+
+def test_truncating_open_of_the_library_updates_the_size(shared_cluster, shared_directories):
+    program = "import sys, quorumfs; quorumfs.FileSystem().open(sys.argv[1], 'wb').close()"
+    path = shared_directories[0] / "file"
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
+        # A new directory is in another partition than its parent, and so than the file's inode.
+        for name in ("renamed", "first/file", "second/file"):
+            (shared_directories[0] / name).parent.mkdir(exist_ok=True)
+            path = path.rename(shared_directories[0] / name)
+            os.pwrite(descriptor, b"data", 0)
+            run_python_program(shared_cluster, program, f"/{shared_directories[0].name}/{name}")
+            assert count_readable_bytes(descriptor) == 0
+
+
+@pytest.mark.parametrize("variant", ["rw", "pid_namespace"])
+def test_sendfile_sees_the_write_of_another_mount(shared_cluster, shared_directories, variant):
+    (shared_directories[1] / "file").write_bytes(b"old")
+    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
+            open_descriptor(directory / "file", os.O_RDONLY) as reader, \
+            open_descriptor(shared_directories[1] / "file", os.O_WRONLY) as writer, \
+            mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping:
+        assert mapping[:] == b"old"
+        for index in range(10):
+            os.pwrite(writer, b"%03d" % index, 0)
+            assert read_with_sendfile(reader) in (b"%03d" % index, None)
+            assert mapping[:] == b"%03d" % index
+
+
+def test_mounts_with_dirty_pages_do_not_wait_for_each_other(shared_directories):
+    paths = [directory / "file" for directory in shared_directories]
+    paths[0].write_bytes(bytes(2 * mmap.PAGESIZE))
+    with open(paths[0], "r+b") as first, mmap.mmap(first.fileno(), 0) as first_mapping, \
+            open(paths[1], "r+b") as second, mmap.mmap(second.fileno(), 0) as second_mapping:
+        first_mapping[0], second_mapping[-1] = 1, 2
+        start_time = time.monotonic()
+        first_mapping.flush()
+        second_mapping.flush()
+        # A cycle of waits would last for metadata.watch_timeout_ms.
+        assert time.monotonic() - start_time < 20
+    assert paths[0].read_bytes() == b"\1" + bytes(2 * mmap.PAGESIZE - 2) + b"\2"
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a page write defers updates for 5 s")
+def test_size_is_current_after_a_page_write(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    remote.write_bytes(b"old")
+    with open_descriptor(local, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        mapping[:] = b"new"
+        mapping.flush()
+        os.truncate(remote, 10)
+        first_size = count_readable_bytes(descriptor)
+        wait_until(lambda: count_readable_bytes(descriptor) == 10)
+    check_known_issue(first_size == 10, "the kernel had the old size")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="switching users needs root")
+def test_new_owner_changes_the_mode_through_a_readable_descriptor(shared_directories):
+    with open_descriptor(shared_directories[0] / "file", os.O_RDONLY | os.O_CREAT) as descriptor:
+        os.chown(shared_directories[1] / "file", 5001, 5001)
+        run_as_user(5001, lambda: os.fchmod(descriptor, 0o600))
+    assert (shared_directories[1] / "file").stat().st_mode & 0o777 == 0o600
+
+
+def write_until_acknowledged(descriptor, data):
+    """Return the duration of the attempt that succeeded."""
+    def attempt_write():
+        start_time = time.monotonic()
+        with contextlib.suppress(OSError):
+            os.pwrite(descriptor, data, 0)
+            return time.monotonic() - start_time
+
+    return wait_until(attempt_write)
+
+
+@pytest.fixture
+def open_file_in_private_cluster(start_cluster):
+    """A cluster with default timeouts, a reader on its first mount and a writer on its second."""
+    cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1])
+    with open_descriptor(cluster.mounts[1] / "file", os.O_WRONLY | os.O_CREAT) as writer, \
+            open_descriptor(cluster.mounts[0] / "file", os.O_RDONLY) as reader:
+        write_until_acknowledged(writer, b"x")
+        yield cluster, reader, writer
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a paused mount updates no kernel")
+def test_paused_mount_does_not_report_the_old_size(open_file_in_private_cluster):
+    cluster, reader, writer = open_file_in_private_cluster
+    os.kill(cluster.get_pid(0, "client"), signal.SIGSTOP)
+    try:
+        assert write_until_acknowledged(writer, b"data") < 2
+        first_size = count_readable_bytes(reader)
+    finally:
+        os.kill(cluster.get_pid(0, "client"), signal.SIGCONT)
+    wait_until(lambda: count_readable_bytes(reader) == 4)
+    check_known_issue(first_size == 4, "the kernel had the old size")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a new leader has no watches")
+def test_size_is_current_after_a_leader_failure(open_file_in_private_cluster):
+    cluster, reader, writer = open_file_in_private_cluster
+    cluster.kill_nodes(cluster.get_leader_indexes()[:1])
+    write_until_acknowledged(writer, b"data")
+    first_size = count_readable_bytes(reader)
+    wait_until(lambda: count_readable_bytes(reader) == 4)
+    check_known_issue(first_size == 4, "the kernel had the old size")
