@@ -1,23 +1,36 @@
-# Copies and asynchronous reads end early, and `sendfile` returns old bytes (fixed only after an open, `fstat` or lock)
+# Copies and asynchronous reads ended early, and `sendfile` returned old bytes (fixed, except during faults)
 
 **Found by** a model reviewing the kernel's source. Another reproduced it.
 
-**How it shows.** A descriptor stays idle while another mount appends. `copy_file_range`, AIO, io_uring and `FIONREAD` then report the old end. On Linux 7.3, `sendfile` and `splice` return overwritten bytes
-if the file was mapped since its last open, or if the caller cannot be inspected.
+**How it showed.** A descriptor stayed idle while another mount appended. `copy_file_range`, AIO, io_uring and `FIONREAD` then reported the old end, for any length of time. On Linux 7.3, `sendfile` and `splice` returned overwritten bytes
+if the file had been mapped since its last open, or if the caller could not be inspected.
 
 **Cause.** The kernel answers before any request: `generic_copy_file_checks`, `fuse_direct_IO` and the `FIONREAD` case of `do_vfs_ioctl` read `i_size`, and `filemap_splice_read` reads cached pages.
 So the mount can neither correct nor refuse the call.
 
-**What changed.** An open or `fstat` now [reliably](bug-stale-kernel-size.md) updates the size. So does the grant of a lock, which also drops the cached pages. Programs that coordinate by locks get current data.
-
-**Options for the rest.** These were analysed, and none was built.
+**Options that were not built.**
 
 | Option | Why not |
 |---|---|
-| Keep a huge size in the kernel, which the refresh could now do | `FIONREAD`, the offset after an append, loop devices and `SIGBUS` beyond the end would be wrong always instead of rarely. `SEEK_END` and a short page read restore the true size |
+| `FUSE_NOTIFY_INVAL_INODE`, or any attribute timeout | These paths never check whether the attributes are valid |
+| Drop `FUSE_CAP_ASYNC_DIO`, or answer `ENOSYS` to copies | In 6.12.124, both size checks come before the capability is read |
+| Keep a huge size in the kernel | `FIONREAD`, the offset after an append, loop devices and `SIGBUS` beyond the end would be wrong always instead of rarely |
 | Open without `FOPEN_DIRECT_IO`, so that the kernel sends GETATTR before each read | It covers only AIO and io_uring, and plain reads would use the page cache and lose their atomicity |
-| Poll every open file | It shortens the interval without closing it, so only a test that sleeps would pass. 3,000 mounts with 100 open files each would send 300,000 requests per second to bound it at 1 s, and recall every write lease |
-| Register each open with the leader, and acknowledge a write only after all those kernels are updated | The only exact option while nothing fails. It needs a new protocol: a request per open, which now needs none, a round trip to every reader per write, and recovery after a change of leader. A kernel whose mount process is paused or cut off still answers, so the write would have to miss its deadline or leave that reader stale |
+| Poll every open file | It shortens the interval without closing it, and recalls every write lease |
+| Read leases | A recall precedes the change, so it cannot carry the new size. A lease also costs a log entry, and a renewal every 180 ms while the file is idle |
+| Open-file claims | They are reported after 1 to 2 s, and each change is a log entry |
 
-**Tests.** `test_lock_grant_updates_the_size` in `tests/cluster/test_kernel_attributes.py`. `test_idle_descriptor_sees_the_append_of_another_mount` and `test_sendfile_sees_the_write_of_another_mount`
-in `tests/cluster/test_kernel_cache_limits.py` are expected to fail.
+**Fix.** [File watches](../docs/design/file-watches.md): the leader answers a change after the mounts that have the file open for reading have updated their kernels.
+The notification is sent when the command is applied, so a change whose writer has given up is notified too.
+
+Three cycles of waits had to be avoided. An update does not wait for the mount's buffered writes, whose commits may be waiting for the other mount's update. Dropping pages writes the dirty ones,
+so a mount that writes pages acknowledges at once and updates later. And an append that is notified gets no write lease, which the update would have to recall from the waiting writer.
+
+**Cost.** One request to the leader per open for reading, and one per 5 s for each partition with such files: at most 600 per second and partition from 3,000 mounts.
+A write to a file that another mount reads waits for two more round trips and a refresh of that kernel, and costs each such mount two requests. A silent reader delays one write by 300 ms.
+A mapped file is read again after each change. None of this was measured.
+
+**Still open.** A paused or cut-off mount's kernel still answers, so a write could only be exact by missing its deadline. A new leader does not know the watches. Replicating them would
+cost a log entry per open, and its writes would still have to time out the mounts that have not found it yet. Those cases, and the mount that writes pages, now have [bounds](../docs/design/file-watches.md#limits).
+
+**Tests.** `tests/cluster/test_file_watches.py`. Its three tests of the open cases are expected to fail, but require that the kernel is updated later.
