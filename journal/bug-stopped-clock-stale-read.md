@@ -6,12 +6,11 @@
 
 **Cause.** The leader stops waiting for a silent holder when its read lease expires. The holder measures the same lease by its own clock, which had not moved.
 
-**No fix keeps the leases.** A holder whose clock has stopped and that has received nothing is in the same state as before its pause, so it gives the
-same answer. Either it sends a request for each use, which is no lease, or the leader waits for it without a limit, and a dead reader blocks a file for ever.
-Wall clocks stop with the machine too. Detecting the pause from a later response was considered for directories and not built: the path has been resolved by then, other
-threads are in the middle of theirs, and a cached `stat` of a directory has no response at all.
+**Each use needs a request.** A holder whose clock has stopped and that has received nothing is in the same state as before its pause, so it gives the
+same answer. Either it sends a request for each use, or the leader waits for it without a limit, and a dead reader blocks a file for ever.
+Wall clocks stop with the machine too.
 
-**Fix.** Leases on files need `client.use_file_read_leases`. Leases on directories stay on, so a path can still lead into a directory's old place for 0.9 s after such a pause.
+**Fix for files.** Leases on files need `client.use_file_read_leases`.
 
 **Cost.** Medians and ranges of three alternating runs of 2 s, with 14 nodes and 4 mounts on 8 cores of a heavily loaded machine. CPU time is that of all nodes, with their idle load.
 
@@ -26,4 +25,25 @@ threads are in the middle of theirs, and a cached `stat` of a directory has no r
 Without directory leases, every call by path takes ten times as long and as much of the nodes' time, and each one starts in the root's partition, for all clients. That is why they stay on.
 Hundreds of separate clients were not measured; each sends one extent query per read, to a replica of its choice.
 
-**Tests.** `tests/cluster/test_stopped_clock.py`. The case of the directory is expected to fail.
+**Fix for directories.** A path could still lead into a moved directory for 0.9 s. The first analysis concluded wrongly that a request for each use is no lease: the request need not go to the lease's partition.
+Any running clock can tell whether the lease has expired, and one answer covers all components of a path.
+
+| Design | Verdict |
+|---|---|
+| Renew with each partition of the path | Needs no clock, but every call reaches the root's leader |
+| Let the response for the last component prove the time | No further request. But `stat` of a directory has no such response, a change must be refused before it applies, and a mount cannot restart the kernel's path walk: the kernel discards the error of a revalidation |
+| A logical time that all partitions share | Every change of a directory whose holder is silent would wait for all partitions |
+| **Sample one node's clock before the use** | Chosen. The request involves no Raft group, and clients spread over all nodes |
+
+The cost is one round trip per path for a library, and one per directory for a mount whose kernel has not cached it. These are the median times in ms of `stat` below five directories,
+in three alternating runs of 2 s with 14 nodes, at a load average of about 300. Only the last row exceeds the noise.
+
+| Caller | Before | After |
+|---|---|---|
+| Library, in a loop | 1.15, 0.57, 1.11 | 0.89, 1.19, 0.50 |
+| Mount, in a loop | 3.31, 0.89, 1.37 | 1.19, 1.24, 0.66 |
+| Mount, every 30 ms | 3.37, 4.46, 4.41 | 5.63, 5.02, 4.79 |
+
+**Still open.** A mount's kernel keeps a directory for 20 ms by its own ticks. A client and its reference node on two virtual machines that are paused together are not detected.
+
+**Tests.** `tests/cluster/test_stopped_clock.py` and `ReferenceClockTest`. `LeasedPathResolvesWithoutRequestsUntilTheLeaseEnds` asserted an answer without any request, and now sets `use_file_read_leases`.

@@ -76,7 +76,13 @@ class Client {
 
   // The timestamps and link count of a directory can be as old as its lease.
   // Errors: kNotFound, kNotDirectory, kNameTooLong.
-  Task<Result<FileAttributes>> look_up_entry(InodeId directory_id, std::string name);
+  Task<Result<FileAttributes>> look_up_entry(InodeId directory_id, std::string name,
+                                             std::optional<uint64_t> start_index = {});
+  // Returns a `start_index` for the lookups of one path. They see the changes that precede this
+  // call, and share one confirmation of the cached directories.
+  uint64_t start_path_resolution();
+  // Does not wait for the end of a write lease, so the size and times can lack acknowledged writes.
+  Task<Result<FileAttributes>> look_up_committed_entry(InodeId directory_id, std::string name);
   // A `handle.generation` of 0 selects the current generation. Errors: kFileGone.
   Task<Result<FileAttributes>> get_attributes(FileHandle handle);
   Task<Result<FileAttributes>> set_attributes(FileHandle handle, AttributeChanges changes);

@@ -38,9 +38,9 @@ struct ClientOptions {
   // Caches directories. Off, every path component takes a request.
   bool use_read_leases = true;
   // With `use_read_leases`, also caches files that are not being written, so that a repeated read
-  // or stat takes no request. It is off because a lease expires by this machine's clock: if that
-  // stops during a pause, as in some virtual machines, reads return old contents. Turn it on for
-  // physical machines that reread files. See journal/bug-stopped-clock-stale-read.md.
+  // or stat takes no request. It is off because all leases then expire by this machine's clock
+  // alone: if that stops during a pause, as in some virtual machines, reads and paths are stale.
+  // Turn it on for physical machines. See journal/bug-stopped-clock-stale-read.md.
   bool use_file_read_leases = false;
   // Spreads the reads of unleased files over a partition's replicas. Off, the leader serves them.
   bool validate_on_followers = true;

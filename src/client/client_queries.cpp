@@ -28,9 +28,19 @@ Task<Result<Response>> query_attributes(MetadataCache& cache, const WriteLeaseSe
   co_return co_await cache.send_query(partition_id, method, std::move(request), deadline);
 }
 
+Result<FileAttributes> parse_attributes(const proto::GetAttributesResponse& response,
+                                        InodeId inode_id) {
+  if (response.attributes().empty() || response.attributes(0).inode_id() == 0) {
+    return make_error(ErrorCode::kFileGone, "inode {} was deleted or recreated", inode_id);
+  }
+  return to_file_attributes(response.attributes(0));
+}
+
 Task<Result<FileAttributes>> fetch_attributes(MetadataCache& cache, const WriteLeaseSet& leases,
-                                              FileHandle handle, Deadline deadline) {
-  if (auto attributes = cache.find_attributes(handle)) co_return std::move(*attributes);
+                                              FileHandle handle, EventIndex start_index,
+                                              Deadline deadline) {
+  std::optional<FileAttributes> cached = co_await cache.find_attributes(handle, start_index);
+  if (cached) co_return std::move(*cached);
   proto::GetAttributesRequest request;
   request.add_inode_ids(handle.inode_id);
   request.set_generation(handle.generation);
@@ -38,18 +48,14 @@ Task<Result<FileAttributes>> fetch_attributes(MetadataCache& cache, const WriteL
       const proto::GetAttributesResponse response,
       co_await query_attributes(cache, leases, get_inode_partition(handle.inode_id), kGetAttributes,
                                 std::move(request), deadline));
-  if (response.attributes().empty() || response.attributes(0).inode_id() == 0) {
-    co_return make_error(ErrorCode::kFileGone, "inode {} was deleted or recreated",
-                         handle.inode_id);
-  }
-  co_return to_file_attributes(response.attributes(0));
+  co_return parse_attributes(response, handle.inode_id);
 }
 
 Task<Result<FileAttributes>> fetch_entry(MetadataCache& cache, const WriteLeaseSet& leases,
                                          InodeId directory_id, const std::string& name,
-                                         Deadline deadline) {
+                                         EventIndex start_index, Deadline deadline) {
   for (int attempt = 0; attempt < kMaxLookupAttemptCount; ++attempt) {
-    std::optional<InodeId> inode_id = cache.find_entry(directory_id, name);
+    std::optional<InodeId> inode_id = co_await cache.find_entry(directory_id, name, start_index);
     if (!inode_id) {
       proto::LookupRequest request;
       request.set_directory_id(directory_id);
@@ -63,7 +69,7 @@ Task<Result<FileAttributes>> fetch_entry(MetadataCache& cache, const WriteLeaseS
       inode_id = response.entry().inode_id();
     }
     Result<FileAttributes> attributes =
-        co_await fetch_attributes(cache, leases, {*inode_id, 0}, deadline);
+        co_await fetch_attributes(cache, leases, {*inode_id, 0}, start_index, deadline);
     if (attributes ? attributes->link_count > 0 : !has_error(attributes, ErrorCode::kFileGone))
       co_return attributes;
   }
@@ -73,19 +79,47 @@ Task<Result<FileAttributes>> fetch_entry(MetadataCache& cache, const WriteLeaseS
 
 }  // namespace
 
-Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::string name) {
+uint64_t Client::start_path_resolution() { return components_->cache.start_operation(); }
+
+Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::string name,
+                                                   std::optional<uint64_t> start_index) {
   Components& client = *components_;
-  Result<FileAttributes> attributes = co_await fetch_entry(
-      client.cache, client.write_leases, directory_id, name, client.get_operation_deadline());
-  if (attributes) client.cache.pin_entry(directory_id, name, *attributes);
+  if (!start_index) start_index = client.cache.start_operation();
+  Result<FileAttributes> attributes =
+      co_await fetch_entry(client.cache, client.write_leases, directory_id, name, *start_index,
+                           client.get_operation_deadline());
+  if (attributes) client.cache.pin_entry(directory_id, name, *attributes, *start_index);
   co_return attributes;
+}
+
+Task<Result<FileAttributes>> Client::look_up_committed_entry(InodeId directory_id,
+                                                             std::string name) {
+  MetadataSession& session = components_->session;
+  const Deadline deadline = components_->get_operation_deadline();
+  proto::LookupRequest lookup;
+  lookup.set_directory_id(directory_id);
+  lookup.set_name(std::move(name));
+  lookup.set_ignores_write_leases(true);
+  QFS_CO_ASSIGN_OR_RETURN(const proto::LookupResponse found,
+                          co_await session.send_query(get_inode_partition(directory_id), kLookup,
+                                                      std::move(lookup), deadline));
+  if (found.entry().has_attributes()) co_return to_file_attributes(found.entry().attributes());
+  const InodeId inode_id = found.entry().inode_id();
+  proto::GetAttributesRequest request;
+  request.add_inode_ids(inode_id);
+  request.set_ignores_write_leases(true);
+  QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
+                          co_await session.send_query(get_inode_partition(inode_id), kGetAttributes,
+                                                      std::move(request), deadline));
+  co_return parse_attributes(response, inode_id);
 }
 
 Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
   Components& client = *components_;
+  const EventIndex start_index = client.cache.start_operation();
   Result<FileAttributes> attributes = co_await fetch_attributes(
-      client.cache, client.write_leases, handle, client.get_operation_deadline());
-  if (attributes) client.cache.pin_attributes(*attributes);
+      client.cache, client.write_leases, handle, start_index, client.get_operation_deadline());
+  if (attributes) client.cache.pin_attributes(*attributes, start_index);
   co_return attributes;
 }
 

@@ -13,12 +13,13 @@ constexpr int kUnreadLeaseCreditPerRead = 4;
 }  // namespace
 
 MetadataCache::MetadataCache(RpcClient& rpc_client, GroupClient& group_client,
-                             MetadataSession& session, const ClientOptions& options)
+                             const ClusterView& cluster_view, MetadataSession& session,
+                             const ClientOptions& options)
     : runtime_(rpc_client.get_runtime()),
       session_(session),
       options_(options),
       unread_lease_credit_(kMaxUnreadLeaseCredit),
-      leases_(rpc_client, group_client, session.get_client_id(),
+      leases_(rpc_client, group_client, cluster_view, session.get_client_id(),
               std::bind_front(&MetadataCache::invalidate_inodes, this)) {}
 
 MetadataCache::CachedInode* MetadataCache::find_inode(PartitionId partition_id,
@@ -30,40 +31,59 @@ MetadataCache::CachedInode* MetadataCache::find_inode(PartitionId partition_id,
 }
 
 // A mutation with an unknown outcome must be settled before this client's next operation.
-bool MetadataCache::is_leased(PartitionId partition_id, const CachedInode& inode) const {
-  return runtime_.get_time() < leases_.get_expiry_time(partition_id, inode.is_directory) &&
+bool MetadataCache::is_leased(PartitionId partition_id, const CachedInode& inode,
+                              EventIndex start_index) const {
+  return runtime_.get_time() <
+             leases_.get_expiry_time(partition_id, inode.is_directory, start_index) &&
          session_.is_settled(partition_id);
 }
 
-const MetadataCache::CachedInode* MetadataCache::find_leased_inode(FileHandle handle) const {
+const MetadataCache::CachedInode* MetadataCache::find_leased_inode(FileHandle handle,
+                                                                   EventIndex start_index) const {
   const PartitionId partition_id = get_inode_partition(handle.inode_id);
   const CachedInode* inode = find_inode(partition_id, handle.inode_id);
-  if (inode == nullptr || !inode->attributes || !is_leased(partition_id, *inode) ||
+  if (inode == nullptr || !inode->attributes || !is_leased(partition_id, *inode, start_index) ||
       runtime_.get_time() >= inode->attribute_expiry_time) {
     return nullptr;
   }
   return handle.generation == 0 || handle == inode->attributes->handle ? inode : nullptr;
 }
 
-std::optional<InodeId> MetadataCache::find_entry(InodeId directory_id,
-                                                 const std::string& name) const {
+std::optional<InodeId> MetadataCache::find_leased_entry(InodeId directory_id,
+                                                        const std::string& name,
+                                                        EventIndex start_index) const {
   const auto partition = partitions_.find(get_inode_partition(directory_id));
   if (partition == partitions_.end()) return std::nullopt;
   const auto& [entries, inodes] = partition->second;
   const auto entry = entries.find(EntryKey(directory_id, name));
-  if (entry == entries.end() || !is_leased(partition->first, *inodes.at(entry->second))) {
+  if (entry == entries.end() ||
+      !is_leased(partition->first, *inodes.at(entry->second), start_index)) {
     return std::nullopt;
   }
   return entry->second;
 }
 
-std::optional<FileAttributes> MetadataCache::find_attributes(FileHandle handle) const {
-  const CachedInode* inode = find_leased_inode(handle);
-  return inode != nullptr ? inode->attributes : std::nullopt;
+Task<std::optional<InodeId>> MetadataCache::find_entry(InodeId directory_id,
+                                                       const std::string& name,
+                                                       EventIndex start_index) {
+  const std::optional<InodeId> inode_id = find_leased_entry(directory_id, name, start_index);
+  if (inode_id || !find_leased_entry(directory_id, name, kUnconfirmed)) co_return inode_id;
+  co_await leases_.confirm_leases(start_index);
+  co_return find_leased_entry(directory_id, name, start_index);
+}
+
+Task<std::optional<FileAttributes>> MetadataCache::find_attributes(FileHandle handle,
+                                                                   EventIndex start_index) {
+  const CachedInode* inode = find_leased_inode(handle, start_index);
+  if (inode == nullptr && find_leased_inode(handle, kUnconfirmed) != nullptr) {
+    co_await leases_.confirm_leases(start_index);
+    inode = find_leased_inode(handle, start_index);
+  }
+  co_return inode != nullptr ? inode->attributes : std::nullopt;
 }
 
 std::optional<MappedRange> MetadataCache::find_extents(FileHandle handle, Range range) const {
-  const CachedInode* inode = find_leased_inode(handle);
+  const CachedInode* inode = find_leased_inode(handle, kUnconfirmed);
   if (inode == nullptr || !inode->attributes->is_regular_file()) return std::nullopt;
   range.end = std::clamp(inode->attributes->size, range.begin, range.end);
   MappedRange mapped{.range = range, .file_size = inode->attributes->size};
@@ -83,24 +103,30 @@ void MetadataCache::erase_extents(InodeId inode_id) {
   }
 }
 
-void MetadataCache::pin_attributes(FileAttributes& attributes, TimePoint max_expiry_time) {
+void MetadataCache::pin_attributes(FileAttributes& attributes, EventIndex start_index,
+                                   TimePoint max_expiry_time) {
   attributes.lease_expiry = {};
   if (!options_.pins_directories || !attributes.is_directory()) return;
-  const CachedInode* inode = find_leased_inode(attributes.handle);
+  const CachedInode* inode = find_leased_inode(attributes.handle, start_index);
   if (inode == nullptr) return;
   // The argument may be from a response that is older than the lease.
   attributes = *inode->attributes;
+  const InodeId inode_id = attributes.handle.inode_id;
+  const TimePoint expiry_time =
+      leases_.get_expiry_time(get_inode_partition(inode_id), true, start_index);
   attributes.lease_expiry = leases_.pin_directory(
-      attributes.handle.inode_id, std::min(inode->attribute_expiry_time, max_expiry_time));
+      inode_id, std::min({expiry_time, inode->attribute_expiry_time, max_expiry_time}));
 }
 
 void MetadataCache::pin_entry(InodeId directory_id, const std::string& name,
-                              FileAttributes& attributes) {
+                              FileAttributes& attributes, EventIndex start_index) {
   if (!options_.pins_directories || !attributes.is_directory()) return;
-  const bool is_entry_leased = find_entry(directory_id, name) == attributes.handle.inode_id;
-  pin_attributes(attributes, is_entry_leased
-                                 ? leases_.get_expiry_time(get_inode_partition(directory_id), true)
-                                 : TimePoint());
+  const bool is_entry_leased =
+      find_leased_entry(directory_id, name, start_index) == attributes.handle.inode_id;
+  pin_attributes(attributes, start_index,
+                 is_entry_leased
+                     ? leases_.get_expiry_time(get_inode_partition(directory_id), true, start_index)
+                     : TimePoint());
 }
 
 void MetadataCache::set_modification_time(InodeId directory_id, int64_t time_ns) {
@@ -180,7 +206,7 @@ MetadataCache::CachedInode* MetadataCache::insert_attributes(
   if (!previous) inserted_bytes_ += attributes.symlink_target().size();
   if (!inode->is_directory) return inode;
   inode->attribute_expiry_time =
-      std::min(leases_.get_expiry_time(status.partition_id(), true),
+      std::min(leases_.get_expiry_time(status.partition_id(), true, kUnconfirmed),
                ticket.lease_ticket.time + status.directory_duration_ms() * 1ms);
   // The response may be older than one of this client's own changes to the directory.
   if (previous && previous->ctime_ns > attributes.ctime_ns()) {

@@ -23,8 +23,8 @@ struct MappedRange {
 // every change, also before one by this client. It returns values only while their leases last.
 class MetadataCache {
  public:
-  MetadataCache(RpcClient& rpc_client, GroupClient& group_client, MetadataSession& session,
-                const ClientOptions& options);
+  MetadataCache(RpcClient& rpc_client, GroupClient& group_client, const ClusterView& cluster_view,
+                MetadataSession& session, const ClientOptions& options);
 
   // Like MetadataSession::send_query(). It renews the partition's leases, and caches the response
   // as far as it is leased.
@@ -55,16 +55,23 @@ class MetadataCache {
     return session_.send_query(partition_id, method, std::move(request), deadline);
   }
 
-  std::optional<InodeId> find_entry(InodeId directory_id, const std::string& name) const;
+  // Returns the `start_index` of an operation that starts now; see ReadLeaseSet.
+  EventIndex start_operation() {
+    return options_.use_file_read_leases ? kUnconfirmed : leases_.allocate_event_index();
+  }
+  Task<std::optional<InodeId>> find_entry(InodeId directory_id, const std::string& name,
+                                          EventIndex start_index);
   // A `handle.generation` of 0 selects the current generation.
-  std::optional<FileAttributes> find_attributes(FileHandle handle) const;
+  Task<std::optional<FileAttributes>> find_attributes(FileHandle handle, EventIndex start_index);
   std::optional<MappedRange> find_extents(FileHandle handle, Range range) const;
   void erase_extents(InodeId inode_id);
 
   // These set `attributes.lease_expiry` of a leased directory, as the result of an attribute
   // request and of a lookup. They do nothing without ClientOptions::pins_directories.
-  void pin_attributes(FileAttributes& attributes, TimePoint max_expiry_time = kNoDeadline);
-  void pin_entry(InodeId directory_id, const std::string& name, FileAttributes& attributes);
+  void pin_attributes(FileAttributes& attributes, EventIndex start_index,
+                      TimePoint max_expiry_time = kNoDeadline);
+  void pin_entry(InodeId directory_id, const std::string& name, FileAttributes& attributes,
+                 EventIndex start_index);
 
   // Leases do not cover a directory's timestamps, size and link count. These two report that this
   // client has changed its entries.
@@ -103,8 +110,10 @@ class MetadataCache {
 
   CachedInode* find_inode(PartitionId partition_id, InodeId inode_id) const;
   // Returns null unless the inode's attributes may be used now.
-  const CachedInode* find_leased_inode(FileHandle handle) const;
-  bool is_leased(PartitionId partition_id, const CachedInode& inode) const;
+  const CachedInode* find_leased_inode(FileHandle handle, EventIndex start_index) const;
+  std::optional<InodeId> find_leased_entry(InodeId directory_id, const std::string& name,
+                                           EventIndex start_index) const;
+  bool is_leased(PartitionId partition_id, const CachedInode& inode, EventIndex start_index) const;
 
   void insert_response(const Ticket& ticket, const proto::LookupRequest& request,
                        const proto::LookupResponse& response);

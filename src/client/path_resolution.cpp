@@ -18,9 +18,9 @@ struct WalkOptions {
 };
 
 Task<Result<FileAttributes>> look_up_or_create(Client& client, InodeId directory_id,
-                                               const std::string& name,
+                                               const std::string& name, uint64_t start_index,
                                                const WalkOptions& options) {
-  Result<FileAttributes> entry = co_await client.look_up_entry(directory_id, name);
+  Result<FileAttributes> entry = co_await client.look_up_entry(directory_id, name, start_index);
   if (!has_error(entry, ErrorCode::kNotFound) || !options.missing_directory) co_return entry;
   entry = co_await client.create_directory(directory_id, name, *options.missing_directory);
   if (!has_error(entry, ErrorCode::kAlreadyExists)) co_return entry;
@@ -37,6 +37,7 @@ Task<Result<FileAttributes>> walk_components(Client& client, const std::string& 
   // The others in `remaining` come from symlinks, whose targets are never created.
   size_t own_component_count = remaining.size();
   int symlink_count = 0;
+  const uint64_t start_index = client.start_path_resolution();
   while (!remaining.empty()) {
     const bool is_own_component = remaining.size() == own_component_count;
     if (is_own_component) --own_component_count;
@@ -48,8 +49,9 @@ Task<Result<FileAttributes>> walk_components(Client& client, const std::string& 
     if (name == ".." && ancestors.size() > 1) ancestors.pop_back();
     if (name == "." || name == "..") continue;
 
-    Result<FileAttributes> entry = co_await look_up_or_create(
-        client, ancestors.back().handle.inode_id, name, is_own_component ? options : WalkOptions{});
+    Result<FileAttributes> entry =
+        co_await look_up_or_create(client, ancestors.back().handle.inode_id, name, start_index,
+                                   is_own_component ? options : WalkOptions{});
     if (!entry) co_return make_error(entry.error().code, "{}: {}", path, entry.error().message);
     if (!entry->is_symlink() ||
         (remaining.empty() && options.final_symlink == FinalSymlink::kDoNotFollow)) {

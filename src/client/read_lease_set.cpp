@@ -13,6 +13,10 @@ constexpr Duration kKernelTimeoutMargin = 80ms;
 // recalls of `rm -r` do not wait.
 constexpr Duration kPinBackoff = 2s;
 constexpr Duration kReleaseTimeout = 1s;
+// A slower renewal has waited for an election or a lock, which says nothing about the network.
+constexpr Duration kMaxRenewalLatency = 200ms;
+// A sample of the reference clock may take this much longer than a renewal.
+constexpr Duration kSampleLatencyMargin = 5ms;
 
 Duration get_usable_duration(Duration duration) {
   return duration - duration / kLeaseMarginDivisor;
@@ -20,12 +24,14 @@ Duration get_usable_duration(Duration duration) {
 
 }  // namespace
 
-ReadLeaseSet::ReadLeaseSet(RpcClient& rpc_client, GroupClient& group_client, uint64_t client_id,
+ReadLeaseSet::ReadLeaseSet(RpcClient& rpc_client, GroupClient& group_client,
+                           const ClusterView& cluster_view, uint64_t client_id,
                            InvalidationHandler invalidate)
     : runtime_(rpc_client.get_runtime()),
       group_client_(group_client),
       client_id_(client_id),
       invalidate_(std::move(invalidate)),
+      reference_clock_(rpc_client, cluster_view, client_id),
       recall_subscription_(rpc_client.subscribe_to_notifications(
           kRecallReadLeases, std::bind_front(&ReadLeaseSet::handle_recalls, this))),
       tasks_(runtime_) {}
@@ -36,7 +42,8 @@ ReadLeaseSet::Ticket ReadLeaseSet::prepare_request(PartitionId partition_id,
   request.set_client_id(client_id_);
   request.set_session_id(session.session_id);
   request.set_released_count(session.released_count);
-  return {runtime_.get_time(), session.session_id};
+  return {runtime_.get_time(), session.session_id, allocate_event_index(),
+          reference_clock_.get_lower_bound()};
 }
 
 bool ReadLeaseSet::record_response(Ticket ticket, const proto::ReadLeaseStatus& status) {
@@ -51,17 +58,32 @@ bool ReadLeaseSet::record_response(Ticket ticket, const proto::ReadLeaseStatus& 
   handle_recalls(status);
   session.file_expiry_time =
       std::max(session.file_expiry_time, ticket.time + get_usable_duration(kFileLeaseDuration));
-  session.directory_expiry_time =
-      std::max(session.directory_expiry_time,
-               ticket.time + get_usable_duration(status.directory_duration_ms() * 1ms));
+  if (ticket.event_index > session.renewal_index) {
+    const Duration duration = get_usable_duration(status.directory_duration_ms() * 1ms);
+    session.directory_expiry_time = ticket.time + duration;
+    session.reference_expiry_time = {ticket.reference_time.clock_id,
+                                     ticket.reference_time.time + duration};
+    session.renewal_index = ticket.event_index;
+  }
+  renewal_latency_.record_sample(std::min(runtime_.get_time() - ticket.time, kMaxRenewalLatency));
   // Otherwise a recall has overtaken the response, and may be that of its grants.
   return status.recall_count() == session.recall_count;
 }
 
-TimePoint ReadLeaseSet::get_expiry_time(PartitionId partition_id, bool is_directory) const {
+TimePoint ReadLeaseSet::get_expiry_time(PartitionId partition_id, bool is_directory,
+                                        EventIndex start_index) const {
   const auto found = sessions_.find(partition_id);
   if (found == sessions_.end()) return {};
-  return is_directory ? found->second.directory_expiry_time : found->second.file_expiry_time;
+  const Session& session = found->second;
+  if (!is_directory) return session.file_expiry_time;
+  if (session.renewal_index > start_index) return session.directory_expiry_time;
+  return std::min(session.directory_expiry_time, reference_clock_.convert_to_local_time(
+                                                     session.reference_expiry_time, start_index));
+}
+
+Task<void> ReadLeaseSet::confirm_leases(EventIndex start_index) {
+  return reference_clock_.wait_for_sample(
+      start_index, renewal_latency_.get_upper_bound() + kSampleLatencyMargin);
 }
 
 TimePoint ReadLeaseSet::pin_directory(InodeId directory_id, TimePoint expiry_time) {

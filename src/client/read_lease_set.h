@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "client/reference_clock.h"
+#include "common/latency_estimate.h"
 #include "io/task_scope.h"
 #include "proto/read_lease.pb.h"
 #include "replication/group_client.h"
@@ -14,7 +16,12 @@ inline bool is_lease_granted(const proto::ReadLeaseStatus& status, InodeId inode
   return std::ranges::count(status.granted_inode_ids(), inode_id) > 0;
 }
 
+// As a `start_index`, it selects the expiry by the local clock alone.
+inline constexpr EventIndex kUnconfirmed = 0;
+
 // A client's lease session with each partition: when its read leases expire, and their recalls.
+// The local clock may have stopped during a pause. So an operation that starts at `start_index`
+// uses a directory's lease only after a later renewal, or a later sample of the reference clock.
 class ReadLeaseSet {
  public:
   // Must discard what is cached of the inode under the partition's lease, or of all without an id.
@@ -24,16 +31,22 @@ class ReadLeaseSet {
   struct Ticket {
     TimePoint time;
     uint64_t session_id = 0;
+    EventIndex event_index = 0;
+    ReferenceClock::Time reference_time;
   };
 
-  ReadLeaseSet(RpcClient& rpc_client, GroupClient& group_client, uint64_t client_id,
-               InvalidationHandler invalidate);
+  ReadLeaseSet(RpcClient& rpc_client, GroupClient& group_client, const ClusterView& cluster_view,
+               uint64_t client_id, InvalidationHandler invalidate);
 
   Ticket prepare_request(PartitionId partition_id, proto::ReadLeaseRequest& request);
   // Returns whether the leases that `status` grants may be used.
   bool record_response(Ticket ticket, const proto::ReadLeaseStatus& status);
   // Returns until when the unrecalled leases of the partition may be used.
-  TimePoint get_expiry_time(PartitionId partition_id, bool is_directory) const;
+  TimePoint get_expiry_time(PartitionId partition_id, bool is_directory,
+                            EventIndex start_index) const;
+  EventIndex allocate_event_index() { return reference_clock_.allocate_event_index(); }
+  // Samples the reference clock after `start_index`, unless that takes longer than a renewal.
+  Task<void> confirm_leases(EventIndex start_index);
 
   // Returns until when a kernel may cache a directory that is leased until `expiry_time`. Until
   // then a recall of it is not released. The result is in the past if it may not.
@@ -48,6 +61,9 @@ class ReadLeaseSet {
     uint64_t released_count = 0;
     TimePoint file_expiry_time;
     TimePoint directory_expiry_time;
+    // The same by the reference clock, and the request that has set it.
+    ReferenceClock::Time reference_expiry_time;
+    EventIndex renewal_index = 0;
     // When the pins of all recalled directories have ended.
     TimePoint release_time;
   };
@@ -60,6 +76,8 @@ class ReadLeaseSet {
   GroupClient& group_client_;
   const uint64_t client_id_;
   InvalidationHandler invalidate_;
+  ReferenceClock reference_clock_;
+  LatencyEstimate renewal_latency_{0s};
   std::map<PartitionId, Session> sessions_;
   absl::flat_hash_map<InodeId, TimePoint> pin_end_times_;
   TimePoint next_pin_sweep_time_;

@@ -3,6 +3,7 @@
 #include "proto/cluster.pb.h"
 #include "proto/common.pb.h"
 #include "proto/node.pb.h"
+#include "proto/node_clock.pb.h"
 #include "rpc/method.h"
 
 namespace quorumfs {
@@ -23,5 +24,7 @@ inline constexpr Method<proto::InjectFaultRequest, proto::Empty> kInjectFault{10
 // Hands a node a newer map of its cluster, when a lost controller is rebuilt.
 inline constexpr Method<proto::ClusterMapUpdate, proto::Empty> kInstallMap{104, "install_map",
                                                                            Access::kNode};
+inline constexpr Method<proto::Empty, proto::NodeTime> kGetNodeTime{
+    105, "get_node_time", Access::kClient, Queueing::kNone};
 
 }  // namespace quorumfs

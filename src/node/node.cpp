@@ -178,6 +178,13 @@ void Node::register_handlers() {
   rpc_server_.register_handler(kGetNodeStatus, [this](auto request, RequestContext) {
     return get_status(std::move(request));
   });
+  rpc_server_.register_handler(
+      kGetNodeTime, [this](proto::Empty, RequestContext) -> Task<Result<proto::NodeTime>> {
+        proto::NodeTime response;
+        response.set_clock_id(start_id_);
+        response.set_time_ns(environment_.runtime.get_time().time_since_epoch() / 1ns);
+        co_return response;
+      });
   rpc_server_.register_handler(kBootstrapNode, [this](auto request, RequestContext) {
     return bootstrap_node(std::move(request));
   });

@@ -7,7 +7,6 @@ import sys
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
 from local_cluster import BUILD_DIRECTORY
 
 sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
@@ -35,6 +34,8 @@ file = client.open("/directory/file", "rb")
 stopped_time = ctypes.c_long.in_dll(ctypes.CDLL(None), "stopped_nanoseconds")
 
 def read_file():
+    if sys.argv[2] == "mode":
+        return b"new" if client.stat("/directory").mode & 0o777 == 0o700 else b"old"
     return (client.open("/directory/file", "rb") if sys.argv[2] == "path" else file).pread(3, 0)
 
 def resume_machine():
@@ -106,13 +107,14 @@ def test_read_sees_a_write_that_was_acknowledged_during_the_pause(read_after_cha
     assert read_after_change("handle", write_new_contents) == "new"
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False,
-                   reason="a lease on a directory expires by its holder's clock")
 def test_path_follows_a_directory_that_was_replaced_during_the_pause(read_after_change):
     def replace_directory(client):
         client.rename("/directory", "/previous")
         client.mkdir("/directory")
         write_new_contents(client)
 
-    check_known_issue(read_after_change("path", replace_directory) == "new",
-                      "the path led to the file in the moved directory")
+    assert read_after_change("path", replace_directory) == "new"
+
+
+def test_stat_sees_a_directory_mode_that_was_changed_during_the_pause(read_after_change):
+    assert read_after_change("mode", lambda client: client.chmod("/directory", 0o700)) == "new"

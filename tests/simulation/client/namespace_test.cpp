@@ -36,6 +36,7 @@ TEST_F(ClientNamespaceTest, PathsResolveAsInPosix) {
 }
 
 TEST_F(ClientNamespaceTest, LeasedPathResolvesWithoutRequestsUntilTheLeaseEnds) {
+  first = cluster.connect_client("first", select_write_leases({.use_file_read_leases = true}));
   ASSERT_TRUE(is_ok(resolve(*first, "a/b/c")));
   ASSERT_TRUE(is_ok(resolve(*first, "a/b/c")));
   ASSERT_TRUE(is_ok(resolve(*first, "a/b/c")));
