@@ -13,7 +13,8 @@ overwrote a file that a third protected, all without an error.
 | The whole mount | One idle process with a lost lock would stop all jobs of its machine |
 | The process that took the lock | Misses `flock file command` and `(flock 9; ...) 9>file`, where other processes make the changes |
 | Its process group | Misses `flock file timeout ...` |
-| **Its session** | Chosen. One system call finds it, and a service or terminal has its own |
+| Its session | The first fix. A model testing it found that one idle holder failed all later jobs of a dispatcher, as did a lock in a failed partition |
+| **In that session, the processes that took the lock or have its file open, and their descendants** | Chosen. It covers the three uses above |
 
 **Fix.** Before each attempt of a change, the mount renews the exclusive locks of the caller's session, and their leaders confirm that they are held.
 A renewed lock lasts 11 s, and [a mutation cannot start after its deadline](bug-late-write.md) of at most 10 s. The request lists few locks however many
@@ -25,10 +26,13 @@ its removal ended its locks. A descriptor now claims its file when it requests a
 
 Another model read that a write in several parts was checked only at its start. Nine pauses did not reproduce a loss; the check is now repeated every 2 s.
 
-**Cost.** A session with an exclusive lock pays one more request for each change, except for writes to its only locked file. A write sends it together with its shards; other changes take a round trip longer. Its changes are refused
-while a lock's partition is unavailable, because the holder cannot tell that from being cut off while the lock passes to another client. After a loss, unrelated processes of the same session get `EIO` too, until the holder unlocks or closes.
+Reading `/proc` for every change would be slow, so the whole session's locks are checked first. Only a failure, or no answer within 20 ms, starts the narrower check.
+Whatever cannot be determined stays fenced: a caller that cannot be inspected, an orphan, and page writes.
 
-**Not covered.** Shared locks fence only their own file. Page writes of mappings belong to no process, and buffered writes are checked when they enter the buffer.
+**Cost.** A session with an exclusive lock pays one more request for each change, except for writes to its only locked file. A write sends it together with its shards; other changes take a round trip longer. A holder's changes are refused
+while a lock's partition is unavailable, because the holder cannot tell that from being cut off while the lock passes to another client. Meanwhile, each change by another process of its session takes 20 ms longer.
+
+**Not covered.** Shared locks fence only their own file. So does a lock that a child holds for its parent or siblings, which looks the same as an unrelated job's. Page writes of mappings belong to no process, and buffered writes are checked when they enter the buffer.
 A change that is under way when a pause begins can pass if the machine's clock stops, or if `metadata.lock_timeout_ms` is below `client.operation_timeout_ms`.
 
 **Tests.** `tests/cluster/test_lost_locks.py` and `ClientLockTest.VerificationFindsALostLockAmongNewerOnesOfItsSession`.

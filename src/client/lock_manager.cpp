@@ -123,10 +123,11 @@ Task<Result<proto::MutationResponse>> LockManager::send_under_locks(
   }
 }
 
-Task<Result<void>> LockManager::verify_locks(uint32_t process_session_id, InodeId excluded_inode_id,
+Task<Result<void>> LockManager::verify_locks(uint32_t process_session_id,
+                                             std::set<InodeId> excluded_inode_ids,
                                              Deadline deadline) {
   while (true) {
-    const auto required_locks = list_required_locks(process_session_id, excluded_inode_id);
+    const auto required_locks = list_required_locks(process_session_id, excluded_inode_ids);
     if (required_locks.empty()) co_return Result<void>{};
     std::vector<Task<Result<proto::RenewLocksResponse>>> renewals;
     for (const auto& [partition_id, locks] : required_locks) {
@@ -150,22 +151,33 @@ Task<Result<void>> LockManager::verify_locks(uint32_t process_session_id, InodeI
     }
     // A concurrent unlock can overtake the renewal.
     if (!has_error(result, ErrorCode::kLockLost) ||
-        required_locks == list_required_locks(process_session_id, excluded_inode_id)) {
+        required_locks == list_required_locks(process_session_id, excluded_inode_ids)) {
       co_return result;
     }
   }
 }
 
+std::map<InodeId, std::set<uint32_t>> LockManager::list_holder_ids(
+    uint32_t process_session_id) const {
+  std::map<InodeId, std::set<uint32_t>> holder_ids;
+  for (const auto& [inode_id, locks] : inodes_) {
+    for (const auto& [owner_key, grant] : locks->grants) {
+      if (grant.is_exclusive_in_session(process_session_id))
+        holder_ids[inode_id].insert(grant.process_id);
+    }
+  }
+  return holder_ids;
+}
+
 // An expiry releases a client's locks in the order of their inodes. So a lock is held if an older
 // one on a lower inode of its partition is, and need not be listed.
 std::map<PartitionId, std::vector<LockManager::RequiredLock>> LockManager::list_required_locks(
-    uint32_t process_session_id, InodeId excluded_inode_id) const {
+    uint32_t process_session_id, const std::set<InodeId>& excluded_inode_ids) const {
   std::map<PartitionId, std::vector<RequiredLock>> required_locks;
   for (const auto& [inode_id, locks] : inodes_) {
-    if (inode_id == excluded_inode_id) continue;
+    if (excluded_inode_ids.contains(inode_id)) continue;
     for (const auto& [owner_key, grant] : locks->grants) {
-      if (grant.process_session_id != process_session_id || grant.exclusive_ranges.empty())
-        continue;
+      if (!grant.is_exclusive_in_session(process_session_id)) continue;
       std::vector<RequiredLock>& listed = required_locks[get_inode_partition(inode_id)];
       if (std::ranges::none_of(listed, [&](const RequiredLock& lock) {
             return lock.response_index < grant.request_index;
@@ -214,8 +226,8 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
     co_return Failure(response.error());
   }
   locks.granted_ranges[owner_key].add(range);
-  locks.grants.try_emplace(owner_key,
-                           Grant{lock.process_session_id, request_index, ++grant_event_count_});
+  locks.grants.try_emplace(owner_key, Grant{lock.process_id, lock.process_session_id, request_index,
+                                            ++grant_event_count_});
   RangeSet& exclusive_ranges = locks.grants.at(owner_key).exclusive_ranges;
   lock.type == LockType::kExclusive ? exclusive_ranges.add(range) : exclusive_ranges.remove(range);
   co_return Result<void>{};

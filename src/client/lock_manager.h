@@ -39,9 +39,11 @@ class LockManager {
   bool has_locks() const { return !inodes_.empty(); }
   // Renews the exclusive locks with that FileLock::process_session_id, and confirms that they are
   // held. They then outlast a mutation that starts now, in any partition. Those on
-  // `excluded_inode_id` are left to send_mutation(). Errors: kLockLost, kUnavailable, kOverloaded.
-  Task<Result<void>> verify_locks(uint32_t process_session_id, InodeId excluded_inode_id,
+  // `excluded_inode_ids` are not checked. Errors: kLockLost, kUnavailable, kOverloaded.
+  Task<Result<void>> verify_locks(uint32_t process_session_id, std::set<InodeId> excluded_inode_ids,
                                   Deadline deadline);
+  // Returns the FileLock::process_id of the session's exclusive locks, by inode.
+  std::map<InodeId, std::set<uint32_t>> list_holder_ids(uint32_t process_session_id) const;
 
  private:
   // FileLock::owner and FileLock::is_flock.
@@ -49,12 +51,17 @@ class LockManager {
   using OwnerRanges = std::map<OwnerKey, RangeSet>;
   // The first of an owner's present locks on an inode.
   struct Grant {
+    uint32_t process_id = 0;
     uint32_t process_session_id = 0;
     // Values of `grant_event_count_`. The partition applied the request between them.
     uint64_t request_index = 0;
     uint64_t response_index = 0;
     // Where the owner's present locks are exclusive.
     RangeSet exclusive_ranges;
+
+    bool is_exclusive_in_session(uint32_t session_id) const {
+      return process_session_id == session_id && !exclusive_ranges.empty();
+    }
   };
   struct RequiredLock {
     InodeId inode_id = 0;
@@ -84,7 +91,7 @@ class LockManager {
   };
 
   std::map<PartitionId, std::vector<RequiredLock>> list_required_locks(
-      uint32_t process_session_id, InodeId excluded_inode_id) const;
+      uint32_t process_session_id, const std::set<InodeId>& excluded_inode_ids) const;
   InodeLocks& begin_request(InodeId inode_id);
   void end_request(InodeId inode_id);
   Task<Result<void>> acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline);

@@ -8,6 +8,7 @@
 
 #include "client/lock_manager.h"
 #include "fuse/mount_context.h"
+#include "fuse/process_ancestry.h"
 
 namespace quorumfs {
 namespace {
@@ -17,6 +18,8 @@ namespace {
 constexpr Duration kVerificationTimeout = 900ms;
 // For changes other than writes, which also outlast a slow election.
 constexpr Duration kVerificationRetryTimeout = 5s;
+// The caller's ancestry is read only if its session's locks are not confirmed within this time.
+constexpr Duration kInspectionDelay = 20ms;
 // Covers a write of one part.
 constexpr Duration kVerificationLifetime = 2s;
 
@@ -38,6 +41,23 @@ Task<Result<void>> run_after_verification(KernelRequest& request, Task<Result<vo
   co_return co_await attempt;
 }
 
+// Checks the session's locks without those that are unrelated to the caller.
+Task<Result<void>> verify_related_locks(KernelRequest& request, uint32_t session_id,
+                                        InodeId written_inode_id, Deadline deadline) {
+  MountContext& context = request.get_context();
+  LockManager& locks = context.client.get_lock_manager();
+  const auto list_inodes =
+      std::bind_front(&list_unrelated_inodes, request.get_caller().pid,
+                      static_cast<pid_t>(session_id), locks.list_holder_ids(session_id));
+  std::set<InodeId> excluded_inode_ids =
+      co_await context.caller_inspector.run_memory_reader(list_inodes);
+  if (excluded_inode_ids.empty()) {
+    co_return make_error(ErrorCode::kNotFound, "session_id={} has no unrelated lock", session_id);
+  }
+  excluded_inode_ids.insert(written_inode_id);
+  co_return co_await locks.verify_locks(session_id, std::move(excluded_inode_ids), deadline);
+}
+
 }  // namespace
 
 uint32_t get_process_session_id(pid_t thread_id) {
@@ -47,14 +67,38 @@ uint32_t get_process_session_id(pid_t thread_id) {
 Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id) {
   Client& client = request.get_context().client;
   if (!client.get_lock_manager().has_locks()) co_return Result<void>{};
-  co_return co_await verify_session_locks(client, get_process_session_id(request.get_caller().pid),
-                                          written_inode_id);
+  Runtime& runtime = client.get_runtime();
+  const Deadline deadline = runtime.get_time() + kVerificationTimeout;
+  const uint32_t session_id = get_process_session_id(request.get_caller().pid);
+  // The success of either check suffices.
+  std::optional<Result<void>> session_result;
+  std::optional<Result<void>> related_result;
+  bool is_verified = false;
+  WaitQueue check_finished;
+  const auto run_check = [&](Task<Result<void>> check,
+                             std::optional<Result<void>>& result) -> Task<void> {
+    result = co_await check;
+    is_verified |= result->has_value();
+    check_finished.notify_all();
+  };
+  TaskScope scope(runtime);
+  scope.spawn(
+      run_check(verify_session_locks(client, session_id, written_inode_id), session_result));
+  co_await scope.join(runtime.get_time() + kInspectionDelay);
+  if (is_verified) co_return Result<void>{};
+  scope.spawn(run_check(verify_related_locks(request, session_id, written_inode_id, deadline),
+                        related_result));
+  co_await check_finished.wait_until([&] { return is_verified || session_result; });
+  co_await check_finished.wait_until([&] { return is_verified || related_result; }, deadline);
+  if (is_verified) co_return Result<void>{};
+  co_return *session_result;
 }
 
 Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session_id,
                                         InodeId written_inode_id) {
   return client.get_lock_manager().verify_locks(
-      process_session_id, written_inode_id, client.get_runtime().get_time() + kVerificationTimeout);
+      process_session_id, {written_inode_id},
+      client.get_runtime().get_time() + kVerificationTimeout);
 }
 
 Task<Result<WriteResult>> write_under_caller_locks(

@@ -1,6 +1,6 @@
 // Fences the processes that have lost a lock. A lock can protect any file, and is often taken by
 // another process than the one that makes the changes, as with flock(1). So it is attributed to the
-// whole session of the process that took it.
+// session of the process that took it, without the processes that process_ancestry.h rules out.
 #pragma once
 
 #include <sys/types.h>
@@ -20,8 +20,8 @@ class KernelRequest;
 // All threads outside the mount's PID namespace have session 0.
 uint32_t get_process_session_id(pid_t thread_id);
 
-// Succeeds if the caller's session still holds its exclusive locks. The commit of a write checks
-// those on its own inode. Errors: kLockLost, kUnavailable, kOverloaded.
+// Succeeds if the exclusive locks that are attributed to the caller are still held. The commit of a
+// write checks those on its own inode. Errors: kLockLost, kUnavailable, kOverloaded.
 Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id);
 Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session_id,
                                         InodeId written_inode_id);

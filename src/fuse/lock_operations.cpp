@@ -165,7 +165,10 @@ void handle_setlk(fuse_req_t request, fuse_ino_t, fuse_file_info* file, struct f
 void handle_flock(fuse_req_t request, fuse_ino_t, fuse_file_info* file, int operation) {
   FileLock lock{.owner = file->lock_owner, .is_flock = true};
   if (operation & LOCK_SH) lock.type = LockType::kShared;
-  if (operation & LOCK_EX) lock.type = LockType::kExclusive;
+  if (operation & LOCK_EX) {
+    lock.type = LockType::kExclusive;
+    lock.process_id = read_process_id(fuse_req_ctx(request)->pid);
+  }
   dispatch_request<apply_lock>(request, file->fh, lock, (operation & LOCK_NB) == 0);
 }
 

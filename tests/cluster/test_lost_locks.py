@@ -1,8 +1,10 @@
-"""A session that has lost an exclusive lock changes no file."""
+"""A process that has lost an exclusive lock changes no file, and nor do its descendants."""
 
+import contextlib
 import errno
 import fcntl
 import os
+import select
 import signal
 import subprocess
 import time
@@ -33,6 +35,41 @@ def take_over_lock(cluster):
                 (cluster.mounts[1] / name).write_bytes(b"new")
     finally:
         os.kill(cluster.get_pid(0, role="client"), signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def run_lock_script(script, directory):
+    """Run `script` in this session until it prints a line. Yield a function that resumes it."""
+    with subprocess.Popen(["bash", "-c", script], cwd=directory, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, process_group=0) as process:
+        try:
+            assert select.select([process.stdout], [], [], 60)[0]
+            assert process.stdout.readline() == b"locked\n"
+            yield lambda: process.communicate(b"\n", timeout=60)[0]
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def test_lost_lock_fences_the_descendants_of_its_holders_only(cluster):
+    first, second = cluster.mounts
+    command = "echo locked; read line; rm data; echo $?"
+    # These files precede "lock" in the order of expiry.
+    scripts = [f"flock --close a sh -c '{command}'",
+               f"(flock 9; sh -c '{command}' 9>&-; true) 9>b",
+               f"(flock 9; sh -c '{command}' <&8 &) 8<&0 9>c",
+               f"(flock 9; (sh -c '{command}' <&8 9>&- &) | cat) 8<&0 9>d",
+               f"flock lock timeout 100 sh -c '{command}'"]
+    with contextlib.ExitStack() as stack:
+        resume_functions = [stack.enter_context(run_lock_script(script, first))
+                            for script in scripts]
+        take_over_lock(cluster)
+        (first / "dispatcher_log").write_bytes(b"line")
+        subprocess.run(["sh", "-c", "echo frame > job && mv job output"], cwd=first, check=True,
+                       timeout=60)
+        assert [resume() for resume in resume_functions] == [b"1\n"] * len(scripts)
+    assert (second / "output").read_bytes() == b"frame\n"
+    assert (second / "data").read_bytes() == b"new"
 
 
 def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
@@ -66,9 +103,8 @@ def test_deletion_of_a_write_only_lock_file_fences_nobody(shared_directories):
         os.mkdir(first / "directory")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True,
-                   reason="a holder cannot tell a failed partition from one that it cannot reach")
-def test_holder_of_a_lock_in_a_failed_partition_writes_to_a_healthy_one(start_cluster):
+def start_cluster_with_two_partitions(start_cluster):
+    """Also return a directory of the second partition, and 5 of its voters that the first lacks."""
     cluster = start_cluster(node_count=27, arguments=["--partitions", 2])
     root = cluster.mounts[0]
     for name in ("a", "b"):
@@ -78,15 +114,21 @@ def test_holder_of_a_lock_in_a_failed_partition_writes_to_a_healthy_one(start_cl
                        for group in cluster.get_report("status")["partitions"])
     victims = [int(name.removeprefix("node.")) for name in failed - healthy][:5]
     assert len(victims) == 5
-    with open_descriptor(directory / "lock", os.O_RDWR | os.O_CREAT) as lock, \
-            open_descriptor(root / "data", os.O_RDWR | os.O_CREAT) as data:
-        def try_write(is_new_session):
-            return subprocess.call(["echo"], stdout=data, start_new_session=is_new_session) == 0
+    return cluster, directory, victims
 
-        assert try_flock(lock)
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True,
+                   reason="a holder cannot tell a failed partition from one that it cannot reach")
+def test_holder_of_a_lock_in_a_failed_partition_writes_to_a_healthy_one(start_cluster):
+    cluster, directory, victims = start_cluster_with_two_partitions(start_cluster)
+    root = cluster.mounts[0]
+    script = f"flock {directory}/lock sh -c 'echo locked; read line; echo >&3; echo $?' 3>data"
+    with run_lock_script(script, root) as resume_holder, \
+            open_descriptor(root / "data", os.O_RDWR) as data:
         cluster.kill_nodes(victims)
-        wait_until(lambda: try_write(is_new_session=True))
-        check_known_issue(try_write(is_new_session=False), "the holder's write was refused")
+        wait_until(lambda: subprocess.call(["echo"], stdout=data, timeout=60) == 0,
+                   description="a write by an unrelated process of the holder's session")
+        check_known_issue(resume_holder() == b"0\n", "the holder's write was refused")
 
 
 def test_write_in_several_parts_does_not_outlast_the_lock(cluster):

@@ -134,7 +134,7 @@ TEST_F(ClientLockTest, VerificationFindsALostLockAmongNewerOnesOfItsSession) {
                                                            .process_session_id = session_id}))));
   };
   const auto verify_locks = [&](uint32_t session_id) {
-    return run(*first, locks.verify_locks(session_id, 0, simulator.get_time() + 1s));
+    return run(*first, locks.verify_locks(session_id, {}, simulator.get_time() + 1s));
   };
   const FileHandle middle_file = create_file("middle");
   lock_file(middle_file, LockType::kExclusive, 1);

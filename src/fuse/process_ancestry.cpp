@@ -1,0 +1,66 @@
+#include "fuse/process_ancestry.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <vector>
+
+#include "fuse/thread_files.h"
+
+namespace quorumfs {
+namespace {
+
+// Returns the thread's process, followed by its ancestors in the session. Empty after an error.
+std::vector<pid_t> read_ancestry(pid_t thread_id, pid_t session_id) {
+  std::vector<pid_t> process_ids;
+  while (true) {
+    const std::string status = read_thread_file(thread_id, "status");
+    if (status.empty()) return {};
+    if (::getsid(thread_id) != session_id) return process_ids;
+    process_ids.push_back(static_cast<pid_t>(parse_field(status, "\nTgid:")));
+    thread_id = static_cast<pid_t>(parse_field(status, "\nPPid:"));
+    if (process_ids.back() == session_id || thread_id == 0) return process_ids;
+  }
+}
+
+// Erases the inodes that the process has open, in any file system. Returns false after an error.
+bool erase_open_inodes(pid_t process_id, std::set<InodeId>& inode_ids) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", process_id), error);
+       !error && entry != end(entry) && !inode_ids.empty(); entry.increment(error)) {
+    const uint32_t descriptor = std::stoul(entry->path().filename());
+    const InodeId inode_id = read_descriptor_state(process_id, descriptor).inode_id;
+    // A descriptor that was closed after the listing is no error.
+    if (inode_id == 0 && (std::filesystem::exists(entry->path(), error) || error)) return false;
+    inode_ids.erase(inode_id);
+  }
+  return !error;
+}
+
+}  // namespace
+
+std::set<InodeId> list_unrelated_inodes(pid_t thread_id, pid_t session_id,
+                                        const std::map<InodeId, std::set<uint32_t>>& holder_ids) {
+  const std::vector<pid_t> ancestry = read_ancestry(thread_id, session_id);
+  if (ancestry.empty()) return {};
+  const auto is_unrelated = [&](uint32_t holder_id) {
+    if (std::ranges::count(ancestry, static_cast<pid_t>(holder_id)) > 0) return false;
+    if (ancestry.back() == session_id) return true;
+    // The oldest ancestor is an orphan. It may have started under the lock, unless the holder
+    // descends from it too.
+    const std::vector<pid_t> holder_ancestry =
+        read_ancestry(static_cast<pid_t>(holder_id), session_id);
+    return !holder_ancestry.empty() && holder_ancestry.back() == ancestry.back();
+  };
+  std::set<InodeId> inode_ids;
+  for (const auto& [inode_id, process_ids] : holder_ids) {
+    if (std::ranges::all_of(process_ids, is_unrelated)) inode_ids.insert(inode_id);
+  }
+  for (const pid_t process_id : ancestry) {
+    if (!erase_open_inodes(process_id, inode_ids)) return {};
+  }
+  return inode_ids;
+}
+
+}  // namespace quorumfs
