@@ -1,5 +1,6 @@
 """Files with a write lease while storage nodes are down."""
 
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ import pytest
 
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import BUILD_DIRECTORY
+from mount_support import add_mount
 from test_group_diagnosis import run_nodes, wait_for_problem
 
 sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
@@ -57,6 +59,18 @@ def test_blocked_file_is_reported_listed_and_deleted(cluster):
         wait_for_problem(cluster, f"the file with inode {inode} is blocked")
         cluster.run_command("rm", "/log")
         assert client.listdir("/") == ["other"]
+
+
+def test_mount_deletes_a_blocked_file_but_reports_no_size(cluster):
+    inode = cut_power_during_append(cluster)
+    with run_nodes(cluster, range(13)):
+        cluster.get_leader_indexes()
+        with add_mount(cluster) as (mount_point, _):
+            with pytest.raises(OSError):
+                (mount_point / "log").stat()
+            wait_for_problem(cluster, f"the file with inode {inode} is blocked")
+            subprocess.run(["rm", "-f", mount_point / "log"], check=True, timeout=60)
+            assert list(mount_point.iterdir()) == []
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False,
