@@ -12,7 +12,7 @@ The node's heartbeats kept it `up`, so replicas were moved to it. Such a move ne
 ## Fix
 
 The controller calls each joining node. After 5 consecutive failures it abandons the node's moves, and starts none until a call
-succeeds. A node that only the partition's leader cannot reach is not detected.
+succeeds. A partition's leader that alone gets no answer from the node for 40 s hands its leadership over.
 
 A related case was found by reading: a partition that lost all members and then its joining node never got another one for a
 restore. It now does.
@@ -24,6 +24,7 @@ A timeout for moves was rejected, because the copy of a large partition can take
 ## Test
 
 `test_lost_voter_is_replaced_although_a_new_node_accepts_no_connections`,
-`ReplicaPlacementTest.GroupWithoutMembersGetsAnotherNodeAfterLosingTheJoiningOne`.
+`ReplicaPlacementTest.GroupWithoutMembersGetsAnotherNodeAfterLosingTheJoiningOne`,
+`DurabilityTest.NodeThatOnlyTheLeaderCannotReachBecomesAVoter`.
 
 The original script expects the move to last 10 s, by when it is abandoned. A copy that waits 3 s passes.

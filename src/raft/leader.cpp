@@ -377,6 +377,11 @@ bool Leader::is_slow() const {
          !is_group_slow();
 }
 
+Duration Leader::get_silent_time(NodeId node_id) const {
+  const auto follower = std::ranges::find(followers_, node_id, &Follower::node_id);
+  return follower != followers_.end() ? follower->silent_time : Duration(0);
+}
+
 std::vector<NodeId> Leader::get_healthy_voters() const {
   std::vector<NodeId> node_ids{context_.node_id};
   for (const Follower& follower : followers_) {

@@ -57,6 +57,8 @@ class Leader {
   bool is_group_slow() const;
   // Returns the voters, this one included, that respond and keep up.
   std::vector<NodeId> get_healthy_voters() const;
+  // Returns for how long the member has not answered this leader, or 0 for any other node.
+  Duration get_silent_time(NodeId node_id) const;
   // The sequence of the next appends.
   uint64_t get_next_sequence() const { return sequence_ + 1; }
   // Returns the recovered members, this one included, that hold the entries up to `index` durably,

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kMaxWait = 200ms;
 constexpr Duration kPollInterval = 10ms;
+// Exceeds the time after which the controller abandons a move to a node that it cannot reach.
+constexpr Duration kJoiningNodeTimeout = 40s;
 
 void change_role(RaftReplica& replica, NodeId node_id, raft::MemberRole role,
                  std::string_view description) {
@@ -28,12 +30,16 @@ void add_voter(RaftReplica& replica, ClusterView& cluster_view, NodeId node_id) 
   }
 }
 
+void demote_leader(RaftReplica& replica, const ReplicaEnvironment& environment) {
+  replica.update_consensus().demote_until(environment.runtime.get_time() +
+                                          environment.options.demotion_period);
+}
+
 void remove_member(RaftReplica& replica, const ReplicaEnvironment& environment, NodeId node_id) {
   raft::Consensus& consensus = replica.update_consensus();
   if (node_id == environment.node_id) {
     // The next leader removes this node.
-    return consensus.demote_until(environment.runtime.get_time() +
-                                  environment.options.demotion_period);
+    return demote_leader(replica, environment);
   }
   std::vector<NodeId> remaining_ids = consensus.get_leader()->get_healthy_voters();
   std::erase(remaining_ids, node_id);
@@ -52,6 +58,10 @@ bool take_next_step(RaftReplica& replica, ReplicaEnvironment& environment,
   const NodeId removed_id = request.removed_node_id();
   if (request.added_node_id() != 0 && !raft::is_voter(membership, request.added_node_id())) {
     add_voter(replica, environment.cluster_view, request.added_node_id());
+    // Another voter may be able to reach the node.
+    if (consensus.get_leader()->get_silent_time(request.added_node_id()) >= kJoiningNodeTimeout) {
+      demote_leader(replica, environment);
+    }
     return false;
   }
   if (raft::is_voter(membership, removed_id) || raft::is_learner(membership, removed_id)) {
