@@ -20,4 +20,5 @@ has about 1 MiB.
 
 ## Tests
 
-`test_node_keeps_answering_while_it_deletes_a_replica_on_a_hung_disk`.
+`test_node_keeps_answering_while_it_deletes_a_replica_on_a_hung_disk` and
+`ReplicaStorageTest.CancelledSnapshotInstallationLeavesItsWriteOnTheHungDisk`.

@@ -198,6 +198,11 @@ void Journal::choose_checkpoint_threshold() {
   checkpoint_threshold_bytes_ = ring_bytes / 2 - runtime_.get_random_below(ring_bytes / 6);
 }
 
+void Journal::request_checkpoint() {
+  checkpoint_threshold_bytes_ = 0;
+  checkpoint_needed_.notify_all();
+}
+
 Task<bool> Journal::wait_until_checkpoint_needed(Deadline deadline) {
   return checkpoint_needed_.wait_until([this] { return is_checkpoint_needed(); }, deadline);
 }
@@ -212,7 +217,7 @@ Task<Result<void>> Journal::release_records(uint64_t sequence) {
     superblock.start_position = batch.end_position;
   }
   if (superblock.released_sequence == superblock_.released_sequence &&
-      superblock.start_position == superblock_.start_position) {
+      superblock.start_position == superblock_.start_position && checkpoint_threshold_bytes_ > 0) {
     co_return Result<void>();
   }
 

@@ -60,6 +60,8 @@ class Journal {
 
   // Returns true while a random third to half of the ring, or more, is in use.
   bool is_checkpoint_needed() const;
+  // Makes is_checkpoint_needed() true until release_records() has rewritten the superblocks.
+  void request_checkpoint();
   // Returns false if `deadline` passed first.
   Task<bool> wait_until_checkpoint_needed(Deadline deadline = kNoDeadline);
 

@@ -24,6 +24,9 @@ constexpr size_t kRecordHeaderBytes = 17;
 constexpr uint8_t kFirstPartFlag = 1;
 constexpr uint8_t kLastPartFlag = 2;
 
+// Covers a checkpoint, and a temporary lack of descriptors.
+constexpr Duration kJournalRecheckDelay = 1min;
+
 // Makes the views of `updates` refer to the returned buffer.
 Buffer copy_referenced_bytes(std::vector<KeyValueUpdate>& updates) {
   size_t byte_count = 0;
@@ -239,8 +242,40 @@ Task<void> ReplicaStorage::run_erasure(uint64_t data_id) {
 Task<void> ReplicaStorage::run_scrubber(Duration interval, ScrubThrottle throttle) {
   for (Duration delay = std::min(interval, kFirstScrubDelay); !failure_; delay = interval) {
     co_await runtime_.sleep_for(delay);
+    std::ignore = check_result(co_await scrub_journal());
     std::ignore = check_result(co_await verify_store_files(disk_, *store_, throttle));
   }
+}
+
+// Succeeds if a restart would replay all records that are durable now.
+Task<Result<void>> ReplicaStorage::verify_journal() {
+  const uint64_t durable_sequence = journal_->get_durable_sequence();
+  const auto replay_journal = [this, durable_sequence]() -> Result<void> {
+    uint64_t record_count = 0;
+    const auto count_record = [&](const JournalRecord& record) -> Result<void> {
+      if (record.sequence <= durable_sequence) ++record_count;
+      return {};
+    };
+    QFS_ASSIGN_OR_RETURN(const auto file, disk_.open_file(kJournalPath, {.is_direct = true}));
+    QFS_ASSIGN_OR_RETURN(const RecoveredJournal journal, replay_journal_file(*file, count_record));
+    record_count += journal.superblock.released_sequence;
+    if (record_count >= durable_sequence) return {};
+    return make_error(ErrorCode::kCorruption, "{} lacks {} durable records", kJournalPath,
+                      durable_sequence - record_count);
+  };
+  co_return co_await disk_.run(replay_journal);
+}
+
+// The replicas have the effects of all records in memory, and a checkpoint writes them to the
+// store.
+Task<Result<void>> ReplicaStorage::scrub_journal() {
+  const Result<void> result = co_await verify_journal();
+  if (result) co_return result;
+  QFS_LOG_WARNING("requesting a checkpoint of the damaged journal: {}",
+                  format_error(result.error()));
+  journal_->request_checkpoint();
+  co_await runtime_.sleep_for(kJournalRecheckDelay);
+  co_return co_await verify_journal();
 }
 
 Result<void> ReplicaStorage::erase_records(uint64_t data_id) {

@@ -59,7 +59,8 @@ class ReplicaStorage {
   // Starts to erase records that no descriptor refers to. It is not durable; open() repeats it.
   void erase_data(uint64_t data_id);
 
-  // Verifies the store on the device once per `interval`. Damage counts as an error of the store.
+  // Verifies the journal and the store on the device once per `interval`. Damage counts as an
+  // error, unless a checkpoint of the journal repairs it.
   Task<void> run_scrubber(Duration interval, ScrubThrottle throttle);
 
   // Records the error of `result`, if it has one.
@@ -73,6 +74,8 @@ class ReplicaStorage {
   Result<ReplicasByInstance> read_descriptors();
   Result<void> open_journal(uint64_t journal_bytes, ReplicasByInstance& replicas);
   Result<void> erase_unreferenced_data(const ReplicasByInstance& replicas);
+  Task<Result<void>> verify_journal();
+  Task<Result<void>> scrub_journal();
   Result<void> erase_records(uint64_t data_id);
   Task<void> run_erasure(uint64_t data_id);
   Task<Result<void>> run_store_call(std::function<Result<void>()> function);

@@ -1,5 +1,7 @@
 // Restarts, snapshots, disk faults, membership changes, backup and recovery.
+#include "io/journal_format.h"
 #include "replicated_cluster.h"
+#include "support/disk_faults.h"
 
 namespace quorumfs {
 namespace {
@@ -18,6 +20,11 @@ class DurabilityTest : public testing::Test {
   void restart_all_nodes() {
     for (NodeId id = 1; id <= kVoterCount; ++id) cluster_.crash_node(id);
     for (NodeId id = 1; id <= kVoterCount; ++id) ASSERT_TRUE(is_ok(cluster_.start_node(id)));
+  }
+
+  void start_scrubber(NodeId node_id) {
+    cluster_.get_process(node_id).group_host.start_scrubber(
+        1s, [](uint64_t) -> Task<void> { co_return; });
   }
 
   void promote_all_members() {
@@ -98,6 +105,34 @@ TEST_F(DurabilityTest, VoterWithEmptyOrDamagedDiskCatchesUp) {
     ASSERT_TRUE(is_ok(cluster_.start_node(node_id)));
     expect_records_on_all_members(read_leader_records());
   }
+}
+
+TEST_F(DurabilityTest, WritesSurviveARestartAfterTheScrubOfDamagedJournals) {
+  cluster_.insert_keys(5);
+  ASSERT_TRUE(cluster_.wait_until_converged());
+  const Records expected = read_leader_records();
+  for (NodeId id = 1; id <= kVoterCount; ++id) start_scrubber(id);
+  // The first round damages the first batch, and the second both superblocks.
+  for (const std::vector<uint64_t>& offsets :
+       {std::vector{kJournalRingOffset}, {0, kJournalBlockBytes}}) {
+    for (NodeId id = 1; id <= kVoterCount; ++id) {
+      for (const uint64_t offset : offsets)
+        flip_bit(cluster_.get_host(id).get_disk(), "replication/journal", offset);
+    }
+    cluster_.simulator.run_for(70s);
+  }
+  restart_all_nodes();
+  expect_records_on_all_members(expected);
+}
+
+TEST_F(DurabilityTest, ScrubReportsAnUnreadableSectorOfTheJournal) {
+  cluster_.get_host(1).get_disk().fail_file_reads("replication/journal", kJournalRingOffset,
+                                                  kJournalRingOffset + 1);
+  for (const NodeId id : {1, 2}) start_scrubber(id);
+  cluster_.insert_keys(1500);
+  cluster_.simulator.run_for(70s);
+  EXPECT_TRUE(cluster_.get_process(1).group_host.get_disk_error());
+  EXPECT_FALSE(cluster_.get_process(2).group_host.get_disk_error());
 }
 
 TEST_F(DurabilityTest, ReplicaStopsAndKeepsEntriesThatLeaderLostAfterThreeRollbacks) {
@@ -191,6 +226,28 @@ TEST_F(DurabilityTest, LeaderIsReplacedBySpareAndDeletesItsReplica) {
   const proto::Membership membership = cluster_.get_status(10).membership();
   EXPECT_TRUE(std::ranges::is_permutation(membership.voter_ids(), member_ids));
   EXPECT_TRUE(cluster_.get_process(leader_id).group_host.get_statuses().empty());
+}
+
+TEST_F(DurabilityTest, NodeThatOnlyTheLeaderCannotReachBecomesAVoter) {
+  cluster_.insert_keys(100);
+  cluster_.simulator.block_both_directions(cluster_.get_host(cluster_.find_leader()).get_name(),
+                                           cluster_.get_host(10).get_name());
+  cluster_.set_members(0, {1, 2, 3, 4, 5, 6, 7, 8, 9, 10});
+  const Deadline deadline = cluster_.simulator.get_time() + 1min;
+  while (!cluster_.replace_voter(10, 0)) ASSERT_LT(cluster_.simulator.get_time(), deadline);
+  expect_records_on_all_members(read_leader_records());
+}
+
+TEST_F(DurabilityTest, SlowLeaderOfTwoVotersKeepsItsTerm) {
+  const NodeId leader_id = cluster_.find_leader();
+  const std::vector<NodeId> follower_ids = cluster_.get_followers();
+  for (size_t i = 1; i < follower_ids.size(); ++i)
+    ASSERT_TRUE(cluster_.replace_voter(0, follower_ids[i]));
+  const uint64_t term = cluster_.get_status(leader_id).term();
+  cluster_.get_host(leader_id).set_network_delay(50ms);
+  // Each of these requests makes a read barrier, whose round trip the leader measures.
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(cluster_.replace_voter(0, 0));
+  EXPECT_EQ(cluster_.get_status(leader_id).term(), term);
 }
 
 TEST_F(DurabilityTest, OldClusterMapDoesNotDeleteReplica) {

@@ -32,5 +32,27 @@ TEST(ReplicaStorageTest, ErasureRunsOnAWorkerThreadAndKeepsOtherRecords) {
   EXPECT_TRUE(has_record(6) && has_record(8));
 }
 
+// The cancellation of a real disk call blocks the event loop until that call returns.
+TEST(ReplicaStorageTest, CancelledSnapshotInstallationLeavesItsWriteOnTheHungDisk) {
+  Simulator simulator(1);
+  SimulatedHost& host = simulator.get_host("node");
+  ReplicaStorage storage(host, host.get_disk(), [] { FAIL(); });
+  ASSERT_TRUE(is_ok(storage.open({.journal_bytes = 256 << 10, .restart_reserve_bytes = 0})));
+  proto::KeyValueRecordList page;
+  page.add_records()->set_key("key");
+
+  host.get_disk().set_hung(true);
+  for (const uint64_t data_id : {6, 7}) {
+    Task<Result<void>> write = storage.write_encoded_records(data_id, page.SerializeAsString());
+    EXPECT_FALSE(
+        simulator.run_task(host, run_with_deadline(std::move(write), simulator.get_time() + 1s)));
+  }
+  storage.erase_data(7);
+  host.get_disk().set_hung(false);
+  simulator.run_for(1s);
+  EXPECT_TRUE(get_value(storage.get_store().get(get_data_prefix(6) + "key")));
+  EXPECT_FALSE(get_value(storage.get_store().get(get_data_prefix(7) + "key")));
+}
+
 }  // namespace
 }  // namespace quorumfs
