@@ -20,12 +20,35 @@ void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
   fuse_reply_err(request, 0);
 }
 
-// Loads pages until one holds the entry at `offset` or is the last. Offset 0 starts a new listing.
-Task<Result<void>> load_entries(Client& client, InodeId directory_id, OpenDirectory& directory,
-                                off_t offset, Listing listing) {
-  if (offset == 0) directory = {};
+// Returns the index of the entry at `offset`. Offset 0 starts a new listing.
+Result<size_t> seek_to_offset(const MountContext& context, InodeId directory_id,
+                              OpenDirectory& directory, off_t offset) {
+  if (const auto found = directory.next_indexes_by_offset.find(offset);
+      found != directory.next_indexes_by_offset.end()) {
+    return found->second;
+  }
+  if (offset == 0) {
+    directory = {};
+    return size_t{0};
+  }
+  QFS_ASSIGN_OR_RETURN(std::string name, context.directory_offsets.find_name(directory_id, offset));
+  directory = {};
+  if (name == "..") return size_t{2};
+  if (name != ".") directory.entries.push_back({std::move(name)});
+  return size_t{1};
+}
+
+// Loads pages until one holds the entry at `index` or is the last.
+Task<Result<void>> load_entries(MountContext& context, InodeId directory_id,
+                                OpenDirectory& directory, size_t index, Listing listing) {
+  Client& client = context.client;
   std::vector<OpenDirectory::Entry>& entries = directory.entries;
-  while (offset >= std::ssize(entries) && directory.has_more) {
+  const auto add_entry = [&](OpenDirectory::Entry entry) {
+    entry.offset = context.directory_offsets.add_entry(directory_id, entry.name);
+    directory.next_indexes_by_offset[entry.offset] = entries.size() + 1;
+    entries.push_back(std::move(entry));
+  };
+  while (index >= entries.size() && directory.has_more) {
     const TimePoint fetch_time = client.get_runtime().get_time();
     QFS_CO_ASSIGN_OR_RETURN(
         DirectoryPage page,
@@ -35,11 +58,11 @@ Task<Result<void>> load_entries(Client& client, InodeId directory_id, OpenDirect
     directory.page_index = entries.size();
     directory.fetch_time = fetch_time;
     if (entries.empty()) {
-      entries.push_back({".", directory_id, S_IFDIR});
-      entries.push_back({"..", page.parent_id, S_IFDIR});
+      add_entry({".", directory_id, S_IFDIR});
+      add_entry({"..", page.parent_id, S_IFDIR});
     }
     for (DirectoryEntry& entry : page.entries) {
-      entries.push_back({std::move(entry.name), entry.inode_id, entry.file_type});
+      add_entry({std::move(entry.name), entry.inode_id, entry.file_type});
       if (!entry.attributes) continue;
       entries.back().attributes = std::make_unique<FileAttributes>(std::move(*entry.attributes));
     }
@@ -61,13 +84,14 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
                                       size_t buffer_size, off_t offset, fuse_file_info file) {
   MountContext& context = request.get_context();
   const std::shared_ptr<OpenDirectory> directory = context.open_directories.at(file.fh);
-  QFS_CO_RETURN_IF_ERROR(co_await load_entries(context.client, context.nodes.get_inode_id(node_id),
-                                               *directory, offset, kListing));
+  const InodeId directory_id = context.nodes.get_inode_id(node_id);
+  QFS_CO_ASSIGN_OR_RETURN(size_t index, seek_to_offset(context, directory_id, *directory, offset));
+  QFS_CO_RETURN_IF_ERROR(co_await load_entries(context, directory_id, *directory, index, kListing));
   fuse_req_t raw_request = request.get_raw_request();
   std::string buffer(buffer_size, '\0');
   size_t used_size = 0;
-  for (; offset < std::ssize(directory->entries); ++offset) {
-    OpenDirectory::Entry& entry = directory->entries[offset];
+  for (; index < directory->entries.size(); ++index) {
+    OpenDirectory::Entry& entry = directory->entries[index];
     fuse_entry_param parameters{};
     parameters.attr.st_ino = entry.inode_id;
     parameters.attr.st_mode = entry.file_type;
@@ -75,15 +99,14 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
       char* destination = available_size > 0 ? buffer.data() + used_size : nullptr;
       return kListing == Listing::kNames
                  ? fuse_add_direntry(raw_request, destination, available_size, entry.name.c_str(),
-                                     &parameters.attr, offset + 1)
+                                     &parameters.attr, entry.offset)
                  : fuse_add_direntry_plus(raw_request, destination, available_size,
-                                          entry.name.c_str(), &parameters, offset + 1);
+                                          entry.name.c_str(), &parameters, entry.offset);
     };
     const size_t entry_size = add_entry(0);
     if (entry_size > buffer_size - used_size) break;
     if (const EntryKey key(node_id, entry.name);
-        kListing == Listing::kNamesAndAttributes &&
-        std::cmp_greater_equal(offset, directory->page_index) &&
+        kListing == Listing::kNamesAndAttributes && index >= directory->page_index &&
         directory->fetch_time > context.last_mutation_time &&
         has_usable_attributes(context, entry, key)) {
       MountNode& node = *context.nodes.add_reference(*entry.attributes);

@@ -9,6 +9,7 @@
 #include "fuse/attribute_refresher.h"
 #include "fuse/busy_poller.h"
 #include "fuse/caller_inspector.h"
+#include "fuse/directory_offset_table.h"
 #include "fuse/directory_relocator.h"
 #include "fuse/kernel_request.h"
 #include "fuse/kernel_session.h"
@@ -52,8 +53,7 @@ struct OpenFile {
   std::optional<off_t> last_read_offset;
 };
 
-// The entries listed since the start of the directory. An offset is an index into them, so it keeps
-// its meaning when other entries are removed.
+// The entries that one descriptor has listed. Their offsets do not expire while it is open.
 struct OpenDirectory {
   struct Entry {
     std::string name;
@@ -61,9 +61,12 @@ struct OpenDirectory {
     uint32_t file_type = 0;
     // Released when the kernel has received them.
     std::unique_ptr<FileAttributes> attributes;
+    // The listing continues after this entry at that offset.
+    off_t offset = 0;
   };
 
   std::vector<Entry> entries;
+  absl::flat_hash_map<off_t, size_t> next_indexes_by_offset;
   bool has_more = true;
   // Only the entries of the last page, which starts at this index, have usable attributes.
   size_t page_index = 0;
@@ -93,6 +96,7 @@ struct MountContext {
   uint64_t next_open_handle = 1;
   absl::flat_hash_map<uint64_t, OpenFile> open_files;
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenDirectory>> open_directories;
+  DirectoryOffsetTable directory_offsets{client.get_runtime().get_random()};
   // The threads whose last open with O_TRUNC failed with ESTALE, which the kernel repeats once.
   absl::flat_hash_set<pid_t> stale_opener_ids;
   // The entry of the latest truncation by path that found its file gone.
