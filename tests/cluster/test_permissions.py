@@ -77,17 +77,19 @@ def test_unprivileged_modification_clears_set_id_bits(directories, flags, data):
     assert stat.S_IMODE(second.stat().st_mode) == 0o777
 
 
-@pytest.mark.parametrize("create", [os.mknod, os.mkdir])
+@pytest.mark.parametrize("create, flags", [
+    (os.mknod, os.O_RDONLY), (os.mknod, os.O_WRONLY), (os.mkdir, os.O_RDONLY),
+])
 @pytest.mark.parametrize("change", [
     lambda descriptor: os.fchmod(descriptor, 0o4777),
     lambda descriptor: os.fchown(descriptor, OWNER_ID, -1),
     lambda descriptor: os.fchown(descriptor, -1, OWNER_ID),
     lambda descriptor: os.utime(descriptor, (1, 1)),
 ], ids=["chmod", "chown", "chgrp", "utime"])
-def test_former_owner_cannot_change_attributes(directories, create, change):
+def test_former_owner_cannot_change_attributes(directories, create, flags, change):
     first, second = (directory / "entry" for directory in directories)
     run_as_user(OWNER_ID, lambda: create(first))
-    with open_descriptor(first, os.O_RDONLY) as descriptor:
+    with open_descriptor(first, flags) as descriptor:
         os.chown(second, OTHER_ID, OTHER_ID)
         expected_status = second.stat()
         expect_user_error(OWNER_ID, errno.EPERM, lambda: change(descriptor))
@@ -97,24 +99,27 @@ def test_former_owner_cannot_change_attributes(directories, create, change):
 def test_owner_cannot_set_the_setgid_bit_for_a_new_foreign_group(directories):
     first, second = (directory / "file" for directory in directories)
     run_as_user(OWNER_ID, first.touch)
-    with open_descriptor(first, os.O_RDONLY) as descriptor:
+    # The kernel keeps the old group only if the file is not open for reading.
+    with open_descriptor(first, os.O_WRONLY) as descriptor:
         os.chown(second, -1, GROUP_ID)
         expect_user_error(OWNER_ID, errno.EPERM, lambda: os.fchmod(descriptor, 0o2755))
     assert not second.stat().st_mode & stat.S_ISGID
 
 
 @pytest.mark.parametrize("is_mode_cached", [False, True])
-@pytest.mark.parametrize("change", [
-    lambda descriptor: os.ftruncate(descriptor, 5),
-    lambda descriptor: os.posix_fallocate(descriptor, 0, 500),
-    lambda descriptor: os.copy_file_range(descriptor, descriptor, 3, 0, 4),
-], ids=["ftruncate", "fallocate", "copy_file_range"])
+@pytest.mark.parametrize("change, flags", [
+    (lambda descriptor: os.ftruncate(descriptor, 5), os.O_RDWR),
+    (lambda descriptor: os.ftruncate(descriptor, 5), os.O_WRONLY),
+    (lambda descriptor: os.posix_fallocate(descriptor, 0, 500), os.O_RDWR),
+    (lambda descriptor: os.posix_fallocate(descriptor, 0, 500), os.O_WRONLY),
+    (lambda descriptor: os.copy_file_range(descriptor, descriptor, 3, 0, 4), os.O_RDWR),
+], ids=["ftruncate", "ftruncate-O_WRONLY", "fallocate", "fallocate-O_WRONLY", "copy_file_range"])
 def test_change_of_contents_clears_set_id_bits_from_another_mount(
-    directories, change, is_mode_cached
+    directories, change, flags, is_mode_cached
 ):
     first, second = (directory / "file" for directory in directories)
     run_as_user(OWNER_ID, lambda: first.write_bytes(b"program"))
-    with open_descriptor(first, os.O_RDWR) as descriptor:
+    with open_descriptor(first, flags) as descriptor:
         os.chown(second, OTHER_ID, OTHER_ID)
         second.chmod(0o6755)
         if is_mode_cached:
