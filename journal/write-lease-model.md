@@ -106,4 +106,4 @@ Not checked:
 - Time, and so L3's condition on `outcome_unknown`; reclamation, backups, session expiry, relocation, and a second lease on the file.
 - The composition. The settlement model assumes the fence model's result, and the fence model assumes that a node locates its shard.
 - Raft: the log is assumed to be linearizable.
-- A rollback that keeps the process's memory, such as a resumed snapshot of a running virtual machine. It would revive a token.
+- A rollback that keeps the process's memory, such as a resumed snapshot of a running virtual machine. It [revives a token](bug-revived-fence-token.md).

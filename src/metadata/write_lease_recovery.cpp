@@ -12,6 +12,21 @@ namespace {
 
 using State = FencedFragment::State;
 
+// An attempt with this timeout drops a write whose rebuild fails, if 3 continuous nodes lack it.
+constexpr Duration kFinalRebuildTimeout = 1s;
+
+// A node that was rolled back together with its memory appears continuous. So this plan includes
+// the decodable writes that 3 continuous nodes lack.
+LeaseRecoveryPlan plan_without_continuity(std::vector<FencedSegment> segments,
+                                          uint64_t committed_size) {
+  for (FencedSegment& segment : segments) {
+    for (FencedFragment& fragment : segment.fragments) {
+      if (fragment.state == State::kContinuous) fragment.state = State::kDiscontinuous;
+    }
+  }
+  return plan_lease_recovery(segments, committed_size);
+}
+
 class LeaseRecovery {
  public:
   LeaseRecovery(RpcClient& rpc_client, GroupClient& group_client, const ClusterView& view,
@@ -33,11 +48,15 @@ class LeaseRecovery {
     }
     co_await tasks.join();
 
-    const LeaseRecoveryPlan first_plan = plan_lease_recovery(segments_, committed_size);
+    const LeaseRecoveryPlan first_plan = plan_without_continuity(segments_, committed_size);
     for (FencedSegment& segment : segments_) start_rebuilds(first_plan, segment, tasks);
     co_await tasks.join();
 
-    co_return plan_lease_recovery(segments_, committed_size);
+    LeaseRecoveryPlan plan = plan_lease_recovery(segments_, committed_size);
+    const bool should_repeat_rebuild =
+        plan.extents.size() < first_plan.extents.size() && timeout_ < kFinalRebuildTimeout;
+    if (should_repeat_rebuild || !plan.is_holder_fenced) plan.is_end_decided = false;
+    co_return plan;
   }
 
  private:

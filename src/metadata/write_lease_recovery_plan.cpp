@@ -25,10 +25,11 @@ bool are_only_tolerated_losses_silent(const FencedSegment& segment) {
          });
 }
 
+// The rollback of a node's memory undoes its fence, and P1 covers two such nodes.
 bool has_unfenced_quorum(const FencedSegment& segment) {
   return std::ranges::count_if(segment.fragments, [](const FencedFragment& fragment) {
            return fragment.leased_incarnation != 0 && fragment.state == State::kSilent;
-         }) >= kWriteQuorum;
+         }) >= kDataShardCount;
 }
 
 // Without `range`, it judges a copy whose header no answering node has.

@@ -17,6 +17,24 @@ proto::Extent make_extent(const LeaseHeader& header) {
   return extent;
 }
 
+// Combines short ranges and splits long ones. Each header lies wholly within one read.
+std::vector<RangeSet> divide_into_reads(const RangeSet& ranges) {
+  std::vector<RangeSet> reads;
+  uint64_t read_length = kScanLength;
+  for (const Range range : ranges) {
+    for (uint64_t begin = range.begin; begin < range.end; begin += kScanLength) {
+      if (read_length >= kScanLength) {
+        reads.emplace_back();
+        read_length = 0;
+      }
+      const Range piece{begin, std::min(range.end, begin + kScanLength + kLeaseHeaderLength - 1)};
+      reads.back().add(piece);
+      read_length += piece.get_length();
+    }
+  }
+  return reads;
+}
+
 }  // namespace
 
 uint64_t SegmentFence::get_incarnation(SegmentId segment_id) const {
@@ -84,16 +102,18 @@ Task<Result<proto::FenceFragmentResponse>> SegmentFence::scan_fragment(FragmentK
   scan.durable_ranges = answers.front()->get_intersection(Range{scan.start_offset, UINT64_MAX});
 
   proto::FenceFragmentResponse response;
-  for (const Range range : scan.durable_ranges) {
-    for (uint64_t begin = range.begin; begin < range.end; begin += kScanLength) {
-      const Range piece{begin, std::min(range.end, begin + kScanLength + kLeaseHeaderLength - 1)};
-      QFS_CO_ASSIGN_OR_RETURN(
-          const Buffer bytes,
-          co_await disks_.read_ranges(key, RangeSet(piece), CacheMode::kUsePageCache, deadline));
-      for (const LeaseHeader& header : find_lease_headers(
-               scan.lease_ids, key.segment_id, key.shard_index, begin, bytes.get_view())) {
+  for (const RangeSet& ranges : divide_into_reads(scan.durable_ranges)) {
+    QFS_CO_ASSIGN_OR_RETURN(
+        const Buffer bytes,
+        co_await disks_.read_ranges(key, ranges, CacheMode::kUsePageCache, deadline));
+    std::string_view remaining = bytes.get_view();
+    for (const Range range : ranges) {
+      for (const LeaseHeader& header :
+           find_lease_headers(scan.lease_ids, key.segment_id, key.shard_index, range.begin,
+                              remaining.substr(0, range.get_length()))) {
         scan.headers_by_lease.emplace(header.lease_id, header);
       }
+      remaining.remove_prefix(range.get_length());
     }
   }
   // The calls above can find damage, and a disk can fail or return during them.

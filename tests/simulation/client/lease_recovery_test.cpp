@@ -3,6 +3,7 @@
 #include "client_fixture.h"
 #include "io/stall_detector.h"
 #include "metadata/write_lease_methods.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -46,6 +47,18 @@ class LeaseRecoveryTest : public ClientFixture {
     get_value(cluster.start_node(kMetadataNodeCount + storage_index));
   }
 
+  // The append misses the first `missed_node_count` storage nodes.
+  void end_holder_during_append(int missed_node_count) {
+    for (int i = 0; i < kMetadataNodeCount + missed_node_count; ++i) {
+      simulator.block_both_directions("first", cluster.get_host(i).get_name());
+    }
+    expected_text += kUnacknowledgedText;
+    auto write = first->write_file(file, kAppendOffset, Buffer::copy_from(kUnacknowledgedText));
+    EXPECT_FALSE(run(*first, run_with_deadline(std::move(write), simulator.get_time() + 50ms)));
+    first.reset();
+  }
+
+  static constexpr std::string_view kUnacknowledgedText = "in flight";
   std::string expected_text;
 };
 
@@ -122,6 +135,43 @@ TEST_F(LeaseRecoveryTest, WriteThatWaitsForRecoveryOnANewLeaderGetsADefiniteResu
   ASSERT_FALSE(result.has_value());
   EXPECT_TRUE(is_definite_refusal(result.error())) << format_error(result.error());
   EXPECT_EQ(read_text(*second), expected_text);
+}
+
+TEST_F(LeaseRecoveryTest, WriteSucceedsAfterAnIdleHolderLosesItsLeaderAndThreeNodes) {
+  // The other client needs 12 nodes that work.
+  for (int i = 0; i < 3; ++i) cluster.add_node();
+  simulator.run_for(3s);
+  get_value(run(*second, second->write_file(create_file("other"), 0, Buffer::copy_from("a"))));
+  for (const int index : cluster.get_leader_indexes()) cluster.crash_node(index);
+  for (int i = 0; i < 3; ++i) cluster.crash_node(kMetadataNodeCount + i);
+  const Result<WriteResult> result = append_text(*second, "b");
+  ASSERT_EQ(read_text(*second), expected_text + (result ? "b" : ""));
+  check_known_issue(result.has_value(), "recovery waits 2 s for the twelfth shard",
+                    "the write was refused");
+}
+
+// The nodes are in the same state as after an acknowledgement by 12, and a rollback of the memory
+// and disk of one of them.
+TEST_F(LeaseRecoveryTest, DecodableWriteIsRebuiltAlthoughThreeContinuousNodesLackIt) {
+  end_holder_during_append(/*missed_node_count=*/3);
+  EXPECT_EQ(get_value(run(*second, second->get_attributes(file))).size, expected_text.size());
+  for (int i = 3; i < 7; ++i) cluster.crash_node(kMetadataNodeCount + i);
+  EXPECT_EQ(read_text(*second), expected_text);
+}
+
+TEST_F(LeaseRecoveryTest, WriteThatIsRecoveredWithTenShardsSurvivesOneLoss) {
+  end_holder_during_append(/*missed_node_count=*/4);
+  for (int i = 0; i < 4; ++i) cluster.crash_node(kMetadataNodeCount + i);
+  ASSERT_EQ(get_value(run(*second, second->get_attributes(file))).size, expected_text.size());
+  cluster.crash_node(kMetadataNodeCount + 4);
+  for (int i = 0; i < 4; ++i) get_value(cluster.start_node(kMetadataNodeCount + i));
+  simulator.run_for(5s);
+  const size_t acknowledged_size = expected_text.size() - kUnacknowledgedText.size();
+  ASSERT_EQ(get_value(run(*second, second->read_file(file, 0, acknowledged_size))).get_view(),
+            expected_text.substr(0, acknowledged_size));
+  check_known_issue(run(*second, second->read_file(file, 0, expected_text.size())).has_value(),
+                    "4 silent nodes may hold the other shards of an acknowledged write",
+                    "the recovered write is unreadable");
 }
 
 TEST_F(LeaseRecoveryTest, ManyLeasesOfOneHolderShareTheScansOfItsFragments) {

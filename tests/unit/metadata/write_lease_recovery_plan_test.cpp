@@ -99,5 +99,10 @@ TEST(LeaseRecoveryPlanTest, WritesAreCommittedInOrderUpToTheFirstDroppedOne) {
   EXPECT_EQ(decide_write({second, make_segment("HHHHHHHHHHHLLL")}), "drop");
 }
 
+TEST(LeaseRecoveryPlanTest, HolderIsFencedOnlyIfTwoRevivedTokensGiveNoQuorum) {
+  EXPECT_FALSE(plan_lease_recovery({make_segment("LLLLSSSSSSSSSS")}, 0).is_holder_fenced);
+  EXPECT_TRUE(plan_lease_recovery({make_segment("LLLLLSSSSSSSSS")}, 0).is_holder_fenced);
+}
+
 }  // namespace
 }  // namespace quorumfs

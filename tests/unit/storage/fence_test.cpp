@@ -102,5 +102,20 @@ TEST_F(FenceTest, HeaderIsFoundOnceWhereverTheScanIsDivided) {
   }
 }
 
+TEST_F(FenceTest, ScanOfManyRangesOnASlowDiskFindsEveryHeaderInTime) {
+  constexpr int kRangeCount = 500;
+  constexpr uint64_t kRangeSpacing = 1000;
+  for (uint64_t i = 0; i < kRangeCount; ++i) {
+    const LeaseHeader header{kLeaseId, i, 1, kKey.segment_id, i * kRangeSpacing};
+    run(write_shard(header.fragment_offset,
+                    encode_lease_header(header).get_slice(0, kLeaseHeaderShardLength)));
+  }
+  wait_for_checkpoint();
+  get_disk().set_injected_delay(100ms);
+  const proto::FenceFragmentResponse response = fence_fragment();
+  ASSERT_EQ(response.extents_size(), kRangeCount);
+  for (int i = 0; i < kRangeCount; ++i) EXPECT_EQ(response.extents(i).file_offset(), i);
+}
+
 }  // namespace
 }  // namespace quorumfs
