@@ -133,7 +133,10 @@ void MetadataCache::set_modification_time(InodeId directory_id, int64_t time_ns)
   CachedInode* inode = find_inode(get_inode_partition(directory_id), directory_id);
   if (inode == nullptr || !inode->attributes) return;
   FileAttributes& attributes = *inode->attributes;
-  attributes.mtime_ns = attributes.ctime_ns = std::max(attributes.ctime_ns, time_ns);
+  // The partition may have stored a later time for this change.
+  if (time_ns < attributes.ctime_ns) return erase_directory_attributes(directory_id);
+  attributes.mtime_ns = attributes.ctime_ns = time_ns;
+  inode->modification_index = leases_.allocate_event_index();
 }
 
 void MetadataCache::erase_directory_attributes(InodeId directory_id) {
@@ -209,8 +212,9 @@ MetadataCache::CachedInode* MetadataCache::insert_attributes(
       std::min(leases_.get_expiry_time(status.partition_id(), true, kUnconfirmed),
                ticket.lease_ticket.time + status.directory_duration_ms() * 1ms);
   // The response may be older than one of this client's own changes to the directory.
-  if (previous && previous->ctime_ns > attributes.ctime_ns()) {
-    set_modification_time(attributes.inode_id(), previous->ctime_ns);
+  if (previous && previous->ctime_ns > attributes.ctime_ns() &&
+      inode->modification_index > ticket.lease_ticket.event_index) {
+    inode->attributes->mtime_ns = inode->attributes->ctime_ns = previous->ctime_ns;
   }
   return inode;
 }

@@ -98,6 +98,8 @@ class MetadataCache {
     std::optional<FileAttributes> attributes;
     // Bounds the age of the attributes of a directory that its lease does not cover.
     TimePoint attribute_expiry_time = kNoDeadline;
+    // When this client last changed the directory's entries.
+    EventIndex modification_index = 0;
     // The ranges whose extents and holes are known.
     RangeSet mapped_ranges;
     // By end offset.

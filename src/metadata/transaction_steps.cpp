@@ -11,6 +11,8 @@ namespace {
 
 using Step = proto::TransactionStep;
 
+constexpr Duration kMaxTimestampLag = 1min;
+
 // Returns the key that must be unlocked when the step is prepared.
 std::string get_step_key(const Step& step) {
   if (step.kind() == Step::ENTRY) return keys::make_entry_key(step.inode_id(), step.name());
@@ -134,6 +136,17 @@ void add_to_entry_count(proto::InodeAttributes& directory, const proto::Director
   if (S_ISDIR(entry.file_type())) directory.set_link_count(directory.link_count() + difference);
 }
 
+// A transaction has the time of its start, by another leader's clock. A directory's times still
+// increase with each change, unless a clock was wrong by more than kMaxTimestampLag.
+int64_t get_entry_change_time(const proto::Transaction& transaction,
+                              const proto::InodeAttributes& directory) {
+  const Duration lag(directory.ctime_ns() - transaction.time_ns());
+  // The commands of 0.4.0 lack this flag, and must have the same effect on every replica.
+  const bool may_adjust_time = transaction.request().limits_last_branches();
+  return may_adjust_time && lag > 0s && lag < kMaxTimestampLag ? directory.ctime_ns() + 1
+                                                               : transaction.time_ns();
+}
+
 void commit_entry(PartitionTables& tables, proto::InodeAttributes& directory, const Step& step,
                   int64_t time_ns) {
   if (step.has_old_entry()) add_to_entry_count(directory, step.old_entry(), -1);
@@ -177,7 +190,8 @@ void commit_step(PartitionTables& tables, const proto::Transaction& transaction,
   const int64_t time_ns = transaction.time_ns();
   switch (step.kind()) {
     case Step::ENTRY:
-      if (step.changes_entry()) commit_entry(tables, attributes, step, time_ns);
+      if (step.changes_entry())
+        commit_entry(tables, attributes, step, get_entry_change_time(transaction, attributes));
       return;
     case Step::OPEN_INODE:
       commit_open(tables, *inode, transaction);
