@@ -102,6 +102,18 @@ Task<Result<FileAttributes>> claim_result(Client& client, Task<Result<FileAttrib
   co_return attributes;
 }
 
+// A lookup takes no lock. A creation does if the existing file is in another partition.
+Task<Result<FileAttributes>> open_or_create_file(Client& client, const EntryLocation& entry,
+                                                 IfExists if_exists, uint32_t permissions) {
+  if (if_exists == IfExists::kOpen) {
+    client.prepare_for_writes();
+    Result<FileAttributes> file = co_await client.look_up_entry(entry.directory_id, entry.name);
+    if (file ? !file->is_directory() : !has_error(file, ErrorCode::kNotFound)) co_return file;
+  }
+  co_return co_await client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
+                                        make_inode_template(permissions));
+}
+
 // Returns a pointer to `session` that also owns `claim`.
 std::shared_ptr<Session> attach_claim(const std::shared_ptr<Session>& session, FileClaim claim) {
   return {std::make_shared<OpenFile>(OpenFile{session, std::move(claim)}), session.get()};
@@ -133,10 +145,7 @@ File FileSystem::create_file(const std::string& path, IfExists if_exists,
         co_return make_error(ErrorCode::kIsDirectory, "a trailing slash requires a directory");
       }
       co_return co_await claim_result(
-          client,
-          client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
-                             make_inode_template(permissions)),
-          claim);
+          client, open_or_create_file(client, entry, if_exists, permissions), claim);
     };
     const FileAttributes attributes = run_on_entry(
         *session_, target_path,

@@ -8,8 +8,6 @@ namespace {
 
 // A move that takes longer probably waits for a lease or for a failed partition.
 constexpr Duration kMaxTurnDuration = 100ms;
-// A move is not started in this last part of its timeout, in which its caller would abort it.
-constexpr int kAdmissionMarginDivisor = 4;
 
 bool is_directory_move(const proto::RenameEntry& rename, const proto::DirectoryEntry& source) {
   return rename.source_directory_id() != rename.target_directory_id() &&
@@ -52,15 +50,7 @@ Task<Result<std::shared_ptr<void>>> DirectoryMoveQueue::admit_move(
     Runtime& runtime, Partition& partition, const proto::MutationRequest& request,
     Deadline deadline) {
   if (!starts_directory_move(partition.get_tables(), request)) co_return nullptr;
-  deadline -= (deadline - runtime.get_time()) / kAdmissionMarginDivisor;
-  const Turn turn = co_await admission_mutex_.acquire(1, deadline);
-  if (!turn) {
-    co_return make_error(ErrorCode::kOverloaded, "partition {} has too many directory moves queued",
-                         partition.get_tables().partition_id);
-  }
-  if (last_move_ended_) co_await last_move_ended_->wait(runtime.get_time() + kMaxTurnDuration);
-  last_move_ended_ = std::make_shared<Event>();
-  co_return std::shared_ptr<void>(this, [ended = last_move_ended_](void*) { ended->set(); });
+  co_return co_await admission_queue_.admit_mutation(runtime, kMaxTurnDuration, deadline);
 }
 
 Task<DirectoryMoveQueue::Turn> DirectoryMoveQueue::wait_for_move_lock(

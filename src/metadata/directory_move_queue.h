@@ -5,6 +5,7 @@
 
 #include "common/result.h"
 #include "io/sync.h"
+#include "metadata/conflict_queues.h"
 #include "proto/partition.pb.h"
 
 namespace quorumfs {
@@ -30,8 +31,7 @@ class DirectoryMoveQueue {
                                 Deadline deadline);
 
  private:
-  Semaphore admission_mutex_{1};
-  std::shared_ptr<Event> last_move_ended_;
+  ConflictQueue admission_queue_;
   Semaphore lock_mutex_{1};
 };
 

@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kMinConflictDelay = 1ms;
 constexpr Duration kMaxConflictDelay = 64ms;
+// A queued mutation that takes longer probably waits for a lease or for a failed partition.
+constexpr Duration kMaxTurnDuration = 250ms;
 // Bounds a request whose caller set no deadline.
 constexpr Duration kMaxHandlingTime = 1min;
 
@@ -135,7 +137,20 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
       context_.mutation_deadlines.add_attempt(partition_id, mutation.session(), deadline);
   // Set while a transaction that this attempt started or joined may still commit.
   bool may_be_pending = false;
+  std::shared_ptr<ConflictQueue> conflict_queue;
+  std::shared_ptr<void> admission;
   for (Duration delay = kMinConflictDelay;; delay = std::min(2 * delay, kMaxConflictDelay)) {
+    if (!conflict_queue && !move_admission && !may_be_pending) {
+      conflict_queue = conflict_queues_.find_queue(partition_id, mutation,
+                                                   /*has_conflicted=*/delay > kMinConflictDelay);
+      if (conflict_queue) {
+        QFS_CO_ASSIGN_OR_RETURN(admission, co_await conflict_queue->admit_mutation(
+                                               runtime, kMaxTurnDuration, deadline));
+        // A repeated request only fetches its result.
+        const auto stored_result = partition.get_tables().sessions.find_result(mutation.session());
+        if (stored_result && stored_result->has_value()) admission.reset();
+      }
+    }
     DirectoryMoveQueue::Turn turn;
     if (move_admission) {
       turn =

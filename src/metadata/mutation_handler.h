@@ -5,6 +5,7 @@
 #include <map>
 #include <tuple>
 
+#include "metadata/conflict_queues.h"
 #include "metadata/partition.h"
 #include "metadata/removal_throttle.h"
 #include "metadata/service_context.h"
@@ -49,6 +50,7 @@ class MutationHandler {
   std::map<PartitionId, RemovalThrottle> removal_throttles_;
   // Each queue is notified when its commit or abort ends.
   absl::node_hash_map<CommitKey, WaitQueue> running_commits_;
+  ConflictQueueTable conflict_queues_;
   uint64_t next_directory_index_;
   prometheus::Counter& commit_counter_;
   prometheus::Counter& other_mutation_counter_;
