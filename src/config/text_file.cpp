@@ -1,5 +1,7 @@
 #include "config/text_file.h"
 
+#include <unistd.h>
+
 #include <array>
 #include <cerrno>
 #include <cstdio>
@@ -33,7 +35,8 @@ Result<void> write_text_file(const std::string& path, std::string_view contents)
   const std::string temporary_path = path + ".tmp";
   const FilePointer file(std::fopen(temporary_path.c_str(), "we"), std::fclose);
   if (!file || std::fwrite(contents.data(), 1, contents.size(), file.get()) != contents.size() ||
-      std::fflush(file.get()) != 0 || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+      std::fflush(file.get()) != 0 || fsync(fileno(file.get())) != 0 ||
+      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error(errno, "write " + path);
   }
   return {};

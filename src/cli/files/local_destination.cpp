@@ -156,6 +156,10 @@ Task<Result<InodeId>> LocalDestination::store_file(DestinationEntry entry, Copie
   QFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await write_contents(write_chunk));
   co_return co_await pool_.run_call([&]() -> Result<InodeId> {
     QFS_RETURN_IF_ERROR(file->write_bytes(size, {}));
+    // Otherwise a power loss after the rename could leave neither the old nor the new contents.
+    if (replacement && access(entry.path.c_str(), F_OK) == 0) {
+      QFS_RETURN_IF_ERROR(file->sync_contents());
+    }
     QFS_RETURN_IF_ERROR(file->close());
     if (!replacement) return 0;
     // The contents are kept if only their metadata cannot be set.

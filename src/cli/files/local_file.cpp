@@ -92,6 +92,11 @@ Result<void> LocalFile::append_bytes(std::string_view bytes) {
   return {};
 }
 
+Result<void> LocalFile::sync_contents() {
+  if (fsync(descriptor_) != 0) return make_system_error(errno, "fsync " + path_);
+  return {};
+}
+
 Result<void> LocalFile::close() {
   if (::close(std::exchange(descriptor_, -1)) != 0)
     return make_system_error(errno, "close " + path_);

@@ -35,6 +35,7 @@ class LocalFile {
   // `offset` must not be below the end of the previous write. The gap becomes a hole, or zeros in a
   // pipe, a device or standard output.
   Result<void> write_bytes(uint64_t offset, std::string_view bytes);
+  Result<void> sync_contents();
   // Reports write errors that the file system has deferred.
   Result<void> close();
 
