@@ -9,6 +9,7 @@ import pytest
 
 from library_support import quorumfs
 
+SLICE_COUNT = 4
 NAMES = ["file", "directory", "absent", "file_link", "directory_link", "dangling", "slash_link"]
 PATHS = [name + suffix for name in NAMES for suffix in ("", "/", "/.")] + [""]
 
@@ -36,7 +37,8 @@ def get_error_name(function, root, paths, arguments):
     return None
 
 
-def test_methods_agree_with_the_os_module(start_cluster, tmp_path):
+@pytest.mark.parametrize("slice_index", range(SLICE_COUNT))
+def test_methods_agree_with_the_os_module(start_cluster, tmp_path, slice_index):
     # Without leases, a removed directory does not wait for the mount's kernel.
     cluster = start_cluster(node_count=14, settings={"client.use_read_leases": False})
     client = quorumfs.FileSystem(cluster.config_path)
@@ -57,7 +59,7 @@ def test_methods_agree_with_the_os_module(start_cluster, tmp_path):
     create_tree(mounted_root)
     original_tree = describe_tree(tmp_path)
     differences = []
-    for local_function, function, paths, arguments in cases:
+    for local_function, function, paths, arguments in cases[slice_index::SLICE_COUNT]:
         expected_error = get_error_name(local_function, tmp_path, paths, arguments)
         actual_error = get_error_name(function, "/root", paths, arguments)
         trees = [describe_tree(tmp_path), describe_tree(mounted_root)]

@@ -118,10 +118,10 @@ TEST_F(ThreadedNetworkTest, QueuedBytesFallToZeroOnceThePeerReads) {
   connect_client();
   const std::string text = generate_text(1'000'000);
   std::string expected_input;
-  for (int i = 0; i < 40; ++i) {
-    client->send_text(text);
-    expected_input += text;
-  }
+  for (int i = 0; i < 40; ++i) expected_input += text;
+  // Nothing is copied while the peer does not read, because 3 s of that close the connection.
+  const std::array buffers{Buffer::copy_from(text)};
+  for (int i = 0; i < 40; ++i) client->stream->send(buffers);
   loop.run_task(
       poll_condition([&, end = loop.get_time() + 50ms] { return loop.get_time() > end; }));
   EXPECT_GT(client->stream->get_queued_bytes(), 0);
