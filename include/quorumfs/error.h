@@ -17,6 +17,7 @@ namespace quorumfs::api {
 //                               operation on the file through the same FileSystem.
 //
 // Other errors have their POSIX meaning, such as not_found (ENOENT) and already_exists (EEXIST).
+// Other names also have EIO, such as corruption, so decide on a retry by the name.
 class Error : public std::system_error {
  public:
   Error(int errno_value, std::string name, const std::string& message)
