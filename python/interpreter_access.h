@@ -47,7 +47,10 @@ class ExportedBuffer {
 // Returns the first `read(destination)` of `capacity` new bytes. `read` runs without the GIL.
 template <typename Read>
 pybind11::bytes read_new_bytes(size_t capacity, Read read) {
-  pybind11::bytes result(nullptr, capacity);
+  // The constructor of pybind11::bytes would replace a MemoryError with a RuntimeError.
+  auto result = pybind11::reinterpret_steal<pybind11::bytes>(
+      PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(capacity)));
+  if (!result) throw pybind11::error_already_set();
   char* const destination = PyBytes_AS_STRING(result.ptr());
   size_t length = 0;
   {

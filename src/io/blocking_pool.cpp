@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "common/allocation_failure.h"
+
 namespace quorumfs {
 
 BlockingPool::~BlockingPool() {
@@ -23,7 +25,7 @@ void BlockingPool::submit(std::function<void()> call) {
     return;
   }
   try {
-    threads_.emplace_back([this] { run_calls(); });
+    threads_.emplace_back([this] { run_until_allocation_failure([this] { run_calls(); }); });
   } catch (const std::system_error&) {
     // At the process's limit of threads, the call waits for an existing one or runs on this one.
     if (threads_.empty()) std::exchange(calls_, {}).front()();

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <coroutine>
-#include <exception>
 #include <optional>
 #include <utility>
+
+#include "common/allocation_failure.h"
 
 namespace quorumfs {
 
@@ -43,7 +44,7 @@ class [[nodiscard]] Task {
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
-    void unhandled_exception() { std::terminate(); }
+    void unhandled_exception() { rethrow_allocation_failure(); }
 
     std::coroutine_handle<> continuation;
   };

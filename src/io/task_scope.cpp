@@ -19,7 +19,7 @@ struct TaskScope::RootTask {
     std::suspend_always initial_suspend() noexcept { return {}; }
     std::suspend_never final_suspend() noexcept { return {}; }
     void return_void() {}
-    void unhandled_exception() { std::terminate(); }
+    void unhandled_exception() { rethrow_allocation_failure(); }
     void run() override { membership.handle.resume(); }
 
     TaskScope& scope;

@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "common/allocation_failure.h"
 #include "common/log.h"
 
 namespace quorumfs {
@@ -121,7 +122,8 @@ class WorkerConnection final : private Stream::Receiver {
 // A thread with its loop, network and connections. Only that thread uses the latter two.
 struct NetworkWorker {
   explicit NetworkWorker(const NetworkFactory& create_network)
-      : network(create_network(loop)), thread([this] { loop.run(); }) {}
+      : network(create_network(loop)),
+        thread([this] { run_until_allocation_failure([this] { loop.run(); }); }) {}
 
   ~NetworkWorker() {
     loop.post([this] { loop.stop(); });

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kConnectTimeout = 5s;
 // After this, backfill completes the shards of a slow node, and claims are left to expire.
 constexpr Duration kShutdownTimeout = 200ms;
+constexpr const char* kAllocationFailureMessage =
+    "a thread of the library could not allocate memory; create a new FileSystem";
 
 }  // namespace
 
@@ -62,26 +64,45 @@ Session::Session(const ClientConfig& config)
   rlimit descriptor_limit{};
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   client_->get_rpc_client().set_socket_limit(descriptor_limit.rlim_cur / 2);
-  thread_ = start_background_thread([this] { loop_.run(); });
+  thread_ =
+      start_background_thread([this] { run_until_allocation_failure([this] { loop_.run(); }); });
 }
 
 Session::~Session() { stop_client(); }
 
 void Session::stop_client() {
-  if (const std::lock_guard lock(mutex_); std::exchange(is_stopped_, true)) return;
-  const auto stop_loop = [this]() -> Task<void> {
-    co_await client_->shut_down(loop_.get_time() + kShutdownTimeout);
-    loop_.stop();
-  };
-  loop_.post([&] { scope_->spawn(stop_loop()); });
-  thread_.join();
-  scope_.reset();
-  client_.reset();
-  network_.reset();
+  std::call_once(stop_flag_, [this] {
+    {
+      const std::lock_guard lock(mutex_);
+      is_stopped_ = true;
+    }
+    const auto stop_loop = [this]() -> Task<void> {
+      co_await client_->shut_down(loop_.get_time() + kShutdownTimeout);
+      loop_.stop();
+    };
+    if (has_failed()) {
+      loop_.stop();
+    } else {
+      loop_.post([&] { scope_->spawn(stop_loop()); });
+    }
+    thread_.join();
+    if (has_failed()) return;
+    scope_.reset();
+    client_.reset();
+    network_.reset();
+  });
+}
+
+// An operation refers to its caller's stack, so the client's thread ends before the caller returns.
+void Session::stop_if_failed() {
+  if (!has_failed()) return;
+  stop_client();
+  throw_error({ErrorCode::kOutcomeUnknown, kAllocationFailureMessage});
 }
 
 void Session::post_to_loop(std::function<void()> function) {
   const std::lock_guard lock(mutex_);
+  if (has_failed()) throw_error({ErrorCode::kUnavailable, kAllocationFailureMessage});
   if (is_stopped_) throw_error({ErrorCode::kUnavailable, "the process is exiting"});
   loop_.post(std::move(function));
 }

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "common/allocation_failure.h"
 #include "config/client_config.h"
 #include "io/event_loop.h"
 #include "quorumfs/file_system.h"
@@ -34,6 +35,9 @@ class Session {
   ~Session();
   // Ends all threads and connections. Calls in progress and later ones throw.
   void stop_client();
+  // Returns whether a failed allocation has ended a thread of the library during this session.
+  // Calls then throw, and the session must not be destroyed.
+  bool has_failed() const { return get_failed_thread_count() != initial_failed_thread_count_; }
 
   // Runs the Task<Result<T>> `operation(client)` on the client's thread, and blocks until it ends.
   // Returns its value or throws its error. Thread-safe.
@@ -46,14 +50,18 @@ class Session {
     post_to_loop([this, &operation, &promise] {
       scope_->spawn(fulfill_promise(operation(*client_), std::move(promise)));
     });
+    while (future.wait_for(kFailurePollInterval) != std::future_status::ready) stop_if_failed();
     try {
       return get_value_or_throw(future.get());
     } catch (const std::future_error&) {
+      stop_if_failed();
       throw_error({ErrorCode::kOutcomeUnknown, "the process began to exit during the call"});
     }
   }
 
  private:
+  static constexpr Duration kFailurePollInterval = 100ms;
+
   explicit Session(const ClientConfig& config);
 
   template <typename T>
@@ -61,14 +69,17 @@ class Session {
     promise.set_value(co_await task);
   }
   void check_process() const;
+  void stop_if_failed();
   void post_to_loop(std::function<void()> function);
 
   const pid_t process_id_;
+  const uint64_t initial_failed_thread_count_ = get_failed_thread_count();
   EventLoop loop_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Client> client_;
   std::optional<TaskScope> scope_{std::in_place, loop_};
   std::thread thread_;
+  std::once_flag stop_flag_;
   std::mutex mutex_;
   // Guarded by `mutex_`.
   bool is_stopped_ = false;

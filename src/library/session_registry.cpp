@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "common/allocation_failure.h"
 #include "common/check.h"
 #include "io/fork_lock.h"
 
@@ -42,6 +43,7 @@ void finish_fork_in_child() {
 // Exit handlers run in reverse order. Registered while the library is loaded, ours follows the
 // destructors of the application's globals, which may still write, and precedes OpenSSL's cleanup.
 [[gnu::constructor]] void register_process_handlers() {
+  enable_allocation_failure_handling();
   QFS_CHECK(OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, nullptr) == 1);
   QFS_CHECK(std::atexit(stop_all_sessions) == 0);
   QFS_CHECK(pthread_atfork(prepare_fork, finish_fork_in_parent, finish_fork_in_child) == 0);
@@ -49,7 +51,9 @@ void finish_fork_in_child() {
 
 void destroy_session(Session* session) {
   const std::lock_guard lock(registry_mutex);
-  if (sessions.erase(session) > 0) delete session;
+  if (sessions.erase(session) == 0) return;
+  session->stop_client();
+  if (!session->has_failed()) delete session;
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ DatagramCipher::Context DatagramCipher::create_context(const KeyId& key_id,
   const Secret traffic_key = derive_secret(
       client_key_.secret, std::string(kTrafficKeyLabel).append(key_id.begin(), key_id.end()));
   Context context(EVP_CIPHER_CTX_new());
-  QFS_CHECK(context != nullptr);
+  if (context == nullptr) throw std::bad_alloc();
   QFS_CHECK(EVP_CipherInit_ex(context.get(), EVP_aes_256_gcm(), nullptr, traffic_key.data(),
                               nullptr, is_encrypting ? 1 : 0) == 1);
   return context;

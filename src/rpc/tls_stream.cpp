@@ -87,7 +87,7 @@ struct TlsCallbacks {
   static SSL_CTX* get_context() {
     static SSL_CTX* const context = [] {
       SSL_CTX* new_context = SSL_CTX_new(TLS_method());
-      QFS_CHECK(new_context != nullptr);
+      if (new_context == nullptr) throw std::bad_alloc();
       // These replace the values of the system's openssl.cnf.
       QFS_CHECK(SSL_CTX_set_min_proto_version(new_context, TLS1_3_VERSION) == 1);
       QFS_CHECK(SSL_CTX_set_max_proto_version(new_context, TLS1_3_VERSION) == 1);
@@ -129,7 +129,7 @@ TlsStream::TlsStream(Runtime& runtime, std::unique_ptr<Stream> transport, Role r
       session_(SSL_new(TlsCallbacks::get_context()), SSL_free),
       transport_(std::move(transport)) {
   BIO* bio = BIO_new(TlsCallbacks::get_bio_method());
-  QFS_CHECK(session_ != nullptr && bio != nullptr);
+  if (session_ == nullptr || bio == nullptr) throw std::bad_alloc();
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);

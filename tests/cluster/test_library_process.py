@@ -110,18 +110,53 @@ def read_at_limit(cluster, path, resource_name):
     run_python_program(cluster, LIMITED_READ, path, resource_name)
 
 
-@pytest.mark.parametrize("resource_name", ["descriptors", "threads"])
+@pytest.mark.parametrize("resource_name", ["descriptors", "threads", "memory"])
 def test_read_at_a_resource_limit_does_not_abort(shared_cluster, path, resource_name):
     read_at_limit(shared_cluster, path, resource_name)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a failed allocation aborts the process")
-def test_read_at_the_memory_limit_does_not_abort(shared_cluster, path):
+def test_new_client_works_after_a_failed_allocation(shared_cluster, path):
+    with quorumfs.FileSystem(shared_cluster.config_path).open(path, "wb") as file:
+        file.writelines([b"x" * (1 << 20)] * 32)
+    program = """
+import os, resource, sys, pytest, quorumfs
+file = quorumfs.FileSystem().open(sys.argv[1], "rb")
+destination = bytearray(32 << 20)
+limits = resource.getrlimit(resource.RLIMIT_DATA)
+with pytest.raises((OSError, MemoryError)):
     try:
-        read_at_limit(shared_cluster, path, "memory")
-    except subprocess.CalledProcessError as error:
-        check_known_issue(error.returncode > 0, f"the reader died of signal {-error.returncode}")
-        raise
+        resource.setrlimit(resource.RLIMIT_DATA, (1, limits[1]))
+        file.readinto(destination)
+    finally:
+        resource.setrlimit(resource.RLIMIT_DATA, limits)
+with pytest.raises(OSError, match="could not allocate memory"):
+    file.read(1)
+if os.fork() == 0:
+    os._exit(0)
+assert quorumfs.FileSystem().open(sys.argv[1], "rb").read(4) == b"xxxx"
+"""
+    run_python_program(shared_cluster, program, path)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False,
+                   reason="OpenSSL and the dynamic linker crash if some of their allocations fail")
+def test_write_survives_any_remaining_address_space(shared_cluster, path):
+    program = """
+import contextlib, os, resource, sys, quorumfs
+file = quorumfs.FileSystem().open(sys.argv[1], "wb")
+data = bytes(16 << 20)
+used_bytes = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+resource.setrlimit(resource.RLIMIT_AS, (used_bytes + (int(sys.argv[2]) << 20),) * 2)
+with contextlib.suppress(OSError, MemoryError):
+    file.write(data)
+os._exit(0)
+"""
+    for margin_mib in range(60, 100, 5):
+        try:
+            run_python_program(shared_cluster, program, path, margin_mib, timeout=60)
+        except subprocess.SubprocessError as error:
+            check_known_issue(False, f"margin_mib={margin_mib}: {error}")
 
 
 def test_reads_from_many_nodes_leave_descriptors_for_the_application(start_cluster):
