@@ -14,8 +14,6 @@ The kernel does not clear a consumed entry. [Finished entries can match too](bug
 A write at offset -1 that does not append is refused with `EOPNOTSUPP`, with all of its parts. Reads have the same fault and returned the same bytes for ever. A read is inspected when it repeats
 the offset of the descriptor's last read, so the second one is refused.
 
-An AIO append blocks its thread. So a request with `O_APPEND` whose thread sleeps interruptibly in a waiting call, such as `epoll_wait`, is an `RWF_NOAPPEND` overwrite.
-
 **Options that were not built** for offset -1:
 
 - Advance the offset through `pidfd_getfd` and `lseek`. `kiocb_done` writes the old value back after the reply.
@@ -23,8 +21,25 @@ An AIO append blocks its thread. So a request with `O_APPEND` whose thread sleep
 
 **Cost.** Each io_uring write reads the process's mappings and submission queues. Programs that use offset -1 must pass offsets or use `O_APPEND`.
 
-**What remains.** Without inspection, a request with `RWF_APPEND` is identical to a plain `pwrite` at the size that the kernel last saw, so it can be neither corrected nor refused. That applies to a caller outside the mount's
-PID namespace, an untraceable or 32-bit one, a ring in the program's own memory (`IORING_SETUP_NO_MMAP`), and an entry whose slot the program has reused before the request arrives.
-An overwrite does not block its thread: with offset -1 and `O_DIRECT` it is missed once the thread has left `io_uring_enter`, and with `RWF_NOAPPEND` it appends if the thread keeps running.
+## Callers and entries that cannot be read
 
-**Tests.** The io_uring and `RWF_NOAPPEND` tests in `tests/cluster/test_asynchronous_io.py`. The original script for offset -1 expects the writes to succeed, so it now stops at the refusal.
+| Case | Result |
+|---|---|
+| 32-bit x86 programs | Fixed. Their call numbers were read as 64-bit ones. The first word of `/proc/ID/auxv` tells them apart |
+| An `O_DIRECT` write whose thread has left `io_uring_enter` | Fixed. The rings are read whenever the thread's current call does not own the request |
+| `RWF_NOAPPEND` of AIO whose thread keeps running | Fixed. It is not at a [possible size](bug-misattributed-asynchronous-writes.md) |
+| `RWF_APPEND` in a reused slot, or with `IORING_SETUP_NO_MMAP` | Right at the true end of the file, and otherwise refused. A ring's `fdinfo` lists only entries that are not consumed |
+| `RWF_NOAPPEND` without inspection | Refused, unless it is at the kernel's size. It is not written, because a gap in the mount's record of sizes would then make a plain append overwrite |
+| `RWF_APPEND` without inspection; offset -1 without inspection or a readable entry; `RWF_NOAPPEND` at the kernel's size in those cases | Not fixed |
+
+For the last row, `fs/fuse/file.c` of 6.12.124 and of mainline 637315cb400e was read again. On the direct path, `IOCB_APPEND` has two effects. `fuse_dio_lock` takes the lock exclusively, as for any extending write,
+and `generic_write_checks` sets the offset to `i_size`. `fuse_send_write` then fills the request from that offset and the descriptor. So the append and a `pwrite` at that size cause the same requests, locks and later state.
+
+| Idea | Why it fails |
+|---|---|
+| Update the size and make the kernel repeat the call | A reply cannot carry `ERESTARTSYS`. `EINTR` or a count of 0 reaches the program, also from a plain `write` |
+| Refuse every write at an outdated size | It refuses the plain writes of programs that fill one file from several machines |
+| The cached write path, which can fetch the size first | It does so only with the writeback cache, which ignores the mount's sizes |
+| Keep the kernel's size current | It shortens the interval, but two clients can still append at one size |
+
+**Tests.** The io_uring and `RWF_NOAPPEND` tests in `tests/cluster/test_asynchronous_io.py`, and `test_32_bit_callers.py`. The original script for offset -1 expects the writes to succeed, so it now stops at the refusal.

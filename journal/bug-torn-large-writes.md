@@ -30,4 +30,14 @@ That error now retires the segment, and the commit's `segment_closed` makes the 
 **What remains.** A mount that cannot inspect the caller has only the requests, so it still commits a synchronous call in parts. So do kernels up to 6.12 for AIO and io_uring without `O_DIRECT`,
 which they run synchronously. An asynchronous call is committed in more than one group if its thread sleeps between two parts, for a page fault or because 256 background requests are in progress.
 
-**Tests.** `tests/cluster/test_large_writes.py`.
+32-bit x86 programs are now inspected. For the other callers, `fuse_direct_io` shows why no exact fix exists: a full request is the same whether or not its call continues, and the next one is built only after the reply.
+That reply may end the call, so the part must be durable and visible by then. These ideas were examined and not built:
+
+| Idea | Why not |
+|---|---|
+| Commit the earlier parts again with each next one | If they were separate calls, that undoes other clients' later writes. It does nothing for appends |
+| Wait for the inode's lock to learn the end of the call | The answer comes after the reply |
+| End the call with a short count | Programs that continue get the same result, and others lose data |
+| Requests of 64 MiB | The only exact one. It needs Linux 6.13 and `fs.fuse.max_pages_limit` above 16,384, a machine-wide setting that could not be changed for a test |
+
+**Tests.** `tests/cluster/test_large_writes.py` and `test_32_bit_callers.py`.

@@ -1,5 +1,6 @@
 #include "client/file_writer.h"
 
+#include "common/end_of_file_offset.h"
 #include "common/stripe_geometry.h"
 
 namespace quorumfs {
@@ -127,7 +128,7 @@ Result<void> FileWriter::validate_write(const Write& write) const {
     return make_error(ErrorCode::kTooLarge, "write length {} exceeds the limit of {} bytes",
                       write.data.size(), kMaxWriteLength);
   }
-  if (write.offset != kAppendOffset && write.offset > kMaxFileSize - write.data.size()) {
+  if (write.offset < kEndOfFileOffsetFlag && write.offset > kMaxFileSize - write.data.size()) {
     return make_error(ErrorCode::kFileTooLarge, "offset {} plus length {} exceeds the limit of {}",
                       write.offset, write.data.size(), kMaxFileSize);
   }
@@ -282,8 +283,8 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   proto::CommitWrite& commit = *request.mutable_commit_write();
   commit.set_inode_id(write.handle.inode_id);
   commit.set_generation(write.handle.generation);
-  commit.set_is_append(write.offset == kAppendOffset);
-  if (!commit.is_append()) commit.set_offset(write.offset);
+  commit.set_is_append(write.offset >= kEndOfFileOffsetFlag);
+  if (write.offset != kAppendOffset) commit.set_offset(write.offset);
   commit.set_clears_set_id_bits(write.set_id_bits == SetIdBits::kClear);
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
 

@@ -21,14 +21,20 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_caller().pid;
   const bool may_follow_create = node.creator_thread_id == thread_id;
+  // After a write by another thread, the latest result would shrink the kernel's size.
+  const auto has_latest_size = [&attributes = node.kernel_attributes] {
+    return attributes.get_latest().size == attributes.get_expected_size();
+  };
   // Other threads can have the id 0. With a timeout, the open may have needed no getattr.
   if (may_follow_create && thread_id != 0) {
     node.creator_thread_id.reset();
-    if (context.options.attribute_timeout == 0s) co_return node.kernel_attributes.get_latest();
+    if (context.options.attribute_timeout == 0s && has_latest_size())
+      co_return node.kernel_attributes.get_latest();
   }
   // The lookup of an open with O_PATH has no getattr of its own.
   if (take_recent_lookup(request, node) &&
-      !is_status_by_descriptor(co_await context.caller_inspector.read_system_call(thread_id))) {
+      !is_status_by_descriptor(co_await context.caller_inspector.read_system_call(thread_id)) &&
+      has_latest_size()) {
     co_return node.kernel_attributes.get_latest();
   }
   const TimePoint request_time = context.get_time();
@@ -104,7 +110,9 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
       const FileAttributes attributes,
       co_await apply_attribute_changes(request, *node, changes, has_descriptor));
   co_await context.attribute_refresher.wait_for_sent_attributes(*node);
-  co_return reply_to_setattr(request, *node, attributes, request_time);
+  const Result<void> result = reply_to_setattr(request, *node, attributes, request_time);
+  context.attribute_refresher.record_setattr_reply(*node);
+  co_return result;
 }
 
 void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* status, int fields,
@@ -115,6 +123,8 @@ void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* status,
   if (file != nullptr && fields == FUSE_SET_ATTR_SIZE && !follows_removal) {
     // The failed call has no further parts.
     node.last_append.reset();
+    // Its parts that succeeded have not raised the kernel's size.
+    node.kernel_attributes.add_possible_size(status->st_size);
     fuse_reply_err(request, EIO);
     return;
   }
@@ -275,6 +285,8 @@ void handle_setxattr(fuse_req_t request, fuse_ino_t node_id, const char* name, c
 }
 
 void handle_removexattr(fuse_req_t request, fuse_ino_t node_id, const char* name) {
+  if (KernelSession::get_context(request).attribute_refresher.answer_own_request(request, ""))
+    return;
   if (name == kCapabilityAttributeName) {
     KernelSession::get_context(request)
         .nodes.get_node(node_id)

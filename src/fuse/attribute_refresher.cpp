@@ -1,5 +1,7 @@
 #include "fuse/attribute_refresher.h"
 
+#include <sys/xattr.h>
+
 #include "fuse/attribute_replies.h"
 #include "fuse/mount_context.h"
 #include "metadata/methods.h"
@@ -17,6 +19,10 @@ constexpr Duration kRefreshTimeout = 10s;
 constexpr Duration kRetryDelay = 1ms;
 // Keeps a stalled refresh from making a write miss its deadline.
 constexpr Duration kMaxReplyDelay = 250ms;
+// How long a refresh waits for a barrier, whose lock the refresh's own caller may hold.
+constexpr Duration kBarrierLockTimeout = 10ms;
+// How long a barrier blocks writes for a refresh.
+constexpr Duration kMaxBarrierDuration = 50ms;
 
 bool is_same_time(statx_timestamp stored, timespec sent) {
   return stored.tv_sec == sent.tv_sec && stored.tv_nsec == sent.tv_nsec;
@@ -45,11 +51,15 @@ Result<void> store_and_read_attributes(const Descriptor& root, const std::string
 
 // close(2) writes the dirty pages in large requests and waits for them. Dropping a page writes it
 // too, but with one commit per page, which is the fallback if this process may not open the file.
-Result<void> write_dirty_pages(const Descriptor& root, const std::string& directory_name) {
-  const std::string path = fmt::format("{}/{}", directory_name, kFlushedName);
+void write_dirty_pages(const Descriptor& root, const std::string& path) {
   // O_NONBLOCK: the holder of a kernel lease may be the thread that waits for this call.
   const Descriptor file(openat(root.get_number(), path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  return {};
+}
+
+// The kernel checks no permission for this namespace.
+void lock_inode(const Descriptor& root, const std::string& path) {
+  removexattr(fmt::format("/proc/thread-self/fd/{}/{}", root.get_number(), path).c_str(),
+              "system.quorumfs");
 }
 
 }  // namespace
@@ -88,15 +98,7 @@ Task<Result<void>> AttributeRefresher::discard_cached_pages(std::shared_ptr<Moun
 Task<void> AttributeRefresher::run_discard(std::shared_ptr<MountNode> node,
                                            std::shared_ptr<Discard> discard) {
   const std::optional<Semaphore::Permit> permit = co_await discard_slots_.acquire();
-  if (discard->may_open_file) {
-    const auto position = flushed_nodes_.insert(flushed_nodes_.end(), node);
-    std::ignore = co_await accessor_.run_call(
-        context_.session.get_clone().get_identity(), node->node_id,
-        [prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
-          return write_dirty_pages(root, prefix + std::to_string(index));
-        });
-    flushed_nodes_.erase(position);
-  }
+  if (discard->may_open_file) co_await run_file_call(node, write_dirty_pages);
   const auto wait_for_end = [](const std::shared_ptr<Refresh>& refresh) {
     return refresh->progressed.wait_until([refresh] { return refresh->result.has_value(); });
   };
@@ -106,6 +108,55 @@ Task<void> AttributeRefresher::run_discard(std::shared_ptr<MountNode> node,
   co_await wait_for_end(refresh);
   discard->result = *refresh->result;
   discard->finished.set();
+}
+
+Task<void> AttributeRefresher::run_file_call(std::shared_ptr<MountNode> node,
+                                             void (*call)(const Descriptor&, const std::string&)) {
+  const auto position = flushed_nodes_.insert(flushed_nodes_.end(), node);
+  std::ignore = co_await accessor_.run_call(
+      context_.session.get_clone().get_identity(), node->node_id,
+      [call, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
+        call(root, fmt::format("{}{}/{}", prefix, index, kFlushedName));
+        return Result<void>{};
+      });
+  flushed_nodes_.erase(position);
+}
+
+std::shared_ptr<AttributeRefresher::WriteBarrier> AttributeRefresher::find_or_start_barrier(
+    const std::shared_ptr<MountNode>& node) {
+  if (const auto found = barriers_.find(node->node_id); found != barriers_.end()) {
+    return found->second;
+  }
+  auto barrier = barriers_[node->node_id] = std::make_shared<WriteBarrier>(node);
+  scope_.spawn(run_barrier(barrier));
+  return barrier;
+}
+
+Task<void> AttributeRefresher::run_barrier(std::shared_ptr<WriteBarrier> barrier) {
+  const std::optional<Semaphore::Permit> permit = co_await barrier_slots_.acquire();
+  co_await run_file_call(barrier->node, lock_inode);
+  if (!barrier->locked.is_set()) barriers_.erase(barrier->node->node_id);
+}
+
+Task<void> AttributeRefresher::answer_barrier(fuse_req_t request,
+                                              std::shared_ptr<WriteBarrier> barrier) {
+  MountNode& node = *barrier->node;
+  barrier->locked.set();
+  // The handlers of the earlier writes read the possible sizes first.
+  co_await loop_.yield();
+  if (const std::shared_ptr<Refresh> refresh = find_refresh(node)) {
+    co_await refresh->progressed.wait_until([&] { return refresh->result || is_stopped_; },
+                                            loop_.get_time() + kMaxBarrierDuration);
+  }
+  node.kernel_attributes.remove_replaced_sizes();
+  barriers_.erase(node.node_id);
+  fuse_reply_err(request, EOPNOTSUPP);
+}
+
+void AttributeRefresher::record_setattr_reply(MountNode& node) {
+  node.kernel_attributes.reset_possible_sizes();
+  const std::shared_ptr<Refresh> refresh = find_refresh(node);
+  if (refresh && refresh->sent_size) node.kernel_attributes.add_possible_size(*refresh->sent_size);
 }
 
 Task<void> AttributeRefresher::record_write(MountNode& node, uint64_t end_offset) {
@@ -121,6 +172,7 @@ Task<void> AttributeRefresher::wait_for_sent_attributes(const MountNode& node) {
   if (refresh && !co_await refresh->progressed.wait_until([&] { return !refresh->sent_size; },
                                                           refresh->send_time + kMaxReplyDelay)) {
     refresh->node->kernel_attributes.record_change();
+    if (refresh->sent_size) refresh->node->kernel_attributes.add_possible_size(*refresh->sent_size);
   }
 }
 
@@ -165,6 +217,13 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
   if (const auto reply = node.kernel_attributes.take_outdated_reply()) {
     co_await wait_until_reply_applied(context_, reply->thread_id, reply->time);
   }
+  const PossibleSizes& sizes = node.kernel_attributes.get_possible_sizes();
+  // An asynchronous write whose submission overlaps a change of the size may have to be refused.
+  if (node.has_asynchronous_writes && node.writer_count > 0 && sizes.has_several_sizes()) {
+    const std::shared_ptr<WriteBarrier> barrier = find_or_start_barrier(refresh->node);
+    co_await barrier->locked.wait(loop_.get_time() + kBarrierLockTimeout);
+  }
+  const uint64_t size_sequence_number = sizes.get_sequence_number();
   Result<void> result = co_await attempt_refresh(*refresh);
   const Deadline deadline = loop_.get_time() + kRefreshTimeout;
   while (has_error(result, ErrorCode::kUnavailable) && loop_.get_time() < deadline) {
@@ -173,6 +232,12 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
   }
   if (result) {
     node.kernel_attributes.confirm_changes(change_count);
+    node.kernel_attributes.confirm_size(size_sequence_number);
+    if (node.writer_count == 0) {
+      node.kernel_attributes.remove_replaced_sizes();
+    } else if (sizes.has_several_sizes()) {
+      find_or_start_barrier(refresh->node);
+    }
   } else if (result.error().code != ErrorCode::kUnavailable) {
     failure_log_.record_failure({.inode_id = node.handle.inode_id}, result.error());
     result.error().code = ErrorCode::kNotSupported;
@@ -207,6 +272,8 @@ bool AttributeRefresher::answer_own_request(fuse_req_t request, std::string_view
     file.direct_io = file.keep_cache = 1;
     file.fh = kOwnOpenHandle;
     fuse_reply_open(request, &file);
+  } else if (opcode == FUSE_REMOVEXATTR) {
+    scope_.spawn(answer_barrier(request, barriers_.at(access->node_id)));
   } else if (name == kFlushedName ||
              context_.session.get_request_header().nodeid == access->node_id) {
     reply_with_flushed_file(request, access->node_id, opcode);
@@ -268,6 +335,7 @@ void AttributeRefresher::reply_with_file(fuse_req_t request, Refresh& refresh) {
   attributes.mtime_ns -= refresh.mtime_offset_ns;
   refresh.has_reached_mount = true;
   refresh.sent_size = attributes.size;
+  node.kernel_attributes.add_possible_size(attributes.size);
   refresh.send_time = loop_.get_time();
   refresh.sent_status = to_stat(attributes);
   ++node.lookup_count;

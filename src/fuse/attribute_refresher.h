@@ -36,14 +36,15 @@ class AttributeRefresher {
 
   // Call it directly before a reply after which the kernel raises its size to `end_offset`.
   Task<void> record_write(MountNode& node, uint64_t end_offset);
+  void record_setattr_reply(MountNode& node);
   // Waits until a refresh can no longer undo the effect of the next reply.
   Task<void> wait_for_sent_attributes(const MountNode& node);
   // The kernel ignores attributes during a truncation and an extending copy or fallocate. Call this
   // before one starts, so that a series of them cannot starve a refresh.
   Task<void> wait_for_refresh(const MountNode& node);
 
-  // Answers the LOOKUP, GETATTR, MKNOD or OPEN if a refresh has caused it, and returns whether it
-  // did.
+  // Answers the LOOKUP, GETATTR, MKNOD, OPEN or REMOVEXATTR if a refresh has caused it, and returns
+  // whether it did.
   bool answer_own_request(fuse_req_t request, std::string_view name);
   // Ends all waits. Call it when the session stops receiving.
   void stop_refreshes();
@@ -69,9 +70,24 @@ class AttributeRefresher {
     Event finished;
   };
 
+  // A removexattr(2), for which the kernel holds the file's lock until the reply. The requests of
+  // all earlier writes arrive before its own, and no write is submitted meanwhile.
+  struct WriteBarrier {
+    std::shared_ptr<MountNode> node;
+    Event locked;
+  };
+
   // A discard can wait for page writes, so it leaves half of MountAccessor's calls to refreshes.
   static constexpr size_t kMaxDiscardCount = 16;
+  // A barrier can wait for a write.
+  static constexpr size_t kMaxBarrierCount = 8;
 
+  std::shared_ptr<WriteBarrier> find_or_start_barrier(const std::shared_ptr<MountNode>& node);
+  Task<void> run_barrier(std::shared_ptr<WriteBarrier> barrier);
+  Task<void> answer_barrier(fuse_req_t request, std::shared_ptr<WriteBarrier> barrier);
+  // Runs `call` with a path of the file whose lookup does not change the kernel's attributes.
+  Task<void> run_file_call(std::shared_ptr<MountNode> node,
+                           void (*call)(const Descriptor& root, const std::string& path));
   Task<void> run_discard(std::shared_ptr<MountNode> node, std::shared_ptr<Discard> discard);
   std::shared_ptr<Refresh> find_refresh(const MountNode& node) const;
   std::shared_ptr<Refresh> start_refresh(const std::shared_ptr<MountNode>& node,
@@ -90,6 +106,8 @@ class AttributeRefresher {
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<Refresh>> refreshes_;
   int64_t discard_count_ = 0;
   Semaphore discard_slots_{kMaxDiscardCount};
+  absl::flat_hash_map<fuse_ino_t, std::shared_ptr<WriteBarrier>> barriers_;
+  Semaphore barrier_slots_{kMaxBarrierCount};
   std::list<std::shared_ptr<MountNode>> flushed_nodes_;
   bool is_stopped_ = false;
   MountAccessor accessor_;

@@ -7,6 +7,7 @@
 
 #include <sstream>
 
+#include "fuse/compat_system_calls.h"
 #include "fuse/thread_files.h"
 
 namespace quorumfs {
@@ -14,12 +15,13 @@ namespace {
 
 // The default of fs.aio-max-nr.
 constexpr uint64_t kMaxControlBlockCount = 65536;
+constexpr std::string_view kRingMappingName = " anon_inode:[io_uring]";
 
 std::vector<io_uring_sqe> read_submission_entries(pid_t thread_id) {
   std::vector<io_uring_sqe> entries;
   const std::vector<std::string> lines = absl::StrSplit(read_thread_file(thread_id, "maps"), '\n');
   for (const std::string& line : lines) {
-    if (!line.ends_with(" anon_inode:[io_uring]") || line.find('/') != std::string::npos) continue;
+    if (!line.ends_with(kRingMappingName) || line.find('/') != std::string::npos) continue;
     uint64_t begin = 0;
     uint64_t end = 0;
     uint64_t offset = 0;
@@ -34,6 +36,14 @@ std::vector<io_uring_sqe> read_submission_entries(pid_t thread_id) {
   return entries;
 }
 
+// Reads an array of pointers or of size_t.
+std::vector<uint64_t> read_words(pid_t thread_id, bool is_32_bit, uint64_t address,
+                                 size_t word_count) {
+  if (!is_32_bit) return read_array<uint64_t>(thread_id, address, word_count);
+  const std::vector<uint32_t> words = read_array<uint32_t>(thread_id, address, word_count);
+  return {words.begin(), words.end()};
+}
+
 }  // namespace
 
 Transfer get_synchronous_transfer(const SystemCall& call) {
@@ -43,13 +53,14 @@ Transfer get_synchronous_transfer(const SystemCall& call) {
           .count = call.arguments[2],
           .is_vectored = call.number != SYS_write && call.number != SYS_pwrite64,
           .offset = has_offset ? call.arguments[3] : Transfer::kFileOffset,
-          .flags = call.number == SYS_pwritev2 ? static_cast<uint32_t>(call.arguments[5]) : 0};
+          .flags = call.number == SYS_pwritev2 ? static_cast<uint32_t>(call.arguments[5]) : 0,
+          .is_32_bit = call.is_32_bit};
 }
 
 std::vector<Transfer> read_aio_writes(const SystemCall& call) {
   std::vector<Transfer> transfers;
-  for (const uint64_t address : read_array<uint64_t>(
-           call.thread_id, call.arguments[2], std::min(call.arguments[1], kMaxControlBlockCount))) {
+  for (const uint64_t address : read_words(call.thread_id, call.is_32_bit, call.arguments[2],
+                                           std::min(call.arguments[1], kMaxControlBlockCount))) {
     for (const iocb& block : read_array<iocb>(call.thread_id, address, 1)) {
       const bool is_vectored = block.aio_lio_opcode == IOCB_CMD_PWRITEV;
       if (!is_vectored && block.aio_lio_opcode != IOCB_CMD_PWRITE) continue;
@@ -58,7 +69,8 @@ std::vector<Transfer> read_aio_writes(const SystemCall& call) {
                            .count = block.aio_nbytes,
                            .is_vectored = is_vectored,
                            .offset = static_cast<uint64_t>(block.aio_offset),
-                           .flags = static_cast<uint32_t>(block.aio_rw_flags)});
+                           .flags = static_cast<uint32_t>(block.aio_rw_flags),
+                           .is_32_bit = call.is_32_bit});
     }
   }
   return transfers;
@@ -70,6 +82,7 @@ std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection dir
           ? std::array{IORING_OP_READV, IORING_OP_READ, IORING_OP_READ_FIXED}
           : std::array{IORING_OP_WRITEV, IORING_OP_WRITE, IORING_OP_WRITE_FIXED};
   std::vector<Transfer> transfers;
+  const bool is_32_bit = is_32_bit_program(thread_id);
   for (const io_uring_sqe& entry : read_submission_entries(thread_id)) {
     const bool is_vectored = entry.opcode == vectored_opcode;
     if (!is_vectored && entry.opcode != plain_opcode && entry.opcode != fixed_opcode) continue;
@@ -77,10 +90,17 @@ std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection dir
                          .count = entry.len,
                          .is_vectored = is_vectored,
                          .offset = entry.off,
-                         .flags = static_cast<uint32_t>(entry.rw_flags)});
+                         .flags = static_cast<uint32_t>(entry.rw_flags),
+                         .is_32_bit = is_32_bit});
     if ((entry.flags & IOSQE_FIXED_FILE) == 0) transfers.back().descriptor = entry.fd;
   }
   return transfers;
+}
+
+bool has_asynchronous_queue(pid_t thread_id) {
+  const std::string mappings = read_thread_file(thread_id, "maps");
+  return mappings.find(" /[aio]") != std::string::npos ||
+         mappings.find(kRingMappingName) != std::string::npos;
 }
 
 void filter_by_inode(pid_t thread_id, InodeId inode_id, std::vector<Transfer>& transfers) {
@@ -95,8 +115,14 @@ void filter_by_inode(pid_t thread_id, InodeId inode_id, std::vector<Transfer>& t
 
 std::vector<iovec> read_buffer_list(pid_t thread_id, const Transfer& transfer) {
   if (!transfer.is_vectored) return {{std::bit_cast<void*>(transfer.address), transfer.count}};
-  return read_array<iovec>(thread_id, transfer.address,
-                           std::min<uint64_t>(transfer.count, UIO_MAXIOV));
+  const std::vector<uint64_t> words =
+      read_words(thread_id, transfer.is_32_bit, transfer.address,
+                 2 * std::min<uint64_t>(transfer.count, UIO_MAXIOV));
+  std::vector<iovec> buffers;
+  for (size_t i = 0; i + 1 < words.size(); i += 2) {
+    buffers.push_back({std::bit_cast<void*>(words[i]), words[i + 1]});
+  }
+  return buffers;
 }
 
 }  // namespace quorumfs

@@ -23,6 +23,7 @@ struct Transfer {
   uint64_t offset = kFileOffset;
   // RWF_*.
   uint32_t flags = 0;
+  bool is_32_bit = false;
 };
 
 enum class TransferDirection { kRead, kWrite };
@@ -34,6 +35,8 @@ std::vector<Transfer> read_aio_writes(const SystemCall& call);
 // Returns the entries in the submission queues of all io_uring instances of the thread's process.
 // They include finished entries, and lack those in progress whose slot has been reused.
 std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection direction);
+// Returns whether the thread's process maps a queue of AIO or io_uring.
+bool has_asynchronous_queue(pid_t thread_id);
 
 // Removes the transfers whose descriptor names another inode.
 void filter_by_inode(pid_t thread_id, InodeId inode_id, std::vector<Transfer>& transfers);

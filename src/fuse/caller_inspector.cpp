@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "fuse/compat_system_calls.h"
 #include "fuse/thread_files.h"
 #include "io/task_scope.h"
 
@@ -53,9 +54,9 @@ uint64_t read_stat_field(pid_t thread_id, int field_number) {
   return position == std::string::npos ? 0 : std::strtoull(text.c_str() + position, nullptr, 10);
 }
 
-// Returns the result of `read`, or an empty value if it is blocked.
+// Returns the result of `read`, or `blocked_result` if it is blocked.
 template <typename T>
-Task<T> wait_for_read(Task<T> read) {
+Task<T> wait_for_read(Task<T> read, T blocked_result = {}) {
   Runtime& runtime = Runtime::get_current();
   std::optional<T> result;
   TaskScope scope(runtime);
@@ -63,7 +64,7 @@ Task<T> wait_for_read(Task<T> read) {
   for (int i = 0; i < kMaxReadWaitCount && !result; ++i) {
     co_await scope.join(runtime.get_time() + kReadWaitInterval);
   }
-  co_return result.value_or(T{});
+  co_return result.value_or(blocked_result);
 }
 
 }  // namespace
@@ -112,9 +113,13 @@ Task<std::string> CallerInspector::read_system_call_file(pid_t thread_id, bool i
 }
 
 Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id, bool is_waiting) {
-  SystemCall call{.thread_id = thread_id};
+  SystemCall call{.thread_id = thread_id, .is_inspectable = true};
+  const auto read_file = [&] {
+    return wait_for_read(read_system_call_file(thread_id, is_waiting),
+                         std::to_string(SystemCall::kUnknown));
+  };
   std::optional<uint64_t> first_tick_count;
-  std::string text = co_await wait_for_read(read_system_call_file(thread_id, is_waiting));
+  std::string text = co_await read_file();
   for (Duration interval = kMinSleepPollInterval; text.starts_with("running");
        interval = std::min(2 * interval, kMaxSleepPollInterval)) {
     if (interval == kMaxSleepPollInterval) {
@@ -126,14 +131,20 @@ Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id, bool is_wait
       if (tick_count >= *first_tick_count + kMaxRunningTickCount) co_return call;
     }
     co_await loop_.sleep_for(interval);
-    text = co_await wait_for_read(read_system_call_file(thread_id, is_waiting));
+    text = co_await read_file();
   }
+  // The thread may have ended.
+  if (text.empty()) call.is_inspectable = thread_id != 0 && getsid(thread_id) < 0 && errno == ESRCH;
   char* position = text.data();
   const long number = std::strtol(position, &position, 10);
   if (text.empty() || number < 0) co_return call;
   for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+  const uint64_t stack_pointer = std::strtoull(position, nullptr, 16);
   // A worker of io_uring shows the registers of the thread that created it, but no stack pointer.
-  call.number = std::strtoull(position, nullptr, 16) != 0 ? number : SystemCall::kRingWorker;
+  call.number = stack_pointer != 0 ? number : SystemCall::kRingWorker;
+  if (stack_pointer != 0 && stack_pointer <= UINT32_MAX && is_32_bit_program(thread_id)) {
+    co_return translate_32_bit_call(call);
+  }
   co_return call;
 }
 

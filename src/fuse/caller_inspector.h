@@ -19,6 +19,7 @@ struct SystemCall {
   static constexpr long kUnknown = -1;
   // A kernel thread of the process, which runs requests of io_uring.
   static constexpr long kRingWorker = -2;
+  static constexpr long kOther = -3;
 
   // Such a call sends one request at a time, and none after a failure.
   bool is_synchronous_write() const;
@@ -33,6 +34,9 @@ struct SystemCall {
   pid_t thread_id = 0;
   long number = kUnknown;
   std::array<uint64_t, 6> arguments{};
+  bool is_32_bit = false;
+  // If so, a thread with an unknown call does not wait for a write.
+  bool is_inspectable = false;
 };
 
 // Reads from /proc what FUSE requests leave out: the system call that caused them.

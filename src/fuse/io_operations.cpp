@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 
+#include "common/end_of_file_offset.h"
+#include "fuse/attribute_replies.h"
 #include "fuse/mount_context.h"
 #include "fuse/request_matching.h"
 
@@ -11,6 +13,7 @@ namespace {
 
 // copy_file_range(2) may copy less than was asked for.
 constexpr size_t kMaxCopyBytes = 8 << 20;
+constexpr Duration kSizeUpdateTimeout = 1s;
 
 Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle, uint64_t offset,
                                     uint64_t length) {
@@ -97,22 +100,21 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
 // Returns the data of `first` and of the queued requests that continue it, which join `group`.
 Task<Buffer> gather_requests(KernelRequest& request, WriteSequencer& sequencer,
                              const WriteSequencer::Ticket& ticket, TransferRequest first,
-                             bool is_overwrite, std::shared_ptr<WriteSequencer::Group> group) {
+                             Result<WriteMatch> match,
+                             std::shared_ptr<WriteSequencer::Group> group) {
   CallerInspector& inspector = request.get_context().caller_inspector;
   const auto entries = ticket.find_adjacent_entries();
   if (entries.empty()) co_return first.data;
   const SystemCall call = co_await inspector.read_system_call(request.get_caller().pid);
   std::vector<Buffer> parts{first.data};
   size_t length = first.data.size();
+  const bool is_overwrite = match && match->kind == WriteKind::kOverwrite;
   for (const std::shared_ptr<WriteSequencer::Entry>& entry : entries) {
+    if (match && !is_overwrite && length == match->call_length) break;
     // An overwrite does not block its thread, whose next call can be an append.
     if (is_overwrite && entry->write.is_at_possible_size) {
-      TransferRequest next = entry->write;
-      // After a full request, the descriptor's flag is no evidence of a new call.
-      if (parts.back().size() + getpagesize() > WriteSizer::kMinPartLength)
-        next.file_flags &= ~O_APPEND;
-      const Result<WriteKind> kind = co_await classify_write(inspector, call, next, false);
-      if (!kind || *kind != WriteKind::kOverwrite) break;
+      const Result<WriteMatch> next_match = co_await classify_write(inspector, call, entry->write);
+      if (!next_match || next_match->kind != WriteKind::kOverwrite) break;
     }
     sequencer.add_to_group(entry, group);
     length += parts.emplace_back(entry->write.data).size();
@@ -123,15 +125,13 @@ Task<Buffer> gather_requests(KernelRequest& request, WriteSequencer& sequencer,
   co_return data;
 }
 
-// At the end of the file, an append and an overwrite have the same effect.
-Task<Result<void>> check_end_of_file(KernelRequest& request, std::shared_ptr<MountNode> node,
-                                     uint64_t offset) {
-  co_await wait_for_buffered_writes(*node);
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                          co_await request.get_context().client.get_attributes(node->handle));
-  if (attributes.size == offset) co_return Result<void>{};
-  co_return make_error(ErrorCode::kNotSupported,
-                       "the request at offset={} matches both an append and an overwrite", offset);
+// After a refusal of an ambiguous write, its repetition must find the current size as the only one.
+Task<Result<void>> update_kernel_size(MountContext& context, std::shared_ptr<MountNode> node) {
+  const TimePoint request_time = context.get_time();
+  const Result<FileAttributes> attributes = co_await context.client.get_attributes(node->handle);
+  if (attributes) record_attributes(context, *node, *attributes, request_time);
+  node->kernel_attributes.record_change();
+  co_return co_await context.attribute_refresher.refresh_attributes(node);
 }
 
 // Removes and returns the record of the call that continues at `offset`, or returns a new one.
@@ -152,42 +152,61 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
                               std::shared_ptr<WriteSequencer::Group> group) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
+  const TimePoint start_time = context.get_time();
   const SystemCall& call = split.call;
   const uint64_t position = transfer.offset - split.start_offset;
   std::optional<MountNode::LastAppend>& last_append = node->last_append;
   const bool follows_append = last_append && last_append->thread_id == call.thread_id &&
-                              last_append->end_offset == transfer.offset;
+                              last_append->end_offset == transfer.offset &&
+                              transfer.offset < last_append->call_end_offset;
+  transfer.follows_append = follows_append || position > 0;
   if (!call.is_plain_write(transfer.data.size()))
     co_await context.session.wait_for_queued_requests();
   transfer.later_length = ticket->get_later_length();
-  const Result<WriteKind> kind = co_await classify_write(context.caller_inspector, call, transfer,
-                                                         follows_append || position > 0);
-  const bool is_overwrite = kind && *kind == WriteKind::kOverwrite;
+  const Result<WriteMatch> match =
+      co_await classify_write(context.caller_inspector, call, transfer);
+  const bool is_overwrite = match && match->kind == WriteKind::kOverwrite;
+  if (match && match->is_asynchronous) node->has_asynchronous_writes = true;
 
-  if (const std::optional<CallData> call_data = co_await read_call_data(
-          context.caller_inspector, call, transfer, !is_overwrite, position)) {
+  std::optional<CallData> call_data;
+  if (match && !match->is_asynchronous) {
+    call_data =
+        co_await read_call_data(context.caller_inspector, call, transfer, !is_overwrite, position);
+  }
+  if (call_data) {
     write.data = call_data->data;
     split.end_offset = transfer.offset + call_data->remaining_length;
   } else {
-    write.data = co_await gather_requests(request, *node->write_sequencer, *ticket, transfer,
-                                          is_overwrite, group);
+    write.data =
+        co_await gather_requests(request, *node->write_sequencer, *ticket, transfer, match, group);
   }
-  QFS_CO_RETURN_IF_ERROR(kind);
-  if (*kind == WriteKind::kAmbiguous) {
-    QFS_CO_RETURN_IF_ERROR(co_await request.run_attempts<check_end_of_file>(node, transfer.offset));
-  }
+  QFS_CO_RETURN_IF_ERROR(match);
   const uint64_t end_offset = transfer.offset + write.data.size();
   write.data = write.data.get_slice(split.written_offset - transfer.offset,
                                     end_offset - split.written_offset);
   // The kernel's offset of an append is the size that it last saw, so the partition assigns it.
   write.offset = is_overwrite ? split.written_offset : kAppendOffset;
+  if (match->kind == WriteKind::kAmbiguous) {
+    write.offset = split.written_offset | kEndOfFileOffsetFlag;
+    write.may_be_buffered = false;
+  }
   // An append holds its ticket across the attempts.
   if (is_overwrite) {
     ticket.reset();
   } else {
     const bool follows_failed_part = follows_append && last_append &&
                                      !last_append->allows_next_part && !call.is_synchronous_write();
-    last_append = {.thread_id = call.thread_id, .end_offset = end_offset};
+    uint64_t call_end_offset = end_offset;
+    if (call_data) {
+      call_end_offset = split.end_offset;
+    } else if (match->call_length) {
+      call_end_offset = transfer.offset + *match->call_length;
+    } else if (match->kind == WriteKind::kAmbiguous && transfer.may_be_within_size) {
+      call_end_offset = transfer.get_end_offset() + transfer.later_length;
+    } else if (may_have_next_part(transfer, UIO_MAXIOV)) {
+      call_end_offset = UINT64_MAX;
+    }
+    last_append = {call.thread_id, end_offset, call_end_offset};
     if (follows_failed_part) {
       co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
     }
@@ -197,6 +216,9 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   if (!is_overwrite && last_append)
     last_append->allows_next_part = result || call.is_synchronous_write();
   if (result) split.written_offset = end_offset;
+  if (has_error(result, ErrorCode::kNotSupported)) {
+    co_await run_with_deadline(update_kernel_size(context, node), start_time + kSizeUpdateTimeout);
+  }
   co_return result;
 }
 
@@ -207,13 +229,18 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
   const std::shared_ptr<WriteSequencer> sequencer = node->write_sequencer;
   const pid_t thread_id = request.get_caller().pid;
-  const TransferRequest transfer{node->handle.inode_id, write.offset, file_flags, write.data,
-                                 node->kernel_attributes.may_have_size(write.offset)};
+  const PossibleSizes& sizes = node->kernel_attributes.get_possible_sizes();
+  const TransferRequest transfer{
+      .inode_id = node->handle.inode_id,
+      .offset = write.offset,
+      .file_flags = file_flags,
+      .data = write.data,
+      .is_at_possible_size = sizes.has_size(write.offset),
+      .may_be_within_size = write.offset + write.data.size() <= sizes.get_max_size()};
   std::optional<WriteSequencer::Ticket> ticket(
       std::in_place, *sequencer, WriteSequencer::Entry{thread_id, write.open_handle, transfer});
   // The kernel waits for every write that extends the file.
-  const bool is_waiting =
-      transfer.is_at_possible_size && write.offset == node->kernel_attributes.get_expected_size();
+  const bool is_waiting = !transfer.may_be_within_size;
   const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id, is_waiting);
   if (const std::shared_ptr<WriteSequencer::Group> group = co_await ticket->wait_until_first()) {
     co_await group->finished.wait();

@@ -35,22 +35,21 @@ void KernelAttributes::record_write(uint64_t end_offset, TimePoint now) {
   last_write_time_ = now;
   written_end_offset_ = std::max(written_end_offset_, end_offset);
   expected_size_ = std::max(expected_size_, end_offset);
-  const auto raised_sizes =
-      std::ranges::remove_if(possible_sizes_, [&](uint64_t size) { return size < end_offset; });
-  if (raised_sizes.empty()) return;
-  possible_sizes_.erase(raised_sizes.begin(), raised_sizes.end());
-  add_possible_size(end_offset);
+  last_write_end_offset_ = end_offset;
+  possible_sizes_.raise_sizes(end_offset);
 }
 
-void KernelAttributes::add_possible_size(uint64_t size) {
-  constexpr size_t kMaxSizeCount = 64;
-  if (std::ranges::count(possible_sizes_, size) > 0) return;
-  if (possible_sizes_.size() == kMaxSizeCount) possible_sizes_.erase(possible_sizes_.begin());
-  possible_sizes_.push_back(size);
+void KernelAttributes::remove_replaced_sizes() {
+  // A writer that was descheduled can have restored its end offset after a truncation.
+  const bool may_have_write_size =
+      last_write_end_offset_ > expected_size_ && possible_sizes_.has_size(last_write_end_offset_);
+  possible_sizes_.remove_sizes(replaced_sequence_number_);
+  if (may_have_write_size) add_possible_size(last_write_end_offset_);
 }
 
-bool KernelAttributes::may_have_size(uint64_t size) const {
-  return std::ranges::count(possible_sizes_, size) > 0;
+void KernelAttributes::reset_possible_sizes() {
+  possible_sizes_.remove_sizes(possible_sizes_.get_sequence_number());
+  add_possible_size(latest_.size);
 }
 
 void KernelAttributes::record_unconditional_reply(pid_t thread_id, TimePoint now) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "client/file_types.h"
+#include "fuse/possible_sizes.h"
 
 namespace quorumfs {
 
@@ -31,7 +32,13 @@ class KernelAttributes {
   // Records a request under the inode's lock, which the caller of such a reply held until it had
   // applied it.
   void record_inode_lock() { unconditional_reply_.reset(); }
-  void add_possible_size(uint64_t size);
+  void add_possible_size(uint64_t size) { possible_sizes_.add_size(size); }
+  // The kernel has stored a size from after `sequence_number` of get_possible_sizes().
+  void confirm_size(uint64_t sequence_number) { replaced_sequence_number_ = sequence_number; }
+  // Call it while no write is being submitted: under the inode's lock, or without a writer.
+  void remove_replaced_sizes();
+  // Records a reply whose size the kernel stores under the inode's lock.
+  void reset_possible_sizes();
   void record_change() { ++change_count_; }
   void confirm_changes(uint64_t change_count);
 
@@ -44,8 +51,7 @@ class KernelAttributes {
   std::optional<UnconditionalReply> take_outdated_reply();
   // Returns whether the kernel may have checked the next SETATTR against the owner `uid`.
   bool may_have_owner(uid_t uid) const;
-  // Returns whether the kernel may have that size. The offset of an append is always one of them.
-  bool may_have_size(uint64_t size) const;
+  const PossibleSizes& get_possible_sizes() const { return possible_sizes_; }
 
  private:
   FileAttributes latest_;
@@ -56,8 +62,10 @@ class KernelAttributes {
   TimePoint last_write_time_;
   // The highest since the last result that no write overlapped.
   uint64_t written_end_offset_ = 0;
-  // The kernel applies or discards a reply whenever its caller next runs. The oldest is first.
-  absl::InlinedVector<uint64_t, 2> possible_sizes_;
+  // The kernel applies or discards a reply whenever its caller next runs.
+  PossibleSizes possible_sizes_;
+  uint64_t replaced_sequence_number_ = 0;
+  uint64_t last_write_end_offset_ = 0;
   uint64_t change_count_ = 0;
   uint64_t confirmed_count_ = 0;
   std::optional<UnconditionalReply> unconditional_reply_;

@@ -45,6 +45,8 @@ struct MountNode {
   struct LastAppend {
     pid_t thread_id = 0;
     uint64_t end_offset = 0;
+    // Of the whole call. UINT64_MAX if unknown.
+    uint64_t call_end_offset = 0;
     bool allows_next_part = false;
   };
 
@@ -63,6 +65,8 @@ struct MountNode {
   FileHandle handle;
   uint64_t lookup_count = 0;
   uint32_t open_count = 0;
+  // The open files that can write.
+  uint32_t writer_count = 0;
   // As last reported to the kernel.
   uint32_t mode = 0;
   bool is_buffered = false;
@@ -84,6 +88,8 @@ struct MountNode {
   // For each (owner, is_flock) that may hold locks, the open file through which it last locked.
   std::map<std::pair<uint64_t, bool>, uint64_t> lock_owners;
   bool may_have_cached_pages = false;
+  // A write has come from AIO or io_uring.
+  bool has_asynchronous_writes = false;
   // A reply has allowed the kernel to resolve a name to this node without a lookup.
   bool may_have_cached_entry = false;
   SharedPages shared_pages;

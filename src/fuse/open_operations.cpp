@@ -26,7 +26,10 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   if (is_readable(file.flags)) {
     open_file.claim = context.client.claim_file(node->handle);
   }
-  if (is_writable(file.flags)) context.client.prepare_for_writes();
+  if (is_writable(file.flags)) {
+    ++node->writer_count;
+    context.client.prepare_for_writes();
+  }
   if (is_writable(file.flags) && (context.options.is_writeback || node->is_buffered) &&
       (file.flags & (O_DSYNC | O_DIRECT)) == 0) {
     open_file.write_buffer = node->write_buffer.lock();
@@ -173,7 +176,10 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   MountContext& context = request.get_context();
   const OpenFile open_file = context.open_files.at(file.fh);
   remove_open_file(context, file.fh);
-  if (is_writable(file.flags)) context.last_mutation_time = context.get_time();
+  if (is_writable(file.flags)) {
+    --open_file.node->writer_count;
+    context.last_mutation_time = context.get_time();
+  }
   std::list<PendingUnlocks::Unlock> unlocks;
   for (const auto& [key, open_handle] : open_file.node->lock_owners) {
     if (open_handle != file.fh) continue;

@@ -12,10 +12,6 @@ namespace quorumfs {
 
 // Returns whether `call` is rename(2), which takes no descriptors.
 inline bool is_plain_rename([[maybe_unused]] const SystemCall& call) {
-#ifdef __x86_64__
-  // In a 32-bit program. The 64-bit call with this number takes no path.
-  if (call.number == 38) return true;
-#endif
 #ifdef SYS_rename
   if (call.number == SYS_rename) return true;
 #endif
@@ -26,11 +22,6 @@ inline bool is_plain_rename([[maybe_unused]] const SystemCall& call) {
 inline std::optional<uint32_t> find_rename_flags(const SystemCall& call) {
   if (is_plain_rename(call) || call.number == SYS_renameat) return 0;
   if (call.number == SYS_renameat2) return call.arguments[4];
-#ifdef __x86_64__
-  // renameat and renameat2 of 32-bit programs. The 64-bit calls with these numbers take no path.
-  if (call.number == 302) return 0;
-  if (call.number == 353) return call.arguments[4];
-#endif
   return std::nullopt;
 }
 

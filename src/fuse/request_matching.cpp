@@ -28,6 +28,10 @@ bool is_append_transfer(const Transfer& transfer, const TransferRequest& write) 
          (has_append_flag(write) && (transfer.flags & kNoAppendFlag) == 0);
 }
 
+WriteKind get_transfer_kind(const Transfer& transfer, const TransferRequest& write) {
+  return is_append_transfer(transfer, write) ? WriteKind::kAppend : WriteKind::kOverwrite;
+}
+
 WriteKind get_descriptor_kind(const TransferRequest& write) {
   return has_append_flag(write) ? WriteKind::kAppend : WriteKind::kOverwrite;
 }
@@ -38,28 +42,44 @@ uint64_t get_total_length(const std::vector<iovec>& buffers) {
   return length;
 }
 
-// Each buffer can start and end within a page.
-bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count) {
-  return write.data.size() / getpagesize() + 2 * buffer_count >= kMinSplitPageCount;
+bool may_be_append(const TransferRequest& write) {
+  return write.is_at_possible_size || write.follows_append;
 }
 
-// An append blocks its thread, so all later requests must be its own parts.
-bool starts_with_request(pid_t thread_id, const Transfer& transfer, const TransferRequest& write) {
+// Returns the length of `transfer` if `write` is one of its requests.
+std::optional<uint64_t> match_transfer(pid_t thread_id, const Transfer& transfer,
+                                       const TransferRequest& write) {
+  const bool is_append = is_append_transfer(transfer, write);
+  const uint64_t position =
+      is_append || transfer.offset == Transfer::kFileOffset ? 0 : write.offset - transfer.offset;
   const std::vector<iovec> buffers = read_buffer_list(thread_id, transfer);
   const uint64_t length = get_total_length(buffers);
-  if ((length != write.data.size() && !may_have_next_part(write, buffers.size())) ||
-      (is_append_transfer(transfer, write) && length < write.data.size() + write.later_length)) {
-    return false;
+  if (position >= length) return {};
+  if (is_append) {
+    // An append almost always blocks its thread, so the later requests are its own parts.
+    if (length < write.data.size() + write.later_length) return {};
+    if (write.follows_append && length > write.data.size() + write.later_length) return length;
   }
-  return read_memory(thread_id, buffers, 0, write.data.size()).get_view() == write.data.get_view();
+  if (length != position + write.data.size() && !may_have_next_part(write, buffers.size())) {
+    return {};
+  }
+  const Buffer data = read_memory(thread_id, buffers, position, write.data.size());
+  return data.get_view() == write.data.get_view() ? std::optional(length) : std::nullopt;
 }
 
-bool matches_append(pid_t thread_id, const Transfer& transfer, const TransferRequest& write,
-                    bool follows_append) {
-  const bool is_later_part =
-      follows_append && get_total_length(read_buffer_list(thread_id, transfer)) >
-                            write.data.size() + write.later_length;
-  return is_later_part || starts_with_request(thread_id, transfer, write);
+// A request can match several transfers: an earlier one of the thread can have had the same bytes.
+std::optional<WriteMatch> match_transfers(pid_t thread_id, const std::vector<Transfer>& transfers,
+                                          const TransferRequest& write) {
+  std::optional<WriteMatch> match;
+  for (const Transfer& transfer : transfers) {
+    const std::optional<uint64_t> length = match_transfer(thread_id, transfer, write);
+    if (!length) continue;
+    const WriteKind kind = get_transfer_kind(transfer, write);
+    if (!match) match = {.kind = kind, .is_asynchronous = true};
+    if (match->kind != kind) match->kind = WriteKind::kAmbiguous;
+    match->call_length = std::max(match->call_length, length);
+  }
+  return match;
 }
 
 // fuse_direct_IO() does not advance the offset. Up to Linux 6.12, only O_DIRECT selects that
@@ -73,66 +93,111 @@ Result<void> check_ring_advances_offset(const TransferRequest& request) {
       "io_uring needs an explicit offset, because the kernel does not advance offset -1");
 }
 
-// Of the calls that wait for a write, only a synchronous one sleeps interruptibly.
-bool has_left_writing_call(const SystemCall& call) {
-  constexpr std::array kWaitingCalls{
-#ifdef SYS_poll
-      SYS_poll,      SYS_select,          SYS_epoll_wait,
-#endif
-      SYS_ppoll,     SYS_pselect6,        SYS_epoll_pwait, SYS_futex,
-      SYS_nanosleep, SYS_clock_nanosleep, SYS_read};
-  if (call.number == SYS_io_getevents || call.number == SYS_io_pgetevents) return true;
-  // io_uring can run a write at the end of any call.
-  return std::ranges::count(kWaitingCalls, call.number) > 0 &&
-         read_thread_file(call.thread_id, "status").find("\nState:\tS") != std::string::npos;
+bool is_splicing_call(const SystemCall& call) {
+  return call.number == SYS_sendfile || call.number == SYS_splice ||
+         call.number == SYS_copy_file_range;
 }
 
-Result<WriteKind> apply_call_flags(const SystemCall& call, const TransferRequest& write,
-                                   bool follows_append) {
-  const auto overrides_descriptor = [&](const Transfer& transfer) {
-    return is_append_transfer(transfer, write) != has_append_flag(write);
-  };
-  std::vector<Transfer> transfers = call.number == SYS_io_submit
-                                        ? read_aio_writes(call)
-                                        : std::vector{get_synchronous_transfer(call)};
-  if (std::ranges::none_of(transfers, overrides_descriptor)) return get_descriptor_kind(write);
+// These four return nullopt if the request can belong to another call of the thread.
+std::optional<WriteMatch> match_synchronous_call(const SystemCall& call,
+                                                 const TransferRequest& write) {
+  Transfer transfer = get_synchronous_transfer(call);
+  const WriteMatch match{.kind = get_transfer_kind(transfer, write)};
+  const DescriptorState descriptor = read_descriptor_state(call.thread_id, call.arguments[0]);
+  if (transfer.offset == Transfer::kFileOffset) transfer.offset = descriptor.offset;
+  const bool is_identified = descriptor.inode_id == write.inode_id &&
+                             (match.kind == WriteKind::kOverwrite || may_be_append(write)) &&
+                             match_transfer(call.thread_id, transfer, write);
+  // Another thread can have changed the call's buffer.
+  if (is_identified || !has_asynchronous_queue(call.thread_id)) return match;
+  return {};
+}
+
+std::optional<WriteMatch> match_splicing_call(const SystemCall& call,
+                                              const TransferRequest& write) {
+  const uint32_t descriptor = call.arguments[call.number == SYS_sendfile ? 0 : 2];
+  if (write.later_length > 0 || has_append_flag(write) ||
+      read_descriptor_state(call.thread_id, descriptor).inode_id != write.inode_id) {
+    return {};
+  }
+  return WriteMatch{};
+}
+
+Result<std::optional<WriteMatch>> match_aio_call(const SystemCall& call,
+                                                 const TransferRequest& write) {
+  std::vector<Transfer> transfers = read_aio_writes(call);
   filter_by_inode(call.thread_id, write.inode_id, transfers);
-  if (std::ranges::none_of(transfers, overrides_descriptor)) return get_descriptor_kind(write);
-  if (!std::ranges::all_of(transfers, overrides_descriptor)) {
+  if (transfers.empty()) return std::nullopt;
+  const WriteKind kind = get_transfer_kind(transfers.front(), write);
+  if (std::ranges::any_of(transfers, [&](const Transfer& transfer) {
+        return get_transfer_kind(transfer, write) != kind;
+      })) {
     return make_error(ErrorCode::kNotSupported,
                       "the writes of one io_submit differ in RWF_APPEND or RWF_NOAPPEND");
   }
-  if (has_append_flag(write)) return WriteKind::kOverwrite;
-  // The request can also be an asynchronous overwrite that the thread submitted earlier.
-  const auto matches_request = [&](const Transfer& transfer) {
-    return matches_append(call.thread_id, transfer, write, follows_append);
-  };
-  if (std::ranges::none_of(transfers, matches_request)) return WriteKind::kOverwrite;
-  return follows_append || write.is_at_possible_size ? WriteKind::kAppend : WriteKind::kAmbiguous;
+  if (kind == WriteKind::kOverwrite && (!may_be_append(write) || !write.may_be_within_size)) {
+    return WriteMatch{kind, true};
+  }
+  const std::optional<WriteMatch> match = match_transfers(call.thread_id, transfers, write);
+  if (!write.may_be_within_size) return match.value_or(WriteMatch{kind, true});
+  return kind == WriteKind::kOverwrite || may_be_append(write) ? match : std::nullopt;
 }
 
 // Finished entries match too if the program has reused their buffer and descriptor number.
-Result<WriteKind> apply_ring_flags(pid_t thread_id, const TransferRequest& write,
-                                   bool follows_append) {
+Result<std::optional<WriteMatch>> match_ring_entries(pid_t thread_id,
+                                                     const TransferRequest& write) {
   std::vector<Transfer> transfers = read_ring_transfers(thread_id, TransferDirection::kWrite);
   filter_by_inode(thread_id, write.inode_id, transfers);
-  const auto has_overwrite = [&](uint64_t offset) {
-    return std::ranges::any_of(transfers, [&](const Transfer& transfer) {
-      return transfer.offset == offset && !is_append_transfer(transfer, write) &&
-             starts_with_request(thread_id, transfer, write);
-    });
-  };
-  const bool has_append = (follows_append || write.is_at_possible_size) &&
-                          std::ranges::any_of(transfers, [&](const Transfer& transfer) {
-                            return is_append_transfer(transfer, write) &&
-                                   matches_append(thread_id, transfer, write, follows_append);
-                          });
-  if (has_overwrite(write.offset))
-    return has_append ? WriteKind::kAmbiguous : WriteKind::kOverwrite;
-  if (has_append) return WriteKind::kAppend;
-  if (!has_overwrite(Transfer::kFileOffset)) return get_descriptor_kind(write);
-  QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
-  return WriteKind::kOverwrite;
+  std::vector<Transfer> file_offset_transfers;
+  std::erase_if(transfers, [&](const Transfer& transfer) {
+    if (is_append_transfer(transfer, write)) return !may_be_append(write);
+    if (transfer.offset == Transfer::kFileOffset) file_offset_transfers.push_back(transfer);
+    return transfer.offset == Transfer::kFileOffset;
+  });
+  if (const auto match = match_transfers(thread_id, transfers, write)) return match;
+  const auto match = match_transfers(thread_id, file_offset_transfers, write);
+  if (match) QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
+  return match;
+}
+
+// Refusing every write that may be an append would refuse plain ones. An append is always at a
+// possible size, so any other write through O_APPEND has RWF_NOAPPEND.
+WriteMatch classify_without_inspection(const TransferRequest& write) {
+  if (has_append_flag(write) && !may_be_append(write)) return {.kind = WriteKind::kAmbiguous};
+  return {.kind = get_descriptor_kind(write)};
+}
+
+// For an AIO write whose io_submit(2) has returned, and an entry of io_uring that cannot be read.
+WriteKind classify_without_flags(const TransferRequest& write) {
+  if (!may_be_append(write)) return WriteKind::kOverwrite;
+  // Every append to a log that other clients share would otherwise be refused.
+  if (has_append_flag(write) && !write.may_be_within_size) return WriteKind::kAppend;
+  return WriteKind::kAmbiguous;
+}
+
+Result<WriteMatch> inspect_write(const SystemCall& call, const TransferRequest& write) {
+  std::optional<WriteMatch> match;
+  if (call.is_synchronous_write()) {
+    match = match_synchronous_call(call, write);
+  } else if (call.number == SYS_io_submit) {
+    QFS_ASSIGN_OR_RETURN(match, match_aio_call(call, write));
+  } else if (is_splicing_call(call)) {
+    match = match_splicing_call(call, write);
+  }
+  if (match) return *match;
+  // io_uring can submit a write at the end of any call.
+  QFS_ASSIGN_OR_RETURN(match, match_ring_entries(call.thread_id, write));
+  if (match) return *match;
+  // A thread of the kernel, as of a loop device or an NFS server, has no mappings.
+  if (call.number == SystemCall::kRingWorker && read_thread_file(call.thread_id, "maps").empty()) {
+    return classify_without_inspection(write);
+  }
+  // Such as a core dump.
+  if (!write.may_be_within_size && !call.is_running_io_uring() &&
+      (write.file_flags & O_DIRECT) == 0) {
+    return classify_without_inspection(write);
+  }
+  return WriteMatch{.kind = classify_without_flags(write), .is_asynchronous = true};
 }
 
 Result<void> check_ring_read(pid_t thread_id, const TransferRequest& read) {
@@ -173,24 +238,27 @@ std::optional<CallData> read_matching_data(const SystemCall& call, const Transfe
 
 }  // namespace
 
-Task<Result<WriteKind>> classify_write(CallerInspector& inspector, SystemCall call,
-                                       TransferRequest write, bool follows_append) {
-  if (call.is_running_io_uring()) {
-    co_return co_await inspector.run_memory_reader(
-        [=] { return apply_ring_flags(call.thread_id, write, follows_append); });
+// Each buffer can start and end within a page.
+bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count) {
+  const uint64_t length = write.data.size();
+  return std::min(length, length / getpagesize() + 2 * buffer_count) >= kMinSplitPageCount;
+}
+
+Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall call,
+                                        TransferRequest write) {
+  if (!call.is_inspectable) co_return classify_without_inspection(write);
+  const bool is_synchronous = call.is_synchronous_write() || is_splicing_call(call);
+  if (is_synchronous && !write.may_be_within_size) {
+    const Transfer transfer =
+        call.is_synchronous_write() ? get_synchronous_transfer(call) : Transfer{};
+    co_return WriteMatch{.kind = get_transfer_kind(transfer, write)};
   }
-  if (call.number == SYS_io_submit ||
-      (call.number == SYS_pwritev2 && (call.arguments[5] & (RWF_APPEND | kNoAppendFlag)) != 0)) {
-    co_return co_await inspector.run_memory_reader(
-        [=] { return apply_call_flags(call, write, follows_append); });
+  const bool is_aio = call.number == SYS_io_getevents;
+  if ((is_synchronous || is_aio) && !has_append_flag(write) && !may_be_append(write) &&
+      write.may_be_within_size) {
+    co_return WriteMatch{.kind = WriteKind::kOverwrite, .is_asynchronous = is_aio};
   }
-  // The flags of an AIO write are gone once io_submit(2) has returned. It waits for an append,
-  // unless the kernel's size grows during the submission.
-  const bool may_append = write.is_at_possible_size || follows_append;
-  if (has_append_flag(write) && !may_append && has_left_writing_call(call)) {
-    co_return WriteKind::kOverwrite;
-  }
-  co_return get_descriptor_kind(write);
+  co_return co_await inspector.run_memory_reader([=] { return inspect_write(call, write); });
 }
 
 Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,

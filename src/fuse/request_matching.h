@@ -19,19 +19,33 @@ struct TransferRequest {
   Buffer data;
   // The kernel's size of the file can have been `offset`.
   bool is_at_possible_size = false;
+  // It can have been at least get_end_offset(). Otherwise the thread waits in the write's call.
+  bool may_be_within_size = false;
+  // It starts where an unfinished append of the thread to the inode has ended.
+  bool follows_append = false;
   // Of the thread's later write requests that are queued for the file.
   uint64_t later_length = 0;
 };
 
-// kAmbiguous if both an append and an overwrite match the request.
+// Returns whether the kernel can have split a call of `buffer_count` buffers after `write`.
+bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count);
+
+// kAmbiguous can be an append or an overwrite, which agree only at the end of the file.
 enum class WriteKind { kOverwrite, kAppend, kAmbiguous };
 
+struct WriteMatch {
+  WriteKind kind = WriteKind::kOverwrite;
+  // The request is known to come from AIO or io_uring.
+  bool is_asynchronous = false;
+  // Of an append that the kernel may have split, if it is known.
+  std::optional<uint64_t> call_length;
+};
+
 // Follows the descriptor's O_APPEND, unless `write` was submitted with RWF_APPEND or RWF_NOAPPEND.
-// `follows_append` says that it starts where the thread's last append to the inode ended.
 // Errors: kNotSupported if an io_submit(2) has both kinds of write to the inode, or for a write of
 // io_uring at a file offset that the kernel would not advance.
-Task<Result<WriteKind>> classify_write(CallerInspector& inspector, SystemCall call,
-                                       TransferRequest write, bool follows_append);
+Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall call,
+                                        TransferRequest write);
 
 // Errors: kNotSupported for a read of io_uring at a file offset that the kernel would not advance.
 Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/end_of_file_offset.h"
 #include "common/stripe_geometry.h"
 #include "library/session.h"
 #include "quorumfs/file_system.h"
@@ -35,7 +36,7 @@ File::File(std::shared_ptr<detail::Session> session, uint64_t inode, uint64_t ge
     : session_(std::move(session)), inode_(inode), generation_(generation) {}
 
 void File::write(uint64_t offset, std::string_view data) const {
-  if (offset == kAppendOffset) {
+  if (offset >= kEndOfFileOffsetFlag) {
     detail::throw_error({ErrorCode::kFileTooLarge, fmt::format("offset {} is too large", offset)});
   }
   write_data(*session_, {inode_, generation_}, offset, data);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/end_of_file_offset.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/methods.h"
 #include "metadata/reclamation_operations.h"
@@ -61,6 +62,13 @@ Result<proto::MutationResponse> commit_write(PartitionTables& tables,
   if (!is_segment_leased) QFS_RETURN_IF_ERROR(check_segments_open(tables, request.extents()));
   proto::InodeAttributes& attributes = *inode->mutable_attributes();
   const uint64_t offset = request.is_append() ? attributes.size() : request.offset();
+  if (request.is_append() && request.offset() >= kEndOfFileOffsetFlag &&
+      request.offset() - kEndOfFileOffsetFlag != offset) {
+    return make_error(
+        ErrorCode::kNotSupported,
+        "the write at offset={} may be an append or an overwrite, and the file has size={}",
+        request.offset() - kEndOfFileOffsetFlag, offset);
+  }
   uint64_t length = 0;
   for (const proto::Extent& extent : request.extents()) length += extent.length();
   if (offset > kMaxFileSize - length) {

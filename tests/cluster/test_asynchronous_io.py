@@ -4,14 +4,17 @@ import ctypes
 import errno
 import os
 import random
+import select
 import signal
 import threading
 import time
+from collections import Counter
+from pathlib import Path
 
 import pytest
 
 from history_checker import system_calls
-from known_issue import KnownIssue, check_known_issue
+from local_cluster import wait_until
 from mount_support import (
     FORK_CONTEXT, expect_errno, join_processes, open_descriptor, start_process,
 )
@@ -93,9 +96,7 @@ def test_aio_rwf_noappend_of_a_sleeping_thread_writes_at_its_offset(shared_clust
     assert paths[1].read_bytes() == b"HH23"
 
 
-@pytest.mark.parametrize("flags", [0, pytest.param(os.RWF_APPEND, marks=pytest.mark.xfail(
-    raises=KnownIssue, strict=False, reason="the flag is gone if io_submit does not wait"
-))], ids=["O_APPEND", "RWF_APPEND"])
+@pytest.mark.parametrize("flags", [0, os.RWF_APPEND], ids=["O_APPEND", "RWF_APPEND"])
 def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
     remote_count = FORK_CONTEXT.Value("i")
     with open_descriptor(paths[0], os.O_WRONLY if flags else APPEND_FLAGS) as first, \
@@ -104,18 +105,109 @@ def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
             os.write(second, b"r")
             remote_count.value += 1
 
-        local_count = system_calls.write_with_aio(first, b"l", 0, flags)
+        results = Counter([system_calls.write_with_aio(first, b"l", 0, flags)])
         with repeat_in_background(append_remotely), \
                 repeat_in_background(lambda: os.fstat(first), 2):
             end_time = time.monotonic() + 15
             while time.monotonic() < end_time:
                 time.sleep(random.uniform(0, 0.0015))
-                local_count += system_calls.write_with_aio(first, b"l", 0, flags)
+                results.update(system_calls.submit_aio_writes(first, [(b"l", 0, flags)]))
+    assert results.keys() <= {1, -errno.EOPNOTSUPP}
+    assert results[-errno.EOPNOTSUPP] <= 1 + results[1] // 20
     contents = paths[1].read_bytes()
-    assert contents.count(b"l") <= local_count
-    check_known_issue(contents.count(b"l") == local_count, "appends of this mount are lost")
-    lost_count = remote_count.value - contents.count(b"r")
-    check_known_issue(lost_count == 0, f"{lost_count} appends of the other mount are lost")
+    assert (contents.count(b"l"), contents.count(b"r")) == (results[1], remote_count.value)
+
+
+def test_aio_overwrite_at_the_size_before_a_truncation_succeeds(shared_cluster, paths):
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        os.ftruncate(descriptor, 4)
+        pause_mount_briefly(shared_cluster)
+        system_calls.write_with_aio(descriptor, b"HH", 0)
+    assert paths[1].read_bytes() == b"HH\0\0"
+
+
+@requires_noappend
+def test_aio_rwf_noappend_at_an_earlier_size_writes_at_its_offset(shared_cluster, paths):
+    def try_overwrite(descriptor):
+        pause_mount_briefly(shared_cluster)
+        writes = [(b"HH", 0, system_calls.RWF_NOAPPEND)]
+        # It is ambiguous for an instant after the kernel's size has changed.
+        return system_calls.submit_aio_writes(descriptor, writes) != [-errno.EOPNOTSUPP]
+
+    with open_descriptor(paths[0], APPEND_FLAGS) as descriptor:
+        paths[1].write_bytes(b"0123")
+        os.fstat(descriptor)
+        wait_until(lambda: try_overwrite(descriptor))
+    assert paths[1].read_bytes() == b"HH23"
+
+
+@requires_noappend
+def test_aio_rwf_noappend_of_a_running_thread_writes_at_its_offset(paths):
+    paths[1].write_bytes(b"0123")
+    requests = [(ctypes.create_string_buffer(b"HH", 2), 1, system_calls.RWF_NOAPPEND)]
+    observer = start_process(wait_until, lambda: paths[1].read_bytes() != b"0123")
+    with open_descriptor(paths[0], APPEND_FLAGS) as descriptor, \
+            system_calls.start_aio(system_calls.IOCB_CMD_PWRITE, descriptor, requests):
+        while observer.is_alive():
+            pass
+    assert paths[1].read_bytes() == b"0HH3"
+
+
+@requires_noappend
+def test_rwf_noappend_of_an_uninspectable_caller_is_refused(shared_cluster, paths):
+    with mount_directory(shared_cluster, paths[0].parent, "pid_namespace") as directory, \
+            open_descriptor(directory / "file", APPEND_FLAGS) as descriptor:
+        os.write(descriptor, b"0123")
+        with expect_errno(errno.EOPNOTSUPP):
+            os.pwritev(descriptor, [b"HH"], 0, system_calls.RWF_NOAPPEND)
+        os.write(descriptor, b"4")
+    assert paths[1].read_bytes() == b"01234"
+
+
+def write_before_inspection(cluster, descriptor, offset, flags, after_submission):
+    """Submit a write to io_uring, and call after_submission(ring) while the mount is stopped."""
+    ring, buffer = system_calls._Ring(), ctypes.create_string_buffer(b"ring", 4)
+    pid = cluster.get_pid(0, role="client")
+    # The submission would wait for the mount's first FUSE_POLL.
+    select.select([], [descriptor], [], 0)
+    watchdog = threading.Timer(30, os.kill, [pid, signal.SIGCONT])
+    watchdog.start()
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: "\nState:\tT" in Path(f"/proc/{pid}/status").read_text())
+        ring.submit_request(system_calls._IORING_OP_WRITE, descriptor, buffer, offset, flags)
+        after_submission(ring)
+    finally:
+        watchdog.cancel()
+        os.kill(pid, signal.SIGCONT)
+    wait_until(ring.has_completion)
+    return ring.take_result()
+
+
+@requires_io_uring
+def test_io_uring_append_whose_entry_is_reused_overwrites_nothing(shared_cluster, paths):
+    def append_and_clear_entry(descriptor):
+        write_before_inspection(
+            shared_cluster, descriptor, 0, os.RWF_APPEND, lambda ring: ring._entry.write(bytes(64))
+        )
+
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        paths[1].write_bytes(b"peer")
+        with expect_errno(errno.EOPNOTSUPP):
+            append_and_clear_entry(descriptor)
+        assert paths[1].read_bytes() == b"peer"
+        os.fstat(descriptor)
+        append_and_clear_entry(descriptor)
+    assert paths[1].read_bytes() == b"peerring"
+
+
+@requires_io_uring
+def test_io_uring_at_the_file_offset_is_refused_after_its_submission(shared_cluster, paths):
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_DIRECT) as descriptor:
+        os.ftruncate(descriptor, 8)
+        with expect_errno(errno.EOPNOTSUPP):
+            write_before_inspection(shared_cluster, descriptor, -1, 0, lambda ring: None)
+    assert paths[1].read_bytes() == bytes(8)
 
 
 @pytest.mark.parametrize("append", [system_calls.write_with_vector, system_calls.write_with_aio])
@@ -145,10 +237,13 @@ def test_finished_io_uring_entry_does_not_misdirect_a_write_of_the_same_buffer(p
             write_through_ring(rings[0], descriptor, 0)
         with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
             paths[1].write_bytes(b"peer")
-            with expect_errno(errno.EOPNOTSUPP):
+            try:
                 write_through_ring(rings[1], descriptor, os.RWF_APPEND)
-            os.fstat(descriptor)
-            write_through_ring(rings[1], descriptor, os.RWF_APPEND)
+            except OSError as error:
+                # Some kernels repeat the refused write themselves.
+                assert error.errno == errno.EOPNOTSUPP
+                os.fstat(descriptor)
+                write_through_ring(rings[1], descriptor, os.RWF_APPEND)
             assert paths[1].read_bytes() == b"peer1111"
             buffer.raw = b"2222"
             write_through_ring(rings[0], descriptor, 0)

@@ -13,7 +13,6 @@ from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from mount_support import add_mount, expect_errno, open_descriptor
 from mount_variants import mount_directory
-from test_asynchronous_io import pause_mount_briefly, requires_noappend
 from test_large_writes import LENGTH, count_torn_files
 from test_page_writes import map_file
 from test_system_calls import APPEND_FLAGS
@@ -40,21 +39,6 @@ def test_rwf_append_of_an_uninspectable_caller_follows_other_appends(container_d
 def test_large_appends_of_an_uninspectable_caller_are_not_torn(container_directories):
     torn_count = count_torn_files(container_directories, os.pwrite, LENGTH, os.O_APPEND)
     check_known_issue(torn_count == 0, f"{torn_count} files match no serial order")
-
-
-@requires_noappend
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the request equals that of an append")
-def test_aio_rwf_noappend_at_an_earlier_size_writes_at_its_offset(
-    shared_cluster, shared_directories
-):
-    first_path, second_path = (directory / "file" for directory in shared_directories)
-    with open_descriptor(first_path, APPEND_FLAGS) as descriptor:
-        second_path.write_bytes(b"0123")
-        os.fstat(descriptor)
-        pause_mount_briefly(shared_cluster)
-        system_calls.write_with_aio(descriptor, b"HH", 0, system_calls.RWF_NOAPPEND)
-    contents = second_path.read_bytes()
-    check_known_issue(contents == b"HH23", f"the file has {contents}")
 
 
 @pytest.mark.skipif(not system_calls.has_kernel_version(6, 6), reason="MAP_SHARED needs Linux 6.6")

@@ -13,6 +13,8 @@ from . import system_calls
 OpenMode = Literal["rb", "r+b", "x+b"]
 _Read = Callable[[int, int, int], bytes]
 _Write = Callable[[int, bytes, int], int]
+# These set O_DIRECT, so they are never buffered.
+_ASYNCHRONOUS_WRITES = (system_calls.write_with_aio, system_calls.write_with_io_uring)
 
 
 class File(Protocol):
@@ -134,7 +136,13 @@ class MountFile:
         return writes
 
     def _call_write(self, write: Callable[..., int], data: bytes, *arguments: int) -> None:
-        written_length = write(self._descriptor, data, *arguments)
+        try:
+            written_length = write(self._descriptor, data, *arguments)
+        except OSError as error:
+            if error.errno != errno.EOPNOTSUPP or write not in _ASYNCHRONOUS_WRITES:
+                raise
+            # Its submission overlapped a change of the kernel's size, so it was not applied.
+            written_length = system_calls.write_with_vector(self._descriptor, data, *arguments)
         if written_length != len(data):
             raise OSError(f"short write: {written_length} of {len(data)} bytes")
 
@@ -143,13 +151,11 @@ class WritebackFile(MountFile):
     """Each write includes the fsync that acknowledges it."""
 
     _MAX_ALWAYS_BUFFERED_BYTES = 1 << 20
-    # These set O_DIRECT.
-    _UNBUFFERED_WRITES = (system_calls.write_with_aio, system_calls.write_with_io_uring)
     _has_failed_sync = False
 
     def _call_write(self, write: Callable[..., int], data: bytes, *arguments: int) -> None:
         may_time_out_itself = not self._has_failed_sync and (
-            write in self._UNBUFFERED_WRITES or len(data) > self._MAX_ALWAYS_BUFFERED_BYTES
+            write in _ASYNCHRONOUS_WRITES or len(data) > self._MAX_ALWAYS_BUFFERED_BYTES
         )
         try:
             super()._call_write(write, data, *arguments)

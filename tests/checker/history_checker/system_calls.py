@@ -198,16 +198,27 @@ class _Ring:
     def run_request(
         self, opcode: int, descriptor: int, buffer: _Buffer, offset: int, flags: int = 0
     ) -> int:
+        with add_status_flags(descriptor, os.O_DIRECT):
+            self.submit_request(opcode, descriptor, buffer, offset, flags)
+            while not self.has_completion():
+                _call_kernel(_IO_URING_ENTER, self._descriptor, 0, 1, _IORING_ENTER_GETEVENTS, 0, 0)
+        return self.take_result()
+
+    def submit_request(
+        self, opcode: int, descriptor: int, buffer: _Buffer, offset: int, flags: int
+    ) -> None:
         self._entry[:] = struct.pack(
             "B3xiqQII32x", opcode, descriptor, offset, ctypes.addressof(buffer), len(buffer), flags
         )
-        completion_index = self._request_count % self._completion_entry_count
         self._request_count += 1
         struct.pack_into("I", self._rings, self._submission_tail_offset, self._request_count)
-        with add_status_flags(descriptor, os.O_DIRECT):
-            _call_kernel(_IO_URING_ENTER, self._descriptor, 1, 0, 0, 0, 0)
-            while self._read_integer(self._completion_tail_offset) != self._request_count:
-                _call_kernel(_IO_URING_ENTER, self._descriptor, 0, 1, _IORING_ENTER_GETEVENTS, 0, 0)
+        _call_kernel(_IO_URING_ENTER, self._descriptor, 1, 0, 0, 0, 0)
+
+    def has_completion(self) -> bool:
+        return self._read_integer(self._completion_tail_offset) == self._request_count
+
+    def take_result(self) -> int:
+        completion_index = (self._request_count - 1) % self._completion_entry_count
         result = self._read_integer(self._completions_offset + 16 * completion_index + 8)
         struct.pack_into("I", self._rings, self._completion_head_offset, self._request_count)
         return _check_result(result)
