@@ -20,7 +20,7 @@ Python aborted in 20 of 20 exits with a daemon thread in a call. A C++ program c
 - A failed allocation ends its thread instead of the process. No coroutine of the client is exception-safe, so every session of that moment is stopped and never destroyed. Calls in progress get `outcome_unknown`, later ones `unavailable`, and a new `FileSystem` works.
 
 **Still open:** OpenSSL 3.0 dereferences a null lock if an allocation of its lazy initialization fails, and the dynamic linker aborts if it cannot allocate a new thread's local storage.
-Neither can be caught. 3 of 104 reads and writes of 16 MiB still crashed, with 0 to 125 MiB left below `RLIMIT_AS` or `RLIMIT_DATA`.
+Neither can be caught. 3 of 104 reads and writes of 16 MiB still crashed, instead of 63, with 0 to 125 MiB left below `RLIMIT_AS` or `RLIMIT_DATA`.
 
 ## Rejected or failed
 

@@ -81,6 +81,18 @@ FileAttributes get_attributes(Session& session, const std::string& path,
       [&](Client& client) { return resolve_path(client, path, final_symlink); });
 }
 
+// Calls `change_file`, which resolves a path, again if its file was replaced in the meantime.
+void repeat_while_replaced(const std::function<void()>& change_file) {
+  const auto deadline = std::chrono::steady_clock::now() + ClientOptions().operation_timeout;
+  while (true) {
+    try {
+      return change_file();
+    } catch (const FileGoneError&) {
+      if (std::chrono::steady_clock::now() >= deadline) throw;
+    }
+  }
+}
+
 FileHandle get_regular_file_handle(const FileAttributes& attributes, const std::string& path) {
   if (attributes.is_regular_file()) return attributes.handle;
   detail::throw_error(
@@ -155,7 +167,7 @@ File FileSystem::create_file(const std::string& path, IfExists if_exists,
       const FileHandle handle = get_regular_file_handle(attributes, path);
       return {attach_claim(session_, std::move(claim)), handle.inode_id, handle.generation};
     }
-    target_path = std::filesystem::path(target_path).parent_path() / read_symlink(target_path);
+    target_path = std::filesystem::path(target_path).parent_path() / attributes.symlink_target;
   }
   detail::throw_error(
       {ErrorCode::kSymlinkLoop,
@@ -190,9 +202,12 @@ FileStatus FileSystem::get_status(const std::string& path, bool follow_symlink) 
 }
 
 void FileSystem::set_permissions(const std::string& path, uint32_t permissions) const {
-  const FileHandle handle = get_attributes(*session_, path).handle;
-  session_->run_operation(
-      [&](Client& client) { return client.set_attributes(handle, {.mode = permissions & 07777}); });
+  repeat_while_replaced([&] {
+    const FileHandle handle = get_attributes(*session_, path).handle;
+    session_->run_operation([&](Client& client) {
+      return client.set_attributes(handle, {.mode = permissions & 07777});
+    });
+  });
 }
 
 void FileSystem::create_directory(const std::string& path, uint32_t permissions) const {
@@ -240,17 +255,19 @@ void FileSystem::create_symlink(const std::string& target, const std::string& pa
 }
 
 std::string FileSystem::read_symlink(const std::string& path) const {
-  const InodeId inode_id =
-      get_attributes(*session_, path, FinalSymlink::kDoNotFollow).handle.inode_id;
-  return session_->run_operation([&](Client& client) { return client.read_symlink(inode_id); });
+  const FileAttributes attributes = get_attributes(*session_, path, FinalSymlink::kDoNotFollow);
+  if (attributes.is_symlink()) return attributes.symlink_target;
+  detail::throw_error({ErrorCode::kInvalidArgument, fmt::format("{} is not a symlink", path)});
 }
 
 void FileSystem::create_hard_link(const std::string& existing_path,
                                   const std::string& new_path) const {
-  const InodeId inode_id =
-      get_attributes(*session_, existing_path, FinalSymlink::kDoNotFollow).handle.inode_id;
-  create_link_entry(*session_, new_path, [&](Client& client, const EntryLocation& entry) {
-    return client.create_hard_link(inode_id, entry.directory_id, entry.name);
+  repeat_while_replaced([&] {
+    const InodeId inode_id =
+        get_attributes(*session_, existing_path, FinalSymlink::kDoNotFollow).handle.inode_id;
+    create_link_entry(*session_, new_path, [&](Client& client, const EntryLocation& entry) {
+      return client.create_hard_link(inode_id, entry.directory_id, entry.name);
+    });
   });
 }
 
