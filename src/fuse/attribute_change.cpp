@@ -47,13 +47,13 @@ Task<Result<FileAttributes>> apply_as_caller(KernelRequest& request, const Mount
 // After kFileGone from the truncation of an open, the kernel resolves the path again, but only
 // once. Returns whether this is that repetition. It must succeed, and the descriptor's writes then
 // fail.
-bool limit_stale_opens(KernelRequest& request, bool is_file_gone) {
-  absl::flat_hash_set<pid_t>& thread_ids = request.get_context().stale_opener_ids;
+bool limit_stale_opens(KernelRequest& request, const MountNode& node, bool is_file_gone) {
+  auto& stale_opens = request.get_context().stale_opens;
   // All threads outside the mount's PID namespace have id 0, so any of their opens may be one.
-  if (request.get_caller().pid == 0 || thread_ids.erase(request.get_caller().pid) > 0) return true;
+  if (request.get_caller().pid == 0 || stale_opens.erase(request.get_caller().pid) > 0) return true;
   if (is_file_gone) {
-    if (thread_ids.size() >= kMaxStaleOpenerCount) thread_ids.clear();
-    thread_ids.insert(request.get_caller().pid);
+    if (stale_opens.size() >= kMaxStaleOpenerCount) stale_opens.clear();
+    stale_opens[request.get_caller().pid] = {node.entry};
   }
   return false;
 }
@@ -69,8 +69,12 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
   if (has_descriptor) co_return attributes;
   const bool is_file_gone = has_error(attributes, ErrorCode::kFileGone);
   if (is_file_gone && changes.size == 0) context.last_stale_entry = node.entry;
+  const auto stale_open = context.stale_opens.find(request.get_caller().pid);
+  const bool follows_repeated_lookup = changes.size == 0 && !follows_lookup &&
+                                       stale_open != context.stale_opens.end() &&
+                                       stale_open->second.node_id == node.node_id;
   if (!follows_lookup && changes.size == 0) {
-    follows_lookup = limit_stale_opens(request, is_file_gone);
+    follows_lookup = limit_stale_opens(request, node, is_file_gone);
   } else if (!follows_lookup && is_file_gone) {
     const pid_t thread_id = request.get_caller().pid;
     follows_lookup =
@@ -79,7 +83,9 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
   }
   if (!is_file_gone || !follows_lookup) co_return attributes;
   // A cached entry may name a file that was gone before the call.
-  if (context.options.attribute_timeout > 0s && node.may_have_cached_entry) co_return attributes;
+  if (context.options.attribute_timeout > 0s && node.may_have_cached_entry &&
+      !follows_repeated_lookup)
+    co_return attributes;
 
   // The file was replaced after this call's lookup. A recreation keeps all but the contents.
   if (!changes.size) {

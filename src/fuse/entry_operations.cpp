@@ -36,7 +36,9 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
     const std::shared_ptr<MountNode> node = context.nodes.find_node(attributes.handle, entry);
     const bool keeps_parent =
         node && !node->offered_entry && node->entry.parent_id == entry.parent_id;
-    if (role == RenameRole::kAncestor || (role == RenameRole::kSource && keeps_parent)) {
+    // A rename between two directories holds the mutex that the move of a dentry needs.
+    if (role == RenameRole::kAncestor || role == RenameRole::kSourceInTargetDirectory ||
+        (role == RenameRole::kSource && keeps_parent)) {
       co_return selector.select_node(lookup);
     }
   }
@@ -81,6 +83,12 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   MountContext& context = request.get_context();
   const TimePoint request_time = context.get_time();
   const InodeId directory_id = context.nodes.get_inode_id(parent);
+  // If the lookup of a repeated open fails, no truncation follows.
+  decltype(context.stale_opens)::node_type stale_open;
+  if (const auto found = context.stale_opens.find(request.get_caller().pid);
+      found != context.stale_opens.end() && found->second.entry == EntryKey(parent, name)) {
+    stale_open = context.stale_opens.extract(found);
+  }
   std::optional<Result<FileAttributes>> result;
   TaskScope scope(context.client.get_runtime());
   scope.spawn(detail::store_result(context.client.look_up_entry(directory_id, name), result));
@@ -101,9 +109,12 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   QFS_CO_ASSIGN_OR_RETURN(NodeSelector::Selection selection,
                           co_await select_node(request, {parent, name}, name, attributes));
   // The truncation of a repeated open can then tell that the file existed during its call.
-  if (attributes.is_regular_file() &&
-      (context.stale_opener_ids.contains(request.get_caller().pid) ||
-       context.last_stale_entry == EntryKey(parent, name))) {
+  if (stale_open && attributes.is_regular_file()) {
+    stale_open.mapped().node_id = selection.node_id;
+    context.stale_opens.insert(std::move(stale_open));
+  }
+  if (attributes.is_regular_file() && (context.stale_opens.contains(request.get_caller().pid) ||
+                                       context.last_stale_entry == EntryKey(parent, name))) {
     selection.is_cacheable = false;
   }
   const fuse_entry_param entry =
@@ -206,6 +217,7 @@ KernelRequest::Handler handle_rename(KernelRequest& request, fuse_ino_t old_pare
     co_return make_error(ErrorCode::kInvalidArgument, "unsupported rename flags {:#x}", flags);
   }
   MountContext& context = request.get_context();
+  context.node_selector.record_rename_source(request.get_caller().pid, {old_parent, old_name});
   QFS_CO_RETURN_IF_ERROR(co_await remove_link(
       request, {new_parent, new_name},
       context.client.rename_entry(context.nodes.get_inode_id(old_parent), old_name,

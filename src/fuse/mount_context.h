@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "client/client.h"
 #include "common/circuit_breaker.h"
@@ -98,7 +97,12 @@ struct MountContext {
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenDirectory>> open_directories;
   DirectoryOffsetTable directory_offsets{client.get_runtime().get_random()};
   // The threads whose last open with O_TRUNC failed with ESTALE, which the kernel repeats once.
-  absl::flat_hash_set<pid_t> stale_opener_ids;
+  struct StaleOpen {
+    EntryKey entry;
+    // What the thread's later lookup of `entry` has found, or 0.
+    fuse_ino_t node_id = 0;
+  };
+  absl::flat_hash_map<pid_t, StaleOpen> stale_opens;
   // The entry of the latest truncation by path that found its file gone.
   EntryKey last_stale_entry;
   PendingUnlocks pending_unlocks;

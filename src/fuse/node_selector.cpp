@@ -101,6 +101,23 @@ bool NodeSelector::record_use(pid_t thread_id, fuse_ino_t node_id) {
   return follows_lookup;
 }
 
+void NodeSelector::record_rename_source(pid_t thread_id, EntryKey source) {
+  const auto thread = threads_.find(thread_id);
+  if (thread == threads_.end()) return;
+  std::optional<LookupRecord>& move = thread->second.offered_move;
+  if (!move || move->entry != source) return;
+  // After a failed move, the repeated lookup has selected another node.
+  const auto lookup = std::ranges::find(thread->second.lookups, source, &LookupRecord::entry);
+  if (lookup == thread->second.lookups.end() || lookup->node_id != move->node_id) return;
+  if (const auto node = nodes_.find_node_by_id(move->node_id)) nodes_.set_entry(*node, source);
+  move.reset();
+}
+
+EntryKey NodeSelector::get_last_entry(pid_t thread_id) const {
+  const auto thread = threads_.find(thread_id);
+  return thread == threads_.end() ? EntryKey() : thread->second.lookups[0].entry;
+}
+
 void NodeSelector::record_rename(EntryKey source, EntryKey target, TimePoint now) {
   if (const std::shared_ptr<MountNode> node = nodes_.find_node_at_entry(source)) {
     nodes_.set_entry(*node, target);

@@ -44,10 +44,14 @@ class NodeSelector {
   // and was not that of a rename's source. Returns whether one of its last two lookups found
   // the node, and the kernel could not cache that result.
   bool record_use(pid_t thread_id, fuse_ino_t node_id);
+  // Records that the kernel has resolved `source` for the thread's rename.
+  void record_rename_source(pid_t thread_id, EntryKey source);
   // Records a rename by this mount.
   void record_rename(EntryKey source, EntryKey target, TimePoint now);
   // Returns the node that the thread has just found at `entry`, or null.
   std::shared_ptr<MountNode> find_last_node(pid_t thread_id, EntryKey entry) const;
+  // Returns the entry of the thread's last successful lookup.
+  EntryKey get_last_entry(pid_t thread_id) const;
 
  private:
   struct LookupRecord {

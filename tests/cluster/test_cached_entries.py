@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
 from mount_variants import mount_directory, repeat_in_background
 
 
@@ -48,11 +47,10 @@ def test_truncating_opens_succeed_during_replacements(shared_directories, path):
     assert count_stale_opens(shared_directories[1], path, 3) == [0, 0, 0]
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="listings cache the entry")
 def test_truncating_opens_succeed_during_replacements_and_listings(shared_directories, path):
     with repeat_in_background(lambda: os.listdir(path.parent), 2):
         failure_counts = count_stale_opens(shared_directories[1], path, 1)
-    check_known_issue(failure_counts == [0], f"{failure_counts} opens failed with ESTALE")
+    assert failure_counts == [0]
 
 
 def test_open_through_an_outdated_entry_truncates_the_current_file(shared_directories, path):

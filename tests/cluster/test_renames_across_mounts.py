@@ -78,6 +78,13 @@ def test_one_of_two_renames_of_a_hard_link_succeeds(directories):
     check_competing_renames(directories, create_with_two_links, os.rename)
 
 
+@pytest.mark.parametrize("directories", [
+    mark_known_race("pid_namespace", "a second kernel inode would not connect to the first"),
+], indirect=True)
+def test_one_of_two_renames_of_a_fifo_succeeds(directories):
+    check_competing_renames(directories, os.mkfifo, os.rename)
+
+
 @pytest.mark.parametrize("directories", ["rw"], indirect=True)
 def test_one_of_two_renames_over_a_cached_target_succeeds(directories):
     def create_with_target(path):
@@ -161,12 +168,18 @@ def test_ancestor_of_a_rename_keeps_its_kernel_inode(directories, remote_target,
 
 
 @pytest.mark.parametrize("directories", ["rw"], indirect=True)
-@pytest.mark.parametrize("remote_target", [
-    "old/renamed", mark_second_inode("new/job", "the rename may hold the locks that a move needs"),
-])
+@pytest.mark.parametrize("remote_target", ["old/renamed", "new/job"])
 def test_source_of_a_rename_keeps_its_kernel_inode(directories, remote_target):
     check_kernel_inode_after_renames(directories, remote_target,
                                      lambda path: path.rename(path.with_name("final")))
+
+
+@pytest.mark.parametrize("directories", [
+    mark_second_inode("rw", "the rename holds the mutex that the move of a dentry needs"),
+], indirect=True)
+def test_directory_that_is_moved_again_keeps_its_kernel_inode(directories):
+    check_kernel_inode_after_renames(directories, "new/job",
+                                     lambda path: path.rename(directories[0] / "final"))
 
 
 @pytest.mark.parametrize("directories", ["rw"], indirect=True)
