@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 
+#include "client/lock_manager.h"
 #include "common/end_of_file_offset.h"
 #include "fuse/attribute_replies.h"
 #include "fuse/mount_context.h"
 #include "fuse/request_matching.h"
+#include "io/concurrent_loop.h"
 
 namespace quorumfs {
 namespace {
@@ -44,7 +46,8 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
   if (file.lock_owner == 0) {
-    node->shared_pages.record_contents(offset, length, data);
+    node->shared_pages.remove_copies({static_cast<uint64_t>(offset), offset + length});
+    context.page_copy_limiter.record_contents(*node, offset, data);
     // The kernel takes a short read for the end of the file.
     if (data.size() < length) node->kernel_attributes.add_possible_size(offset + data.size());
   }
@@ -60,14 +63,22 @@ struct WriteArguments {
   bool may_be_buffered = true;
 };
 
+// A buffered write could be committed after the loss or release of a lock on another file.
+bool has_lock_on_other_file(const KernelRequest& request, InodeId inode_id) {
+  const LockManager& locks = request.get_context().client.get_lock_manager();
+  if (!locks.has_locks()) return false;
+  const auto holder_ids = locks.list_holder_ids(get_process_session_id(request.get_caller().pid));
+  return holder_ids.size() > holder_ids.count(inode_id);
+}
+
 // Writes or buffers all of the data, or none.
 Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write) {
   MountContext& context = request.get_context();
   const OpenFile file = context.open_files.at(write.open_handle);
   const InodeId inode_id = file.node->handle.inode_id;
   WriteSizer& sizer = file.write_buffer ? file.write_buffer->get_sizer() : context.write_sizer;
-  if (file.write_buffer && write.may_be_buffered && write.data.size() <= sizer.get_part_length()) {
-    QFS_CO_RETURN_IF_ERROR(co_await verify_locks_before_write(request, inode_id));
+  if (file.write_buffer && write.may_be_buffered && write.data.size() <= sizer.get_part_length() &&
+      !has_lock_on_other_file(request, inode_id)) {
     QFS_CO_ASSIGN_OR_RETURN(
         const bool is_buffered,
         co_await file.write_buffer->add_write(write.offset, write.data, write.set_id_bits));
@@ -176,6 +187,11 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   if (call_data) {
     write.data = call_data->data;
     split.end_offset = transfer.offset + call_data->remaining_length;
+    if (split.next_offset < split.end_offset) {
+      if (context.is_stopping)
+        co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+      context.open_files.at(write.open_handle).split_writes[call.thread_id] = split;
+    }
   } else {
     write.data =
         co_await gather_requests(request, *node->write_sequencer, *ticket, transfer, match, group);
@@ -253,7 +269,10 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
   split.next_offset = transfer.get_end_offset();
   if (split.written_offset < split.next_offset) {
     const auto group = std::make_shared<WriteSequencer::Group>();
-    const absl::Cleanup finish_group = [&group] { group->finished.set(); };
+    const absl::Cleanup finish_group = [&] {
+      group->finished.set();
+      context.open_files.at(write.open_handle).split_writes.erase(thread_id);
+    };
     group->result = co_await write_call(request, write, transfer, ticket, split, group);
     if (const Result<void> result = group->get_result(); !result) {
       if (split.written_offset == write.offset) co_return Failure(result.error());
@@ -262,6 +281,10 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
     }
   }
   if (split.next_offset < split.end_offset) {
+    // The kernel would return a short count for a call that is committed.
+    if (!context.session.is_receiving()) {
+      co_return make_error(ErrorCode::kOutcomeUnknown, "the mount stopped during a split write");
+    }
     context.open_files.at(write.open_handle).split_writes[thread_id] = split;
   }
   co_return write.data.size();
@@ -291,22 +314,27 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
   request.set_write_origin(context.open_files.at(write.open_handle).origin);
   co_await wait_for_buffered_writes(*node);
-  Result<void> result;
-  for (const Range& range : node->shared_pages.list_ranges_to_write(write.offset, write.data)) {
+  const std::optional<uint32_t> session_id =
+      context.open_files.at(write.open_handle).process_session_id;
+  const std::vector<Range> ranges =
+      node->shared_pages.list_ranges_to_write(write.offset, write.data);
+  const auto write_range = [&](size_t index) {
+    const Range range = ranges[index];
     const Buffer data = write.data.get_slice(range.begin - write.offset, range.end - range.begin);
-    result = co_await context.page_writer.write_pages(
-        node->handle, range.begin, data,
-        context.open_files.at(write.open_handle).process_session_id);
-    if (!result) break;
-  }
-  node->shared_pages.record_contents(write.offset, write.data.size(),
-                                     result ? write.data : Buffer());
+    return context.page_writer.write_pages(
+        node->handle, range.begin, data, session_id,
+        node->shared_pages.make_unchanged_mask(range.begin, data));
+  };
+  const Result<void> result = co_await run_until_error(ranges.size(), ranges.size(), write_range);
   if (!result) {
+    // A repetition of the lost stores must not count as unchanged.
+    node->shared_pages.remove_copies({write.offset, write.offset + write.data.size()});
     for (auto& [open_handle, file] : context.open_files) {
       if (file.node == node) file.page_write_error = result.error();
     }
     co_return Failure(result.error());
   }
+  context.page_copy_limiter.record_contents(*node, write.offset, write.data);
   fuse_reply_write(request.get_raw_request(), write.data.size());
   co_return Result<void>{};
 }
@@ -369,7 +397,10 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
        .clears_range = (flags & kClearingFlags) != 0,
        .clears_set_id_bits = request.get_caller().uid != 0}));
   // The kernel clears the range in its pages too.
-  if ((flags & kClearingFlags) != 0) node->shared_pages.record_contents(offset, length);
+  if ((flags & kClearingFlags) != 0) {
+    node->shared_pages.remove_copies(
+        {static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)});
+  }
   if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {
     co_await context.attribute_refresher.record_write(*node, offset + length);
   }

@@ -46,6 +46,14 @@ void record_mutation(MountContext& context, uint32_t opcode) {
   }
 }
 
+// Such a request is usually committed already.
+bool continues_split_write(const MountContext& context) {
+  const fuse_in_header& header = context.session.get_request_header();
+  return header.opcode == FUSE_WRITE &&
+         context.open_files.at(reinterpret_cast<const fuse_write_in*>(&header + 1)->fh)
+             .split_writes.contains(header.pid);
+}
+
 bool is_cluster_failure(const Error& error) {
   return std::ranges::count(std::array{EIO, ETIMEDOUT, EPROTO}, get_errno(error.code)) > 0;
 }
@@ -145,7 +153,7 @@ bool KernelRequest::follows_timeout() const {
   const auto found = context_.recent_timeouts.find(node_id_);
   return found != context_.recent_timeouts.end() && may_hold_inode_lock(opcode_) &&
          found->second.thread_id != get_caller().pid &&
-         found->second.breaker.is_open(runtime_.get_time());
+         found->second.breaker.is_open(runtime_.get_time()) && !continues_split_write(context_);
 }
 
 void KernelRequest::record_timeout() {

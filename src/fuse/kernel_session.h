@@ -37,6 +37,7 @@ class KernelSession {
   MountClone& get_clone() { return clone_; }
   // Leaves further requests in the kernel's queue.
   void stop_receiving() { watch_.reset(); }
+  bool is_receiving() const { return static_cast<bool>(watch_); }
   // Waits until the requests in the kernel's queue have been received.
   Task<void> wait_for_queued_requests();
 

@@ -19,12 +19,19 @@ void interrupt_lock_waits(MountContext& context) {
   }
 }
 
-// The session must still be receiving, because these calls wait for page writes and refreshes.
-Task<void> finish_mapped_lock_calls(MountContext& context) {
+bool has_split_write(const MountContext& context) {
+  return std::ranges::any_of(context.open_files,
+                             [](const auto& entry) { return !entry.second.split_writes.empty(); });
+}
+
+// The session must still be receiving. Lock calls on mapped files wait for page writes and
+// refreshes, and a split write for the replies to its other parts.
+Task<void> finish_multipart_calls(MountContext& context) {
   context.is_stopping = true;
   interrupt_lock_waits(context);
   const Deadline deadline = context.get_time() + kShutdownTimeout;
-  while (context.mapped_lock_call_count > 0 && context.get_time() < deadline) {
+  while ((context.mapped_lock_call_count > 0 || has_split_write(context)) &&
+         context.get_time() < deadline) {
     co_await context.client.get_runtime().sleep_for(kShutdownPollInterval);
   }
 }
@@ -74,7 +81,7 @@ Result<void> Mount::start(const std::string& mount_point) {
 
 Task<void> Mount::run_until_stopped() {
   co_await stop_requested_.wait();
-  co_await finish_mapped_lock_calls(*context_);
+  co_await finish_multipart_calls(*context_);
   context_->session.stop_receiving();
   context_->attribute_refresher.stop_refreshes();
   Runtime& runtime = context_->client.get_runtime();

@@ -177,7 +177,8 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   const OpenFile open_file = context.open_files.at(file.fh);
   remove_open_file(context, file.fh);
   if (is_writable(file.flags)) {
-    --open_file.node->writer_count;
+    if (--open_file.node->writer_count == 0)
+      open_file.node->shared_pages.remove_copies({0, UINT64_MAX});
     context.last_mutation_time = context.get_time();
   }
   std::list<PendingUnlocks::Unlock> unlocks;

@@ -9,12 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from mount_support import add_mount, expect_errno, open_descriptor
 from mount_variants import mount_directory
 from test_large_writes import LENGTH, count_torn_files
-from test_page_writes import map_file
+from test_page_writes import map_file, pytestmark as requires_shared_mappings
 from test_system_calls import APPEND_FLAGS
 
 
@@ -41,17 +40,41 @@ def test_large_appends_of_an_uninspectable_caller_are_not_torn(container_directo
     check_known_issue(torn_count == 0, f"{torn_count} files match no serial order")
 
 
-@pytest.mark.skipif(not system_calls.has_kernel_version(6, 6), reason="MAP_SHARED needs Linux 6.6")
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel writes whole pages")
-def test_store_without_a_lock_keeps_the_other_bytes_of_its_page(shared_directories):
+@requires_shared_mappings
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the store leaves the page unchanged")
+def test_store_of_the_cached_value_replaces_a_later_write(shared_directories):
     first_path, second_path = (directory / "file" for directory in shared_directories)
-    first_path.write_bytes(b"..")
-    with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_RDWR) as second:
-        mapping[:1] = b"a"
-        os.pwrite(second, b"b", 1)
+    first_path.write_bytes(b".")
+    with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_WRONLY) as second:
+        mapping[:] = b"a"
+        mapping.flush()
+        os.pwrite(second, b"b", 0)
+        mapping[:] = b"a"
         mapping.flush()
     contents = second_path.read_bytes()
-    check_known_issue(contents == b"ab", f"the file has {contents}")
+    check_known_issue(contents == b"a", f"the file has {contents}")
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="short gaps are read and written again")
+def test_interleaved_stores_keep_concurrent_writes(shared_directories):
+    first_path, second_path = (directory / "file" for directory in shared_directories)
+    pair_count = 100
+    first_path.write_bytes(b".." * pair_count)
+
+    def write_odd_bytes():
+        with open_descriptor(second_path, os.O_WRONLY) as descriptor:
+            for index in range(pair_count):
+                os.pwrite(descriptor, b"b", 2 * index + 1)
+
+    with map_file(first_path) as (_, mapping), ThreadPoolExecutor(1) as executor:
+        future = executor.submit(write_odd_bytes)
+        while not future.done():
+            mapping[::2] = bytes([mapping[0] ^ 1]) * pair_count
+            mapping.flush()
+        future.result()
+    lost_count = second_path.read_bytes()[1::2].count(b".")
+    check_known_issue(lost_count == 0, f"{lost_count} writes are lost")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the kernel sends no request for syncfs")

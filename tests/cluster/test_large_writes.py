@@ -5,8 +5,11 @@ import errno
 import mmap
 import os
 import resource
+import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -154,3 +157,31 @@ def test_overwrite_that_fills_the_cluster_applies_nothing(start_cluster, write):
             assert write(descriptor, bytes([value]) * length, 0) == length
     assert caught.value.errno in (errno.ENOSPC, errno.EIO)
     assert path.read_bytes().count(value - 1) == length
+
+
+def test_result_of_a_large_append_is_true_after_sigterm(shared_cluster, shared_directories):
+    def append_data(descriptor):
+        try:
+            results.append(os.write(descriptor, bytes(LENGTH)))
+        except OSError as error:
+            results.append(error)
+
+    def has_received_request():
+        return results or int(Path(f"/proc/{pid}/io").read_text().split()[1]) > 1 << 20
+
+    results = []
+    with add_mount(shared_cluster) as (mount_point, pid):
+        path = mount_point / shared_directories[0].name / "file"
+        descriptor = os.open(path, CREATE_FLAGS | os.O_APPEND)
+        thread = threading.Thread(target=append_data, args=[descriptor], daemon=True)
+        thread.start()
+        deadline = time.monotonic() + 60
+        while not has_received_request():
+            assert time.monotonic() < deadline
+    thread.join(60)
+    os.closerange(descriptor, descriptor + 1)
+    size = (shared_directories[0] / "file").stat().st_size
+    if not isinstance(results[0], OSError):
+        assert size == results[0]
+    else:
+        assert size in ([0] if results[0].errno == errno.EIO else [0, LENGTH])

@@ -12,6 +12,7 @@ import time
 import pytest
 
 from history_checker import system_calls
+from local_cluster import wait_until
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
 )
@@ -133,6 +134,59 @@ def test_page_write_keeps_the_record_that_another_mount_has_locked(shared_direct
 
     join_processes(*[start_process(increment_record, paths[i % 2], i) for i in range(4)])
     assert list(paths[0].read_bytes()[:5]) == [100, 100, 100, 100, 0]
+
+
+@pytest.mark.parametrize("pair_count", [1, 2000], ids=["sparse", "dense"])
+def test_store_without_a_lock_keeps_the_other_bytes_of_its_page(shared_directories, pair_count):
+    first_path, second_path = (directory / "file" for directory in shared_directories)
+    first_path.write_bytes(b".." * pair_count)
+    with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_RDWR) as second:
+        mapping[::2] = b"a" * pair_count
+        os.pwrite(second, b"b", 1)
+        mapping.flush()
+    assert second_path.read_bytes() == b"ab" + b"a." * (pair_count - 1)
+
+
+def test_store_keeps_an_append_to_its_page(shared_directories):
+    first_path, second_path = (directory / "file" for directory in shared_directories)
+    first_path.write_bytes(b"..")
+    with map_file(first_path) as (descriptor, mapping), open(second_path, "ab", 0) as second:
+        mapping[:1] = b"a"
+        second.write(b"b")
+        os.fstat(descriptor)
+        mapping.flush()
+    assert second_path.read_bytes() == b"a.b"
+
+
+def test_mounts_store_to_different_bytes_of_a_page_without_locks(shared_directories):
+    paths = [directory / "table" for directory in shared_directories]
+    paths[0].write_bytes(bytes(mmap.PAGESIZE))
+
+    def increment_record(path, offset):
+        with map_file(path) as (_, mapping):
+            for _ in range(100):
+                mapping[offset] += 1
+                mapping.flush()
+
+    join_processes(*[start_process(increment_record, paths[i % 2], i) for i in range(4)])
+    assert list(paths[0].read_bytes()[:5]) == [100, 100, 100, 100, 0]
+
+
+def test_copies_of_a_large_mapping_are_discarded_without_losing_a_store(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    first_path, second_path = (mount / "file" for mount in cluster.mounts)
+    block, block_count = b"." * (1 << 20), 260
+    with add_mount(cluster, "-o", "hard") as (mount_point, _), \
+            open(mount_point / "file", "wb") as file:
+        file.writelines([block] * block_count)
+    with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_RDONLY) as second:
+        mapping[:1] = b"a"
+        assert set(mapping[1::mmap.PAGESIZE]) == set(b".")
+        # Otherwise the kernel would write the page after 30 s.
+        wait_until(lambda: os.pread(second, 2, 0) == b"a.", timeout=10)
+        mapping[1:2] = b"b"
+        mapping.flush()
+        assert os.pread(second, 3, 0) == b"ab."
 
 
 def test_store_fails_after_the_loss_of_a_lock_on_another_file(start_cluster):

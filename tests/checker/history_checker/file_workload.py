@@ -176,9 +176,17 @@ class RecordedFile:
         return self._record_read(self._get_file().read, offset, _MAX_READ_CELLS, failure_result)
 
     def _transfer_cells(self, file: MountFile, offset: int) -> None:
+        def transfer_range(length: int, byte_offset: int) -> bytes:
+            data = file.transfer(length, byte_offset)
+            # The kernel can shorten a copy to a truncated size, and then read a longer version.
+            if len(data) < length and self._actions is not _LOG_ACTIONS:
+                return file.read(length, byte_offset)
+            return data
+
         result, cell_count = self._record("size", lambda: self._count_cells(file.get_size()))
         if result == Result.OK and cell_count > offset:
-            self._record_read(file.transfer, offset, min(_MAX_READ_CELLS, int(cell_count) - offset))
+            max_cell_count = min(_MAX_READ_CELLS, int(cell_count) - offset)
+            self._record_read(transfer_range, offset, max_cell_count)
 
     def _record_read(
         self, read: Callable[[int, int], bytes], offset: int, max_cell_count: int,
