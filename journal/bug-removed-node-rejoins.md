@@ -10,9 +10,9 @@ The bans were in the controller's store, but the controller is rebuilt from the 
 
 ## Fix
 
-They are in the map. Only a full map carries them, which every removal already forces. Bans that earlier releases stored still
-apply, until a recovery of the controller.
+They are in the map. The first fix left the bans of earlier releases in the store, so a recovery still lost them. The controller now
+adds them to the map when it loads it, and every delta carries the list.
 
 ## Test
 
-`test_removed_node_stays_banned_after_controller_recovery`.
+`test_removed_node_stays_banned_after_controller_recovery`, `ControllerTest.BanOfAnEarlierReleaseReachesTheMapOfEveryNode`.

@@ -16,6 +16,7 @@ proto::ClusterMap copy_header_fields(const proto::ClusterMap& source) {
   map.set_are_partitions_suspended(source.are_partitions_suspended());
   if (source.has_suspension_owner()) *map.mutable_suspension_owner() = source.suspension_owner();
   map.set_rollback_epoch(source.rollback_epoch());
+  *map.mutable_banned_node_ids() = source.banned_node_ids();
   return map;
 }
 
@@ -24,7 +25,6 @@ Result<proto::ClusterMap> merge_delta(const proto::ClusterMap& base,
   proto::ClusterMap map = copy_header_fields(delta);
   *map.mutable_nodes() = base.nodes();
   *map.mutable_groups() = base.groups();
-  *map.mutable_banned_node_ids() = base.banned_node_ids();
   for (const proto::NodeRecord& node : delta.nodes()) put_node_record(map, node);
   for (const proto::GroupRecord& group : delta.groups()) {
     if (!replace_group_record(map, group)) {
@@ -47,6 +47,7 @@ proto::ClusterMapUpdate create_map_update(const proto::ClusterMap& map, uint64_t
   proto::ClusterMap& delta = *update.mutable_map() = copy_header_fields(map);
   if (known_version >= map.version()) {
     delta.clear_backup_retention();
+    delta.clear_banned_node_ids();
     return update;
   }
   for (const proto::NodeRecord& node : map.nodes()) {

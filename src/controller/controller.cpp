@@ -22,7 +22,15 @@ Controller::Controller(Replica& replica, ClusterView& view, const ControllerOpti
 void Controller::load_map() {
   map_.Clear();
   epoch_start_time_ = replica_.get_runtime().get_time();
-  if (replica_.get_store().get_record(kMapKey, map_)) publish_map();
+  if (!replica_.get_store().get_record(kMapKey, map_)) return;
+  const std::string prefix = encode_key(kBannedNodeTag);
+  replica_.get_store().scan(prefix, get_prefix_end(prefix),
+                            [&](std::string_view key, std::string_view) {
+                              const auto node_id = decode_key_integer<NodeId>(key, prefix.size());
+                              if (!is_node_banned(node_id)) map_.add_banned_node_ids(node_id);
+                              return true;
+                            });
+  publish_map();
 }
 
 void Controller::publish_map() {
@@ -95,8 +103,7 @@ void Controller::log_change(const proto::MapChange& change) const {
 }
 
 bool Controller::is_node_banned(NodeId node_id) const {
-  return std::ranges::count(map_.banned_node_ids(), node_id) > 0 ||
-         replica_.get_store().get_view(encode_key(kBannedNodeTag, node_id)).has_value();
+  return std::ranges::count(map_.banned_node_ids(), node_id) > 0;
 }
 
 Task<Result<void>> Controller::change_map(ChangePlanner planner, Deadline deadline) {

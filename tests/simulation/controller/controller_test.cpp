@@ -1,6 +1,7 @@
 #include <set>
 
 #include "cluster/map_records.h"
+#include "common/key_encoding.h"
 #include "controller/bootstrap.h"
 #include "controller/methods.h"
 #include "support/result_assertions.h"
@@ -155,6 +156,24 @@ TEST_P(ControllerTest, DrainedLeaderIsRemovedAndCannotRegisterAgain) {
   simulator_.run_for(5s);
   EXPECT_EQ(find_node_record(get_map(), node_id), nullptr);
   EXPECT_TRUE(wait_until_groups_are_whole());
+}
+
+// `admin recover controller` starts from the map of any node.
+TEST_P(ControllerTest, BanOfAnEarlierReleaseReachesTheMapOfEveryNode) {
+  constexpr NodeId kBannedId = 77;
+  simulator_.run_for(2s);
+  for (int i = 0; i < cluster_.get_node_count(); ++i) {
+    const auto replica = cluster_.find_node(i)->find_group_host()->find_replica(kControllerGroupId);
+    if (!replica) continue;
+    replica->get_store().put(encode_key('b', kBannedId), {});
+    replica->get_state_machine().handle_snapshot_installed();
+  }
+  ASSERT_TRUE(is_ok(call_controller(kRaiseEpoch)));
+  simulator_.run_for(5s);
+  for (int i = 0; i < cluster_.get_node_count(); ++i) {
+    const auto map = cluster_.find_node(i)->get_cluster_view().get_map();
+    EXPECT_EQ(std::ranges::count(map->banned_node_ids(), kBannedId), 1) << "node." << i;
+  }
 }
 
 TEST_P(ControllerTest, ColdStartKeepsTheEpochAndRefusesASecondBootstrap) {
