@@ -1,21 +1,22 @@
-# A start waits for a disk that begins to hang during its recovery (open)
-
-Found by a model that read the project's own records.
+# A start waited for a disk that began to hang during its recovery
 
 ## Symptom
 
-A node whose disk passes the test write, and then hangs before its recovery ends, does not start with its other disks.
-No data is lost, and the node counts as down.
+Found by a model that read the project's own records. A node whose disk passed the test write, and then hung, did not start with
+its other disks.
 
 ## Cause
 
-Recovery runs on the event loop, and creates objects that belong to it.
+Recovery makes blocking calls on the event loop, and creates objects that belong to it.
 
 ## Fix
 
-None was attempted: the recovery of the journal, the index and the replicas would have to move to other threads. Remove
-the directory from `directories` until the disk is replaced.
+On a node with several disks, each such call runs on a thread that owns its arguments, and the loop waits for it. After a minute
+in which that thread has not run, the disk fails. A fixed timeout would also fail the opening of a large store. Cost: one thread
+per call during a start, and one more virtual call per disk operation.
+
+Restarting the process without the disk does not work: `execve` waits for the hung thread, and so does a service manager.
 
 ## Tests
 
-`test_node_starts_without_a_disk_that_hangs_during_its_recovery` is expected to fail.
+`test_node_starts_without_a_disk_that_hangs_during_its_recovery`, for a data disk and for that of the replicas.

@@ -15,5 +15,5 @@ storage role, opened first, lacked. Both now use one function. A node whose repl
 
 A second restart, after the other program has taken the reserve too, fails with `no_space` until space is freed.
 
-A failed flush of the index still fails the disk until a restart. A retry would see the memtable's newer rows, find partial blocks
+A failed flush of the index is [repeated with the same batch](bug-stores-fail-on-exhaustion.md). A new checkpoint would see the memtable's newer rows, find partial blocks
 absent that it expects, and drop them as damaged.

@@ -65,4 +65,4 @@ only in failed writes, which are new fragments on the frozen disk: 114 to 129 pe
 
 ## Left open
 
-- Disks that pass the test at the start are recovered one after another, without a timeout.
+- Disks that pass the test at the start are recovered one after another, [each with its own timeout](bug-start-waits-for-hung-disk.md).

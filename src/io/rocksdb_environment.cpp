@@ -20,7 +20,6 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kRetryDelay = 10ms;
-constexpr int kMaxRetryCount = 1min / kRetryDelay;
 
 thread_local bool is_background_thread = false;
 
@@ -42,11 +41,9 @@ bool lacks_descriptor(const rocksdb::IOStatus& status) {
 
 template <typename Open>
 rocksdb::IOStatus open_with_retries(Open open) {
-  for (int retry_count = 0;; ++retry_count) {
+  while (true) {
     rocksdb::IOStatus status = open();
-    if (!is_background_thread || !lacks_descriptor(status) || retry_count == kMaxRetryCount) {
-      return status;
-    }
+    if (!is_background_thread || !lacks_descriptor(status)) return status;
     std::this_thread::sleep_for(kRetryDelay);
   }
 }

@@ -9,7 +9,7 @@ struct Options;
 namespace quorumfs {
 
 // Sets a file system that supports try_without_disk_reads(). It also makes flushes and compactions
-// wait for up to a minute if the process has no free descriptor, because RocksDB refuses all writes
+// wait while the process has no free descriptor, because RocksDB refuses all writes
 // after one of them has failed.
 void install_file_system(rocksdb::Options& options);
 

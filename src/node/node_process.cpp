@@ -12,6 +12,7 @@
 #include "io/delayed_network.h"
 #include "io/event_loop.h"
 #include "io/rocksdb_store.h"
+#include "io/stall_detector.h"
 #include "io/threaded_network.h"
 #include "node/directory_check.h"
 #include "node/hung_disk_exit.h"
@@ -19,6 +20,7 @@
 #include "node/node.h"
 #include "node/node_check.h"
 #include "node/startup_disk_probe.h"
+#include "node/startup_timeout_disk.h"
 #include "rpc/secure_network.h"
 
 namespace quorumfs {
@@ -84,8 +86,26 @@ void exit_if_disks_hang(const std::vector<Disk*>& hung_disks,
   exit_with_hung_disks(working_directories);
 }
 
+// A disk that has timed out fails every call at once, so the next attempt starts without it.
+Task<Result<std::unique_ptr<Node>>> start_node(NodeEnvironment environment, NodeOptions options,
+                                               std::atomic<std::thread::id>& startup_thread_id) {
+  const auto count_hung_disks = [&] {
+    return std::ranges::count_if(environment.disks, [](const NodeDisk& source) {
+      return source.disk != nullptr && source.disk->get_oldest_operation_id();
+    });
+  };
+  while (true) {
+    const auto hung_count = count_hung_disks();
+    startup_thread_id = std::this_thread::get_id();
+    Result<std::unique_ptr<Node>> node = co_await Node::start(environment, options);
+    startup_thread_id = std::thread::id();
+    if (node || count_hung_disks() == hung_count) co_return node;
+  }
+}
+
 Task<Result<void>> serve_until_stopped(NodeEnvironment environment, const NodeConfig& config,
-                                       StopSignals& signals) {
+                                       StopSignals& signals,
+                                       std::atomic<std::thread::id>& startup_thread_id) {
   Runtime& runtime = environment.runtime;
   std::map<const Disk*, std::filesystem::path> directories;
   for (const NodeDisk& source : environment.disks) {
@@ -97,7 +117,7 @@ Task<Result<void>> serve_until_stopped(NodeEnvironment environment, const NodeCo
   NodeOptions options = config.options;
   options.storage.core_count = ::get_nprocs();
   QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node,
-                          co_await Node::start(std::move(environment), options));
+                          co_await start_node(std::move(environment), options, startup_thread_id));
   QFS_CO_ASSIGN_OR_RETURN(const std::shared_ptr<void> endpoint,
                           start_metrics_endpoint(runtime.get_metrics(), config.metrics_address));
   TaskScope scope(runtime);
@@ -139,6 +159,7 @@ Result<void> run_node_process(const NodeConfig& config) {
   const std::vector<Result<void>> probe_results =
       loop.run_task(probe_directories(loop, config.directories, signals.first));
   if (signals.first.is_set()) return {};
+  std::atomic<std::thread::id> startup_thread_id;
   std::vector<std::unique_ptr<Disk>> disks;
   for (size_t i = 0; i < config.directories.size(); ++i) {
     const std::string& directory = config.directories[i];
@@ -151,11 +172,15 @@ Result<void> run_node_process(const NodeConfig& config) {
     }
     if (!disk) QFS_LOG_ERROR("{}", format_error(disk.error()));
     const Result<void> open_result = disk.map([](const auto&) {});
+    if (disk && config.directories.size() > 1) {
+      disk = add_startup_timeout(std::move(*disk), startup_thread_id, StallDetector::kTimeout);
+    }
     disks.push_back(disk ? std::move(*disk) : nullptr);
     environment.disks.push_back(
         {disks.back().get(), directory, open_result, open_result && is_mount_point(directory)});
   }
-  return loop.run_task(serve_until_stopped(std::move(environment), config, signals));
+  return loop.run_task(
+      serve_until_stopped(std::move(environment), config, signals, startup_thread_id));
 }
 
 }  // namespace quorumfs

@@ -3,6 +3,7 @@
 #include "common/key_encoding.h"
 #include "common/log.h"
 #include "io/detached_task.h"
+#include "io/key_value_copy.h"
 #include "io/restart_reserve.h"
 
 namespace quorumfs {
@@ -12,6 +13,7 @@ constexpr char kDirectory[] = "replication";
 constexpr char kJournalPath[] = "replication/journal";
 constexpr char kStorePath[] = "replication/store";
 constexpr char kReservePath[] = "replication/reserve";
+constexpr Duration kNoSpaceRetryInterval = 1s;
 
 constexpr std::string_view kFormatVersion = "1";
 constexpr std::string_view kFormatVersionKey = "V";
@@ -26,22 +28,6 @@ constexpr uint8_t kLastPartFlag = 2;
 
 // Covers a checkpoint, and a temporary lack of descriptors.
 constexpr Duration kJournalRecheckDelay = 1min;
-
-// Makes the views of `updates` refer to the returned buffer.
-Buffer copy_referenced_bytes(std::vector<KeyValueUpdate>& updates) {
-  size_t byte_count = 0;
-  for (const KeyValueUpdate& update : updates)
-    byte_count += update.key.size() + update.value.size();
-  Buffer bytes = Buffer::allocate(byte_count);
-  char* output = bytes.get_mutable_data();
-  for (KeyValueUpdate& update : updates) {
-    for (std::string_view* view : {&update.key, &update.value}) {
-      *view = {output, view->copy(output, view->size())};
-      output += view->size();
-    }
-  }
-  return bytes;
-}
 
 Result<void> write_records(KeyValueStore& store, uint64_t data_id,
                            const std::string& encoded_records) {
@@ -201,7 +187,14 @@ Task<Result<void>> ReplicaStorage::wait_until_durable(uint64_t sequence) {
 
 Task<Result<void>> ReplicaStorage::run_store_call(std::function<Result<void>()> function) {
   QFS_CO_RETURN_IF_ERROR(check_result({}));
-  Result<void> result = co_await disk_.run(std::move(function));
+  // RocksDB accepts writes again once the file system has space. Until then the disk counts as
+  // hung, so that the controller replaces the replicas after a minute.
+  Disk::Operation operation(disk_);
+  Result<void> result = co_await disk_.run(std::ref(function));
+  while (has_error(result, ErrorCode::kNoSpace) && !failure_) {
+    co_await runtime_.sleep_for(kNoSpaceRetryInterval);
+    result = co_await disk_.run(std::ref(function));
+  }
   co_return has_error(result, ErrorCode::kProtocolError) ? result : check_result(result);
 }
 

@@ -348,7 +348,7 @@ Task<Result<void>> FragmentStore::store_scrub_progress(proto::ScrubProgress prog
   FragmentIndex::Batch batch;
   batch.put_scrub_progress(progress);
   const Result<void> result = co_await disk_.run([&] { return index_.commit_batch(batch); });
-  if (!result) record_failure(result.error());
+  if (!result && !has_error(result, ErrorCode::kNoSpace)) record_failure(result.error());
   co_return result;
 }
 

@@ -70,6 +70,8 @@ class FragmentStore {
   // drops nothing.
   Task<Result<Buffer>> read_ranges(FragmentPointer fragment, RangeSet ranges, CacheMode cache_mode);
 
+  // Removes the non-empty `blocks` from the fragment, and calls the damage handler.
+  void drop_damaged_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
   // Succeeds once the deletion is durable and the files are removed. Idempotent.
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys);
   // Removes the files that a crash has left for fragments without ranges.
@@ -112,7 +114,6 @@ class FragmentStore {
   void drop_blocks(const FragmentPointer& fragment, Range blocks);
   Task<void> report_if_still_unreadable(FragmentPointer fragment, RangeSet ranges);
   Task<bool> has_read_error(FragmentPointer fragment, RangeSet ranges);
-  void drop_damaged_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
   Task<Result<void>> remove_unused_files(std::vector<FragmentPointer> fragments);
 
   // fragment_store_write.cpp
@@ -128,6 +129,7 @@ class FragmentStore {
   void request_checkpoint();
   Task<void> watch_journal();
   Task<void> run_checkpoints();
+  Task<void> refuse_writes_until_retry(Error error);
   Task<Result<void>> write_checkpoint();
   Task<Result<bool>> store_snapshots(std::span<const FragmentPointer> fragments,
                                      std::span<const FragmentSnapshot> snapshots,

@@ -41,12 +41,7 @@ Task<void> FragmentStore::run_checkpoints() {
       if (checkpoint_error_) QFS_LOG_INFO("disk {}: checkpoints succeed again", disk_index_);
       checkpoint_error_.reset();
     } else if (is_retryable_write_error(result.error())) {
-      if (!checkpoint_error_) {
-        QFS_LOG_WARNING("disk {}: refusing writes until a checkpoint succeeds: {}", disk_index_,
-                        format_error(result.error()));
-      }
-      checkpoint_error_ = result.error();
-      co_await runtime_.sleep_for(kRetryInterval);
+      co_await refuse_writes_until_retry(result.error());
     } else {
       record_failure(result.error());
     }
@@ -56,8 +51,17 @@ Task<void> FragmentStore::run_checkpoints() {
   record_failure(*get_failure());
 }
 
+Task<void> FragmentStore::refuse_writes_until_retry(Error error) {
+  if (!checkpoint_error_) {
+    QFS_LOG_WARNING("disk {}: refusing writes until a checkpoint succeeds: {}", disk_index_,
+                    format_error(error));
+  }
+  checkpoint_error_ = std::move(error);
+  co_await runtime_.sleep_for(kRetryInterval);
+}
+
 Task<Result<void>> FragmentStore::write_checkpoint() {
-  const auto permit = co_await file_mutex_.acquire();
+  std::optional<Semaphore::Permit> permit = co_await file_mutex_.acquire();
   QFS_CO_RETURN_IF_ERROR(check_health());
   is_checkpoint_requested_ = false;
   const uint64_t sequence = journal_->get_last_sequence();
@@ -83,8 +87,20 @@ Task<Result<void>> FragmentStore::write_checkpoint() {
     request_checkpoint();
     co_return is_stored.map([](bool) {});
   }
-  if (const auto result = co_await disk_.run([&] { return index_.commit_batch(batch); }); !result) {
-    record_failure(result.error());
+  // The index may show the rows of a failed commit, so no other checkpoint can follow it. RocksDB
+  // accepts writes again once the file system has space for a memtable.
+  while (!get_failure()) {
+    const Result<void> result = co_await disk_.run([&] { return index_.commit_batch(batch); });
+    if (!has_error(result, ErrorCode::kNoSpace)) {
+      if (!result) record_failure(result.error());
+      break;
+    }
+    // Removals of files can free that space.
+    permit.reset();
+    co_await refuse_writes_until_retry(result.error());
+    co_await measure_free_space();
+    checkpoint_finished_.notify_all();
+    permit = co_await file_mutex_.acquire();
   }
   QFS_CO_RETURN_IF_ERROR(check_health());
   QFS_CO_RETURN_IF_ERROR(co_await journal_->release_records(sequence));

@@ -4,10 +4,12 @@ import contextlib
 import errno
 import os
 import shutil
+import subprocess
 import time
 
 import pytest
 
+from administration import read_file, write_file
 from disk_support import mount_tmpfs
 from local_cluster import run_quorumfs, wait_until
 
@@ -17,6 +19,16 @@ def fill_file_system(directory):
         while True:
             file.write(bytes(1 << 20))
     assert error.value.errno == errno.ENOSPC
+
+
+def enlarge_file_systems(directories):
+    """RocksDB resumes only with space for a whole memtable, which these disks never have."""
+    for directory in directories:
+        subprocess.run(["mount", "-o", "remount,size=128m", directory], check=True)
+
+
+def count_logs_with(cluster, text):
+    return sum(text in cluster.read_log(index) for index in range(cluster.node_count))
 
 
 @pytest.fixture
@@ -62,6 +74,42 @@ def test_nodes_restart_on_full_file_systems(cluster_on_small_disks):
     assert cluster.run_command("get", "--quiet", "/file", "-").stdout == contents
 
 
+def test_disks_survive_checkpoints_on_full_file_systems(cluster_on_small_disks):
+    cluster, disks = cluster_on_small_disks
+    # Its shards are shorter than a block, so the next checkpoint writes only to the index.
+    contents = write_file(cluster, "/file", 1000)
+    for disk in disks:
+        fill_file_system(disk)
+    wait_until(lambda: count_logs_with(cluster, "storage/index: IO error") > 4)
+    assert read_file(cluster, "/file") == contents
+
+    enlarge_file_systems(disks)
+    wait_until(lambda: cluster.run_command(
+        "put", "-", "/new", input="new", check=False).returncode == 0)
+    cluster.run_command("backfill", "wait", "--timeout", 120)
+    cluster.kill_nodes(range(cluster.node_count))
+    cluster.start()
+    assert read_file(cluster, "/file") == contents
+
+
+def test_replicas_survive_checkpoints_on_full_file_systems(cluster_on_small_disks):
+    cluster, disks = cluster_on_small_disks
+    run_quorumfs("cluster", "up", cluster.directory, "--mounts", 1)
+    for disk in disks:
+        fill_file_system(disk)
+
+    def have_checkpoints_failed():
+        # A refused change is in the journals too.
+        with contextlib.suppress(OSError):
+            os.setxattr(cluster.directory / "mnt0", "user.thumbnail", os.urandom(60_000))
+        return count_logs_with(cluster, "replication/store/") >= 5
+
+    wait_until(have_checkpoints_failed)
+    enlarge_file_systems(disks)
+    wait_until(lambda: cluster.run_command("mkdir", "-p", "/new", check=False).returncode == 0)
+    assert count_logs_with(cluster, "stopping all replicas") == 0
+
+
 def test_deletions_end_the_refusals_of_full_metadata_disks(cluster_on_small_disks):
     cluster, _ = cluster_on_small_disks
     run_quorumfs("cluster", "up", cluster.directory, "--mounts", 1)
@@ -73,6 +121,7 @@ def test_deletions_end_the_refusals_of_full_metadata_disks(cluster_on_small_disk
             # The margin of these small disks must outlast the delay of a heartbeat.
             time.sleep(0.1)
     assert error.value.errno == errno.ENOSPC
+    wait_until(lambda: "are nearly full" in cluster.run_command("status").stdout)
     for path in mount.iterdir():
         path.unlink()
     wait_until(lambda: cluster.run_command("mkdir", "/new", check=False).returncode == 0)

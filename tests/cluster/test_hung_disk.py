@@ -6,20 +6,23 @@ import os
 import select
 import shutil
 import signal
+import socket
 import subprocess
-import time
 
-import pytest
-
-from administration import find_node, read_file, write_file
+from administration import find_node, get_node_address, read_file, write_file
 from disk_support import freeze_file_system, mount_ext4_image
-from known_issue import KnownIssue, check_known_issue
 from local_cluster import BINARY, wait_until
 
 
 def wait_for_exit(process_descriptor):
     assert select.select([process_descriptor], [], [], 60)[0]
     os.close(process_descriptor)
+
+
+def accepts_connections(cluster, index):
+    with socket.socket() as connection:
+        connection.settimeout(5)
+        return connection.connect_ex(get_node_address(cluster, index)) == 0
 
 
 def is_locked(directory):
@@ -119,23 +122,24 @@ def test_hung_disk_is_named_and_does_not_block_a_restart(start_cluster, tmp_path
         wait_until(lambda: not is_locked(disk.with_name("disk.0")))
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True,
-                   reason="a start recovers its disks on the event loop, without a timeout")
 def test_node_starts_without_a_disk_that_hangs_during_its_recovery(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0, arguments=["--disks", 2])
-    cluster.kill_nodes([0])
-    # Opening a FIFO blocks like a hung disk, but only after the node's test write.
-    path = cluster.directory / "node.0/disk.1/storage/index/CURRENT"
-    path.unlink()
-    os.mkfifo(path)
-    with subprocess.Popen(
-        [BINARY, "node", "--config", cluster.directory / "config/node.0.toml"]
-    ) as node:
-        try:
-            deadline = time.monotonic() + 75
-            while not find_node(cluster, "node.0")["is_responding"]:
-                assert node.poll() is None
-                check_known_issue(time.monotonic() < deadline, "node.0 has not started in 75 s")
-                time.sleep(5)
-        finally:
-            node.kill()
+    paths = ["disk.1/storage/index/CURRENT", "disk.0/replication/store/CURRENT"]
+    cluster.kill_nodes(range(len(paths)))
+    with contextlib.ExitStack() as stack:
+        processes = []
+        for index, path in enumerate(paths):
+            # Opening a FIFO blocks like a hung disk, but only after the node's test write.
+            (cluster.directory / f"node.{index}" / path).unlink()
+            os.mkfifo(cluster.directory / f"node.{index}" / path)
+            processes.append(stack.enter_context(subprocess.Popen(
+                [BINARY, "node", "--config", cluster.directory / f"config/node.{index}.toml"])))
+            stack.callback(processes[-1].kill)
+        for index, path in enumerate(paths):
+            wait_until(lambda: accepts_connections(cluster, index), timeout=180)
+            disks = wait_until(lambda: find_node(cluster, f"node.{index}")["disks"])
+            (failed_disk,) = (disk for disk in disks if disk["error"])
+            assert failed_disk["directory"].endswith(path.split("/")[0])
+            wait_until(lambda: find_node(cluster, f"node.{index}")["state"] == "up")
+            processes[index].terminate()
+            assert processes[index].wait(timeout=60) == 0

@@ -149,6 +149,25 @@ TEST(RocksDbStoreTest, FlushWaitsForAFreeDescriptor) {
   EXPECT_TRUE(is_ok(store->flush()));
 }
 
+TEST(RocksDbStoreTest, StoreSurvivesMoreThanAMinuteWithoutAFreeDescriptor) {
+  const std::string directory = fmt::format("rocksdb-exhaustion-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  auto store = get_value(open_rocksdb_store(directory));
+  get_value(store->write(std::array{KeyValueUpdate{.key = "stored", .value = "value"}}));
+  get_value(store->flush());
+  store.reset();
+  store = get_value(open_rocksdb_store(directory));
+  get_value(store->write(std::array{KeyValueUpdate{.key = "new", .value = "value"}}));
+  std::future<Result<void>> flush;
+  {
+    const ScopedDescriptorLimit limit(0);
+    EXPECT_EQ(get_value(store->get("stored")), "value");
+    flush = std::async(std::launch::async, [&] { return store->flush(); });
+    flush.wait_for(std::chrono::seconds(65));
+  }
+  EXPECT_TRUE(is_ok(flush.get()));
+}
+
 constexpr uint64_t kDeletedKeyCount = 50'000;
 
 void write_consecutive_keys(KeyValueStore& store, KeyValueUpdate::Kind kind) {

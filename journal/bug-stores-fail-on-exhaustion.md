@@ -1,0 +1,24 @@
+# A full file system, or a minute without descriptors, failed disks until a restart
+
+## Symptom
+
+Found by a model that read the project's own records. Within 10 s after another program had filled the file systems, most of 14
+disks had failed and reads gave `unavailable`. The replicas stopped at their next checkpoint, and stayed stopped once space was
+free. The case of descriptors follows from the retry limit in the source.
+
+## Cause
+
+Any failed flush of RocksDB counted as a failure of the disk.
+
+## Fix
+
+RocksDB resumes by itself once a memtable fits, so the same batch is repeated. Reads and deletions continue meanwhile. Replicas
+that wait for a minute count as hung, and are replaced. The wait for a descriptor has no limit; reads need none.
+
+A bad sector that a restart has to verify still fails its disk, because the node cannot tell what the sector held. That is one
+loss, and is rebuilt.
+
+## Tests
+
+`test_disks_survive_checkpoints_on_full_file_systems`, `test_replicas_survive_checkpoints_on_full_file_systems`,
+`RocksDbStoreTest.StoreSurvivesMoreThanAMinuteWithoutAFreeDescriptor`.
