@@ -16,10 +16,6 @@ A read error proves no loss, so the block was not dropped. The only remedy was a
 A block that is still unreadable after a minute is omitted from the node's answers, which are marked as partial. It is
 dropped only when a rebuild brings its replacement.
 
-A wrong shard under valid checksums is still not corrected in such a segment. Only the client's checksums can tell which
-shards are right, and the cluster lacks the backup's extents. The scrub reports it.
-
 ## Tests
 
-`BackupRepairTest.UnreadableSectorIsRebuilt`. `test_wrong_shard_that_only_a_backup_refers_to_is_corrected` is expected
-to fail.
+`BackupRepairTest.UnreadableSectorIsRebuilt`.

@@ -34,6 +34,9 @@ so a node can still move to a new address.
 The clone does not exit: systemd would restart it every 2 s until it won. It stops its roles and sends heartbeats that
 only report it, which also survives a change of the controller's leader without a stored record.
 
+A clone that starts while its original is down cannot be told from a restored disk image. It is one loss, and is repaired:
+`test_clone_that_replaces_its_stopped_original_loses_nothing`.
+
 ## A disk that is not mounted
 
 Only file permissions kept a node from creating its directory on the root file system. Never creating a directory is

@@ -59,7 +59,6 @@ located shard is logged, since it usually names the machine with bad memory, and
 Each node still reads its own blocks, so that its scrub depends on no other node. A pass therefore reads every block twice,
 and takes twice as long at the same rate.
 
-## Left open
+## Later work
 
-- A segment that only a backup refers to is not rewritten. Its mismatch is logged and counted at every pass.
-- A bit that flips in the client before parity is computed gives a codeword with a wrong cell. Readers get an error.
+[Wrong shards of backups](bug-wrong-shards-not-corrected.md), and [errors in the client](bug-client-memory-errors.md).

@@ -131,7 +131,8 @@ Json sum_capacity(const Json& nodes) {
   for (const Json& node : nodes) {
     if (!node["is_responding"]) continue;
     if (node["capacity_bytes"] != 0 && !node["is_draining"]) {
-      available_bytes.push_back(node["available_bytes"]);
+      // Clients use a node only once the cluster map shows its free space.
+      available_bytes.push_back(node["is_full"] ? 0 : node["available_bytes"].get<uint64_t>());
     }
     for (const auto& item : capacity.items()) {
       item.value() = item.value().get<uint64_t>() + node[item.key()].get<uint64_t>();
@@ -252,7 +253,8 @@ std::vector<std::string> list_problems(const Json& report) {
 
 // The survey finds a failure or restart seconds before the cluster map has it.
 Task<MaintenanceSummary> fetch_maintenance_summary(ClusterConnection& cluster,
-                                                   const NodeObservations& observations) {
+                                                   const NodeObservations& observations,
+                                                   bool covers_latest_writes) {
   proto::GetMaintenanceStatusRequest request;
   for (const auto& [node_id, observation] : observations) {
     const proto::NodeRecord* node = cluster.view.find_node(node_id);
@@ -262,19 +264,20 @@ Task<MaintenanceSummary> fetch_maintenance_summary(ClusterConnection& cluster,
   }
   const Duration timeout = kPartitionTimeout + 5ms * cluster.view.get_map()->partition_count();
   return collect_maintenance_summary(cluster.group_client, cluster.view, std::move(request),
-                                     cluster.get_deadline(timeout));
+                                     cluster.get_deadline(timeout), covers_latest_writes);
 }
 
 }  // namespace
 
-Task<Json> collect_status_report(ClusterConnection& cluster) {
+Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_writes) {
   NodeObservations observations = co_await survey_nodes(cluster);
   const std::shared_ptr<const proto::ClusterMap> map = cluster.view.get_map();
   std::optional<std::vector<std::string>> identity_problems;
   TaskScope scope(cluster.loop);
   scope.spawn(
       detail::store_result(list_identity_problems(cluster, observations), identity_problems));
-  const MaintenanceSummary maintenance = co_await fetch_maintenance_summary(cluster, observations);
+  const MaintenanceSummary maintenance =
+      co_await fetch_maintenance_summary(cluster, observations, covers_latest_writes);
   co_await scope.join();
 
   const Json nodes = describe_nodes(*map, observations);
@@ -307,6 +310,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster) {
       {"nodes", nodes},
       {"controller", controller},
       {"partitions", partitions}};
+  if (!space_problems.empty()) report["capacity"]["writable_bytes"] = 0U;
   report["problems"] = list_problems(report);
   for (const std::string& problem : space_problems) report["problems"].push_back(problem);
   if (const ClusterSpace space = estimate_cluster_space(*map);

@@ -44,16 +44,20 @@ inline bool is_backup_retained(const proto::BackupRetention& retention, uint64_t
 
 // Returns true if a retained backup may refer to the segment.
 inline bool is_needed_by_backup(const proto::SegmentRecord& record,
-                                const proto::BackupRetention& retention) {
+                                const proto::BackupRetention& retention,
+                                bool are_fragments_deleted) {
   const Epoch epoch = get_segment_epoch(record.layout().segment_id());
   if (!record.is_retained()) return epoch <= retention.epoch();
   return std::ranges::any_of(
       list_retained_backups(retention), [&](const proto::RetainedBackup& backup) {
-        // That record stands for many backups, and outlives those that refer to the segment.
+        // That record stands for many backups, and outlives those that refer
+        // to the segment. So a restore can bring back the record of a
+        // segment that an earlier release has reclaimed.
+        const uint64_t expiry_clock_ms = record.retained_since_clock_ms() +
+                                         backup.duration_seconds() * 1000 +
+                                         get_max_retention_clock_lag(retention) / 1ms;
         if (backup.backup_id() == 0 &&
-            retention.clock_ms() >= record.retained_since_clock_ms() +
-                                        backup.duration_seconds() * 1000 +
-                                        get_max_retention_clock_lag(retention) / 1ms) {
+            (are_fragments_deleted || retention.clock_ms() >= expiry_clock_ms)) {
           return false;
         }
         return epoch <= backup.epoch() &&

@@ -152,8 +152,9 @@ proto::StorageUsage NodeMonitor::sum_usage(const proto::ClusterMap& map) const {
     const bool has_report = report != reports_.end();
     capacity_bytes.push_back(has_report ? report->second.heartbeat.usage().capacity_bytes()
                                         : node.capacity_bytes());
-    available_bytes.push_back(has_report ? report->second.heartbeat.usage().available_bytes()
-                                         : estimate_available_bytes(node));
+    available_bytes.push_back(has_report && !node.is_full()
+                                  ? report->second.heartbeat.usage().available_bytes()
+                                  : estimate_available_bytes(node));
   }
   proto::StorageUsage sum;
   sum.set_capacity_bytes(compute_shard_capacity(std::move(capacity_bytes)) * kShardCount);

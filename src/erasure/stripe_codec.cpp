@@ -8,9 +8,7 @@
 #include "erasure/reed_solomon.h"
 
 namespace quorumfs {
-namespace {
 
-// The cell's address seeds its checksum, so that a misplaced cell is detected like a damaged one.
 uint32_t compute_cell_checksum(SegmentId segment_id, int shard_index, uint64_t cell_offset,
                                std::string_view cell_data) {
   std::array<unsigned char, 17> address;
@@ -21,8 +19,6 @@ uint32_t compute_cell_checksum(SegmentId segment_id, int shard_index, uint64_t c
       compute_crc32c({reinterpret_cast<const char*>(address.data()), address.size()});
   return compute_crc32c(cell_data, seed);
 }
-
-}  // namespace
 
 Buffer encode_data_shard(std::span<const PaddedStripe> stripes, SegmentId segment_id,
                          uint64_t fragment_offset, int shard_index) {

@@ -24,6 +24,10 @@ struct PaddedStripe {
 using DataShards = std::array<Buffer, kDataShardCount>;
 using ParityShards = std::array<Buffer, kParityShardCount>;
 
+// The cell's address seeds its checksum, so that a misplaced cell is detected like a damaged one.
+uint32_t compute_cell_checksum(SegmentId segment_id, int shard_index, uint64_t cell_offset,
+                               std::string_view cell_data);
+
 // Returns data shard `shard_index` of the consecutive `stripes`, which begin at `fragment_offset`.
 // It is its own allocation, so a late shard retains no other.
 Buffer encode_data_shard(std::span<const PaddedStripe> stripes, SegmentId segment_id,

@@ -52,6 +52,7 @@ void FragmentSweeper::delete_orphan(SegmentId segment_id, const proto::FragmentL
 }
 
 Task<Result<void>> FragmentSweeper::wait_for_deletions_on_full_nodes() {
+  co_await sweep_full_nodes();
   const Deadline deadline = context_.runtime.get_time() + kDeletionWaitTimeout;
   std::vector<NodeId> node_ids;
   node_ids.reserve(deletion_queues_.size());
@@ -79,6 +80,20 @@ Task<void> FragmentSweeper::sweep_all_nodes() {
   for (const proto::NodeRecord& node : context_.view.get_map()->nodes()) {
     if (node.has_storage_role()) node_ids.push_back(node.node_id());
   }
+  return sweep_nodes(std::move(node_ids));
+}
+
+Task<void> FragmentSweeper::sweep_full_nodes() {
+  std::vector<NodeId> node_ids;
+  for (const proto::NodeRecord& node : context_.view.get_map()->nodes()) {
+    if (node.is_full() && !has_swept_node(node.node_id()) &&
+        !requested_nodes_.contains(node.node_id()))
+      node_ids.push_back(node.node_id());
+  }
+  if (!node_ids.empty()) co_await sweep_nodes(std::move(node_ids));
+}
+
+Task<void> FragmentSweeper::sweep_nodes(std::vector<NodeId> node_ids) {
   const auto run_worker = [&]() -> Task<void> {
     while (!node_ids.empty()) {
       const NodeId node_id = node_ids.back();
@@ -97,6 +112,7 @@ Task<Result<void>> FragmentSweeper::delete_fragments(NodeId node_id,
     co_return make_error(ErrorCode::kNotSent, "node_id={:#x} is not up", node_id);
   }
   proto::DeleteFragmentsRequest request;
+  request.set_lineage(context_.replica.get_status().lineage());
   request.mutable_fragments()->Add(fragments.begin(), fragments.end());
   QFS_CO_RETURN_IF_ERROR(
       co_await context_.rpc_client.call(*context_.view.find_peer(node_id), kDeleteFragments,
@@ -196,6 +212,7 @@ Task<void> FragmentSweeper::sweep_node(NodeId node_id) {
   do {
     start_id = co_await sweep_page(node_id, *start_id);
   } while (start_id && *start_id != 0);
+  if (start_id) swept_nodes_.insert(node_id);
   if (!start_id && context_.view.find_node(node_id) != nullptr) request_sweep(node_id);
 }
 
@@ -203,6 +220,7 @@ Task<void> FragmentSweeper::sweep_requested_nodes() {
   while (true) {
     co_await context_.runtime.sleep_for(
         context_.runtime.add_jitter(context_.options.reclamation_interval));
+    co_await sweep_full_nodes();
     for (const NodeId node_id : std::set(requested_nodes_)) co_await sweep_node(node_id);
   }
 }

@@ -12,7 +12,7 @@
 namespace quorumfs {
 
 // Deletes the fragments of reclaimed segments and of retired locations from storage nodes. Neither
-// ever becomes valid again, so a deletion is safe however late it arrives.
+// becomes valid again within a lineage, so a deletion is safe however late it arrives.
 class FragmentSweeper {
  public:
   explicit FragmentSweeper(const LeaderContext& context);
@@ -27,6 +27,7 @@ class FragmentSweeper {
   Task<Result<void>> wait_for_deletions_on_full_nodes();
   // Compares all fragments of `node_id` with the table once the node is up.
   void request_sweep(NodeId node_id);
+  bool has_swept_node(NodeId node_id) const { return swept_nodes_.contains(node_id); }
   // Sweeps all nodes that are up. Those that fail are swept later.
   Task<void> sweep_all_nodes();
 
@@ -44,6 +45,9 @@ class FragmentSweeper {
   // Returns where the next page starts, or 0 after the last page.
   Task<Result<SegmentId>> sweep_page(NodeId node_id, SegmentId start_id);
   Task<void> sweep_node(NodeId node_id);
+  Task<void> sweep_nodes(std::vector<NodeId> node_ids);
+  // Sweeps each full node once, for the deletions that earlier leaders did not finish.
+  Task<void> sweep_full_nodes();
   Task<void> sweep_requested_nodes();
   Task<void> sweep_periodically();
 
@@ -54,6 +58,7 @@ class FragmentSweeper {
   TokenBucket deletion_limiter_;
   WaitQueue space_needed_;
   std::set<NodeId> requested_nodes_;
+  std::set<NodeId> swept_nodes_;
   Semaphore adoption_mutex_{1};
   TaskScope tasks_;
 };

@@ -90,7 +90,11 @@ MaintenanceService::MaintenanceService(RpcClient& rpc_client, GroupClient& group
 MaintenanceService::~MaintenanceService() = default;
 
 void MaintenanceService::register_with(GroupHost& group_host) {
-  register_segment_handlers(group_host, state_->view);
+  register_segment_handlers(
+      group_host, state_->view, [state = state_.get()](PartitionId partition_id, NodeId node_id) {
+        const auto entry = state->partitions.find(partition_id);
+        return entry != state->partitions.end() && entry->second->sweeper.has_swept_node(node_id);
+      });
   group_host.add_leader_task(std::bind_front(&State::maintain_partition, state_.get()));
   state_->register_leader_handler(
       group_host, kGetMaintenanceStatus,
@@ -111,6 +115,16 @@ void MaintenanceService::register_with(GroupHost& group_host) {
       [](PartitionMaintenance& maintenance, const proto::RunReclamationRequest& request) {
         return maintenance.reclaimer.poll_step(request);
       });
+  state_->register_leader_handler(
+      group_host, kPollReclamation,
+      [](PartitionMaintenance& maintenance, const proto::RunReclamationRequest& request) {
+        return maintenance.reclaimer.poll_started_step(request);
+      });
+  state_->register_leader_handler(group_host, kCheckUnsealedSegments,
+                                  [](PartitionMaintenance& maintenance, const proto::Empty&) {
+                                    maintenance.segments.check_unsealed_segments();
+                                    return proto::Empty();
+                                  });
 }
 
 }  // namespace quorumfs

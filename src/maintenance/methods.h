@@ -14,6 +14,12 @@ inline constexpr GroupMethod<proto::WaitForBackfillRequest, proto::WaitForBackfi
     kWaitForBackfill{{552, "wait_for_backfill", Access::kClient}, Routing::kLeader};
 inline constexpr GroupMethod<proto::RunReclamationRequest, proto::RunReclamationResponse>
     kRunReclamation{{553, "run_reclamation", Access::kNode}, Routing::kLeader};
+// Like kRunReclamation, but a leader that has not started the step reports it as failed.
+inline constexpr GroupMethod<proto::RunReclamationRequest, proto::RunReclamationResponse>
+    kPollReclamation{{555, "poll_reclamation", Access::kNode}, Routing::kLeader};
+// Starts a check of each unsealed segment, which counts as unchecked until that ends.
+inline constexpr GroupMethod<proto::Empty, proto::Empty> kCheckUnsealedSegments{
+    {556, "check_unsealed_segments", Access::kClient}, Routing::kLeader};
 
 // Served by every storage node. The extents must fit one stripe.
 // Errors: kInvalidArgument; kBusy if the node's pacer has no time for it; those of

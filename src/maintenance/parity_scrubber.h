@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "maintenance/fragment_prober.h"
 #include "metadata/segment_damage_reporter.h"
 #include "replication/group_client.h"
@@ -14,12 +16,19 @@ class ParityScrubber {
   ParityScrubber(RpcClient& rpc_client, GroupClient& group_client, ClusterView& view,
                  SegmentDamageReporter& damage_reporter);
 
-  // Compares the ranges that have more than ten shards. At the first mismatch it has the segment
-  // rewritten, which chooses among the shards by the client's checksums. Charges `throttle`
-  // for the bytes that all nodes read.
+  // Compares the ranges that have more than ten shards. After a mismatch it has the live data
+  // rewritten, and the wrong shards rebuilt, because a backup may keep the segment. Charges
+  // `throttle` for the bytes that all nodes read.
   Task<void> check_segment(SegmentId segment_id, ScrubThrottle throttle);
+  // Checks the segment in the background once it has 14 shards. A restart leaves it to the scrub.
+  void request_check(SegmentId segment_id);
 
  private:
+  Task<void> check_requested_segments();
+  // Returns true if it compared all 14 shards. With `requires_all_shards`, it skips a segment that
+  // lacks any.
+  Task<bool> compare_fragments(SegmentId segment_id, ScrubThrottle throttle,
+                               bool requires_all_shards);
   Task<Result<proto::SegmentLayout>> fetch_layout(SegmentId segment_id);
 
   RpcClient& rpc_client_;
@@ -28,6 +37,8 @@ class ParityScrubber {
   SegmentDamageReporter& damage_reporter_;
   FragmentProber prober_;
   prometheus::Counter& checked_bytes_counter_;
+  std::set<SegmentId> requested_segment_ids_;
+  TaskScope tasks_{rpc_client_.get_runtime()};
 };
 
 }  // namespace quorumfs

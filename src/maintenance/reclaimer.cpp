@@ -60,6 +60,15 @@ Result<proto::RunReclamationResponse> Reclaimer::poll_step(const Request& reques
   return steps_[key].response;
 }
 
+Result<proto::RunReclamationResponse> Reclaimer::poll_started_step(const Request& request) {
+  if (steps_.contains({request.run_id(), request.step()})) return poll_step(request);
+  proto::RunReclamationResponse response;
+  response.set_is_complete(true);
+  *response.mutable_error() =
+      make_error_record({ErrorCode::kUnavailable, "the leader changed during the step"});
+  return response;
+}
+
 Task<void> Reclaimer::sweep_periodically() {
   while (true) {
     co_await context_.runtime.sleep_for(draw_pass_delay());

@@ -18,6 +18,9 @@ class Reclaimer {
 
   // Starts a step of `gc run` or returns its progress. Errors: kBusy.
   Result<proto::RunReclamationResponse> poll_step(const proto::RunReclamationRequest& request);
+  // Like poll_step(), but a step that this leader has not started ends with kUnavailable.
+  Result<proto::RunReclamationResponse> poll_started_step(
+      const proto::RunReclamationRequest& request);
 
  private:
   struct StepState {

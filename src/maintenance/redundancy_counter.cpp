@@ -38,11 +38,12 @@ void RedundancyCounter::count_redundancy(const proto::GetMaintenanceStatusReques
   std::array<int64_t, kShardCount + 1> segment_counts{};
   int64_t unchecked_count = 0;
   int64_t unknown_count = 0;
-  const auto add_segments = [&](int count, int checked_shard_count, const NodeMask& lost_nodes) {
+  const auto add_segments = [&](int count, int checked_shard_count, const NodeMask& lost_nodes,
+                                bool is_outdated = false) {
     const int shard_count = std::max(0, checked_shard_count - static_cast<int>(lost_nodes.count()));
     segment_counts[shard_count] += count;
     // Only a check measures the unavailable bytes.
-    if ((lost_nodes & ~suspects.unreachable).any() ||
+    if (is_outdated || (lost_nodes & ~suspects.unreachable).any() ||
         (shard_count < kDataShardCount && checked_shard_count >= kDataShardCount)) {
       unchecked_count += count;
     }
@@ -62,7 +63,7 @@ void RedundancyCounter::count_redundancy(const proto::GetMaintenanceStatusReques
       ++unknown_count;
     } else if (health.redundancy) {
       add_segments(1, health.redundancy->shard_count,
-                   find_lost_nodes(*health.redundancy, mask, suspects));
+                   find_lost_nodes(*health.redundancy, mask, suspects), segment.is_report_outdated);
     } else {
       add_segments(1, kShardCount, mask & (lost_if_untracked | suspects.unverified));
     }

@@ -56,6 +56,8 @@ struct SegmentHealth {
   uint64_t unavailable_bytes = 0;
   // Those of `unavailable_bytes` that only a backup may refer to.
   uint64_t unavailable_backup_bytes = 0;
+  // As in SegmentSnapshot, but false while the segment is open or may have unrecorded locations.
+  bool are_fragments_deleted = false;
   // A backup may refer to ranges that no node lists.
   bool may_have_invisible_backup_data = false;
   // The unsealed segment may have lost every shard of a range, which only the references can show.

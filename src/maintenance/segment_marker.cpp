@@ -17,6 +17,14 @@ struct Mark {
   // Present if the mark asks only the segment's ReferringPartitions.
   std::optional<Epoch> recorded_watermark;
 };
+
+bool is_kept_for_backup(const SegmentMonitor& monitor, const proto::SegmentRecord& record,
+                        const proto::BackupRetention& retention) {
+  const auto& segments = monitor.get_tracked_segments();
+  const auto tracked = segments.find(record.layout().segment_id());
+  return is_needed_by_backup(
+      record, retention, tracked != segments.end() && tracked->second.health.are_fragments_deleted);
+}
 }  // namespace
 
 SegmentMarker::SegmentMarker(const LeaderContext& context, const EpochTracker& epochs,
@@ -109,7 +117,7 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
   for (const auto& request : requests) {
     const auto record = context_.table.find_segment(request.segment_id);
     if (!record || !has_closed_epoch(*record) ||
-        (record->is_retained() && is_needed_by_backup(*record, map->backup_retention()))) {
+        (record->is_retained() && is_kept_for_backup(monitor_, *record, map->backup_retention()))) {
       continue;
     }
     queries.push_back(make_reference_query(*record, *map));
@@ -141,7 +149,7 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
     if (recorded_watermark && *recorded_watermark <= constraints.rollback_epoch()) continue;
     const uint64_t live_bytes = references->live_bytes;
     proto::SegmentUpdate& update = updates.emplace_back(make_segment_update(request.segment_id));
-    if (live_bytes == 0 && !is_needed_by_backup(*record, constraints.backup_retention())) {
+    if (live_bytes == 0 && !is_kept_for_backup(monitor_, *record, constraints.backup_retention())) {
       update.mutable_delete_segment();
       dead_segments.push_back(std::move(*record));
       continue;

@@ -5,6 +5,7 @@
 #include "cluster/backup_retention.h"
 #include "common/log.h"
 #include "controller/methods.h"
+#include "maintenance/compaction_policy.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/segment_layout.h"
 #include "metadata/segment_service.h"
@@ -46,14 +47,15 @@ bool can_retire_locations(const proto::SegmentRecord& record, const SegmentAsses
 }
 
 // Asks the controller, because the cluster map may be older than a backup.
-Task<Result<std::vector<bool>>> query_backup_coverage(GroupClient& group_client,
-                                                      std::vector<proto::SegmentRecord> records) {
+Task<Result<std::vector<bool>>> query_backup_coverage(
+    GroupClient& group_client, std::vector<std::pair<proto::SegmentRecord, bool>> records) {
   QFS_CO_ASSIGN_OR_RETURN(
       const proto::DeletionConstraints constraints,
       co_await query_partition(group_client, kControllerGroupId, kGetDeletionConstraints));
   std::vector<bool> answers(records.size());
   for (size_t i = 0; i < answers.size(); ++i) {
-    answers[i] = is_needed_by_backup(records[i], constraints.backup_retention());
+    answers[i] =
+        is_needed_by_backup(records[i].first, constraints.backup_retention(), records[i].second);
   }
   co_return answers;
 }
@@ -109,7 +111,7 @@ SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epoch
                                                      std::move(segment_ids));
                          }),
       retention_batcher_(context.runtime, kMaxReferenceBatchLength, kReferenceBatchDelay,
-                         [&context](int, std::vector<proto::SegmentRecord> records) {
+                         [&context](int, auto records) {
                            return query_backup_coverage(context.group_client, std::move(records));
                          }),
       tick_origin_(context.runtime.get_time()),
@@ -137,6 +139,14 @@ Task<void> SegmentMonitor::request_checks(const std::vector<SegmentId>& segment_
   for (size_t i = 0; i < segment_ids.size(); ++i) {
     request_check(segment_ids[i]);
     if (i % 256 == 255) co_await context_.runtime.yield();
+  }
+}
+
+void SegmentMonitor::check_unsealed_segments() {
+  for (auto& [segment_id, segment] : segments_) {
+    if (segment.health.is_sealed) continue;
+    segment.is_report_outdated = true;
+    request_check(segment_id);
   }
 }
 
@@ -325,6 +335,7 @@ Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {
   --queue.running_count;
   queues_changed_.notify_all();
   segment.is_checking = false;
+  if (!segment.is_check_requested) segment.is_report_outdated = false;
   TimePoint due_time = std::exchange(segment.due_time, kNoDeadline);
   if (delay) due_time = std::min(due_time, get_next_tick(*delay));
   if (delay || segment.is_check_requested) {
@@ -368,6 +379,8 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   const bool has_changed =
       std::exchange(health.recoverable_bytes, recoverable_bytes) != recoverable_bytes;
   health.found_ranges.add(assessment.recoverable_ranges);
+  health.are_fragments_deleted = is_closed && assessment.snapshot->are_fragments_deleted() &&
+                                 !context_.table.get_header().has_stale_locations();
   health.is_sealed = record->is_sealed();
   update_observed_ranges(*assessment.snapshot, is_closed, context_.runtime.get_time(),
                          context_.options.check_interval / 2, health);
@@ -391,8 +404,11 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
     co_await seal_segment(*record, assessment);
     current = context_.table.find_segment(segment_id);
     health.is_sealed = current && current->is_sealed();
+    // The marker reads this from the tracked segment.
+    const bool awaits_deletion =
+        health.are_fragments_deleted && record->is_retained() && get_stored_bytes(*record) > 0;
     if (current && !is_segment_pending(*current) && health.incomplete_fragments.empty() &&
-        !waits_.is_segment_awaited(segment_id)) {
+        !waits_.is_segment_awaited(segment_id) && !awaits_deletion) {
       co_return std::nullopt;
     }
   }
@@ -493,7 +509,10 @@ Task<void> SegmentMonitor::resolve_backup_ranges(const proto::SegmentRecord& rec
 
   bool is_retained = false;
   if (!ranges.empty() || assessment.may_have_invisible_writes) {
-    is_retained = (co_await retention_batcher_.submit_item(0, record).take_answer()).value_or(true);
+    is_retained =
+        (co_await retention_batcher_.submit_item(0, std::pair(record, health.are_fragments_deleted))
+             .take_answer())
+            .value_or(true);
   }
   health.unavailable_backup_bytes = is_retained ? ranges.get_total_length() : 0;
   health.may_have_invisible_backup_data = is_retained && assessment.may_have_invisible_writes;

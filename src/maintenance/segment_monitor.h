@@ -23,6 +23,8 @@ class SegmentMonitor {
     bool is_checking = false;
     // No check has started since the last request_check().
     bool is_check_requested = false;
+    // No check has started and ended since the last check_unsealed_segments().
+    bool is_report_outdated = false;
   };
 
   SegmentMonitor(const LeaderContext& context, EpochTracker& epochs, FragmentSweeper& sweeper);
@@ -32,6 +34,8 @@ class SegmentMonitor {
   void request_check(SegmentId segment_id);
   // Like request_check(), without blocking the event loop.
   Task<void> request_checks(const std::vector<SegmentId>& segment_ids);
+  // Makes the next complete report cover the writes that were acknowledged before the call.
+  void check_unsealed_segments();
   // Like request_check(). If that check finds the segment complete, the fragment with the
   // shard index of `target` is relocated there.
   void request_move(SegmentId segment_id, const proto::FragmentLocation& target);
@@ -92,8 +96,8 @@ class SegmentMonitor {
   FragmentSweeper& sweeper_;
   FragmentProber prober_;
   RequestBatcher<int, SegmentId, SegmentReferences> reference_batcher_;
-  // Answers whether a retained backup may refer to a segment.
-  RequestBatcher<int, proto::SegmentRecord, bool> retention_batcher_;
+  // Evaluates is_needed_by_backup() for a record and its `are_fragments_deleted`.
+  RequestBatcher<int, std::pair<proto::SegmentRecord, bool>, bool> retention_batcher_;
   CheckObserver check_observer_;
   BackfillWaits waits_;
   std::map<SegmentId, TrackedSegment> segments_;

@@ -69,6 +69,16 @@ int SegmentSnapshot::count_answered_shards() const {
   return count_shards(answered_mask);
 }
 
+bool SegmentSnapshot::are_fragments_deleted() const {
+  uint64_t holder_mask = 0;
+  for (size_t i = 0; i < fragments_.size(); ++i) {
+    const FragmentState& fragment = fragments_[i];
+    if (fragment.ranges != RangeSet() || fragment.may_hold_unlisted_ranges)
+      holder_mask |= uint64_t{1} << i;
+  }
+  return count_shards(holder_mask) <= kParityShardCount;
+}
+
 RangeSet SegmentSnapshot::get_ranges_with_shards(int shard_count) const {
   RangeSet ranges;
   for (const Interval& interval : intervals_) {

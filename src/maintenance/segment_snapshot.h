@@ -40,6 +40,8 @@ class SegmentSnapshot {
   const FragmentState* find_fragment(const proto::FragmentLocation& location) const;
   // Returns the number of shard indexes with a location that answered.
   int count_answered_shards() const;
+  // True if the nodes of ten shard indexes prove that they hold nothing.
+  bool are_fragments_deleted() const;
 
   // Returns the ranges that at least `shard_count` (1 or more) distinct shard indexes hold.
   RangeSet get_ranges_with_shards(int shard_count) const;

@@ -22,7 +22,7 @@ inline constexpr GroupMethod<proto::ReportDamageRequest, proto::Empty> kReportDa
     {502, "report_damage", Access::kClient}, Routing::kLeader};
 // A node is drained once every partition reports 0 for it.
 inline constexpr GroupMethod<proto::GetSegmentCountsRequest, proto::GetSegmentCountsResponse>
-    kGetSegmentCounts{{503, "get_segment_counts", Access::kClient}, Routing::kAnyReplica};
+    kGetSegmentCounts{{503, "get_segment_counts", Access::kClient}, Routing::kLeader};
 inline constexpr GroupMethod<proto::ScanSegmentsRequest, proto::ScanSegmentsResponse> kScanSegments{
     {504, "scan_segments", Access::kClient}, Routing::kAnyReplica};
 inline constexpr GroupMethod<proto::ReportLostReferencesRequest, proto::Empty>

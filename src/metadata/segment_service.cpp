@@ -136,8 +136,8 @@ Task<Result<proto::Empty>> handle_report_lost_references(Replica& replica, Parti
 }
 
 Task<Result<proto::GetSegmentCountsResponse>> handle_get_segment_counts(
-    Replica& replica, Partition& partition, proto::GetSegmentCountsRequest request,
-    RequestContext context) {
+    const std::function<bool(PartitionId, NodeId)>& is_node_swept, Replica& replica,
+    Partition& partition, proto::GetSegmentCountsRequest request, RequestContext context) {
   if (request.node_ids_size() > kMaxSegmentBatchLength) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} node ids exceed the limit of {}",
                          request.node_ids_size(), kMaxSegmentBatchLength);
@@ -145,7 +145,16 @@ Task<Result<proto::GetSegmentCountsResponse>> handle_get_segment_counts(
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(context.deadline));
   proto::GetSegmentCountsResponse response;
   for (const NodeId node_id : request.node_ids()) {
-    response.add_fragment_counts(partition.get_segment_table().get_node(node_id).fragment_count());
+    const SegmentTable& table = partition.get_segment_table();
+    const uint64_t fragment_count = table.get_node(node_id).fragment_count();
+    if (fragment_count == 0 && table.get_header().has_stale_locations() &&
+        !is_node_swept(replica.get_group_id(), node_id)) {
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "partition {} has not listed the fragments of node {:016x} since its restore or recovery",
+          replica.get_group_id(), node_id);
+    }
+    response.add_fragment_counts(fragment_count);
   }
   co_return response;
 }
@@ -167,7 +176,8 @@ Task<Result<proto::ScanSegmentsResponse>> handle_scan_segments(Replica& replica,
 
 }  // namespace
 
-void register_segment_handlers(GroupHost& group_host, ClusterView& cluster_view) {
+void register_segment_handlers(GroupHost& group_host, ClusterView& cluster_view,
+                               const std::function<bool(PartitionId, NodeId)>& is_node_swept) {
   group_host.register_handler<Partition>(
       kOpenSegment, [&cluster_view](Replica& replica, Partition& partition,
                                     proto::OpenSegmentRequest request, RequestContext context) {
@@ -177,7 +187,8 @@ void register_segment_handlers(GroupHost& group_host, ClusterView& cluster_view)
   group_host.register_handler<Partition>(kGetLayouts, &handle_get_layouts);
   group_host.register_handler<Partition>(kReportDamage, &handle_report_damage);
   group_host.register_handler<Partition>(kReportLostReferences, &handle_report_lost_references);
-  group_host.register_handler<Partition>(kGetSegmentCounts, &handle_get_segment_counts);
+  group_host.register_handler<Partition>(
+      kGetSegmentCounts, std::bind_front(&handle_get_segment_counts, is_node_swept));
   group_host.register_handler<Partition>(kScanSegments, &handle_scan_segments);
 }
 

@@ -10,7 +10,10 @@ namespace quorumfs {
 
 // Serves the table's methods in metadata/segment_methods.h for every partition of `group_host`.
 // `cluster_view` must outlive the host.
-void register_segment_handlers(GroupHost& group_host, ClusterView& cluster_view);
+// `is_node_swept` tells whether this node, as the partition's leader, has compared all fragments of
+// a storage node with the table.
+void register_segment_handlers(GroupHost& group_host, ClusterView& cluster_view,
+                               const std::function<bool(PartitionId, NodeId)>& is_node_swept);
 
 // Replicates `updates` to the segment table of `replica`, in batches. They are few and cheap,
 // and have foreground priority, because relocation and deletion must go on at peak load.

@@ -7,7 +7,6 @@
 namespace quorumfs {
 namespace {
 
-const std::string kMapPath = "cluster_map";
 constexpr Duration kMinSaveInterval = 1s;
 constexpr Duration kRetryDelay = 30s;
 

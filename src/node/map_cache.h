@@ -6,6 +6,8 @@
 
 namespace quorumfs {
 
+inline constexpr const char* kMapPath = "cluster_map";
+
 // Keeps the newest cluster map in the file "cluster_map", so that the nodes find each other and
 // serve clients after a restart, before the controller has a leader.
 class MapCache {

@@ -6,6 +6,7 @@
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "common/log.h"
+#include "node/membership_check.h"
 #include "node/record_file.h"
 
 namespace quorumfs {
@@ -60,6 +61,8 @@ Task<Result<void>> Node::start_roles() {
         std::bind_front(&SegmentDamageReporter::report_damage, &damage_reporter_));
     storage_->set_parity_checker(
         std::bind_front(&ParityScrubber::check_segment, &parity_scrubber_));
+    storage_->set_suspect_segment_handler(
+        std::bind_front(&ParityScrubber::request_check, &parity_scrubber_));
     extent_copier_.emplace(rpc_server_, rpc_client_, group_client_, view_,
                            storage_->get_background_pacer());
   }
@@ -92,8 +95,11 @@ Task<Result<void>> Node::start_roles() {
   register_handlers();
   QFS_CO_RETURN_IF_ERROR(rpc_server_.listen(options_.listen_address));
   if (storage_) QFS_CO_RETURN_IF_ERROR(rpc_server_.listen_for_datagrams(options_.listen_address));
-  map_subscriber_.emplace(rpc_client_, view_, environment_.seed_addresses,
-                          MapSource::kControllerReplica);
+  if (has_fragments_without_map()) {
+    seed_check_.spawn(subscribe_to_map_once_listed());
+  } else {
+    subscribe_to_map();
+  }
   heartbeat_sender_.emplace(
       rpc_client_, view_, options_.controller, [this] { return create_report(); },
       [this] { stop_roles(); });
@@ -103,6 +109,21 @@ Task<Result<void>> Node::start_roles() {
                options_.listen_address,
                view_.get_map()->version() == 0 ? " and waits for a cluster map" : "");
   co_return {};
+}
+
+bool Node::has_fragments_without_map() const {
+  return view_.get_map()->version() == 0 && storage_ && storage_->get_status().fragment_count > 0;
+}
+
+void Node::subscribe_to_map() {
+  map_subscriber_.emplace(rpc_client_, view_, environment_.seed_addresses,
+                          MapSource::kControllerReplica);
+}
+
+Task<void> Node::subscribe_to_map_once_listed() {
+  view_.update_map(
+      co_await wait_for_membership(rpc_client_, environment_.seed_addresses, get_node_id()));
+  subscribe_to_map();
 }
 
 // The process keeps running, because a service manager would start it again, and it could then take
@@ -303,6 +324,7 @@ Task<Result<proto::Empty>> Node::bootstrap_node(proto::BootstrapNodeRequest requ
     co_return make_error(ErrorCode::kInvalidArgument,
                          "expected version 1 of a map that has node {:016x}", get_node_id());
   }
+  if (has_fragments_without_map()) co_return make_foreign_fragments_error(get_node_id());
   const proto::ClusterMap& current = *view_.get_map();
   if (current.version() != 0 && current.cluster_id() != map.cluster_id()) {
     co_return make_error(ErrorCode::kAlreadyExists, "node {} belongs to cluster {:016x} already",

@@ -66,6 +66,9 @@ class Node {
 
   Task<Result<void>> start_roles();
   void stop_roles();
+  bool has_fragments_without_map() const;
+  void subscribe_to_map();
+  Task<void> subscribe_to_map_once_listed();
   Task<void> report_foreign_seeds();
   Task<void> rewrite_identity(size_t disk_index);
   void register_handlers();

@@ -5,6 +5,7 @@
 #include "io/concurrent_loop.h"
 #include "io/local_disk.h"
 #include "node/directory_check.h"
+#include "node/membership_check.h"
 #include "node/node_identity.h"
 
 namespace quorumfs {
@@ -12,6 +13,7 @@ namespace {
 
 // Below the handshake's own timeout, which has the error code of a wrong key.
 constexpr Duration kConnectTimeout = 2s;
+constexpr Duration kMapTimeout = 10s;
 
 Task<Result<void>> check_key_with_seeds(Runtime& runtime, Network& network,
                                         const NodeConfig& config) {
@@ -67,7 +69,10 @@ Result<void> check_node_setup(const NodeConfig& config) {
     QFS_ASSIGN_OR_RETURN(open_disks.emplace_back(), open_local_disk_without_lock(loop, directory));
     disks.push_back({.disk = open_disks.back().get(), .name = directory});
   }
-  return check_identity(disks, config.options.cluster_name);
+  QFS_RETURN_IF_ERROR(check_identity(disks, config.options.cluster_name));
+  RpcClient rpc_client(loop, *network);
+  return loop.run_task(
+      check_membership(rpc_client, config.seeds, disks, loop.get_time() + kMapTimeout));
 }
 
 }  // namespace quorumfs

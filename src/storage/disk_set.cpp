@@ -232,6 +232,17 @@ Task<Result<std::vector<std::optional<RangeSet>>>> DiskSet::get_durable_ranges(
                        max_range_count);
 }
 
+Task<Result<void>> DiskSet::drop_blocks(FragmentKey key, RangeSet ranges, Deadline deadline) {
+  for (StorageDisk* disk : find_holders(key)) {
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer fragment,
+                            co_await disk->load_fragment(key, deadline));
+    const RangeSet blocks = get_overlapping_blocks(fragment->get_ranges().get_intersection(ranges));
+    if (!blocks.empty() && disk->is_working())
+      disk->get_store().drop_damaged_blocks(fragment, blocks);
+  }
+  co_return check_health();
+}
+
 Task<Result<void>> DiskSet::delete_fragments(std::vector<FragmentKey> keys, Deadline deadline) {
   const auto key_indexes = group_by_disk(keys);
   Result<void> outcome;

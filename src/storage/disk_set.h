@@ -56,6 +56,8 @@ class DiskSet {
   Task<Result<std::vector<std::optional<RangeSet>>>> get_durable_ranges(
       std::vector<FragmentKey> keys, size_t max_range_count, Deadline deadline);
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys, Deadline deadline);
+  // Drops the blocks that overlap `ranges`, and reports them as damaged.
+  Task<Result<void>> drop_blocks(FragmentKey key, RangeSet ranges, Deadline deadline);
   Result<std::vector<FragmentKey>> list_fragments(SegmentId first, SegmentId last,
                                                   size_t limit) const;
 

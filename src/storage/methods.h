@@ -24,6 +24,9 @@ inline constexpr Method<proto::ListFragmentsRequest, proto::ListFragmentsRespons
     205, "list_fragments", Access::kNode};
 inline constexpr Method<proto::GetBlockDigestsRequest, proto::Empty> kGetBlockDigests{
     206, "get_block_digests", Access::kNode};
+// Drops the blocks that overlap the ranges, as if they had failed the node's checksums.
+inline constexpr Method<proto::ReadFragmentRequest, proto::Empty> kDropBlocks{207, "drop_blocks",
+                                                                              Access::kNode};
 inline constexpr Method<proto::FenceFragmentRequest, proto::FenceFragmentResponse> kFenceFragment{
     210, "fence_fragment", Access::kNode};
 

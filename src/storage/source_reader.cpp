@@ -194,7 +194,7 @@ class SourceReader::Attempt {
 
 Result<SourceReader> SourceReader::create(RpcClient& client, ClusterView& view, FragmentKey target,
                                           std::vector<proto::FragmentLocation> sources,
-                                          MismatchHandler mismatch_handler) {
+                                          SuspicionHandler suspicion_handler) {
   ShardSet shards;
   for (const proto::FragmentLocation& source : sources) {
     if (source.shard_index() >= kShardCount) {
@@ -210,7 +210,7 @@ Result<SourceReader> SourceReader::create(RpcClient& client, ClusterView& view, 
   }
   // A copy costs one read instead of ten.
   move_to_end(sources, [&](size_t i) { return sources[i].shard_index() != target.shard_index; });
-  return SourceReader(client, view, target, std::move(sources), std::move(mismatch_handler));
+  return SourceReader(client, view, target, std::move(sources), std::move(suspicion_handler));
 }
 
 uint64_t SourceReader::get_required_source_count() const {
@@ -236,11 +236,12 @@ Task<Result<std::vector<DataPiece>>> SourceReader::read_ranges(RangeSet ranges, 
       // The next loss would be final, and is far more likely than a wrong source.
       get_unverified_bytes_counter(runtime.get_metrics())
           .Increment(static_cast<double>(ranges.get_total_length()));
+      suspicion_handler_(/*has_mismatch=*/false);
       co_return pieces;
     }
     const std::optional<ParityMismatch> mismatch = attempt.get_comparison().find_mismatch();
     if (!mismatch) co_return pieces;
-    mismatch_handler_();
+    suspicion_handler_(/*has_mismatch=*/true);
     if (!mismatch->shard_index) break;
     excluded_shards.set(*mismatch->shard_index);
   }

@@ -22,13 +22,14 @@ namespace quorumfs {
 // it adds no wrong shard index.
 class SourceReader {
  public:
-  using MismatchHandler = std::function<void()>;
+  using SuspicionHandler = std::function<void(bool has_mismatch)>;
 
-  // `sources` is ordered best first. `mismatch_handler` is called whenever they are no codeword.
+  // `sources` is ordered best first. `suspicion_handler` is called whenever they are no codeword,
+  // or too few to show that.
   // Errors: kInvalidArgument if they cannot suffice.
   static Result<SourceReader> create(RpcClient& client, ClusterView& view, FragmentKey target,
                                      std::vector<proto::FragmentLocation> sources,
-                                     MismatchHandler mismatch_handler);
+                                     SuspicionHandler suspicion_handler);
 
   // Returns one piece for each of `ranges`. They are unverified only if no eleventh source answers.
   // A source that differs from 11 or more others is not used. Calls must not overlap.
@@ -42,18 +43,18 @@ class SourceReader {
   class Attempt;
 
   SourceReader(RpcClient& client, ClusterView& view, FragmentKey target,
-               std::vector<proto::FragmentLocation> sources, MismatchHandler mismatch_handler)
+               std::vector<proto::FragmentLocation> sources, SuspicionHandler suspicion_handler)
       : client_(client),
         view_(view),
         target_(target),
         sources_(std::move(sources)),
-        mismatch_handler_(std::move(mismatch_handler)) {}
+        suspicion_handler_(std::move(suspicion_handler)) {}
 
   RpcClient& client_;
   ClusterView& view_;
   FragmentKey target_;
   std::vector<proto::FragmentLocation> sources_;
-  MismatchHandler mismatch_handler_;
+  SuspicionHandler suspicion_handler_;
   // The nodes that have exceeded the hedge delay.
   std::set<NodeId> slow_node_ids_;
   // The nodes that have not answered a request for digests, and get no other.

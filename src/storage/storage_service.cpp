@@ -102,6 +102,7 @@ class DiskStorageService final : public StorageService {
     register_method(server, kGetDurableRanges, &DiskStorageService::handle_get_durable_ranges);
     register_method(server, kRebuildFragment, &DiskStorageService::handle_rebuild);
     register_method(server, kDeleteFragments, &DiskStorageService::handle_delete);
+    register_method(server, kDropBlocks, &DiskStorageService::handle_drop_blocks);
     register_method(server, kListFragments, &DiskStorageService::handle_list);
     register_method(server, kGetBlockDigests, &DiskStorageService::handle_get_block_digests);
     register_method(server, kFenceFragment, &DiskStorageService::handle_fence);
@@ -146,6 +147,9 @@ class DiskStorageService final : public StorageService {
 
   void set_damage_handler(DamageHandler handler) override { damage_handler_ = std::move(handler); }
   void set_parity_checker(ParityChecker checker) override { parity_checker_ = std::move(checker); }
+  void set_suspect_segment_handler(std::function<void(SegmentId)> handler) override {
+    suspect_segment_handler_ = std::move(handler);
+  }
   BackgroundPacer& get_background_pacer() override { return pacer_; }
 
  private:
@@ -274,13 +278,14 @@ class DiskStorageService final : public StorageService {
       co_return make_error(ErrorCode::kInvalidArgument, "request has {} sources, the limit is {}",
                            request.sources_size(), kMaxSourceCount);
     }
-    const auto request_rewrite = [this, key] {
-      damage_handler_(key.segment_id, /*needs_rewrite=*/true);
+    const auto request_check = [this, key](bool has_mismatch) {
+      if (has_mismatch) damage_handler_(key.segment_id, /*needs_rewrite=*/true);
+      suspect_segment_handler_(key.segment_id);
     };
-    QFS_CO_ASSIGN_OR_RETURN(SourceReader sources, SourceReader::create(client_, view_, key,
-                                                                       {request.sources().begin(),
-                                                                        request.sources().end()},
-                                                                       request_rewrite));
+    QFS_CO_ASSIGN_OR_RETURN(
+        SourceReader sources,
+        SourceReader::create(client_, view_, key,
+                             {request.sources().begin(), request.sources().end()}, request_check));
     QFS_CO_RETURN_IF_ERROR(co_await rebuilder_.rebuild_fragment(
         key, std::move(ranges), std::move(sources),
         {request.is_repair() ? BackgroundClass::kRepair : BackgroundClass::kBackfill,
@@ -289,9 +294,23 @@ class DiskStorageService final : public StorageService {
     co_return proto::Empty();
   }
 
+  Task<Result<proto::Empty>> handle_drop_blocks(proto::ReadFragmentRequest request,
+                                                RequestContext context) {
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
+    QFS_CO_ASSIGN_OR_RETURN(RangeSet ranges, parse_ranges(request.ranges()));
+    QFS_CO_RETURN_IF_ERROR(co_await disks_.drop_blocks(key, std::move(ranges), context.deadline));
+    co_return proto::Empty();
+  }
+
   Task<Result<proto::Empty>> handle_delete(proto::DeleteFragmentsRequest request,
                                            RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(std::vector<FragmentKey> keys, parse_keys(request.fragments()));
+    for (const FragmentKey& key : keys) {
+      const proto::GroupRecord* owner = view_.find_group(get_segment_owner(key.segment_id));
+      if (owner == nullptr || request.lineage() >= owner->lineage()) continue;
+      co_return make_error(ErrorCode::kConflict, "partition {} has lineage {}, the request has {}",
+                           owner->group_id(), owner->lineage(), request.lineage());
+    }
     const auto record_deletions = [&] {
       for (const FragmentKey& key : keys) fence_.record_deletion(key.segment_id);
     };
@@ -353,6 +372,7 @@ class DiskStorageService final : public StorageService {
   std::map<size_t, Error> open_errors_;
   DamageHandler damage_handler_ = [](SegmentId, bool) {};
   ParityChecker parity_checker_ = [](SegmentId, ScrubThrottle) -> Task<void> { co_return; };
+  std::function<void(SegmentId)> suspect_segment_handler_ = [](SegmentId) {};
   BackgroundPacer pacer_;
   DiskSet disks_;
   SegmentFence fence_{disks_, view_, first_incarnation_};

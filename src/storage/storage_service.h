@@ -65,6 +65,8 @@ class StorageService {
   virtual void set_damage_handler(DamageHandler handler) = 0;
   // Without it, the scrub checks only this node's own checksums.
   virtual void set_parity_checker(ParityChecker checker) = 0;
+  // `handler` is called when the sources of a rebuild disagree, or are too few to be compared.
+  virtual void set_suspect_segment_handler(std::function<void(SegmentId)> handler) = 0;
 
   virtual BackgroundPacer& get_background_pacer() = 0;
 };

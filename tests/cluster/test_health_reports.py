@@ -3,8 +3,19 @@
 import contextlib
 import os
 
-from administration import run_in_threads, run_node, write_file
+from administration import run_in_threads, run_node, write_file, write_tree
 from local_cluster import wait_until
+
+
+def wait_for_checked_backfill(cluster):
+    """Return the first backfill report that `status` does not mark as incomplete."""
+
+    def get_checked_backfill():
+        backfill = cluster.get_report("status")["backfill"]
+        return (backfill["is_redundancy_known"] and not backfill["unchecked_segment_count"]
+                and backfill)
+
+    return wait_until(get_checked_backfill)
 
 
 def test_fsck_lists_unreadable_files_during_a_cleanup(start_cluster, tmp_path):
@@ -69,3 +80,24 @@ def test_status_reports_low_space_and_then_refused_writes(start_cluster):
         wait_until(lambda: "node.13 is full" in cluster.run_command("status", check=False).stdout)
         cluster.get_leader_indexes()
         assert not cluster.get_report("status")["is_writable"]
+
+
+def test_status_counts_the_missed_shards_of_the_latest_write(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1], settings={
+        "maintenance.check_interval_ms": 600_000, "maintenance.backfill": False})
+    write_file(cluster, "/file", 3 << 20)
+    # The effect on the segment is that of two shards that the writer did not deliver.
+    for index in range(2):
+        for path in (cluster.directory / f"node.{index}").glob("**/fragments/*/*"):
+            path.unlink()
+    assert wait_for_checked_backfill(cluster)["lowest_shard_count"] == 12
+
+
+def test_status_shows_all_shards_after_a_wait_for_returned_nodes(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    cluster.kill_nodes([0, 1])
+    write_tree(cluster, "/tree", 4)
+    cluster.start()
+    cluster.run_command("backfill", "wait")
+    backfill = wait_for_checked_backfill(cluster)
+    assert (backfill["lowest_shard_count"], backfill["debt_bytes"]) == (14, 0)

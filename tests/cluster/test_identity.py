@@ -40,6 +40,34 @@ def test_seed_of_an_earlier_cluster_is_ignored_and_reported(start_cluster, tmp_p
         wait_until(lambda: "they are from an earlier cluster" in capfd.readouterr().err)
 
 
+def test_data_disk_of_an_earlier_cluster_does_not_join(start_cluster, capfd):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--disks", 2])
+    write_tree(cluster, "/tree")
+    cluster.run_command("backfill", "wait")
+    fragment_path = wait_until(
+        lambda: next(cluster.directory.glob("node.*/disk.1/storage/fragments/*/*"), None))
+    cluster.stop()
+    root = cluster.directory / "added"
+    (root / "disk.0").mkdir(parents=True)
+    shutil.copytree(fragment_path.parents[3], root / "disk.1")
+    for disk in cluster.directory.glob("node.*/disk.*"):
+        shutil.rmtree(disk)
+        disk.mkdir()
+    cluster.start()
+    host, _ = get_node_address(cluster, 0)
+    lines = get_config_path(cluster, 0).read_text().replace("../node.0", "../added").splitlines()
+    config_path = cluster.directory / "config/added.toml"
+    config_path.write_text("\n".join([f"listen_address = '{host}:19000'"] + [
+        line for line in lines if not line.startswith(("listen_address", "metrics_address"))]))
+
+    with run_node(config_path):
+        wait_until(lambda: "belongs to another cluster" in capfd.readouterr().err
+                   or len(cluster.get_report("status")["nodes"]) > 14)
+        assert len(cluster.get_report("status")["nodes"]) == 14
+    result = run_quorumfs("node", "--config", config_path, "--check", check=False)
+    assert result.returncode == 1 and "belongs to another cluster" in result.stderr
+
+
 @pytest.mark.parametrize("advertises_original_address", [False, True])
 def test_clone_stops_serving_and_is_reported(start_cluster, capfd, advertises_original_address):
     cluster = start_cluster(node_count=14, mount_count=0)
@@ -68,6 +96,29 @@ def test_clone_stops_serving_and_is_reported(start_cluster, capfd, advertises_or
         cluster.start()
         assert find_node(cluster, "node.0")["address"] == f"{host}:{port}"
     wait_until(lambda: is_healthy(cluster))
+    assert_files_equal(cluster, files)
+
+
+def test_clone_that_replaces_its_stopped_original_loses_nothing(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    cluster.kill_nodes([0])
+    shutil.copytree(cluster.directory / "node.0", cluster.directory / "clone")
+    cluster.start()
+    files = write_tree(cluster, "/before", 2)
+    cluster.run_command("backfill", "wait")
+    cluster.kill_nodes([0])
+    clone_config_path = cluster.directory / "clone.config/node.toml"
+    clone_config_path.parent.mkdir()
+    clone_config_path.write_text(
+        get_config_path(cluster, 0).read_text().replace("../node.0", "../clone"))
+
+    with run_node(clone_config_path):
+        files |= write_tree(cluster, "/during", 2)
+        cluster.run_command("backfill", "wait")
+    cluster.start()
+    cluster.run_command("backfill", "wait")
+    cluster.kill_nodes(range(1, 5))
+    cluster.get_leader_indexes()
     assert_files_equal(cluster, files)
 
 

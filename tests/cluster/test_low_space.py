@@ -64,3 +64,15 @@ def test_deletes_on_a_full_cluster_free_space_within_thirty_seconds(start_cluste
         path.unlink()
     wait_until(lambda: get_free_bytes(cluster) >= 0.9 * sum(map(len, contents.values())),
                timeout=30)
+
+
+def test_space_is_reported_only_once_it_is_writable(start_cluster):
+    # Clients learn of free space from the cluster map, which follows the heartbeats.
+    cluster = start_cluster(node_count=14, settings=SETTINGS | {
+        "controller.heartbeat_interval_ms": 3000, "controller.down_timeout_ms": 12_000})
+    contents = fill_directory(cluster.mounts[0] / "old")
+    wait_until(lambda: all(node["is_full"] for node in cluster.get_report("status")["nodes"]))
+    for path in contents:
+        path.unlink()
+    wait_until(lambda: cluster.get_report("status")["capacity"]["writable_bytes"] > MEBIBYTE)
+    assert (cluster.mounts[0] / "new").write_bytes(b"new") == 3

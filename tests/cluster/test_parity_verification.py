@@ -2,11 +2,8 @@
 
 import struct
 
-import pytest
-
 from administration import read_file, write_file
 from checksum import compute_crc32c
-from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 
 BLOCK_LENGTH = 4092
@@ -63,10 +60,12 @@ def test_rebuild_does_not_decode_from_a_wrong_shard(start_cluster):
     contents, segment = store_file_with_wrong_shard(cluster)
     paths = [find_fragment_path(cluster, segment, shard_index) for shard_index in (10, 11)]
     expected_blocks = [path.read_bytes()[:BLOCK_LENGTH] for path in paths]
+    # While nodes are still starting, a rebuild may have only ten sources.
+    cluster.start()
+    cluster.run_command("backfill", "wait")
     for path in paths:
         path.unlink()
 
-    cluster.start()
     cluster.run_command("backfill", "wait")
     assert [path.read_bytes()[:BLOCK_LENGTH] for path in paths] == expected_blocks
     assert read_file(cluster, "/file") == contents
@@ -85,14 +84,13 @@ def test_scrub_has_a_segment_with_a_wrong_shard_rewritten(start_cluster):
     assert read_file(cluster, "/file") == contents
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True,
-                   reason="only a rewrite corrects a wrong shard, and a backup's data has none")
 def test_wrong_shard_that_only_a_backup_refers_to_is_corrected(start_cluster, tmp_path):
     cluster = start_cluster(node_count=14, mount_count=0, settings={
         "storage.scrub_interval_ms": 1000, "maintenance.reclamation": False})
     _, segment = store_file_with_wrong_shard(cluster)
     path = find_fragment_path(cluster, segment, 0)
-    wrong_block = path.read_bytes()[:BLOCK_LENGTH]
+    expected_block = bytearray(path.read_bytes()[:BLOCK_LENGTH])
+    expected_block[100] ^= 1
 
     cluster.start()
     cluster.run_command("admin", "backup", tmp_path / "backup")
@@ -100,4 +98,4 @@ def test_wrong_shard_that_only_a_backup_refers_to_is_corrected(start_cluster, tm
     wait_until(lambda: is_wrong_shard_logged(cluster, segment))
     cluster.run_command("gc", "run")
     cluster.run_command("backfill", "wait")
-    check_known_issue(path.read_bytes()[:BLOCK_LENGTH] != wrong_block, "shard 0 is still wrong")
+    wait_until(lambda: path.read_bytes()[:BLOCK_LENGTH] == expected_block)

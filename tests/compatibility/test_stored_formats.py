@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import json
+import struct
 import tarfile
 import tempfile
 from pathlib import Path
@@ -81,6 +82,31 @@ def test_stored_backup_is_restored(cluster):
     cluster.start()
     expected_entries = json.loads((cluster.directory / "manifest.json").read_text())
     assert describe_tree(cluster.mounts[0]) == expected_entries
+
+
+def convert_to_version_1(backup_path):
+    """Also make the header pass all checks, as a wrong wall clock or an overlap of backups can."""
+    contents = backup_path.read_bytes()
+    header_end = 16 + int.from_bytes(contents[8:12], "big")
+    # Later fields override earlier ones: retention_seconds = map_version = 16,383 and backup_id = 0.
+    header = contents[16:header_end] + b"\x20\xff\x7f\x28\xff\x7f\x31" + bytes(8)
+    prefix = struct.pack(">4s3I", b"QFSB", 1, len(header), compute_crc32c(header))
+    backup_path.write_bytes(prefix + header + contents[header_end:])
+
+
+@pytest.mark.parametrize("cluster", ["0.4.0.tar.xz"], indirect=True)
+def test_version_1_backup_is_refused_once_its_data_is_reclaimed(cluster, tmp_path):
+    cluster.start()
+    cluster.run_command("put", "-", "/file", input="data")
+    backup_path = tmp_path / "backup"
+    cluster.run_command("admin", "backup", backup_path)
+    convert_to_version_1(backup_path)
+    assert "is intact" in cluster.run_command("admin", "restore", backup_path, check=False).stderr
+
+    cluster.run_command("admin", "restore", cluster.directory / "backup", "--allow-expired",
+                        "--yes")
+    result = cluster.run_command("admin", "restore", backup_path, "--yes", check=False)
+    assert result.returncode == 1 and "were reclaimed" in result.stderr
 
 
 def test_node_refuses_unknown_versions_and_leaves_the_file_unchanged(cluster):

@@ -2,6 +2,7 @@
 
 #include "cli/recovery/backup.h"
 #include "cli/recovery/backup_file.h"
+#include "cli/recovery/backup_segments.h"
 
 namespace quorumfs {
 namespace {
@@ -24,6 +25,9 @@ class AdminRestoreCommand final : public ClusterCommand {
     const std::string time_text = fmt::format("{:%F %T} UTC", fmt::gmtime(creation_time));
     QFS_CO_RETURN_IF_ERROR(
         check_backup_usable(cluster.loop, cluster.view, header, allows_expired_));
+    if (header.backup_id() == 0 && !allows_expired_) {
+      QFS_CO_RETURN_IF_ERROR(co_await check_backup_segments_exist(cluster, path_));
+    }
     if (!is_confirmed_) {
       co_return make_error(
           ErrorCode::kNotPermitted,

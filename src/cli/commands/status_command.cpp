@@ -136,7 +136,7 @@ class StatusCommand final : public ClusterCommand {
   }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
-    const Json report = co_await collect_status_report(cluster);
+    const Json report = co_await collect_status_report(cluster, /*covers_latest_writes=*/true);
     if (is_json_) {
       print_json(report);
       co_return {};

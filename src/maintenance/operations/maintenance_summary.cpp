@@ -16,9 +16,14 @@ constexpr Duration kMaxRetryDelay = 320ms;
 // Returns the last answer.
 Task<std::optional<Status>> fetch_status(GroupClient& group_client, PartitionId partition_id,
                                          const proto::GetMaintenanceStatusRequest& request,
-                                         Deadline deadline) {
+                                         Deadline deadline, bool covers_latest_writes) {
   Runtime& runtime = Runtime::get_current();
   std::optional<Status> status;
+  if (covers_latest_writes) {
+    const Result<proto::Empty> result = co_await group_client.call(
+        partition_id, kCheckUnsealedSegments, {}, deadline, {.is_read_only = true});
+    if (!result) co_return status;
+  }
   for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     Result<Status> response = co_await group_client.call(partition_id, kGetMaintenanceStatus,
                                                          request, deadline, {.is_read_only = true});
@@ -61,14 +66,14 @@ void add_status(const Status& status, Status& total) {
 Task<MaintenanceSummary> collect_maintenance_summary(GroupClient& group_client,
                                                      const ClusterView& cluster_view,
                                                      proto::GetMaintenanceStatusRequest request,
-                                                     Deadline deadline) {
+                                                     Deadline deadline, bool covers_latest_writes) {
   MaintenanceSummary summary;
   summary.total.set_lowest_shard_count(kShardCount);
   summary.total.set_is_redundancy_known(true);
   co_await run_concurrently(
       cluster_view.get_map()->partition_count(), [&](PartitionId partition_id) -> Task<void> {
-        const std::optional<Status> status =
-            co_await fetch_status(group_client, partition_id, request, deadline);
+        const std::optional<Status> status = co_await fetch_status(
+            group_client, partition_id, request, deadline, covers_latest_writes);
         if (!status) ++summary.unknown_partition_count;
         add_status(status.value_or(Status()), summary.total);
       });

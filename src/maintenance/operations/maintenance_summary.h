@@ -14,9 +14,11 @@ struct MaintenanceSummary {
 
 // Asks every partition's leader for its status. A leader with unchecked segments is asked again
 // until `deadline`, because the checks after a restart or an election usually take milliseconds.
+// With `covers_latest_writes`, the leaders check their unsealed segments first.
 Task<MaintenanceSummary> collect_maintenance_summary(GroupClient& group_client,
                                                      const ClusterView& cluster_view,
                                                      proto::GetMaintenanceStatusRequest request,
-                                                     Deadline deadline);
+                                                     Deadline deadline,
+                                                     bool covers_latest_writes = false);
 
 }  // namespace quorumfs

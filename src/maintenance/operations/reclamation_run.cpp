@@ -112,9 +112,10 @@ class ReclamationRun {
     uint64_t counted_bytes = 0;
     for (Duration interval = kFirstPollInterval;;
          interval = std::min(2 * interval, kMaxPollInterval)) {
+      const auto method = interval == kFirstPollInterval ? kRunReclamation : kPollReclamation;
       QFS_CO_ASSIGN_OR_RETURN(
           const proto::RunReclamationResponse response,
-          co_await call_partition(group_client_, partition_id, kRunReclamation, request));
+          co_await call_partition(group_client_, partition_id, method, request));
       // A new leader counts from 0 again.
       if (response.rewritten_bytes() < counted_bytes) counted_bytes = 0;
       summary_.rewritten_bytes +=

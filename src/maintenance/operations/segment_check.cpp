@@ -37,10 +37,13 @@ struct SegmentCheck {
       const proto::SegmentRecord& record = page.segments(static_cast<int>(index));
       const proto::SegmentLayout& layout = record.layout();
       const auto entry = bounds.extract(layout.segment_id());
-      const bool is_in_backup = is_needed_by_backup(record, view.get_map()->backup_retention());
-      if (!entry && !is_in_backup) co_return;
+      const auto is_in_backup = [&](bool are_fragments_deleted) {
+        return is_needed_by_backup(record, view.get_map()->backup_retention(),
+                                   are_fragments_deleted);
+      };
+      if (!entry && !is_in_backup(/*are_fragments_deleted=*/false)) co_return;
       const SegmentSnapshot snapshot = co_await prober.probe_segment(layout);
-      if (is_in_backup) {
+      if (is_in_backup(snapshot.are_fragments_deleted())) {
         add_segment_problem(
             report, "unavailable_backup_range", layout.segment_id(),
             SegmentAssessment(record, snapshot).possibly_committed_ranges,

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "controller/methods.h"
+#include "maintenance/fragment_prober.h"
 #include "simulation/maintenance/maintenance_fixture.h"
+#include "storage/methods.h"
 #include "support/disk_faults.h"
 #include "support/fragment_faults.h"
 
@@ -122,6 +124,24 @@ TEST_F(BackupRepairTest, LossIsReportedUntilTheReleaseAndNotForLaterBackups) {
   create_backup();
   EXPECT_TRUE(is_ok(wait_for_backfill(30s)));
   EXPECT_TRUE(are_backups_intact());
+}
+
+// The backups of earlier releases share one retention, which a later backup may have extended after
+// the segment was reclaimed. A restore then brings its record back.
+TEST_F(BackupRepairTest, ReclaimedSegmentIsNoLossOfAVersion1Backup) {
+  const std::vector<int> nodes = start_with_retained_segment(kShardCount);
+  simulator_.run_for(30s);
+  const uint64_t segment_count = count_segments(nodes[0]);
+  for (uint8_t i = 0; i < kShardCount; ++i) {
+    proto::DeleteFragmentsRequest request;
+    *request.add_fragments() = make_fragment_id(segment_id_, i);
+    get_value(run_as_administrator(administrator_->get_rpc_client().call(
+        *get_view().find_peer(get_node_id(nodes[i])), kDeleteFragments, request,
+        simulator_.get_time() + 10s)));
+  }
+  EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+  EXPECT_TRUE(is_ok(wait_for_backfill(2min)));
+  EXPECT_TRUE(wait_until([&] { return count_segments(nodes[0]) < segment_count; }, 2min));
 }
 
 class ExpiredBackupTest : public BackupRepairTest, public testing::WithParamInterface<bool> {};

@@ -2,6 +2,7 @@
 
 #include "common/key_encoding.h"
 #include "io/concurrent_loop.h"
+#include "metadata/inode_table.h"
 #include "metadata/keys.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 
@@ -85,6 +86,22 @@ TEST_F(ConsistencyCheckTest, ExtentWithoutASegmentIsFound) {
   const SegmentId segment_id = get_inspection("file").extents.at(0).segment_id();
   erase_records(get_segment_owner(segment_id), encode_key('s', segment_id));
   EXPECT_THAT(find_problem_kinds(), ElementsAre("missing_segment", "unreadable_file"));
+}
+
+TEST_F(ConsistencyCheckTest, InodeFarAboveTheIdCounterIsFound) {
+  const InodeId orphan_id = make_inode_id(get_partition_id(), uint64_t{1} << 40);
+  for (int i = 0; i < kMetadataNodeCount; ++i) {
+    const auto replica =
+        cluster_->find_node(i)->find_group_host()->find_replica(get_partition_id());
+    replica->get_state_machine().flush_to_store();
+    GroupStore& store = replica->get_store();
+    proto::InodeRecord inode;
+    ASSERT_TRUE(store.get_record(encode_key(keys::kInodeTag, get_inode_id()), inode));
+    inode.mutable_attributes()->set_inode_id(orphan_id);
+    store.put_record(encode_key(keys::kInodeTag, orphan_id), inode);
+    replica->get_state_machine().handle_snapshot_installed();
+  }
+  EXPECT_THAT(find_problem_kinds(), testing::Contains("orphan_inode"));
 }
 
 }  // namespace

@@ -6,10 +6,12 @@
 #include "common/key_encoding.h"
 #include "controller/methods.h"
 #include "controller/retention_planning.h"
+#include "maintenance/fragment_prober.h"
 #include "maintenance/methods.h"
 #include "metadata/segment_service.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "storage/fragment_layout.h"
+#include "storage/methods.h"
 
 namespace quorumfs {
 namespace {
@@ -233,6 +235,28 @@ TEST_F(FalseDeletionTest, AdoptionRebuildsTheShardsOfLostNodes) {
   ASSERT_TRUE(is_ok(wait_for_backfill(1min)));
   crash_nodes({shard_nodes.begin() + 2, shard_nodes.begin() + 6});
   EXPECT_TRUE(are_files_intact());
+}
+
+// A restored table may use a location that the discarded one had retired.
+TEST_F(FalseDeletionTest, DelayedDeletionOfADiscardedLineageIsRefused) {
+  start_cluster(kShardCount);
+  append_to_file("file", 200'000);
+  const SegmentId segment_id = get_inspection("file").extents.at(0).segment_id();
+  const Peer peer = *get_view().find_peer(get_node_id(get_shard_nodes("file")[0]));
+  proto::DeleteFragmentsRequest deletion;
+  *deletion.add_fragments() = make_fragment_id(segment_id, 0);
+
+  proto::SuspendPartitionsRequest suspension;
+  suspension.set_is_suspended(true);
+  call_group(kControllerGroupId, kSuspendPartitions, suspension);
+  suspension.set_restored_map_version(1);
+  call_group(kControllerGroupId, kSuspendPartitions, suspension);
+  simulator_.run_for(2s);
+  const uint64_t stored_bytes = get_stored_bytes();
+  EXPECT_TRUE(is_error(run_as_administrator(administrator_->get_rpc_client().call(
+                           peer, kDeleteFragments, deletion, simulator_.get_time() + 10s)),
+                       ErrorCode::kConflict));
+  EXPECT_EQ(get_stored_bytes(), stored_bytes);
 }
 
 }  // namespace

@@ -86,6 +86,27 @@ TEST_P(FullClusterTest, CompactionWaitsForNodesThatDeleteSlowly) {
   expect_writes_to_resume(30s);
 }
 
+TEST_P(FullClusterTest, NewLeaderFinishesTheDeletionsOfItsPredecessor) {
+  options_.partition_count = 1;
+  options_.node.storage.capacity_bytes = 6 << 20;
+  start_cluster(14);
+  ASSERT_NO_FATAL_FAILURE(fill_cluster_and_remove_file());
+  // Each leader fails between the deletion of a record and that of most of its fragments.
+  for (int round = 0; round < 8; ++round) {
+    const int leader_index = get_leader_index(0);
+    const prometheus::Counter& counter =
+        cluster_->get_host(leader_index)
+            .get_metrics()
+            .get_counter("reclaimed_segments_total", "Segments that were deleted");
+    const double earlier_count = counter.Value();
+    ASSERT_TRUE(simulator_.run_until([&] { return counter.Value() > earlier_count; }, 1min))
+        << "round " << round;
+    crash_nodes({leader_index});
+    start_nodes({leader_index});
+  }
+  expect_writes_to_resume(2min);
+}
+
 class ManyPartitionsTest : public FullClusterTest {};
 
 TEST_P(ManyPartitionsTest, ReserveHasRoomForAllPartitionsToCompactAtOnce) {

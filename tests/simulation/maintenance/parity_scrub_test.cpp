@@ -52,6 +52,30 @@ class ParityScrubTest : public MaintenanceFixture {
     return are_files_intact();
   }
 
+  void keep_file_only_in_backup() {
+    create_backup();
+    remove_file("file");
+    get_value(run_reclamation());
+  }
+
+  testing::AssertionResult are_backups_intact_after_four_losses() {
+    crash_nodes({shard_nodes_.begin() + 5, shard_nodes_.begin() + 9});
+    return are_backups_intact();
+  }
+
+  // Has shards 10 to 12 decoded from a wrong shard 0, while the node of shard 13 is stopped.
+  void decode_from_wrong_shard() {
+    crash_nodes({shard_nodes_[13]});
+    const std::vector<int> data_nodes(shard_nodes_.begin(), shard_nodes_.begin() + kDataShardCount);
+    crash_nodes(data_nodes);
+    for (const int shard_index : {10, 11, 12}) lose_shard(shard_index);
+    corrupt_shard(0);
+    start_nodes(data_nodes);
+    simulator_.run_for(2min);
+    ASSERT_GT(get_metric("storage_unverified_rebuilt_bytes_total"), 0);
+    start_nodes({shard_nodes_[13]});
+  }
+
   SegmentId segment_id_ = 0;
   uint64_t offset_ = 0;
   std::vector<int> shard_nodes_;
@@ -77,6 +101,15 @@ TEST_P(WrongShardTest, ScrubHasTheSegmentRewritten) {
   EXPECT_TRUE(wait_for_rewrite());
   EXPECT_GT(get_metric("storage_parity_mismatches_total"), 0);
   EXPECT_TRUE(are_files_intact_after_four_losses());
+}
+
+TEST_P(WrongShardTest, ScrubCorrectsTheSegmentOfABackup) {
+  start_with_sealed_file(10s);
+  keep_file_only_in_backup();
+  for (const int shard_index : GetParam()) corrupt_shard(shard_index);
+  simulator_.run_for(1min);
+  EXPECT_EQ(get_metric("storage_damaged_blocks_total"), GetParam().size());
+  EXPECT_TRUE(are_backups_intact_after_four_losses());
 }
 
 INSTANTIATE_TEST_SUITE_P(DataAndParity, WrongShardTest,
@@ -112,6 +145,36 @@ TEST_F(ParityScrubTest, CorrectShardSurvivesAMajorityThatWasDecodedFromTenSource
   start_nodes({shard_nodes_[13]});
   EXPECT_TRUE(wait_for_rewrite());
   EXPECT_TRUE(are_files_intact_after_four_losses());
+}
+
+TEST_F(ParityScrubTest, BlockWithFiveWrongShardsIsNotDropped) {
+  start_with_sealed_file(10s);
+  keep_file_only_in_backup();
+  for (int shard_index = 0; shard_index <= kParityShardCount; ++shard_index) {
+    corrupt_shard(shard_index);
+  }
+  ASSERT_TRUE(wait_until([&] { return get_metric("storage_parity_mismatches_total") > 1; }, 1min));
+  EXPECT_EQ(get_metric("storage_damaged_blocks_total"), 0);
+}
+
+TEST_F(ParityScrubTest, RebuildFromTenSourcesIsCorrectedWithoutAScrub) {
+  options_.node.storage.scrub_bytes_per_second = 0;
+  start_with_sealed_file(24h);
+  keep_file_only_in_backup();
+  ASSERT_NO_FATAL_FAILURE(decode_from_wrong_shard());
+  simulator_.run_for(3min);
+  EXPECT_TRUE(are_backups_intact_after_four_losses());
+}
+
+TEST_F(ParityScrubTest, CopyOfAWrongShardIsStillOneLoss) {
+  options_.node.storage.scrub_bytes_per_second = 0;
+  start_with_sealed_file(24h);
+  corrupt_shard(0);
+  add_nodes(1);
+  start_drain(shard_nodes_[0]);
+  ASSERT_TRUE(wait_until([&] { return count_segments(shard_nodes_[0]) == 0; }, 5min));
+  crash_nodes({shard_nodes_.begin(), shard_nodes_.begin() + 4});
+  EXPECT_TRUE(are_files_intact());
 }
 
 }  // namespace

@@ -348,6 +348,30 @@ TEST_F(ReclamationTest, RunOutlastsAShortOutageOfAStorageNode) {
   EXPECT_TRUE(is_usage_near_live_bytes());
 }
 
+TEST_F(ReclamationTest, RunEndsWhileLeadersChangeFasterThanAStepTakes) {
+  options_.node.controller.down_timeout = 4min;
+  options_.partition_count = 1;
+  start_cluster(14);
+  append_to_file("file", 200'000);
+  const int slow_node = get_shard_nodes("file")[0];
+  remove_file("file");
+  simulator_.run_for(30s);
+  // Each deletion step waits 10 s for this node's list of fragments.
+  cluster_->get_host(slow_node).set_paused(true);
+  std::optional<Result<ReclamationSummary>> result;
+  TaskScope scope(simulator_.get_host("administrator"));
+  scope.spawn(detail::store_result(
+      quorumfs::run_reclamation(*group_client_, get_view(), [](std::string_view) {}), result));
+  for (const Deadline deadline = simulator_.get_time() + 3min;
+       !result && simulator_.get_time() < deadline;) {
+    const int leader_index = get_leader_index(0);
+    simulator_.run_for(3s);
+    crash_nodes({leader_index});
+    start_nodes({leader_index});
+  }
+  EXPECT_TRUE(result.has_value());
+}
+
 TEST_F(ReclamationTest, RepeatedCompactionStepIgnoresSegmentsOfLaterEpochs) {
   shorten_reclamation_delays();
   options_.node.maintenance.is_reclamation_enabled = false;

@@ -1,0 +1,24 @@
+"""A restored segment table lacks the locations that fragments have got since the backup."""
+
+from administration import assert_files_equal, find_node, run_node, write_tree
+from local_cluster import run_quorumfs, wait_until
+
+
+def test_node_that_missed_a_restore_is_drained_only_with_its_fragments(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1], settings={
+        "maintenance.reclamation_interval_ms": 1000, "maintenance.compaction": False})
+    files = write_tree(cluster, "/tree", 2)
+    cluster.run_command("gc", "run")
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    run_quorumfs("cluster", "up", cluster.directory, "--nodes", 15, "--mounts", 0)
+    cluster.run_command("admin", "drain", 0, "--timeout", 120)
+    run_quorumfs("cluster", "up", cluster.directory, "--nodes", 16, "--mounts", 0)
+    cluster.kill_nodes([14])
+    wait_until(lambda: find_node(cluster, "node.14")["state"] == "down")
+    cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+
+    result = cluster.run_command("admin", "drain", 14, "--timeout", 1, check=False)
+    assert result.returncode == 1 and "has 0 fragments" not in result.stderr
+    with run_node(cluster.directory / "config/node.14.toml"):
+        cluster.run_command("admin", "drain", 14, "--timeout", 120)
+    assert_files_equal(cluster, files)
