@@ -79,6 +79,8 @@ TEST_F(ContentionTest, RenameThatCommitsAfterALaterCreationIncreasesTheDirectory
 TEST_F(ContentionTest, CachedDirectoryTimesFollowAClockThatWasSetBack) {
   const auto get_mtime = [&] {
     simulator.run_for(1s);
+    // The second call is answered from the cache.
+    get_value(run(*first, first->get_attributes({remote_id, 0})));
     return get_value(run(*first, first->get_attributes({remote_id, 0}))).mtime_ns;
   };
   // These calls find the leader, and get a lease.

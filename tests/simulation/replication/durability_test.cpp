@@ -244,9 +244,12 @@ TEST_F(DurabilityTest, SlowLeaderOfTwoVotersKeepsItsTerm) {
   for (size_t i = 1; i < follower_ids.size(); ++i)
     ASSERT_TRUE(cluster_.replace_voter(0, follower_ids[i]));
   const uint64_t term = cluster_.get_status(leader_id).term();
-  cluster_.get_host(leader_id).set_network_delay(50ms);
-  // Each of these requests makes a read barrier, whose round trip the leader measures.
-  for (int i = 0; i < 20; ++i) ASSERT_TRUE(cluster_.replace_voter(0, 0));
+  // As after a recovery, the group has a learner. Only then does the leader measure its round
+  // trips.
+  cluster_.crash_node(10);
+  cluster_.set_members(0, {leader_id, follower_ids[0], 10});
+  cluster_.get_host(leader_id).set_network_delay(100ms);
+  ASSERT_FALSE(cluster_.replace_voter(10, 0));
   EXPECT_EQ(cluster_.get_status(leader_id).term(), term);
 }
 

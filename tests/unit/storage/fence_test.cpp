@@ -112,7 +112,10 @@ TEST_F(FenceTest, ScanOfManyRangesOnASlowDiskFindsEveryHeaderInTime) {
   }
   wait_for_checkpoint();
   get_disk().set_injected_delay(100ms);
+  const TimePoint start_time = simulator.get_time();
   const proto::FenceFragmentResponse response = fence_fragment();
+  // The timeout of the first attempt of a lease recovery.
+  EXPECT_LT(simulator.get_time() - start_time, 250ms);
   ASSERT_EQ(response.extents_size(), kRangeCount);
   for (int i = 0; i < kRangeCount; ++i) EXPECT_EQ(response.extents(i).file_offset(), i);
 }
