@@ -157,16 +157,17 @@ Task<Result<void>> LockManager::verify_locks(uint32_t process_session_id,
   }
 }
 
-std::map<InodeId, std::set<uint32_t>> LockManager::list_holder_ids(
-    uint32_t process_session_id) const {
-  std::map<InodeId, std::set<uint32_t>> holder_ids;
+std::map<InodeId, LockHolders> LockManager::list_holders(uint32_t process_session_id) const {
+  std::map<InodeId, LockHolders> holders_by_inode;
   for (const auto& [inode_id, locks] : inodes_) {
     for (const auto& [owner_key, grant] : locks->grants) {
-      if (grant.is_exclusive_in_session(process_session_id))
-        holder_ids[inode_id].insert(grant.process_id);
+      if (!grant.is_exclusive_in_session(process_session_id)) continue;
+      LockHolders& holders = holders_by_inode[inode_id];
+      holders.process_ids.insert(grant.process_id);
+      holders.request_time = std::min(holders.request_time, grant.request_time);
     }
   }
-  return holder_ids;
+  return holders_by_inode;
 }
 
 // An expiry releases a client's locks in the order of their inodes. So a lock is held if an older
@@ -218,6 +219,7 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
   // Otherwise the new lock would hide the expiry of the owner's earlier ones.
   if (locks.granted_ranges.contains(owner_key)) add_required_owner(request, owner_key);
   absl::Cleanup record_request = [&] { locks.requested_ranges[owner_key].add(range); };
+  const TimePoint request_time = runtime_.get_time();
   const uint64_t request_index = ++grant_event_count_;
   const Result<proto::MutationResponse> response =
       co_await session_.send_mutation(std::move(request), deadline);
@@ -226,8 +228,8 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
     co_return Failure(response.error());
   }
   locks.granted_ranges[owner_key].add(range);
-  locks.grants.try_emplace(owner_key, Grant{lock.process_id, lock.process_session_id, request_index,
-                                            ++grant_event_count_});
+  locks.grants.try_emplace(owner_key, Grant{lock.process_id, lock.process_session_id, request_time,
+                                            request_index, ++grant_event_count_});
   RangeSet& exclusive_ranges = locks.grants.at(owner_key).exclusive_ranges;
   lock.type == LockType::kExclusive ? exclusive_ranges.add(range) : exclusive_ranges.remove(range);
   co_return Result<void>{};

@@ -13,6 +13,14 @@
 
 namespace quorumfs {
 
+// The exclusive locks of one process session on an inode.
+struct LockHolders {
+  // Values of FileLock::process_id.
+  std::set<uint32_t> process_ids;
+  // When the oldest lock was requested.
+  TimePoint request_time = TimePoint::max();
+};
+
 // A client's advisory locks. It renews them in the background; a partition releases the locks of
 // a client that stops renewing. If that happens to a live client, the partition refuses its changes
 // of the file until each affected owner has unlocked, because another client may hold the lock.
@@ -42,8 +50,7 @@ class LockManager {
   // `excluded_inode_ids` are not checked. Errors: kLockLost, kUnavailable, kOverloaded.
   Task<Result<void>> verify_locks(uint32_t process_session_id, std::set<InodeId> excluded_inode_ids,
                                   Deadline deadline);
-  // Returns the FileLock::process_id of the session's exclusive locks, by inode.
-  std::map<InodeId, std::set<uint32_t>> list_holder_ids(uint32_t process_session_id) const;
+  std::map<InodeId, LockHolders> list_holders(uint32_t process_session_id) const;
 
  private:
   // FileLock::owner and FileLock::is_flock.
@@ -53,6 +60,7 @@ class LockManager {
   struct Grant {
     uint32_t process_id = 0;
     uint32_t process_session_id = 0;
+    TimePoint request_time;
     // Values of `grant_event_count_`. The partition applied the request between them.
     uint64_t request_index = 0;
     uint64_t response_index = 0;

@@ -43,17 +43,6 @@ constexpr uint64_t make_signal_mask(std::initializer_list<int> signal_numbers) {
 constexpr uint64_t kNonFatalSignals =
     make_signal_mask({SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH});
 
-// Returns a numeric field of /proc/<thread_id>/stat, or 0.
-uint64_t read_stat_field(pid_t thread_id, int field_number) {
-  const std::string text = read_thread_file(thread_id, "stat");
-  // Field 2 is the thread's name, which can contain any character.
-  size_t position = text.rfind(')');
-  for (int i = 2; i < field_number && position != std::string::npos; ++i) {
-    position = text.find(' ', position + 1);
-  }
-  return position == std::string::npos ? 0 : std::strtoull(text.c_str() + position, nullptr, 10);
-}
-
 // Returns the result of `read`, or `blocked_result` if it is blocked.
 template <typename T>
 Task<T> wait_for_read(Task<T> read, T blocked_result = {}) {

@@ -48,7 +48,7 @@ Task<Result<void>> verify_related_locks(KernelRequest& request, uint32_t session
   LockManager& locks = context.client.get_lock_manager();
   const auto list_inodes =
       std::bind_front(&list_unrelated_inodes, request.get_caller().pid,
-                      static_cast<pid_t>(session_id), locks.list_holder_ids(session_id));
+                      static_cast<pid_t>(session_id), locks.list_holders(session_id));
   std::set<InodeId> excluded_inode_ids =
       co_await context.caller_inspector.run_memory_reader(list_inodes);
   if (excluded_inode_ids.empty()) {

@@ -24,6 +24,14 @@ std::vector<pid_t> read_ancestry(pid_t thread_id, pid_t session_id) {
   }
 }
 
+// Returns an upper bound of the process's start time.
+TimePoint read_start_time(pid_t process_id) {
+  constexpr int kStartTimeField = 22;
+  const auto tick_count = static_cast<int64_t>(read_stat_field(process_id, kStartTimeField));
+  if (tick_count == 0) return TimePoint::max();
+  return TimePoint(Duration(1s) / ::sysconf(_SC_CLK_TCK) * (tick_count + 1));
+}
+
 // Erases the inodes that the process has open, in any file system. Returns false after an error.
 bool erase_open_inodes(pid_t process_id, std::set<InodeId>& inode_ids) {
   std::error_code error;
@@ -41,21 +49,19 @@ bool erase_open_inodes(pid_t process_id, std::set<InodeId>& inode_ids) {
 }  // namespace
 
 std::set<InodeId> list_unrelated_inodes(pid_t thread_id, pid_t session_id,
-                                        const std::map<InodeId, std::set<uint32_t>>& holder_ids) {
+                                        const std::map<InodeId, LockHolders>& holders_by_inode) {
   const std::vector<pid_t> ancestry = read_ancestry(thread_id, session_id);
   if (ancestry.empty()) return {};
-  const auto is_unrelated = [&](uint32_t holder_id) {
-    if (std::ranges::count(ancestry, static_cast<pid_t>(holder_id)) > 0) return false;
-    if (ancestry.back() == session_id) return true;
-    // The oldest ancestor is an orphan. It may have started under the lock, unless the holder
-    // descends from it too.
-    const std::vector<pid_t> holder_ancestry =
-        read_ancestry(static_cast<pid_t>(holder_id), session_id);
-    return !holder_ancestry.empty() && holder_ancestry.back() == ancestry.back();
-  };
+  // An orphan that is younger than a lock may have been started under it.
+  const TimePoint orphan_start_time =
+      ancestry.back() == session_id ? TimePoint() : read_start_time(ancestry.back());
   std::set<InodeId> inode_ids;
-  for (const auto& [inode_id, process_ids] : holder_ids) {
-    if (std::ranges::all_of(process_ids, is_unrelated)) inode_ids.insert(inode_id);
+  for (const auto& [inode_id, holders] : holders_by_inode) {
+    const auto is_holder = [&](pid_t process_id) {
+      return holders.process_ids.contains(process_id);
+    };
+    if (orphan_start_time < holders.request_time && std::ranges::none_of(ancestry, is_holder))
+      inode_ids.insert(inode_id);
   }
   for (const pid_t process_id : ancestry) {
     if (!erase_open_inodes(process_id, inode_ids)) return {};

@@ -6,14 +6,14 @@
 #include <map>
 #include <set>
 
-#include "common/ids.h"
+#include "client/lock_manager.h"
 
 namespace quorumfs {
 
-// `holder_ids` maps locked inodes to the processes that requested their locks. Returns the inodes
-// that neither the thread's process nor one of its ancestors in the session has locked or has open.
-// It omits an inode if that cannot be determined. It blocks, so call it on a BlockingPool.
+// Returns the locked inodes that neither the thread's process nor one of its ancestors in the
+// session has locked or has open. It omits an inode if that cannot be determined. It blocks, so
+// call it on a BlockingPool.
 std::set<InodeId> list_unrelated_inodes(pid_t thread_id, pid_t session_id,
-                                        const std::map<InodeId, std::set<uint32_t>>& holder_ids);
+                                        const std::map<InodeId, LockHolders>& holders_by_inode);
 
 }  // namespace quorumfs

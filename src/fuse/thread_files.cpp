@@ -44,6 +44,16 @@ uint64_t parse_field(const std::string& text, std::string_view label, int base) 
   return std::strtoull(text.c_str() + position + label.size(), nullptr, base);
 }
 
+uint64_t read_stat_field(pid_t thread_id, int field_number) {
+  const std::string text = read_thread_file(thread_id, "stat");
+  // Field 2 is the thread's name, which can contain any character.
+  size_t position = text.rfind(')');
+  for (int i = 2; i < field_number && position != std::string::npos; ++i) {
+    position = text.find(' ', position + 1);
+  }
+  return position == std::string::npos ? 0 : std::strtoull(text.c_str() + position, nullptr, 10);
+}
+
 DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor) {
   const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
   return {.inode_id = parse_field(text, "\nino:"), .offset = parse_field(text, "pos:")};

@@ -22,6 +22,8 @@ std::string read_text(const Descriptor& file);
 std::string read_thread_file(pid_t thread_id, std::string_view name);
 // Returns the number that follows `label` in `text`, or 0.
 uint64_t parse_field(const std::string& text, std::string_view label, int base = 10);
+// Returns a numeric field of /proc/<thread_id>/stat, or 0.
+uint64_t read_stat_field(pid_t thread_id, int field_number);
 
 // Zeros if the descriptor cannot be inspected.
 struct DescriptorState {

@@ -18,6 +18,9 @@ from mount_support import expect_errno, open_descriptor
 from test_locks import try_flock
 
 PARTITION_MASK = 4095
+LOCK_RETRY_SECONDS = 5
+# A check lasts 2 s, and the commit that it admits takes up to 2 s.
+MAX_LOCK_CHECK_AGE_SECONDS = 5
 
 
 @pytest.fixture
@@ -72,6 +75,15 @@ def test_lost_lock_fences_the_descendants_of_its_holders_only(cluster):
     assert (second / "data").read_bytes() == b"new"
 
 
+def test_lost_lock_of_a_job_does_not_fence_a_daemon_without_a_session_leader(cluster):
+    # Start times have a resolution of 10 ms.
+    daemon = ("sleep 0.1; (flock 9; echo locked; exec sleep 100) 9>lock & "
+              "read line; touch output; echo $?; kill $!")
+    with run_lock_script(f"setsid --fork bash -c '({daemon}) <&0 &'", cluster.mounts[0]) as resume:
+        take_over_lock(cluster)
+        assert resume() == b"0\n"
+
+
 def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
     first, second = cluster.mounts
     (first / "temporary").write_bytes(b"old")
@@ -115,6 +127,39 @@ def start_cluster_with_two_partitions(start_cluster):
     victims = [int(name.removeprefix("node.")) for name in failed - healthy][:5]
     assert len(victims) == 5
     return cluster, directory, victims
+
+
+def test_lock_check_of_a_change_is_repeated_during_an_outage(start_cluster):
+    cluster = start_cluster(node_count=14)
+    with open_descriptor(cluster.mounts[0] / "lock", os.O_RDWR | os.O_CREAT) as lock, \
+            open_descriptor(cluster.mounts[0] / "data", os.O_RDWR | os.O_CREAT) as data, \
+            ThreadPoolExecutor(1) as executor:
+        assert try_flock(lock)
+        start_time = time.monotonic()
+        cluster.pause_nodes(range(14))
+        truncation = executor.submit(os.ftruncate, data, 1)
+        time.sleep(2)
+        cluster.resume_nodes(range(14))
+        assert not truncation.exception(60) or time.monotonic() - start_time >= LOCK_RETRY_SECONDS
+
+
+def test_lock_check_of_a_long_write_is_repeated_before_its_commit(start_cluster):
+    cluster, directory, victims = start_cluster_with_two_partitions(start_cluster)
+    with open_descriptor(directory / "lock", os.O_RDWR | os.O_CREAT) as lock, \
+            open_descriptor(cluster.mounts[0] / "data", os.O_RDWR | os.O_CREAT) as data, \
+            ThreadPoolExecutor(1) as executor:
+        assert try_flock(lock)
+        cluster.kill_nodes(victims[:4])
+        wait_until(lambda: subprocess.call(["head", "-c", "4M", "/dev/zero"], stdout=data,
+                                           timeout=60) == 0)
+        for index in set(range(cluster.node_count)) - set(victims):
+            cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 200)
+        write = executor.submit(os.pwrite, data, bytes(40 << 20), 0)
+        time.sleep(1)
+        cluster.kill_nodes(victims[4:])
+        failure_time = time.monotonic()
+        error = write.exception(120)
+        assert error or time.monotonic() - failure_time < MAX_LOCK_CHECK_AGE_SECONDS
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True,
