@@ -7,12 +7,15 @@
 #include "fuse/link_removal.h"
 #include "fuse/mount_context.h"
 #include "fuse/path_calls.h"
+#include "fuse/rename_paths.h"
 #include "metadata/methods.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr uint64_t kUsageBlockBytes = 4096;
+// Bounds the repetitions of a change by path while other clients replace the file.
+constexpr int kMaxReplacementCount = 100;
 // FileAttributes::is_buffered. It is not listed, so that `cp -a` and `rsync -X` do not copy it.
 constexpr std::string_view kBufferedAttributeName = "quorumfs.buffered";
 constexpr std::string_view kCapabilityAttributeName = "security.capability";
@@ -77,7 +80,8 @@ void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file
   MountContext& context = KernelSession::get_context(request);
   if (context.attribute_refresher.answer_own_request(request, "")) return;
   // Only lseek(2) names its descriptor.
-  if (file != nullptr) context.nodes.get_node(node_id)->kernel_attributes.record_inode_lock();
+  if (file != nullptr)
+    context.attribute_refresher.record_inode_lock(*context.nodes.get_node(node_id));
   const bool follows_lookup = context.node_selector.record_use(fuse_req_ctx(request)->pid, node_id);
   dispatch_request<report_attributes>(request, node_id, follows_lookup);
 }
@@ -161,6 +165,25 @@ Task<bool> follows_own_lookup(KernelRequest& request, const MountNode& node) {
   }
   co_return is_extended_attribute_call_by_path(
       co_await context.caller_inspector.read_system_call(request.get_caller().pid));
+}
+
+// Returns the file that has replaced `node` since the lookup of the request's call by path. The
+// kernel has checked the permissions of `node`, so they must be equal. Errors: kFileGone.
+Task<Result<FileHandle>> find_replacement(KernelRequest& request, const MountNode& node) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  const EntryKey entry = context.node_selector.get_last_entry(thread_id);
+  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
+  const std::string name = co_await read_last_component(context.caller_inspector, call);
+  const std::shared_ptr<MountNode> parent = context.nodes.find_node_by_id(entry.parent_id);
+  if (parent && entry == node.entry && entry == EntryKey(entry.parent_id, name)) {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
+                            co_await context.client.look_up_entry(parent->handle.inode_id, name));
+    const FileAttributes& checked = node.kernel_attributes.get_latest();
+    if (file.mode == checked.mode && file.uid == checked.uid && file.gid == checked.gid)
+      co_return file.handle;
+  }
+  co_return make_error(ErrorCode::kFileGone, "the file was replaced after its lookup");
 }
 
 // A `buffer_size` of 0 asks for the length.
@@ -273,6 +296,11 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
                                                             mode);
     // After a rename, an unconditional change counts as made just before it.
     if (has_error(result, ErrorCode::kFileGone) && flags == 0) result = {};
+    for (int attempt = 0; attempt < kMaxReplacementCount && has_error(result, ErrorCode::kFileGone);
+         ++attempt) {
+      QFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await find_replacement(request, *node));
+      result = co_await context.client.set_extended_attribute(handle, name, value, mode);
+    }
   }
   QFS_CO_RETURN_IF_ERROR(result);
   co_return request.reply_success();

@@ -16,6 +16,8 @@ constexpr double kDirectoryCacheSeconds = 1e6;
 // The first lookup of a directory needs the root's lock, which the waiting caller may hold.
 constexpr Duration kAccessTimeout = 2s;
 constexpr Duration kRefreshTimeout = 10s;
+// The holder of the lock may be a later caller, whose permission check waits for the result.
+constexpr Duration kInodeLockTimeout = 5s;
 constexpr Duration kRetryDelay = 1ms;
 // Keeps a stalled refresh from making a write miss its deadline.
 constexpr Duration kMaxReplyDelay = 250ms;
@@ -58,8 +60,8 @@ void write_dirty_pages(const Descriptor& root, const std::string& path) {
 
 // The kernel checks no permission for this namespace.
 void lock_inode(const Descriptor& root, const std::string& path) {
-  removexattr(fmt::format("/proc/thread-self/fd/{}/{}", root.get_number(), path).c_str(),
-              "system.quorumfs");
+  lremovexattr(fmt::format("/proc/thread-self/fd/{}/{}", root.get_number(), path).c_str(),
+               "system.quorumfs");
 }
 
 }  // namespace
@@ -70,7 +72,7 @@ AttributeRefresher::AttributeRefresher(EventLoop& loop, MountContext& context)
       // Too long for an entry of the cluster.
       directory_name_prefix_(fmt::format(".quorumfs-{:0{}x}-", loop.get_random(), kMaxNameLength)),
       failure_log_(loop, "the kernel's attributes were not refreshed"),
-      accessor_(loop, &MountIdentity::open_any_directory),
+      accessor_(loop, context, find_mount_directory),
       scope_(loop) {}
 
 Task<Result<void>> AttributeRefresher::refresh_attributes(std::shared_ptr<MountNode> node) {
@@ -114,8 +116,7 @@ Task<void> AttributeRefresher::run_file_call(std::shared_ptr<MountNode> node,
                                              void (*call)(const Descriptor&, const std::string&)) {
   const auto position = flushed_nodes_.insert(flushed_nodes_.end(), node);
   std::ignore = co_await accessor_.run_call(
-      context_.session.get_clone().get_identity(), node->node_id,
-      [call, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
+      node->node_id, [call, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
         call(root, fmt::format("{}{}/{}", prefix, index, kFlushedName));
         return Result<void>{};
       });
@@ -135,6 +136,7 @@ std::shared_ptr<AttributeRefresher::WriteBarrier> AttributeRefresher::find_or_st
 Task<void> AttributeRefresher::run_barrier(std::shared_ptr<WriteBarrier> barrier) {
   const std::optional<Semaphore::Permit> permit = co_await barrier_slots_.acquire();
   co_await run_file_call(barrier->node, lock_inode);
+  barrier->earlier_holders_ended.set();
   if (!barrier->locked.is_set()) barriers_.erase(barrier->node->node_id);
 }
 
@@ -142,6 +144,7 @@ Task<void> AttributeRefresher::answer_barrier(fuse_req_t request,
                                               std::shared_ptr<WriteBarrier> barrier) {
   MountNode& node = *barrier->node;
   barrier->locked.set();
+  record_inode_lock(node);
   // The handlers of the earlier writes read the possible sizes first.
   co_await loop_.yield();
   if (const std::shared_ptr<Refresh> refresh = find_refresh(node)) {
@@ -151,6 +154,21 @@ Task<void> AttributeRefresher::answer_barrier(fuse_req_t request,
   node.kernel_attributes.remove_replaced_sizes();
   barriers_.erase(node.node_id);
   fuse_reply_err(request, EOPNOTSUPP);
+}
+
+Task<void> AttributeRefresher::wait_for_inode_lock(std::shared_ptr<MountNode> node,
+                                                   TimePoint reply_time) {
+  if (node->inode_lock_time > reply_time) co_return;
+  const std::shared_ptr<WriteBarrier> barrier = find_or_start_barrier(node);
+  co_await barrier->earlier_holders_ended.wait(loop_.get_time() + kInodeLockTimeout);
+}
+
+void AttributeRefresher::record_inode_lock(MountNode& node) {
+  node.inode_lock_time = loop_.get_time();
+  node.kernel_attributes.record_inode_lock();
+  if (const auto barrier = barriers_.find(node.node_id); barrier != barriers_.end()) {
+    barrier->second->earlier_holders_ended.set();
+  }
 }
 
 void AttributeRefresher::record_setattr_reply(MountNode& node) {
@@ -215,7 +233,7 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
   MountNode& node = *refresh->node;
   const uint64_t change_count = node.kernel_attributes.get_change_count();
   if (const auto reply = node.kernel_attributes.take_outdated_reply()) {
-    co_await wait_until_reply_applied(context_, reply->thread_id, reply->time);
+    co_await wait_until_reply_applied(context_, node, reply->thread_id, reply->time);
   }
   const PossibleSizes& sizes = node.kernel_attributes.get_possible_sizes();
   // An asynchronous write whose submission overlaps a change of the size may have to be refused.
@@ -250,7 +268,7 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
 Task<Result<void>> AttributeRefresher::attempt_refresh(Refresh& refresh) {
   const auto status = std::make_shared<struct statx>();
   Result<void> result = co_await accessor_.run_call(
-      context_.session.get_clone().get_identity(), refresh.node->node_id,
+      refresh.node->node_id,
       [status, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
         return store_and_read_attributes(root, prefix + std::to_string(index), *status);
       });

@@ -42,6 +42,11 @@ class AttributeRefresher {
   // The kernel ignores attributes during a truncation and an extending copy or fallocate. Call this
   // before one starts, so that a series of them cannot starve a refresh.
   Task<void> wait_for_refresh(const MountNode& node);
+  // Waits until the thread that held the lock of the kernel's inode at `reply_time` has released
+  // it.
+  Task<void> wait_for_inode_lock(std::shared_ptr<MountNode> node, TimePoint reply_time);
+  // Records a request whose caller holds that lock.
+  void record_inode_lock(MountNode& node);
 
   // Answers the LOOKUP, GETATTR, MKNOD, OPEN or REMOVEXATTR if a refresh has caused it, and returns
   // whether it did.
@@ -75,6 +80,8 @@ class AttributeRefresher {
   struct WriteBarrier {
     std::shared_ptr<MountNode> node;
     Event locked;
+    // Also set if another caller gets the lock first, or if the call fails.
+    Event earlier_holders_ended;
   };
 
   // A discard can wait for page writes, so it leaves half of MountAccessor's calls to refreshes.

@@ -113,10 +113,16 @@ Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
   return {};
 }
 
-Task<void> wait_until_reply_applied(MountContext& context, pid_t thread_id, TimePoint reply_time) {
+Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node, pid_t thread_id,
+                                    TimePoint reply_time) {
   const Deadline deadline = reply_time + kMaxSchedulingDelay;
   if (context.get_time() >= deadline) co_return;
-  co_await run_with_deadline(context.caller_inspector.read_system_call(thread_id), deadline);
+  const std::optional<SystemCall> call =
+      co_await run_with_deadline(context.caller_inspector.read_system_call(thread_id), deadline);
+  if (call && call->number == SystemCall::kUnknown && node.lookup_count > 0) {
+    co_await context.attribute_refresher.wait_for_inode_lock(context.nodes.get_node(node.node_id),
+                                                             reply_time);
+  }
 }
 
 void remember_lookup(const KernelRequest& request, MountNode& node) {

@@ -34,8 +34,10 @@ Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
                               const FileAttributes& attributes, TimePoint request_time);
 
 // For a reply after KernelSession::write_next_reply_immediately(). A thread has applied it once it
-// sleeps again or has run for a while. The wait ends at once if the thread cannot be inspected.
-Task<void> wait_until_reply_applied(MountContext& context, pid_t thread_id, TimePoint reply_time);
+// sleeps again or has run for a while. One that cannot be inspected has applied it once it
+// has released the lock of `node`.
+Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node, pid_t thread_id,
+                                    TimePoint reply_time);
 
 // The kernel follows nearly every lookup of a file with a getattr in the same system call. These
 // two let that getattr be answered without a metadata request. Call the first before the reply,

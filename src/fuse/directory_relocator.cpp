@@ -63,7 +63,7 @@ DirectoryRelocator::DirectoryRelocator(EventLoop& loop, MountContext& context)
     : context_(context),
       loop_(loop),
       failure_log_(loop, "the kernel keeps the old parent of a directory"),
-      accessor_(loop),
+      accessor_(loop, context, find_mount_root),
       scope_(loop) {}
 
 Task<void> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> directory,
@@ -120,7 +120,7 @@ Task<Result<void>> DirectoryRelocator::look_up_new_path(const MountNode& directo
   }
   QFS_CO_ASSIGN_OR_RETURN(const std::string path, co_await find_path(context_.client, attributes));
   QFS_CO_RETURN_IF_ERROR(co_await accessor_.run_call(
-      context_.session.get_clone().get_identity(), directory.node_id,
+      directory.node_id,
       [path](const Descriptor& root, size_t) { return look_up_path(root, path); }));
   if (directory.has_parent(attributes.parent_id)) co_return Result<void>{};
   co_return make_error(ErrorCode::kConflict, "the kernel has cached another node at the new path");

@@ -29,7 +29,7 @@ Task<void> wait_for_link_removal(MountContext& context, MountNode& node,
   while (node.link_removal && attributes.link_count < node.link_removal->old_link_count) {
     const std::shared_ptr<MountNode::LinkRemoval> removal = node.link_removal;
     co_await removal->answered.wait();
-    co_await wait_until_reply_applied(context, removal->thread_id, removal->reply_time);
+    co_await wait_until_reply_applied(context, node, removal->thread_id, removal->reply_time);
     if (node.link_removal == removal) node.link_removal.reset();
   }
 }

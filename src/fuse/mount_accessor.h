@@ -6,10 +6,12 @@
 #include <atomic>
 #include <functional>
 
-#include "fuse/mount_point.h"
+#include "fuse/mount_search.h"
 #include "io/blocking_pool.h"
 
 namespace quorumfs {
+
+struct MountContext;
 
 // Makes system calls on this process's own mount, from other threads, because the loop has to
 // answer the requests that they cause. Destroy it after the KernelSession, which ends those calls.
@@ -22,13 +24,13 @@ class MountAccessor {
   };
   // It gets an O_PATH descriptor from the Opener, and can use no other descriptor.
   using Call = std::function<Result<void>(const Descriptor& root, size_t index)>;
-  using Opener = Result<Descriptor> (MountIdentity::*)() const;
+  using Opener = decltype(&find_mount_root);
 
-  explicit MountAccessor(EventLoop& loop, Opener opener = &MountIdentity::open_root)
-      : opener_(opener), threads_(loop, kMaxCallCount) {}
+  MountAccessor(EventLoop& loop, MountContext& context, Opener opener)
+      : context_(context), opener_(opener), threads_(loop, kMaxCallCount) {}
 
   // Cancel it only when the mount stops. Errors: those of `call` and of the Opener.
-  Task<Result<void>> run_call(MountIdentity mount, fuse_ino_t node_id, Call call);
+  Task<Result<void>> run_call(fuse_ino_t node_id, Call call);
   // Returns the call that the thread is making.
   std::optional<Access> find_access(pid_t thread_id) const;
 
@@ -42,6 +44,10 @@ class MountAccessor {
     std::atomic<pid_t> thread_id = 0;
   };
 
+  // Returns some of the threads that wait for a request, or have opened the node.
+  std::set<pid_t> list_caller_ids(fuse_ino_t node_id) const;
+
+  MountContext& context_;
   const Opener opener_;
   std::array<Slot, kMaxCallCount> slots_;
   Semaphore free_slots_{kMaxCallCount};

@@ -5,18 +5,19 @@
 namespace quorumfs {
 namespace {
 
-// The kernel's removal of a clone blocks the loop for an RCU grace period, so short opens get none.
-constexpr Duration kCreationDelay = 1s;
+// The kernel's removal of a clone blocks the loop for an RCU grace period, so successive opens
+// share one. This also delays the exit after an unmount.
+constexpr Duration kRemovalDelay = 100ms;
 
 }  // namespace
 
 void MountClone::set_open_file_count(size_t count) {
   if (std::exchange(has_open_files_, count > 0) == (count > 0)) return;
-  if (has_open_files_) {
-    return runtime_.schedule_at(creation_callback_, runtime_.get_time() + kCreationDelay);
+  if (!has_open_files_) {
+    return runtime_.schedule_at(removal_callback_, runtime_.get_time() + kRemovalDelay);
   }
-  creation_callback_.cancel();
-  clone_.reset();
+  removal_callback_.cancel();
+  if (!clone_) create_clone();
 }
 
 MountIdentity MountClone::get_identity() const {

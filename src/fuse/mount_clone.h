@@ -25,7 +25,7 @@ class MountClone {
   const MountIdentity& mount_;
   bool has_open_files_ = false;
   std::optional<Descriptor> clone_;
-  Callback creation_callback_{[this] { create_clone(); }};
+  Callback removal_callback_{[this] { clone_.reset(); }};
 };
 
 }  // namespace quorumfs

@@ -1,8 +1,6 @@
 #include "fuse/mount_point.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <mntent.h>
 #include <spawn.h>
@@ -17,9 +15,6 @@
 #include <climits>
 #include <cstring>
 #include <filesystem>
-#include <fstream>
-#include <set>
-#include <vector>
 
 namespace quorumfs {
 namespace {
@@ -60,23 +55,6 @@ Result<dev_t> read_device_number(const Descriptor& file) {
   return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
-// Returns the mount points of a file system. A mount sorts before those below it.
-std::set<std::string> list_mount_points(dev_t device_number) {
-  constexpr size_t kDeviceField = 2;
-  constexpr size_t kMountPointField = 4;
-  const std::string device = fmt::format("{}:{}", major(device_number), minor(device_number));
-  std::set<std::string> paths;
-  std::ifstream table("/proc/self/mountinfo");
-  for (std::string line, path; std::getline(table, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (fields.size() > kMountPointField && fields[kDeviceField] == device &&
-        absl::CUnescape(fields[kMountPointField], &path)) {
-      paths.insert(path);
-    }
-  }
-  return paths;
-}
-
 }  // namespace
 
 Result<MountIdentity> MountIdentity::read_from_path(const std::string& path) {
@@ -89,16 +67,6 @@ Result<Descriptor> MountIdentity::open_root() const {
   Result<Descriptor> root = Descriptor::open_path(path, O_PATH | O_DIRECTORY);
   if (root && read_device_number(*root) == device_number) return root;
   return make_error(ErrorCode::kNotSupported, "this mount is no longer at {}", path);
-}
-
-Result<Descriptor> MountIdentity::open_any_directory() const {
-  Result<Descriptor> root = open_root();
-  if (root) return root;
-  for (const std::string& mount_point : list_mount_points(device_number)) {
-    Result<Descriptor> directory = MountIdentity{mount_point, device_number}.open_root();
-    if (directory) return directory;
-  }
-  return root;
 }
 
 Result<void> check_fuse_available() {

@@ -16,8 +16,6 @@ struct MountIdentity {
   static Result<MountIdentity> read_from_path(const std::string& path);
   // Returns an O_PATH descriptor. Errors: kNotSupported if the mount is detached or covered.
   Result<Descriptor> open_root() const;
-  // The same, but it also accepts a bind mount of any directory, in this mount namespace.
-  Result<Descriptor> open_any_directory() const;
 
   std::string path;
   dev_t device_number = 0;

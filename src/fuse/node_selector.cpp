@@ -24,6 +24,11 @@ bool NodeSelector::may_have_other_name(const Lookup& lookup) const {
         !node->has_parent(nodes_.get_inode_id(lookup.entry.parent_id))) {
       return true;
     }
+  } else if (lookup.thread_id == 0) {
+    // Any recent lookup may be that of the caller's source.
+    return node->entry != lookup.entry &&
+           std::ranges::count(node->other_entries, lookup.entry) == 0 &&
+           lookup.time < node->lookup_time + kRetryPeriod;
   }
   return has_found_other_name(lookup, *node);
 }
@@ -121,6 +126,7 @@ EntryKey NodeSelector::get_last_entry(pid_t thread_id) const {
 void NodeSelector::record_rename(EntryKey source, EntryKey target, TimePoint now) {
   if (const std::shared_ptr<MountNode> node = nodes_.find_node_at_entry(source)) {
     nodes_.set_entry(*node, target);
+    std::erase(node->other_entries, source);
     node->rename_time = now;
   }
 }
@@ -141,6 +147,7 @@ bool NodeSelector::may_be_retrying(const Lookup& lookup) const {
 }
 
 NodeSelector::Selection NodeSelector::record_selection(const Lookup& lookup, Selection selection) {
+  nodes_.get_node(selection.node_id)->lookup_time = lookup.time;
   ThreadState& thread = threads_[lookup.thread_id];
   const bool is_cached = caches_files_ || lookup.attributes.lease_expiry > lookup.time;
   thread.lookups = {LookupRecord{selection.node_id, lookup.entry, lookup.time, is_cached},

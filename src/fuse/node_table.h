@@ -75,10 +75,16 @@ struct MountNode {
   // Where the kernel last found the node, or moved it to.
   EntryKey entry;
   InodeId parent_inode_id = 0;
+  // The earlier values of `entry` of a file with several links. The oldest is first.
+  std::vector<EntryKey> other_entries;
   // The kernel has been told of this entry, and may have moved the directory there.
   std::optional<EntryKey> offered_entry;
   // A parent to which DirectoryRelocator cannot move the directory.
   InodeId unreachable_parent_id = 0;
+  // See AttributeRefresher::record_inode_lock().
+  TimePoint inode_lock_time;
+  // Of the last lookup that gave `node_id`.
+  TimePoint lookup_time;
   // Of the last rename by this mount.
   TimePoint rename_time;
   std::shared_ptr<LinkRemoval> link_removal;

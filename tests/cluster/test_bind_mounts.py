@@ -1,7 +1,6 @@
 """A mount that remains only as a bind mount of one of its directories."""
 
 import contextlib
-import errno
 import fcntl
 import mmap
 import os
@@ -10,7 +9,6 @@ import sys
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
 from mount_support import open_descriptor
 from mount_variants import mount_directory
 
@@ -67,11 +65,9 @@ def test_lock_updates_a_mapping_on_a_bind_mount(
         assert target.stat().st_mode & 0o777 == 0o751
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the mount process has no path to it")
 def test_mapped_file_can_be_locked_in_another_mount_namespace(directory):
     command = ["unshare", "--mount", sys.executable, "-c", LOCKING_PROGRAM, directory / "file"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdout.readline()
         subprocess.run(["umount", directory.parent], check=True)
-    check_known_issue(process.returncode != errno.EOPNOTSUPP, "flock failed with EOPNOTSUPP")
     assert process.returncode == 0

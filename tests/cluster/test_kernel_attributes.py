@@ -13,18 +13,15 @@ import time
 import pytest
 
 from history_checker import system_calls
-from known_issue import check_known_issue
 from local_cluster import kill_process, wait_until
 from mount_support import (
     add_mount, expect_errno, is_process_running, join_processes, open_descriptor, run_as_user,
     start_process,
 )
-from mount_variants import (
-    mark_known_race, mount_directory, repeat_in_background, repeat_with_scheduling_delays,
-)
+from mount_variants import mount_directory, repeat_in_background, repeat_with_scheduling_delays
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-INSPECTED_VARIANTS = ["rw", mark_known_race("pid_namespace", "the caller cannot be inspected")]
+INSPECTED_VARIANTS = ["rw", "pid_namespace", "no_ptrace"]
 
 
 @pytest.fixture
@@ -102,11 +99,11 @@ def test_delayed_setattr_reply_does_not_shrink_the_file(
             assert os.fstat(descriptor).st_size == size
             time.sleep(0.002)
             data = system_calls.read_with_aio(descriptor, 1, size - 1)
-            check_known_issue(data == b"y", f"the kernel's size is below {size}")
+            assert data == b"y", f"the kernel's size is below {size}"
 
 
 @requires_root
-@pytest.mark.parametrize("open_seconds", [1.5, mark_known_race(0, "the mount has no clone yet")])
+@pytest.mark.parametrize("open_seconds", [1.5, 0])
 def test_detached_mount_copies_the_append_of_another_mount(
     shared_cluster, shared_directories, remote, open_seconds
 ):
@@ -120,7 +117,7 @@ def test_detached_mount_copies_the_append_of_another_mount(
         for offset in range(9000, 9010):
             os.write(remote, b"y")
             assert os.fstat(source).st_size == offset + 1
-            check_known_issue(os.copy_file_range(source, target, 1, offset), "the copy ended early")
+            assert os.copy_file_range(source, target, 1, offset) == 1
 
 
 def test_fstat_of_an_o_path_descriptor_is_current(shared_directories, remote):
@@ -172,7 +169,7 @@ def test_link_succeeds_beside_a_delayed_unlink_of_another_link(
             repeat_with_scheduling_delays(lambda: link_and_unlink("other/link")):
         for index in range(100):
             time.sleep(index % 10 * 0.005)
-            check_known_issue(link_and_unlink("link") is None, "link gave ENOENT")
+            assert link_and_unlink("link") is None
 
 
 def test_stat_of_the_target_of_a_running_copy_succeeds(shared_directories):

@@ -67,9 +67,7 @@ def test_one_of_two_renames_of_a_directory_succeeds(directories):
     check_competing_renames(directories, os.mkdir, os.rename)
 
 
-@pytest.mark.parametrize("directories", [
-    "rw", "no_ptrace", mark_known_race("pid_namespace", "all threads have the id 0"),
-], indirect=True)
+@pytest.mark.parametrize("directories", ["rw", "no_ptrace", "pid_namespace"], indirect=True)
 def test_one_of_two_renames_of_a_hard_link_succeeds(directories):
     def create_with_two_links(path):
         os.mknod(path)

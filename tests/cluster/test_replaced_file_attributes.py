@@ -7,15 +7,12 @@ import time
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
 from library_support import run_python_program
 from mount_support import expect_errno, open_descriptor
 from mount_variants import repeat_in_background
 
 
-@pytest.mark.parametrize("flags", [0, pytest.param(os.XATTR_CREATE, marks=pytest.mark.xfail(
-    raises=KnownIssue, strict=False, reason="the condition is not evaluated on a replaced file"
-))], ids=["unconditional", "XATTR_CREATE"])
+@pytest.mark.parametrize("flags", [0, os.XATTR_CREATE], ids=["unconditional", "XATTR_CREATE"])
 def test_setxattr_by_path_succeeds_during_put(shared_cluster, shared_directories, tmp_path, flags):
     path, source_path = shared_directories[0] / "file", tmp_path / "source"
     source_path.write_bytes(b"data")
@@ -36,7 +33,7 @@ def test_setxattr_by_path_succeeds_during_put(shared_cluster, shared_directories
             except OSError as error:
                 assert error.errno == errno.ESTALE
                 stale_count += 1
-    check_known_issue(stale_count == 0, f"{stale_count} calls gave ESTALE")
+    assert stale_count == 0
 
 
 def test_setxattr_by_descriptor_fails_after_a_replacement(shared_directories):
@@ -45,6 +42,18 @@ def test_setxattr_by_descriptor_fails_after_a_replacement(shared_directories):
         (shared_directories[1] / "new").rename(shared_directories[1] / "file")
         with expect_errno(errno.ESTALE):
             os.setxattr(descriptor, "user.tag", b"1")
+
+
+def test_removexattr_through_proc_does_not_change_the_replacement(shared_directories):
+    local, remote = shared_directories
+    (remote / "file").touch()
+    (remote / "new").touch()
+    os.setxattr(remote / "new", "user.tag", b"1")
+    with open_descriptor(local / "file", os.O_RDONLY) as descriptor:
+        (remote / "new").rename(remote / "file")
+        with expect_errno(errno.ESTALE):
+            os.removexattr(f"/proc/self/fd/{descriptor}", "user.tag")
+    assert os.getxattr(remote / "file", "user.tag") == b"1"
 
 
 def test_calls_by_path_succeed_during_recreations(shared_cluster, shared_directories):

@@ -1,0 +1,82 @@
+"""A mount that its path no longer leads to, while processes still use it."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import subprocess
+
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
+from mount_support import open_descriptor
+from mount_variants import mount_directory
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mount and umount need root")
+
+
+@pytest.fixture(params=["detached", "covered"])
+def hide_mount(request, shared_cluster, shared_directories):
+    """Return a function that takes a new mount from its path, and returns a directory of it."""
+    def open_directory_and_hide_mount():
+        directory = stack.enter_context(
+            mount_directory(shared_cluster, shared_directories[0], "rw"))
+        descriptor = os.open(directory, os.O_PATH)
+        if request.param == "detached":
+            subprocess.run(["umount", "--lazy", directory.parent], check=True, timeout=60)
+        else:
+            command = ["mount", "-t", "tmpfs", "tmpfs", directory.parent]
+            subprocess.run(command, check=True, timeout=60)
+            stack.callback(subprocess.run, ["umount", "--lazy", directory.parent], timeout=60)
+        return descriptor
+
+    (shared_directories[1] / "file").write_bytes(b"old")
+    with contextlib.ExitStack() as stack:
+        yield open_directory_and_hide_mount
+
+
+def check_lock_of_mapped_file(descriptor, remote_path):
+    with mmap.mmap(descriptor, 0) as mapping:
+        assert mapping[:] == b"old"
+        with open_descriptor(remote_path, os.O_WRONLY) as writer:
+            os.write(writer, b"new")
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        except OSError as error:
+            check_known_issue(error.errno != errno.EOPNOTSUPP, "flock failed with EOPNOTSUPP")
+            raise
+        assert mapping[:] == b"new"
+
+
+@pytest.mark.parametrize("directory_use", ["descriptor", "working_directory", pytest.param(
+    None, marks=pytest.mark.xfail(raises=KnownIssue, strict=True, reason="no directory is in use")
+)])
+def test_mapped_file_of_a_hidden_mount_can_be_locked(hide_mount, shared_directories, directory_use):
+    with contextlib.ExitStack() as stack:
+        directory = hide_mount()
+        descriptor = os.open("file", os.O_RDWR, dir_fd=directory)
+        stack.callback(os.close, descriptor)
+        if directory_use == "working_directory":
+            stack.enter_context(contextlib.chdir(directory))
+        if directory_use == "descriptor":
+            stack.callback(os.close, directory)
+        else:
+            os.close(directory)
+        check_lock_of_mapped_file(descriptor, shared_directories[1] / "file")
+
+
+@pytest.mark.parametrize("hide_mount", ["detached", pytest.param("covered", marks=pytest.mark.xfail(
+    raises=KnownIssue, strict=True, reason="every path to the root ends in the covering mount"
+))], indirect=True)
+def test_parent_in_a_hidden_mount_follows_a_move(hide_mount, shared_directories):
+    remote = shared_directories[1]
+    for name in ("old", "new"):
+        (remote / name).mkdir()
+        (remote / name / "state").symlink_to(name)
+    (remote / "old/job").mkdir()
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, directory := hide_mount())
+        stack.callback(os.close, job := os.open("old/job", os.O_PATH, dir_fd=directory))
+        (remote / "old/job").rename(remote / "new/job")
+        check_known_issue(os.readlink("../state", dir_fd=job) == "new", "'..' is the old parent")
