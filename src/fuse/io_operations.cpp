@@ -313,6 +313,8 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
   request.set_write_origin(context.open_files.at(write.open_handle).origin);
+  const std::shared_ptr<void> page_write =
+      context.open_file_updater.record_page_write(node->handle);
   co_await wait_for_buffered_writes(*node);
   const std::optional<uint32_t> session_id =
       context.open_files.at(write.open_handle).process_session_id;

@@ -80,9 +80,6 @@ KernelRequest& KernelRequest::create(fuse_req_t raw_request) {
 }
 
 void KernelRequest::start_handler(Handler handler) {
-  if (!belongs_to_caller_ && opcode_ == FUSE_WRITE) {
-    context_.open_file_updater.record_page_write(context_.nodes.get_node(node_id_)->handle);
-  }
   if (!belongs_to_caller_) return scope_.spawn(run_handler(std::move(handler)));
   if (context_.options.is_hard) {
     runtime_.schedule_at(*this, start_time_ + kUninterruptedPollInterval);

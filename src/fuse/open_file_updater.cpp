@@ -8,13 +8,20 @@ namespace quorumfs {
 namespace {
 
 // An update writes the dirty pages, which another mount with dirty pages would answer with its own
-// update. So after a page write, updates are this far apart, and no writer waits for them.
+// update. So once a page write overlaps an update, updates are this far apart, and no writer waits
+// for them.
 constexpr Duration kMappedUpdateInterval = 5s;
 constexpr Duration kRetryDelay = 200ms;
 
 }  // namespace
 
 struct OpenFileUpdater::FileState {
+  void defer_overlapping_update(TimePoint now) {
+    if (page_write.expired() || applied_count == change_count) return;
+    deferral_end_time = now + kMappedUpdateInterval;
+    progressed.notify_all();
+  }
+
   // As of the last update. The kernel's pages include `attributes.version`.
   FileAttributes attributes;
   bool is_open = true;
@@ -22,6 +29,8 @@ struct OpenFileUpdater::FileState {
   uint64_t change_count = 0;
   uint64_t applied_count = 0;
   TimePoint deferral_end_time;
+  // Alive while a page write is in progress.
+  std::weak_ptr<void> page_write;
   WaitQueue progressed;
 };
 
@@ -47,6 +56,7 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
         updater_.tasks_.spawn(updater_.run_updates(file_));
       }
       ++file_->change_count;
+      file_->defer_overlapping_update(updater_.context_.get_time());
     }
     return wait_for_update(updater_.context_, file_, file_->change_count);
   }
@@ -82,12 +92,14 @@ Task<std::shared_ptr<void>> OpenFileUpdater::watch_file(FileAttributes attribute
   co_return watch;
 }
 
-void OpenFileUpdater::record_page_write(FileHandle handle) {
+std::shared_ptr<void> OpenFileUpdater::record_page_write(FileHandle handle) {
   const auto watch = watches_.find(handle);
-  if (watch == watches_.end()) return;
+  if (watch == watches_.end()) return nullptr;
   FileState& file = watch->second.lock()->get_file();
-  file.deferral_end_time = context_.get_time() + kMappedUpdateInterval;
-  file.progressed.notify_all();
+  std::shared_ptr<void> page_write = file.page_write.lock();
+  if (!page_write) file.page_write = page_write = std::make_shared<bool>();
+  file.defer_overlapping_update(context_.get_time());
+  return page_write;
 }
 
 Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {

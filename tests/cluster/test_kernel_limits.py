@@ -10,8 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from known_issue import KnownIssue, check_known_issue
+from local_cluster import wait_until
 from mount_support import add_mount, expect_errno, open_descriptor
-from mount_variants import mount_directory
+from mount_variants import mark_known_race, mount_directory
 from test_large_writes import LENGTH, count_torn_files
 from test_page_writes import map_file, pytestmark as requires_shared_mappings
 from test_system_calls import APPEND_FLAGS
@@ -41,14 +42,23 @@ def test_large_appends_of_an_uninspectable_caller_are_not_torn(container_directo
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the store leaves the page unchanged")
-def test_store_of_the_cached_value_replaces_a_later_write(shared_directories):
+@pytest.mark.parametrize("is_deferred", [
+    False, mark_known_race(True, "the store leaves a stale page unchanged")
+])
+def test_store_of_the_cached_value_replaces_a_later_write(shared_directories, is_deferred):
     first_path, second_path = (directory / "file" for directory in shared_directories)
     first_path.write_bytes(b".")
     with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_WRONLY) as second:
         mapping[:] = b"a"
+        if is_deferred:
+            # A write during which the page is dirty defers the mount's next updates.
+            os.pwrite(second, b"a", 0)
         mapping.flush()
+        assert mapping[:] == b"a"
         os.pwrite(second, b"b", 0)
+        if not is_deferred:
+            # The write waits for the update for a limited time.
+            wait_until(lambda: mapping[:] == b"b", timeout=4)
         mapping[:] = b"a"
         mapping.flush()
     contents = second_path.read_bytes()
