@@ -110,6 +110,11 @@ Task<Result<void>> refresh_kernel_caches(KernelRequest& request, std::shared_ptr
                        result.error().message);
 }
 
+Result<void> reply_mount_stopped(KernelRequest& request) {
+  fuse_reply_err(request.get_raw_request(), ENOTCONN);
+  return {};
+}
+
 KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, FileLock lock,
                                   bool may_wait) {
   MountContext& context = request.get_context();
@@ -117,10 +122,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   const InodeId inode_id = node->handle.inode_id;
   const bool is_mapped = node->may_have_cached_pages;
-  if (is_mapped && context.is_stopping) {
-    fuse_reply_err(request.get_raw_request(), ENOTCONN);
-    co_return Result<void>{};
-  }
+  if (is_mapped && context.is_stopping) co_return reply_mount_stopped(request);
   if (is_mapped) ++context.mapped_lock_call_count;
   const absl::Cleanup decrement_call_count = [&] {
     if (is_mapped) --context.mapped_lock_call_count;
@@ -145,7 +147,10 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
     if (!may_wait || result.error().code != ErrorCode::kWouldBlock) co_return result;
     // As in Linux, a waiting flock conversion drops the old lock, so that two cannot deadlock.
     if (lock.is_flock) co_await release_owner_locks(context, *node, lock.owner, true);
-    QFS_CO_RETURN_IF_ERROR(co_await wait_for_lock(request, inode_id, lock));
+    if (!context.is_stopping) result = co_await wait_for_lock(request, inode_id, lock);
+    // Without a signal, EINTR would reach the program as ERESTARTSYS.
+    if (context.is_stopping) co_return reply_mount_stopped(request);
+    QFS_CO_RETURN_IF_ERROR(result);
   }
   node->shared_pages.record_lock(lock);
   // A close by another thread may have removed the record while the request was in progress.

@@ -145,6 +145,8 @@ def test_size_is_current_after_a_page_write(shared_directories):
     remote.write_bytes(b"old")
     with open_descriptor(local, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
         mapping[:] = b"new"
+        # Its update finds the page dirty.
+        os.truncate(remote, 5)
         mapping.flush()
         os.truncate(remote, 10)
         first_size = count_readable_bytes(descriptor)

@@ -5,7 +5,6 @@ import errno
 import mmap
 import os
 import resource
-import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor

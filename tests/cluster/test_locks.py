@@ -5,12 +5,13 @@ import fcntl
 import os
 import signal
 import struct
+from pathlib import Path
 
 import pytest
 
 from local_cluster import wait_until
 from mount_support import (
-    FORK_CONTEXT, expect_errno, join_processes, open_descriptor, start_process,
+    FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
 )
 
 FLOCK_FORMAT = "hhqqi"
@@ -135,3 +136,27 @@ def test_paused_mount_loses_its_lock_and_cannot_write_under_it(start_cluster):
         assert paths[1].read_bytes() == b"second"
         fcntl.flock(first, fcntl.LOCK_UN)
         os.write(first, b"first")
+
+
+def test_sigterm_to_the_mount_gives_a_waiter_enotconn(shared_cluster, paths):
+    is_open = FORK_CONTEXT.RawValue("b")
+
+    def wait_for_lock(path):
+        descriptor = os.open(path, os.O_RDWR)
+        is_open.value = True
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        except OSError as error:
+            os._exit(errno.ENOTCONN if error.errno == errno.ENOTCONN else 1)
+
+    with open_descriptor(paths[1], os.O_RDWR) as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        with add_mount(shared_cluster) as (mount_point, _):
+            path = mount_point / paths[0].parent.name / "file"
+            process = start_process(wait_for_lock, path)
+            status_path = Path(f"/proc/{process.pid}/status")
+            wait_until(lambda: is_open.value and "\nState:\tS" in status_path.read_text())
+            # The mount receives its requests in order.
+            path.stat()
+        process.join(60)
+    assert process.exitcode == errno.ENOTCONN
