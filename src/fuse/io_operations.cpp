@@ -67,8 +67,8 @@ struct WriteArguments {
 bool has_lock_on_other_file(const KernelRequest& request, InodeId inode_id) {
   const LockManager& locks = request.get_context().client.get_lock_manager();
   if (!locks.has_locks()) return false;
-  const auto holder_ids = locks.list_holder_ids(get_process_session_id(request.get_caller().pid));
-  return holder_ids.size() > holder_ids.count(inode_id);
+  const auto holders = locks.list_holders(get_process_session_id(request.get_caller().pid));
+  return holders.size() > holders.count(inode_id);
 }
 
 // Writes or buffers all of the data, or none.
