@@ -53,6 +53,13 @@ class KernelRequest final : private WorkItem {
   // Makes a failure of this request a failed write of `origin` in the log.
   void set_write_origin(const RequestOrigin& origin) { write_origin_ = origin; }
   RequestOrigin get_origin() const;
+  // Returns whether this is an unanswered setattr, fallocate or copy on the inode.
+  bool may_resize_file(InodeId inode_id) const {
+    return raw_request_ != nullptr &&
+           (opcode_ == FUSE_SETATTR || opcode_ == FUSE_FALLOCATE ||
+            opcode_ == FUSE_COPY_FILE_RANGE) &&
+           get_origin().inode_id == inode_id;
+  }
   // Set by any signal to the caller.
   Event& get_interrupt_event() { return interrupted_; }
 

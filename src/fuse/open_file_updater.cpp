@@ -11,7 +11,14 @@ namespace {
 // update. So once a page write overlaps an update, updates are this far apart, and no writer waits
 // for them.
 constexpr Duration kMappedUpdateInterval = 5s;
+constexpr Duration kResizePollInterval = 20ms;
 constexpr Duration kRetryDelay = 200ms;
+
+bool has_pending_resize(MountContext& context, InodeId inode_id) {
+  return std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
+    return link.request->may_resize_file(inode_id);
+  });
+}
 
 }  // namespace
 
@@ -64,10 +71,15 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
  private:
   static Task<void> wait_for_update(MountContext& context, std::shared_ptr<FileState> file,
                                     uint64_t change_count) {
-    co_await file->progressed.wait_until([&] {
+    const auto may_acknowledge = [&] {
       return file->applied_count >= change_count || !file->is_open ||
              context.get_time() < file->deferral_end_time;
-    });
+    };
+    while (!co_await file->progressed.wait_until(may_acknowledge,
+                                                 context.get_time() + kResizePollInterval)) {
+      // The kernel ignores the update until that request ends, which may wait for the other mount.
+      if (has_pending_resize(context, file->attributes.handle.inode_id)) co_return;
+    }
   }
 
   OpenFileUpdater& updater_;
@@ -85,10 +97,14 @@ OpenFileUpdater::~OpenFileUpdater() {
   for (auto& [open_handle, file] : context_.open_files) file.watch.reset();
 }
 
-Task<std::shared_ptr<void>> OpenFileUpdater::watch_file(FileAttributes attributes) {
+Task<std::shared_ptr<void>> OpenFileUpdater::watch_file(FileAttributes& attributes) {
   std::shared_ptr<Watch> watch = watches_[attributes.handle].lock();
   if (!watch) watches_[attributes.handle] = watch = std::make_shared<Watch>(*this, attributes);
   co_await watcher_->watch_file(attributes.handle, watch);
+  const FileAttributes& updated = watch->get_file().attributes;
+  if (std::tie(updated.version, updated.ctime_ns) >
+      std::tie(attributes.version, attributes.ctime_ns))
+    attributes = updated;
   co_return watch;
 }
 
@@ -129,7 +145,11 @@ Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file) {
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                           co_await context_.client.get_attributes(handle));
   node = context_.nodes.find_node(handle);
-  if (!node) co_return make_error(ErrorCode::kUnavailable, "the creation is not answered yet");
+  if (!node) {
+    // The reply to the creation passes them to the kernel.
+    file.attributes = attributes;
+    co_return Result<void>{};
+  }
   if (!file.is_open) co_return Result<void>{};
   co_await wait_for_link_removal(context_, *node, attributes);
   record_attributes(context_, *node, attributes, request_time);

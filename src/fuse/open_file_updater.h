@@ -18,8 +18,9 @@ class OpenFileUpdater {
   ~OpenFileUpdater();
 
   // Keeps the kernel current while the result exists. `attributes` are the file's latest known
-  // ones. The wait for the partition's leader is bounded, and no failure fails the open.
-  Task<std::shared_ptr<void>> watch_file(FileAttributes attributes);
+  // ones, and are replaced by newer ones. The wait for the partition's leader is bounded, and no
+  // failure fails the open.
+  Task<std::shared_ptr<void>> watch_file(FileAttributes& attributes);
   // Keep the result while pages of a mapping are being written.
   [[nodiscard]] std::shared_ptr<void> record_page_write(FileHandle handle);
 

@@ -89,7 +89,8 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   }
   std::shared_ptr<void> watch;
   if (is_readable(file.flags)) {
-    watch = co_await context.open_file_updater.watch_file(node->kernel_attributes.get_latest());
+    FileAttributes attributes = node->kernel_attributes.get_latest();
+    watch = co_await context.open_file_updater.watch_file(attributes);
     // The watch does not report the changes that a lookup has recorded since the getattr.
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
   }
@@ -142,7 +143,7 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
                                      mode_t mode, fuse_file_info file) {
   MountContext& context = request.get_context();
   const TimePoint request_time = context.get_time();
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
                           co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
                                                        name, mode, file.flags));
   std::shared_ptr<void> watch;

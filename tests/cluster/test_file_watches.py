@@ -24,9 +24,12 @@ from mount_variants import mount_directory
 
 @pytest.fixture(scope="module", params=[False, True], ids=["default", "write_leases"])
 def shared_cluster(request):
-    """No reader times out in this cluster, even on a loaded machine."""
+    """No reader times out and no leader changes in this cluster, even on a loaded machine."""
     settings = {"metadata.watch_timeout_ms": 20_000, "client.write_timeout_ms": 30_000,
-                "client.operation_timeout_ms": 30_000, "client.use_write_leases": request.param}
+                "client.operation_timeout_ms": 30_000, "client.use_write_leases": request.param,
+                "replication.leader_balancing": False, "controller.replica_balancing": False,
+                "replication.election_timeout_ms": 3000, "replication.slow_leader_threshold_ms": 0,
+                "replication.active_election_timeout_ms": 0}
     with run_cluster(node_count=14, mount_count=2, settings=settings) as cluster:
         yield cluster
 
@@ -96,6 +99,49 @@ def test_size_includes_the_concurrent_appends_of_both_mounts(shared_directories)
         for size in range(2, 60, 2):
             list(executor.map(os.write, writers, [b"a", b"b"], timeout=60))
             assert [count_readable_bytes(reader) for reader in readers] == [size, size]
+
+
+def test_size_is_current_after_competing_creations(shared_directories):
+    def open_and_append(path):
+        start_time = time.monotonic()
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND)
+        open_durations.append(time.monotonic() - start_time)
+        os.write(descriptor, b"x")
+        os.lseek(descriptor, 0, os.SEEK_SET)
+        return descriptor
+
+    open_durations = []
+    with ThreadPoolExecutor(2) as executor, contextlib.ExitStack() as stack:
+        for index in range(20):
+            paths = [directory / str(index) for directory in shared_directories]
+            descriptors = list(executor.map(open_and_append, paths, timeout=60))
+            for descriptor in descriptors:
+                stack.callback(os.close, descriptor)
+            assert list(map(count_readable_bytes, descriptors)) == [2, 2]
+    # A creation that waits for its own reply ends at the registration timeout of 2 s.
+    assert sum(duration >= 2 for duration in open_durations) < 10
+
+
+def test_concurrent_truncations_do_not_wait_for_each_other(shared_directories):
+    with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as first, \
+            open_descriptor(shared_directories[1] / "file", os.O_RDWR) as second, \
+            ThreadPoolExecutor(2) as executor:
+        for size in range(1, 10):
+            # A cycle of waits would last for metadata.watch_timeout_ms.
+            list(executor.map(os.ftruncate, [first, second], [size, size + 100], timeout=19))
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel ignores sizes meanwhile")
+def test_size_is_current_after_concurrent_allocations(shared_directories):
+    with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as first, \
+            open_descriptor(shared_directories[1] / "file", os.O_RDWR) as second, \
+            ThreadPoolExecutor(2) as executor:
+        for size in range(2, 20, 2):
+            list(executor.map(os.posix_fallocate, [first, second], [0, 0], [size - 1, size],
+                              timeout=60))
+            first_size = count_readable_bytes(first)
+            wait_until(lambda: count_readable_bytes(first) == size)
+            check_known_issue(first_size == size, "the kernel had the old size")
 
 
 def test_truncating_open_of_the_library_updates_the_size(shared_cluster, shared_directories):
