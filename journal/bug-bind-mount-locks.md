@@ -8,8 +8,11 @@
 
 **Fix.** The hidden directory of a refresh resolves in any directory. If the original path fails, the mount uses a bind mount from `/proc/self/mountinfo`.
 
-**Cost.** One read of that file per refresh, only on such a mount.
+A mount that is detached, covered or left in another namespace is not listed there. It is found through `/proc`, in the mount tables, working directories and descriptors of its callers.
+A root mount's clone is now made at the first open instead of 1 s later, and removed 0.1 s after the last close.
 
-**Still open.** A mount that remains only in another mount namespace. The update of `..` needs the root, so it does not use bind mounts.
+**Cost.** That search per refresh, only on such a mount.
 
-**Tests.** `tests/cluster/test_bind_mounts.py`. The test of another namespace is expected to fail.
+**Still open.** A mount without a clone whose callers hold only files. The update of `..` needs the root; climbing to it from a caller's directory ends in the covering mount if there is one.
+
+**Tests.** `tests/cluster/test_bind_mounts.py` and `test_detached_mounts.py`, whose open cases are expected to fail.

@@ -14,6 +14,6 @@ Requiring ownership of every caller other than root would refuse callers with `C
 
 **Cost.** A caller other than root loses set-id bits on those calls even with `CAP_FSETID`, and as a former owner can get `EPERM` even with `CAP_FOWNER`.
 
-**Still open.** The kernel refuses a new owner's `fchmod` by its cached owner, without a request. An `fstat` ends that.
+**Still open.** The kernel refuses a new owner's `fchmod` by its cached owner, without a request. An `fstat` ends that. [File watches](bug-reads-without-a-request.md) prevent it for files that are open for reading, but not for directories and write-only descriptors.
 
 **Tests.** `tests/cluster/test_permissions.py`, from `test_former_owner_cannot_change_attributes` on, and `FileTest.SetAttributesFailsIfTheRequiredOwnerOrGroupDiffers`.

@@ -8,6 +8,6 @@
 
 **Fix.** A reply with a lower count waits until that caller has run. Reporting a higher count instead would be visible in `stat`.
 
-**Cost.** That wait, for files with several links only. It is skipped if the caller of `unlink` cannot be inspected, so the bug remains for those.
+**Cost.** That wait, for files with several links only. If the caller of `unlink` cannot be inspected, the mount [waits for the inode's lock](bug-stale-kernel-size.md) instead.
 
 **Test.** `test_link_succeeds_beside_a_delayed_unlink_of_another_link` in `tests/cluster/test_kernel_attributes.py`.

@@ -26,6 +26,9 @@ The notification is sent when the command is applied, so a change whose writer h
 Three cycles of waits had to be avoided. An update does not wait for the mount's buffered writes, whose commits may be waiting for the other mount's update. Dropping pages writes the dirty ones,
 so a mount that writes pages acknowledges at once and updates later. And an append that is notified gets no write lease, which the update would have to recall from the waiting writer.
 
+A model that tested the first version found two more cycles. A creation for reading waited 2 s for an update that needed its own reply; that reply now carries the new attributes.
+And the kernel ignores sizes during a truncation or an extending `fallocate` or copy, so two such calls waited for each other until the timeout. The mount now acknowledges after 20 ms, and finishes the update after its call.
+
 **Cost.** One request to the leader per open for reading, and one per 5 s for each partition with such files: at most 600 per second and partition from 3,000 mounts.
 A write to a file that another mount reads waits for two more round trips and a refresh of that kernel, and costs each such mount two requests. A silent reader delays one write by 300 ms.
 A mapped file is read again after each change. None of this was measured.
@@ -33,4 +36,5 @@ A mapped file is read again after each change. None of this was measured.
 **Still open.** A paused or cut-off mount's kernel still answers, so a write could only be exact by missing its deadline. A new leader does not know the watches. Replicating them would
 cost a log entry per open, and its writes would still have to time out the mounts that have not found it yet. Those cases, and the mount that writes pages, now have [bounds](../docs/design/file-watches.md#limits).
 
-**Tests.** `tests/cluster/test_file_watches.py`. Its three tests of the open cases are expected to fail, but require that the kernel is updated later.
+**Tests.** `tests/cluster/test_file_watches.py`. Its tests of the open cases are expected to fail, but require that the kernel is updated later.
+One of the others failed in 2 of 10 runs on an overloaded machine. The suspected cause is the balancing of leaders after a start, so their cluster now keeps its leaders.

@@ -7,10 +7,10 @@ and two exclusive `flock` calls on the directory succeeded.
 
 **Cause.** Every lookup by a rename that found a known directory under a new name got a new node id. A lookup does not say which component of which path it resolves.
 
-**Fix.** The mount reads both paths from the caller's memory. Ancestors keep their id, and so does a source under its old parent.
+**Fix.** The mount reads both paths from the caller's memory. Ancestors keep their id, and so does a source under its old parent or in the directory of the target.
 
 **Cost.** Two reads of the caller's memory in such a lookup.
 
-**Still open.** A caller that cannot be inspected, a name that equals the target's last component, and a source under a new parent. The old id would let two renames succeed, or give `ESTALE`.
+**Still open.** A caller that cannot be inspected, a name that equals the target's last component, and a source under a new parent that is moved on, for which the kernel holds the rename mutex. The old id would let two renames succeed, or give `ESTALE`.
 
-**Tests.** `test_ancestor_of_a_rename_keeps_its_kernel_inode` and `test_source_of_a_rename_keeps_its_kernel_inode` in `tests/cluster/test_renames_across_mounts.py`. Their open cases are expected to fail.
+**Tests.** `test_ancestor_of_a_rename_keeps_its_kernel_inode` and `test_source_of_a_rename_keeps_its_kernel_inode` in `tests/cluster/test_renames_across_mounts.py`. `test_directory_that_is_moved_again_keeps_its_kernel_inode` and the `pid_namespace` cases are expected to fail.

@@ -22,14 +22,15 @@ Each caller applies its own reply when it next runs. A descheduled `fstat` appli
 [The design](../docs/design/kernel-caches.md) has the rules.
 
 The kernel also applies the replies to SETATTR and LINK without a check. A descheduled `utime` therefore shrank the size again after a correct `fstat`. A model testing the clients showed that this
-drops dirty pages: 12 of 280 stores were lost after a successful `msync`. A refresh now waits until such a caller has run. Taking the inode's lock would be exact, but `SEEK_END` holds it while it waits for the refresh.
+drops dirty pages: 12 of 280 stores were lost after a successful `msync`. A refresh now waits until such a caller has run. For a caller that cannot be inspected, a thread of the mount takes the inode's lock, which that caller holds until then.
+That was first rejected, because `SEEK_END` holds the lock while it waits for the refresh. But its request proves the same, and ends the wait. A permission check under the lock cannot be recognized, and waits 5 s.
 
 **Cost.** The first `stat`, `open` or `SEEK_END` after a change of the size, mode or owner starts a thread and makes about five more round trips to the kernel. Other calls are unchanged.
 Each node keeps about 250 more bytes.
 
 A mount that is lazily unmounted or covered has no path to itself. A descriptor of its root would make `umount` fail as busy. A detached clone from `open_tree` does not, so the process holds one while files are open.
 
-**Still open.** Only root can make that clone, and it is made after 1 s.
-A late SETATTR reply is awaited for only 10 s, and not at all if its caller cannot be inspected.
+**Still open.** Only root can make that clone. Other mounts [search for a directory](bug-bind-mount-locks.md).
+A late SETATTR reply is awaited for only 10 s, and for 5 s if its caller cannot be inspected.
 
-**Tests.** `tests/cluster/test_kernel_attributes.py`, and the history checker's rule `overwritten_append`. The open cases are parameters that are expected to fail.
+**Tests.** `tests/cluster/test_kernel_attributes.py`, and the history checker's rule `overwritten_append`.

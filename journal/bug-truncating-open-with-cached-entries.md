@@ -10,6 +10,8 @@ With only the first rule, one thread had no failure in 1,500 calls, but three th
 
 **Cost.** That name is looked up on each use until another one fails. A thread whose repetition truncated no file caches no files until its next truncating open.
 
-**Still open.** A listing can cache the entry during the repetition. So can another thread's lookup, at the first failure or while several names are being replaced.
+A listing or another thread could still cache the entry during the repetition. The mount now records which node the repetition's own lookup has found, and accepts that one.
 
-**Tests.** `tests/cluster/test_cached_entries.py`. The test with listings is expected to fail.
+**Still open.** Threads outside the PID namespace cannot be told apart, so that rule does not cover them.
+
+**Tests.** `tests/cluster/test_cached_entries.py`.

@@ -14,6 +14,7 @@ whether it is for the source or the target.
 
 **Cost.** One read of `/proc` when a known inode appears under another name.
 
-**Still open.** A caller that cannot be inspected, if the inode is a FIFO or socket, whose second kernel inode would not connect to the first. Threads outside the PID namespace cannot be told apart, so a file with several links is not covered for them.
+**Still open.** A caller that cannot be inspected, if the inode is a FIFO or socket, whose second kernel inode would not connect to the first. Threads outside the PID namespace cannot be told apart, so for them a file with several links gets another id only under a name that it has not had on this mount.
+A rename back to an earlier name is not covered. Another id for every change of name would make concurrent opens of two links fail with `ESTALE`.
 
 **Tests.** `tests/cluster/test_renames_across_mounts.py`, and the history checker's rule `repeated_rename`.
