@@ -18,4 +18,4 @@ Threads that share a descriptor also wait for `f_pos_lock`. So the mount receive
 **Related waits.** The same lock makes a write wait for a truncation. `inode_lock` and the wait for a page write ignore signals, so a killed process stays until the mount answers the holder. No request reveals such a waiter.
 `fs.fuse.default_request_timeout` cannot be turned off by one mount. `PR_SET_IO_FLUSHER` was not added: it needs `CAP_SYS_RESOURCE`, which the test machine withholds, and no hang in reclaim has been seen.
 
-**Test.** `test_concurrent_appends_on_slow_disks_meet_the_deadline` in `tests/cluster/test_kernel_limits.py`, which is expected to fail.
+**Test.** `test_concurrent_appends_on_slow_disks_meet_the_deadline` and `test_process_that_is_queued_behind_an_append_can_be_killed` in `tests/cluster/test_kernel_limits.py`, which are expected to fail.

@@ -13,4 +13,4 @@ The refusal of requests after a timeout on the inode could hit them too.
 
 **What remains.** If the mount process is killed between two of the replies, the kernel returns the same short count.
 
-**Test.** `test_result_of_a_large_append_is_true_after_sigterm` in `tests/cluster/test_large_writes.py`.
+**Test.** `test_result_of_a_large_append_is_true_after_a_signal_to_the_mount` in `tests/cluster/test_large_writes.py`. Its SIGKILL case is expected to fail.

@@ -1,10 +1,12 @@
 """Writes that the kernel splits into several requests."""
 
+import contextlib
 import ctypes
 import errno
 import mmap
 import os
 import resource
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,8 +15,10 @@ from pathlib import Path
 import pytest
 
 from history_checker import system_calls
+from known_issue import check_known_issue
 from local_cluster import kill_process
 from mount_support import add_mount, join_processes, open_descriptor, start_process
+from mount_variants import mark_known_race
 from test_system_calls import ASYNCHRONOUS_WRITES
 
 LENGTH = (4 << 20) + 100
@@ -158,29 +162,36 @@ def test_overwrite_that_fills_the_cluster_applies_nothing(start_cluster, write):
     assert path.read_bytes().count(value - 1) == length
 
 
-def test_result_of_a_large_append_is_true_after_sigterm(shared_cluster, shared_directories):
-    def append_data(descriptor):
+@pytest.mark.parametrize("signal_name", [
+    "SIGTERM", mark_known_race("SIGKILL", "the kernel counts only the answered requests")
+])
+def test_result_of_a_large_append_is_true_after_a_signal_to_the_mount(start_cluster, signal_name):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    pid, length, results = cluster.get_pid(0, role="client"), 16 << 20, []
+
+    def append_data():
         try:
-            results.append(os.write(descriptor, bytes(LENGTH)))
+            results.append(os.write(descriptor, bytes(length)))
         except OSError as error:
             results.append(error)
 
-    def has_received_request():
-        return results or int(Path(f"/proc/{pid}/io").read_text().split()[1]) > 1 << 20
+    def count_received_bytes():
+        return int(Path(f"/proc/{pid}/io").read_text().split()[1])
 
-    results = []
-    with add_mount(shared_cluster) as (mount_point, pid):
-        path = mount_point / shared_directories[0].name / "file"
-        descriptor = os.open(path, CREATE_FLAGS | os.O_APPEND)
-        thread = threading.Thread(target=append_data, args=[descriptor], daemon=True)
-        thread.start()
-        deadline = time.monotonic() + 60
-        while not has_received_request():
-            assert time.monotonic() < deadline
+    descriptor = os.open(cluster.mounts[0] / "file", CREATE_FLAGS | os.O_APPEND)
+    # SIGTERM follows the first request, and SIGKILL one that comes after the commit.
+    signal_byte_count = count_received_bytes() + (1 << 19 if signal_name == "SIGTERM" else 5 << 20)
+    thread = threading.Thread(target=append_data, daemon=True)
+    thread.start()
+    deadline = time.monotonic() + 60
+    while not results and count_received_bytes() < signal_byte_count:
+        assert time.monotonic() < deadline
+    os.kill(pid, signal.Signals[signal_name])
     thread.join(60)
-    os.closerange(descriptor, descriptor + 1)
-    size = (shared_directories[0] / "file").stat().st_size
-    if not isinstance(results[0], OSError):
-        assert size == results[0]
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
+    [result], size = results, (cluster.mounts[1] / "file").stat().st_size
+    if isinstance(result, OSError):
+        assert size in ([0] if result.errno == errno.EIO else [0, length])
     else:
-        assert size in ([0] if results[0].errno == errno.EIO else [0, LENGTH])
+        check_known_issue(size == result, f"write returned {result}, but size={size}")
