@@ -37,6 +37,9 @@ class Consensus {
   // While paused, a follower responds without reporting further entries, so the leader sends few.
   void set_acknowledgements_paused(bool is_paused) { are_acknowledgements_paused_ = is_paused; }
   void handle_message(NodeId sender_id, const Message& message);
+  // Reports that the connection to get_leader_id() has closed. Until the leader's next message, the
+  // election timeout is then `active_election_timeout`, also in an idle, slow or saturated group.
+  void handle_leader_disconnection();
   // Reports that the oldest outstanding result of take_write() is durable.
   void complete_write() { context_.state.complete_write(); }
   // Returns an id; the read may proceed once get_confirmed_read() has that id or a higher one.
@@ -91,6 +94,8 @@ class Consensus {
     uint64_t catch_up_index = 0;
     uint64_t sequence = 0;
     bool needs_response = false;
+    // Cleared by handle_leader_disconnection().
+    std::optional<TimePoint> last_append_time;
   };
 
   // consensus.cpp

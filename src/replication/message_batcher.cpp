@@ -34,6 +34,14 @@ void MessageBatcher::record_inbound_connection(NodeId sender_id, uint64_t connec
   newest_id = std::max(newest_id, connection_id);
 }
 
+bool MessageBatcher::is_connected(NodeId node_id) const {
+  const auto inbound = inbound_connection_ids_.find(node_id);
+  if (inbound != inbound_connection_ids_.end() && rpc_server_.is_connection_open(inbound->second))
+    return true;
+  const std::optional<Peer> peer = cluster_view_.find_peer(node_id);
+  return peer && rpc_client_.is_connected(*peer, Lane::kLatency);
+}
+
 void MessageBatcher::send_batch(NodeId destination, PendingBatch& pending) {
   const std::optional<Peer> peer = cluster_view_.find_peer(destination);
   if (!peer) return cluster_view_.request_refresh();

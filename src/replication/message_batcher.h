@@ -23,6 +23,8 @@ class MessageBatcher {
   void send_message(NodeId destination, proto::RaftMessage message);
   // Reports that a batch of `sender_id` arrived on an accepted connection.
   void record_inbound_connection(NodeId sender_id, uint64_t connection_id);
+  // Returns false if a message for `node_id` would need a new connection.
+  bool is_connected(NodeId node_id) const;
 
   // The number of groups that this node leads. Every batch reports it.
   uint32_t get_leader_count() const { return leader_count_; }

@@ -39,6 +39,14 @@ std::string_view get_role_name(const raft::Consensus& consensus, NodeId node_id)
   return raft::is_voter(consensus.get_log().get_membership(), node_id) ? "follower" : "learner";
 }
 
+// Returns true if `consensus` follows a leader whose connection is open.
+bool check_leader_connection(raft::Consensus& consensus, const MessageBatcher& batcher) {
+  if (consensus.get_leader() != nullptr || consensus.get_leader_id() == 0) return false;
+  if (batcher.is_connected(consensus.get_leader_id())) return true;
+  consensus.handle_leader_disconnection();
+  return false;
+}
+
 }  // namespace
 
 RaftReplica::RaftReplica(ReplicaEnvironment& environment, StoredReplica stored,
@@ -126,7 +134,11 @@ raft::Consensus& RaftReplica::update_consensus() {
 }
 
 void RaftReplica::handle_message(NodeId sender_id, const proto::RaftMessage& message) {
-  if (!is_stopped()) update_consensus().handle_message(sender_id, message);
+  if (is_stopped()) return;
+  update_consensus();
+  if (message.type() == proto::RAFT_PRE_VOTE)
+    check_leader_connection(consensus_, environment_.batcher);
+  consensus_.handle_message(sender_id, message);
 }
 
 void RaftReplica::advance() {
@@ -140,6 +152,7 @@ void RaftReplica::advance() {
   if (is_stalled()) {
     consensus_.demote_until(runtime_.get_time() + environment_.options.demotion_period);
   }
+  const bool has_leader_connection = check_leader_connection(consensus_, environment_.batcher);
   consensus_.advance();
   write_journal();
   send_messages();
@@ -152,7 +165,12 @@ void RaftReplica::advance() {
     is_fetching_snapshot_ = true;
     state_tasks_.spawn(replace_state_from_leader());
   }
-  const TimePoint deadline = consensus_.get_next_deadline();
+  TimePoint deadline = consensus_.get_next_deadline();
+  // The next heartbeat normally precedes this check.
+  if (const Duration interval = environment_.options.active_election_timeout;
+      has_leader_connection && interval > 0s) {
+    deadline = std::min(deadline, runtime_.get_time() + interval);
+  }
   if (!timer_.is_scheduled() || deadline != timer_.get_due_time()) {
     runtime_.schedule_at(timer_, deadline);
   }

@@ -47,6 +47,8 @@ struct RpcServer::State {
     RawHandler handler;
     prometheus::Counter& request_counter;
     size_t running_request_bytes = 0;
+    // The other half is left for the handler and the response.
+    QueueTimeoutFunction get_queue_timeout = [](Duration timeout) { return timeout / 2; };
   };
 
   State(Runtime& owner_runtime, Network& owner_network, NodeId owner_node_id)
@@ -138,9 +140,10 @@ struct RpcServer::State {
 
   Task<void> run_handler(Origin origin, FrameHeader header, Registration& registration,
                          RawTask handler_task) {
-    // The other half is left for the handler and the response.
     const Deadline start_deadline =
-        header.timeout_ms == 0 ? kNoDeadline : runtime.get_time() + header.timeout_ms * 500us;
+        header.timeout_ms == 0
+            ? kNoDeadline
+            : runtime.get_time() + registration.get_queue_timeout(header.timeout_ms * 1ms);
     if (registration.queueing != Queueing::kAfterReading ||
         co_await runtime.get_request_queue().wait_for_turn(
             {header.method_id, origin.connection_id, registration.weight}, start_deadline)) {
@@ -149,7 +152,7 @@ struct RpcServer::State {
       expired_request_counter.Increment();
       send_response(origin, header,
                     make_error(ErrorCode::kOverloaded,
-                               "{} waited on node {:016x} for half of its timeout of {} ms",
+                               "{} waited too long on node {:016x} for its timeout of {} ms",
                                registration.name, node_id, header.timeout_ms));
     }
     registration.running_request_bytes -= get_request_cost(header);
@@ -238,6 +241,14 @@ void RpcServer::stop() {
 }
 
 uint64_t RpcServer::get_accepted_connection_count() const { return state_->last_connection_id; }
+
+void RpcServer::set_queue_timeout(uint16_t method_id, QueueTimeoutFunction get_queue_timeout) {
+  state_->registrations.at(method_id).get_queue_timeout = get_queue_timeout;
+}
+
+bool RpcServer::is_connection_open(uint64_t connection_id) const {
+  return state_->connections.contains(connection_id);
+}
 
 bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id,
                                       std::string_view message) {

@@ -43,6 +43,7 @@ class RpcServer {
   void stop();
   // Counts completed handshakes, including those of connections that have closed.
   uint64_t get_accepted_connection_count() const;
+  bool is_connection_open(uint64_t connection_id) const;
 
   // `handler` is called as handler(Request, RequestContext) and returns Task<Result<Response>>
   // or Task<Result<Envelope<Response>>>. It lives as long as the server, so it may capture.
@@ -66,6 +67,11 @@ class RpcServer {
           }
         });
   }
+
+  // Maps the timeout of a request to the time for which it may wait in the queue.
+  using QueueTimeoutFunction = Duration (*)(Duration timeout);
+  // Replaces the default of Queueing::kAfterReading for a method that has a handler.
+  void set_queue_timeout(uint16_t method_id, QueueTimeoutFunction get_queue_timeout);
 
   // Sends a one-way request back to the RpcClient at the other end of an accepted connection.
   // Returns false if that connection has closed or its send queue is full.

@@ -1,5 +1,6 @@
 // Proposals, reads and leadership, with and without failed nodes.
 #include "replicated_cluster.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -137,6 +138,22 @@ TEST(AvailabilityTest, FailoverWithScaledTimeoutsRarelyExceedsTheCommitReserve) 
     late_failover_count += cluster.simulator.get_time() - start_time >= 900ms;
   }
   EXPECT_LE(late_failover_count, kSeedCount / 50);
+  check_known_issue(late_failover_count == 0, "failovers on a slow network exceed the reserve",
+                    late_failover_count);
+}
+
+// An idle group has the same election timeout as a saturated one.
+TEST(AvailabilityTest, OnlyALeaderWithClosedConnectionsIsReplacedBeforeTheLongTimeout) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    ReplicatedCluster cluster(seed);
+    cluster.simulator.run_for(2s);
+    const NodeId leader_id = cluster.find_leader();
+    const bool kills_leader = seed % 2 == 0;
+    kills_leader ? cluster.crash_node(leader_id) : cluster.get_host(leader_id).set_paused(true);
+    cluster.simulator.run_for(240ms);
+    const NodeId successor_id = cluster.find_leader();
+    EXPECT_EQ(successor_id != 0 && successor_id != leader_id, kills_leader) << "seed " << seed;
+  }
 }
 
 TEST(AvailabilityTest, WriteWithoutMajorityIsRefusedDefinitely) {
