@@ -5,6 +5,7 @@
 #include "metadata/mutation_handler.h"
 #include "metadata/partition_leader.h"
 #include "metadata/proposal.h"
+#include "metadata/queue_timeouts.h"
 #include "metadata/read_handlers.h"
 #include "metadata/read_lease_service.h"
 #include "metadata/request_validation.h"
@@ -184,6 +185,7 @@ void MetadataService::register_with(GroupHost& group_host) {
     group_host.register_handler<Partition>(
         method, std::bind_front(handler, std::ref(context), std::ref(state_->mutation_handler)));
   }
+  set_write_queue_timeouts(group_host.get_rpc_server());
   group_host.register_handler<Partition>(
       kPrepareBranch, std::bind_front(&handle_prepare_branch, std::ref(context)));
   group_host.register_handler<Partition>(kFinishBranch,

@@ -10,6 +10,9 @@ constexpr int kSendMarginDivisor = 10;
 constexpr int kSearchTimeDivisor = 4;
 // Leaves time to find a relay before the send deadline of a write.
 constexpr Duration kMaxRouteCheckDelay = 800ms;
+// A call with more time left can repeat a refused attempt, so it must not compete with writes for
+// the priority of GroupCallOptions::repetition_method_id.
+constexpr Duration kMaxRepetitionTimeout = 2s;
 
 class LeaderCall {
  public:
@@ -81,8 +84,9 @@ class LeaderCall {
         destination, Lane::kLatency, get_end_time());
     if (connected) {
       if (std::exchange(has_sent_attempt_, true)) context.retry_counter.Increment();
-      const bool is_repetition = std::exchange(may_have_effect_, true);
       const TimePoint start_time = runtime_.get_time();
+      const bool is_repetition = std::exchange(may_have_effect_, true) &&
+                                 call_.deadline - start_time <= kMaxRepetitionTimeout;
       // A reading of the leader's clock is valid only for its term.
       const RoutingHeader header{
           .group_id = call_.locator.get_group_id(),
