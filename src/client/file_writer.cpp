@@ -195,9 +195,13 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
   WriteWindow& window = get_partition(write.handle).window;
   while (true) {
     WriteWindow::Permit permit(window, get_commit_bytes(write.data.size()));
-    // No shards are stored for a commit that the partition would refuse.
-    if (window.has_late_writes() && !can_append_under_lease(write))
+    // No shards are stored for a commit that the partition would refuse. But a write that waited
+    // for the storage window with this permit would block the commits of stored ones.
+    if (window.has_late_writes() && !storage_.window.has_late_writes() &&
+        !can_append_under_lease(write)) {
       QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
+      permit.suspend_measurement();
+    }
     std::unique_ptr<WriteLease::Append> append;
     Result<std::vector<proto::Extent>> extents = co_await store_data(write, append);
     if (append != nullptr) {

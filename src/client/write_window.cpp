@@ -122,7 +122,10 @@ WriteWindow::Permit::~Permit() {
 }
 
 Task<Result<void>> WriteWindow::Permit::wait_for_admission(Deadline deadline) {
-  if (state_ == State::kInFlight) co_return Result<void>{};
+  if (state_ == State::kInFlight) {
+    if (!is_measured_) start_measurement();
+    co_return Result<void>{};
+  }
   arrival_time_ = window_.runtime_.get_time();
   deadline_ = deadline;
   const uint64_t limit = window_.compute_limit();
@@ -151,11 +154,16 @@ void WriteWindow::Permit::start_write() {
   unlink();
   if (state_ == State::kWaiting) window_.waiting_bytes_ -= byte_count_;
   state_ = State::kInFlight;
-  start_time_ = window_.runtime_.get_time();
-  initial_acknowledged_bytes_ = window_.acknowledged_bytes_;
+  start_measurement();
   window_.in_flight_bytes_ += byte_count_;
   if (is_small_) window_.small_in_flight_bytes_ += byte_count_;
   admitted_.notify_one();
+}
+
+void WriteWindow::Permit::start_measurement() {
+  is_measured_ = true;
+  start_time_ = window_.runtime_.get_time();
+  initial_acknowledged_bytes_ = window_.acknowledged_bytes_;
 }
 
 void WriteWindow::Permit::end_write(bool has_succeeded) {
@@ -165,7 +173,8 @@ void WriteWindow::Permit::end_write(bool has_succeeded) {
   if (has_succeeded) window_.acknowledged_bytes_ += byte_count_;
   const Duration latency = window_.runtime_.get_time() - start_time_;
   // A quick failure says nothing about the queue.
-  if (window_.target_latency_ > 0s && (has_succeeded || latency > window_.target_latency_)) {
+  if (is_measured_ && window_.target_latency_ > 0s &&
+      (has_succeeded || latency > window_.target_latency_)) {
     window_.record_sample(*this, latency, has_succeeded);
   }
   // The rate is known only once all writes of a batch have ended.

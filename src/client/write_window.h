@@ -24,6 +24,9 @@ class WriteWindow {
     // Waits until the write may be sent, unless it is admitted already. It should end by
     // `deadline`. Errors: kOverloaded, at `deadline`.
     Task<Result<void>> wait_for_admission(Deadline deadline);
+    // Keeps an admitted write's share while it is not at the target yet. The time until the next
+    // wait_for_admission() is not the target's latency, and a failure in it not the target's.
+    void suspend_measurement() { is_measured_ = false; }
     // Frees the share. A write that fails only destroys its permit.
     void record_success() { end_write(/*has_succeeded=*/true); }
 
@@ -33,6 +36,7 @@ class WriteWindow {
 
     Duration get_timeout() const { return deadline_ - arrival_time_; }
     void start_write();
+    void start_measurement();
     void end_write(bool has_succeeded);
 
     WriteWindow& window_;
@@ -40,6 +44,7 @@ class WriteWindow {
     // A small write does not wait behind large ones.
     const bool is_small_ = byte_count_ <= kAllowanceBytes;
     State state_ = State::kIdle;
+    bool is_measured_ = false;
     Deadline deadline_;
     TimePoint arrival_time_;
     TimePoint start_time_;

@@ -7,6 +7,8 @@ namespace {
 
 // Further requests are dropped.
 constexpr size_t kMaxQueuedBytes = 64 << 20;
+// A turn costs far less than that of a stream, so small shards do not wait behind the large ones.
+constexpr AdmissionQueue::FlowKey kDeliveryFlow{.class_id = 2, .class_weight = 8};
 
 size_t get_memory_cost(const Frame& frame) {
   return sizeof frame + frame.message.size() + frame.payload.size();
@@ -28,7 +30,7 @@ void DatagramListener::handle_datagram(std::string_view bytes, const ReturnPath&
     queued_bytes_ += get_memory_cost(frame);
     PeerQueue& queue = peer_queues_.try_emplace(return_path, *this, return_path).first->second;
     queue.requests.push_back(std::move(frame));
-    runtime_.get_input_queue().schedule_item(queue, /*flow=*/{});
+    runtime_.get_input_queue().schedule_item(queue, kDeliveryFlow);
   });
 }
 

@@ -1,6 +1,7 @@
 #include "storage/background_pacer.h"
 
 #include "common/metrics.h"
+#include "io/admission_queue.h"
 
 namespace quorumfs {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 constexpr Duration kWindowLength = 1s;
 // Per disk, with one client write in progress.
 constexpr double kBytesPerSecond = 64 << 20;
+// Per node, for kBacklogPeriod after a long backlog of requests. The responses to background work
+// do not queue, so at the usual floor they would delay a leader's commits and heartbeats.
+constexpr double kBacklogBytesPerSecond = 1 << 20;
+constexpr Duration kBacklogPeriod = 500ms;
 constexpr Duration kBurstDuration = 300ms;
 constexpr double kMaxBurstBytes = 64 << 20;
 // By BackgroundClass. A scrub of a large disk never ends, so it gets little even when it runs
@@ -73,7 +78,12 @@ void BackgroundPacer::update_concurrency(TimePoint now) {
 }
 
 double BackgroundPacer::get_seconds_per_byte() {
-  update_concurrency(runtime_.get_time());
+  const TimePoint now = runtime_.get_time();
+  update_concurrency(now);
+  if (concurrency_ > 0 &&
+      now < runtime_.get_request_queue().get_last_long_backlog_time() + kBacklogPeriod) {
+    return 1 / kBacklogBytesPerSecond;
+  }
   return std::min(concurrency_ / kBytesPerSecond, 1 / kMinBytesPerSecond) / disk_count_;
 }
 

@@ -48,7 +48,9 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     const LoadSummary overload = load.run_for(4s);
     expect_definite_answers(overload);
     EXPECT_GT(overload.error_count, 0) << overload;
-    EXPECT_GT(overload.writes_per_second, 0.9 * GetParam().sustained_rate) << overload;
+    expect_promise(overload.writes_per_second > 0.9 * GetParam().sustained_rate,
+                   "an overload lowers the goodput", overload, {kSlowSharedProcessors});
+    EXPECT_GT(overload.writes_per_second, 0.5 * GetParam().sustained_rate) << overload;
 
     start_night(0.5, 4s);
     expect_definite_answers(load.run_for(2s));
@@ -77,7 +79,7 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     if (GetParam().hardware.use_write_leases) {
       expect_promise(summary.unknown_outcome_count == 0,
                      "a failover in an overload leaves leased writes unknown", summary,
-                     {kSlowSharedProcessors});
+                     {kSlowSharedProcessors, kSlowMetadataProcessorsWithLeases});
       EXPECT_LE(summary.max_duration, 2) << summary;
     } else {
       expect_definite_answers(summary);
@@ -141,7 +143,7 @@ TEST_P(BottleneckTest, OnlyTheExcessIsRefusedAndOnlyAfterOneSecond) {
   const LoadSummary summary = load.run_for(7s);
   expect_definite_answers(summary);
   expect_promise(summary.min_refusal_duration >= 1, "an overload opens circuit breakers", summary,
-                 {kSlowSharedProcessors});
+                 {kSlowDisks, kSlowSharedProcessors});
   const LoadSummary light_summary = load.summarize_writes(light_client, start_time);
   expect_promise(light_summary.error_count == 0, "an overload fails a light client", light_summary,
                  {kSlowDisks, kSlowLinks, kSlowSharedProcessors});

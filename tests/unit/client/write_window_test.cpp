@@ -146,6 +146,20 @@ TEST(WriteWindowTest, WritersThatWaitForEachWriteAreNotRefused) {
   EXPECT_EQ(model.run_writers(1200, 20).get_error_count(), 0);
 }
 
+TEST(WriteWindowTest, TimeoutsAheadOfTheTargetDelayNoLaterWrite) {
+  Simulator simulator(1);
+  SimulatedHost& host = simulator.get_host("client");
+  WriteWindow window(host, kLatencyTarget / 3, DataPathOptions().write_buffer_bytes);
+  for (int i = 0; i < 10; ++i) {
+    const TimePoint start_time = host.get_time();
+    WriteWindow::Permit permit(window, kWriteBytes);
+    ASSERT_TRUE(simulator.run_task(host, permit.wait_for_admission(start_time + kWriteTimeout)));
+    EXPECT_EQ(host.get_time(), start_time);
+    permit.suspend_measurement();
+    simulator.run_for(kWriteTimeout);
+  }
+}
+
 TEST(WriteWindowTest, OneStallDelaysNoLaterWrite) {
   for (const int writer_count : {1, 64}) {
     QueueModel model(1, 20'000);

@@ -4,6 +4,7 @@
 
 #include "io/task_scope.h"
 #include "simulation/simulator.h"
+#include "support/queue_load.h"
 
 namespace quorumfs {
 namespace {
@@ -52,6 +53,16 @@ class BackgroundPacerTest : public testing::Test {
   BackgroundPacer pacer_{host_, /*disk_count=*/1};
   TaskScope writers_{host_};
 };
+
+TEST_F(BackgroundPacerTest, BacklogOfRequestsLowersTheFloorOnlyWhileClientsWrite) {
+  TaskScope requests(host_);
+  requests.spawn(occupy_queue(host_, host_.get_request_queue(), {}, 1ms));
+  EXPECT_GT(measure_rate(), 100);
+  set_writer_count(1);
+  EXPECT_NEAR(measure_rate(), 1, 0.1);
+  EXPECT_LT(pacer_.get_burst_bytes(), 512 << 10);
+  EXPECT_GT(measure_rate(kFullUrgency), 100);
+}
 
 TEST_F(BackgroundPacerTest, RateFallsWithClientConcurrencyToAFloorAndRecovers) {
   EXPECT_NEAR(measure_rate(), 1000, 1);
