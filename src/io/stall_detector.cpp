@@ -2,7 +2,7 @@
 
 namespace quorumfs {
 namespace {
-constexpr Duration kSampleInterval = 500ms;
+constexpr Duration kSampleInterval = 250ms;
 }  // namespace
 
 StallDetector::StallDetector(Runtime& runtime, const Disk& disk,

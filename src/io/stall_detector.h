@@ -17,7 +17,7 @@ class StallDetector {
   // `change_handler` is called whenever has_timed_out() changes.
   StallDetector(Runtime& runtime, const Disk& disk, std::function<void()> change_handler);
 
-  // True from between 0.5 and 1 s.
+  // True from between 0.25 and 0.5 s, which precedes a client's move to a new segment.
   bool is_stalled() const { return stall_duration_ > Duration::zero(); }
   // True from kTimeout until the operation has ended.
   bool has_timed_out() const { return stall_duration_ >= kTimeout; }

@@ -43,7 +43,7 @@ struct OpenSegment {
   std::weak_ptr<StripeTransfer> last_transfer;
   // A quorum has waited for impaired members. The pool resets it.
   bool has_overdue_quorum = false;
-  // A quorum has missed its deadline, although most members have answered.
+  // A quorum is long overdue, although most members have answered.
   bool has_expired_quorum = false;
   // The members of each rack that has more than 2, if the cluster's racks would allow 2.
   std::vector<ShardSet> oversized_racks;

@@ -9,7 +9,8 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kShardTimeout = 5s;
-constexpr Duration kQuorumExpiry = 1s;
+// A node's StallDetector needs less, and a write can still use a new segment afterwards.
+constexpr Duration kQuorumExpiry = 600ms;
 constexpr int kMaxSendCount = 4;
 constexpr Duration kOverloadBackoff = 20ms;
 // Approximate memory of a pending request, beyond its payload.

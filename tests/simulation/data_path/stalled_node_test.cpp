@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/data_path/fake_cluster.h"
+#include "support/known_issue.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -75,8 +76,6 @@ TEST(StalledNodeTest, SegmentOnAHungDiskIsReplacedWithoutASpareNode) {
   const SegmentId segment_id = cluster.warm_up().segment_id();
   for (const int index : {0, 1}) cluster.nodes[index]->stop();
   cluster.nodes[2]->hung_segment_ids = {segment_id};
-  EXPECT_FALSE(cluster.write_data("data"));
-  cluster.simulator.run_for(300ms);
   for (int i = 0; i < 5; ++i) EXPECT_TRUE(is_ok(cluster.write_data("data")));
   EXPECT_EQ(cluster.directory.open_count, 2);
 }
@@ -153,6 +152,14 @@ TEST_F(StalledRackTest, WriteWaitsForAThirteenthShardButNotBeyondItsDeadline) {
   EXPECT_TRUE(is_ok(cluster.write_data("data")));
   EXPECT_LT(cluster.last_latency, 600ms);
   EXPECT_EQ(cluster.get_metric("client_rack_exposed_stripes_total"), 1);
+}
+
+TEST_F(StalledRackTest, WriteToTwelveNodesWithThreeInOneRackSurvivesThatRack) {
+  for (const int index : {11, 12, 13}) cluster.nodes[index]->stop();
+  const int shard_count =
+      count_shards_after_worst_rack_loss(get_value(cluster.write_data("data")).front());
+  check_known_issue(shard_count >= kDataShardCount, "a rack holds 3 of a write's 12 shards",
+                    shard_count);
 }
 
 }  // namespace
