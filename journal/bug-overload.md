@@ -1,34 +1,49 @@
-# Overload gives unknown outcomes and starves clients (open)
+# Overload gives unknown outcomes and starves clients (reduced, open)
 
 **Found by** the history checker's overload scenarios, and by a model that read the project's records.
 
-**Symptom.** When two nodes are killed in an overload, writes get `outcome_unknown`, and clients have no acknowledged write for over 4 s.
+**Symptom.** When two nodes fail in an overload, writes get `outcome_unknown`, and clients have no acknowledged write for over 4 s.
 
-**What an abort waited for.** Four causes are fixed:
+## Causes that are fixed
 
-- Each abort, and each of its up to eight hedges, was a log entry behind its own commit. It now waits for that commit instead.
-- A commit that had been repeated on a new leader got no abort at all. In a traced simulation, one stayed unanswered there for 1,057 ms, while others took 110 to 560 ms.
-- An abort that needed over 1 s was repeated from the start, while its client's other requests waited.
-- An answered abort opened the circuit breaker, whose probe had the lowest weight.
+Temporary logs showed each unanswered call's attempts, each sample of a write window, and each node's requests and longest iteration per 250 ms.
 
-**What remains.** Two runs of `overload_kill_2` still failed, with 323 and 151 unknown outcomes of the generator, starved clients and late writes. Other work kept the host's load
-average at 80 to 230 on 32 cores, so they do not show whether the fixes help. A leader that needs over 0.9 s for a log entry can give no definite answer.
-
-| Simulated case, seeds 1 to 4 | Without write leases | With them |
+| What a write or its abort waited for | Fix | Cost |
 |---|---|---|
-| Unknown outcomes after a failover | 0 of 40 | 3 of 40 |
-| A client starves after a failover, with shared roles | 2 of 8 | 5 of 8 |
-| The same with separate roles | 0 of 32 | 0 of 32 |
-| A light client's write fails in an overload | 3 of 20 | 5 of 16 |
+| Each abort and each of its hedges was a log entry behind its own commit | It waits for that commit | |
+| A commit that was repeated on a new leader got no abort. A slow abort started again after 1 s, and an answered one opened the circuit breaker | See [the circuit breaker](bug-circuit-breaker-stays-open.md) | |
+| The failed leader's queue, for up to half of the timeout. That left as little as 450 ms | A commit is refused when 0.8 s remain | Late commits are refused more often |
+| The election: saturated voters wait 300 to 450 ms | 60 to 90 ms once the leader's connections have closed. A pause or power loss closes none | |
+| The new leader refused repetitions and aborts after half of their timeout, and they queued again | They wait until their deadline | |
+| Repeated creations and the releases of closed files had the same weight as those | They have their usual weights | |
+| Backfill, from 4 s after the failure. A saturated leader stores few shards, so its pacer saw an idle node. Rebuilds then blocked its loop for 200 to 480 simulated ms, and it lost its term | A backlog of requests limits background work to 1 MiB/s | Backfill to such a node is slower until it becomes urgent |
+| The twelfth shard. Shards had an eighth of the requests' slice, but most of a commit's work runs outside that. A segment with three leaders had no quorum | An eighth of the elapsed time; datagrams pass the streams | Fewer commits per leader with shared roles |
+| A write held its partition's permit while it waited for storage. That counted as the partition's latency, and shrank the window to this one write | The latency counts from the commit | |
 
-Earlier builds also refused up to 22 writes at 90% of the sustained rate, kept 88% instead of 90% of it with overloaded leaders, and once starved a client with separate roles.
-Any change of the code shifts the random stream. Every expectation that had ever failed was first made a known issue, which [a review](changed-tests-review.md) judged too weak.
-The known issues are now the cases with shared roles and the light client with slow disks or links. All others are assertions, which another seed or a later change can fail.
+Simulated failovers with shared roles, seeds 1 to 4, killed and paused, with and without write leases. The changes are cumulative:
 
-**The commit weight.** With 8, failovers under write leases also have unknown outcomes, in 2 of 8 runs with slow leaders. So its 12 passing runs, against 8 of 12 for the weights
-4 and 16, may have been chance. Those weights were not run again.
+| Build | Runs of 16 with starvation | With unknown outcomes |
+|---|---|---|
+| Before | 7 | Not recorded separately |
+| Short election, reserve in the queue | 11, up to 6 s | 1 (39 writes) |
+| The permit; repetitions wait | 11, up to 6 s | 3 (113 writes) |
+| The pacer, the shards' share, the weights | 7, up to 5.5 s | 2 (2 writes) |
+| Datagrams pass the streams | 1, for 4.1 s | 0 |
 
-**Not tried.** A shorter pause after a failed write might reduce the starvation. But 3,000 clients already get no goodput from a capacity of 1,500 writes/s, because a timeout and the longest pause
-take 2 s together. That needs a longer pause.
+So the first two steps alone gained nothing here. They stay because each trace showed its wait.
 
-**Tests.** `FailoverTest`, `BottleneckTest`, `GoodputOf3000ClientsStaysAtTheCapacity` and `AbortsOfARunningCommitAddNoLogEntries`.
+## What remains
+
+- **Real clusters were not measured on an idle host.** Three runs of `overload_kill_2` on 12 shared cores, at load averages of 35 to 170, failed: with 101 and 241 unknown outcomes before, and 186 after the third step.
+  The generator itself stalled for up to 1.3 s, which also explains writes over 2 s: their timers expire after 1.9 s.
+- **Write leases with slow leaders.** A late append has only 0.9 s for its release, and the simulated new leader takes 100 to 180 ms per iteration and accepts one connection in each.
+  No commit was shown to have caused this, although an earlier build had passed 24 runs and a later one failed 5 of 26. The probes of relays, which are that new, were about a third of such a leader's requests; removing them did not help.
+- **Goodput with shared roles** fell below 90% of the sustained rate in 1 of 6 runs before (88%) and 1 of 8 after (70%, with write leases; the bytes per second were kept).
+- **3,000 clients** get no goodput from a capacity of 1,500 writes/s, because a timeout and the longest pause take 2 s together. A longer pause was not tried.
+
+## Seeds and the commit weight
+
+Any change of the code shifts the simulations' random stream, and so acts like another seed. An expectation is a known issue only on the hardware where it has failed, and keeps its limit.
+
+**Tests.** `BusyLeaderTest`, `OnlyALeaderWithClosedConnectionsIsReplacedBeforeTheLongTimeout`, `BacklogOfRequestsLowersTheFloorOnlyWhileClientsWrite`, `TimeoutsAheadOfTheTargetDelayNoLaterWrite`
+and `AbortsOfARunningCommitAddNoLogEntries`. `FailoverTest`, `BottleneckTest` and `GoodputOf3000ClientsStaysAtTheCapacity` show what remains.
