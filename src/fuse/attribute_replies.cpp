@@ -1,5 +1,7 @@
 #include "fuse/attribute_replies.h"
 
+#include <unistd.h>
+
 namespace quorumfs {
 namespace {
 
@@ -119,7 +121,10 @@ Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node
   if (context.get_time() >= deadline) co_return;
   const std::optional<SystemCall> call =
       co_await run_with_deadline(context.caller_inspector.read_system_call(thread_id), deadline);
-  if (call && call->number == SystemCall::kUnknown && node.lookup_count > 0) {
+  const auto has_exited = [&] {
+    return thread_id != 0 && getpgid(thread_id) < 0 && errno == ESRCH;
+  };
+  if (call && call->number == SystemCall::kUnknown && node.lookup_count > 0 && !has_exited()) {
     co_await context.attribute_refresher.wait_for_inode_lock(context.nodes.get_node(node.node_id),
                                                              reply_time);
   }
