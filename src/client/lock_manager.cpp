@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRenewalTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
+constexpr size_t kMaxShortVerificationLength = 64;
 
 proto::FileLock to_lock_message(const FileLock& lock, uint64_t client_id) {
   static_assert(static_cast<int>(LockType::kShared) == proto::LOCK_TYPE_SHARED &&
@@ -126,9 +127,20 @@ Task<Result<proto::MutationResponse>> LockManager::send_under_locks(
 Task<Result<void>> LockManager::verify_locks(uint32_t process_session_id,
                                              std::set<InodeId> excluded_inode_ids,
                                              Deadline deadline) {
+  std::optional<Semaphore::Permit> permit;
   while (true) {
     const auto required_locks = list_required_locks(process_session_id, excluded_inode_ids);
     if (required_locks.empty()) co_return Result<void>{};
+    const auto is_long = [](const auto& entry) {
+      return entry.second.size() > kMaxShortVerificationLength;
+    };
+    if (!permit && std::ranges::any_of(required_locks, is_long)) {
+      permit = co_await long_verification_mutex_.acquire(1, deadline);
+      if (permit) continue;
+      co_return make_error(ErrorCode::kUnavailable,
+                           "an earlier verification of locks is unanswered");
+    }
+    const uint64_t request_index = ++grant_event_count_;
     std::vector<Task<Result<proto::RenewLocksResponse>>> renewals;
     for (const auto& [partition_id, locks] : required_locks) {
       proto::RenewLocksRequest request;
@@ -144,6 +156,11 @@ Task<Result<void>> LockManager::verify_locks(uint32_t process_session_id,
     Result<void> result;
     for (const auto& response : co_await run_all(std::move(renewals))) {
       if (!response && !has_error(result, ErrorCode::kLockLost)) result = Failure(response.error());
+    }
+    if (result) {
+      for (const auto& [partition_id, locks] : required_locks) {
+        for (const RequiredLock& lock : locks) record_confirmation(lock, request_index);
+      }
     }
     // After a pause of this process, the responses may be older than an expiry.
     if (result && runtime_.get_time() > deadline) {
@@ -170,21 +187,32 @@ std::map<InodeId, LockHolders> LockManager::list_holders(uint32_t process_sessio
   return holders_by_inode;
 }
 
-// An expiry releases a client's locks in the order of their inodes. So a lock is held if an older
-// one on a lower inode of its partition is, and need not be listed.
+void LockManager::record_confirmation(const RequiredLock& lock, uint64_t request_index) {
+  const auto inode = inodes_.find(lock.inode_id);
+  if (inode == inodes_.end()) return;
+  const auto grant = inode->second->grants.find(lock.owner_key);
+  if (grant != inode->second->grants.end() && grant->second.response_index == lock.response_index) {
+    grant->second.request_index = std::max(grant->second.request_index, request_index);
+  }
+}
+
+// An expiry releases a client's locks in the order of their inodes. So a lock need not be listed if
+// it was held after the grant of another required one, on a lower inode of its partition.
 std::map<PartitionId, std::vector<LockManager::RequiredLock>> LockManager::list_required_locks(
     uint32_t process_session_id, const std::set<InodeId>& excluded_inode_ids) const {
   std::map<PartitionId, std::vector<RequiredLock>> required_locks;
+  std::map<PartitionId, uint64_t> min_response_indexes;
   for (const auto& [inode_id, locks] : inodes_) {
     if (excluded_inode_ids.contains(inode_id)) continue;
     for (const auto& [owner_key, grant] : locks->grants) {
       if (!grant.is_exclusive_in_session(process_session_id)) continue;
-      std::vector<RequiredLock>& listed = required_locks[get_inode_partition(inode_id)];
-      if (std::ranges::none_of(listed, [&](const RequiredLock& lock) {
-            return lock.response_index < grant.request_index;
-          })) {
-        listed.push_back({inode_id, owner_key, grant.response_index});
+      const PartitionId partition_id = get_inode_partition(inode_id);
+      uint64_t& min_index =
+          min_response_indexes.try_emplace(partition_id, UINT64_MAX).first->second;
+      if (grant.request_index < min_index) {
+        required_locks[partition_id].push_back({inode_id, owner_key, grant.response_index});
       }
+      min_index = std::min(min_index, grant.response_index);
     }
   }
   return required_locks;

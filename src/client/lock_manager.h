@@ -61,7 +61,8 @@ class LockManager {
     uint32_t process_id = 0;
     uint32_t process_session_id = 0;
     TimePoint request_time;
-    // Values of `grant_event_count_`. The partition applied the request between them.
+    // Values of `grant_event_count_`. The lock was held at some time after `request_index`, and
+    // granted before `response_index`.
     uint64_t request_index = 0;
     uint64_t response_index = 0;
     // Where the owner's present locks are exclusive.
@@ -100,6 +101,7 @@ class LockManager {
 
   std::map<PartitionId, std::vector<RequiredLock>> list_required_locks(
       uint32_t process_session_id, const std::set<InodeId>& excluded_inode_ids) const;
+  void record_confirmation(const RequiredLock& lock, uint64_t request_index);
   InodeLocks& begin_request(InodeId inode_id);
   void end_request(InodeId inode_id);
   Task<Result<void>> acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline);
@@ -117,6 +119,8 @@ class LockManager {
   const ClientOptions& options_;
   std::map<InodeId, std::shared_ptr<InodeLocks>> inodes_;
   uint64_t grant_event_count_ = 0;
+  // Held by a verification of many locks, whose success shortens the lists of the others.
+  Semaphore long_verification_mutex_{1};
   std::set<PartitionId> renewed_partition_ids_;
   TaskScope scope_;
 };

@@ -19,7 +19,7 @@ constexpr Duration kVerificationTimeout = 900ms;
 // For changes other than writes, which also outlast a slow election.
 constexpr Duration kVerificationRetryTimeout = 5s;
 // The caller's ancestry is read only if its session's locks are not confirmed within this time.
-constexpr Duration kInspectionDelay = 20ms;
+constexpr Duration kInspectionDelay = 100ms;
 // Covers a write of one part.
 constexpr Duration kVerificationLifetime = 2s;
 
@@ -46,9 +46,12 @@ Task<Result<void>> verify_related_locks(KernelRequest& request, uint32_t session
                                         InodeId written_inode_id, Deadline deadline) {
   MountContext& context = request.get_context();
   LockManager& locks = context.client.get_lock_manager();
-  const auto list_inodes =
-      std::bind_front(&list_unrelated_inodes, request.get_caller().pid,
-                      static_cast<pid_t>(session_id), locks.list_holders(session_id));
+  // The pool copies its call several times, and a session can have thousands of locks.
+  const auto holders =
+      std::make_shared<std::map<InodeId, LockHolders>>(locks.list_holders(session_id));
+  const auto list_inodes = [thread_id = request.get_caller().pid, session_id, holders] {
+    return list_unrelated_inodes(thread_id, static_cast<pid_t>(session_id), *holders);
+  };
   std::set<InodeId> excluded_inode_ids =
       co_await context.caller_inspector.run_memory_reader(list_inodes);
   if (excluded_inode_ids.empty()) {

@@ -153,6 +153,28 @@ TEST_F(ClientLockTest, VerificationFindsALostLockAmongNewerOnesOfItsSession) {
   EXPECT_TRUE(is_ok(verify_locks(3)));
 }
 
+TEST_F(ClientLockTest, LocksInDescendingOrderAreListedOnceAndTheirLossIsFound) {
+  constexpr int kLockCount = 300;
+  constexpr int kVerificationCount = 40;
+  std::vector<FileHandle> handles(kLockCount);
+  for (int i = kLockCount - 1; i >= 0; --i) handles[i] = create_file(std::to_string(i));
+  LockManager& locks = first->get_lock_manager();
+  for (const FileHandle handle : handles) {
+    get_value(run(*first, locks.set_lock(handle.inode_id, {.type = LockType::kExclusive})));
+  }
+  const auto verify_locks = [&] { return locks.verify_locks(0, {}, simulator.get_time() + 1s); };
+  // About ten complete lists fit in the timeout.
+  simulator.get_host("first").get_outbound_link().set_limits({.bytes_per_second = 25'000});
+  std::vector<Task<Result<void>>> verifications;
+  std::generate_n(std::back_inserter(verifications), kVerificationCount, verify_locks);
+  for (const auto& result : run(*first, run_all(std::move(verifications))))
+    EXPECT_TRUE(is_ok(result));
+
+  expire_first_client();
+  get_value(run(*first, locks.set_lock(file.inode_id, {.type = LockType::kExclusive})));
+  EXPECT_TRUE(is_error(run(*first, verify_locks()), ErrorCode::kLockLost));
+}
+
 TEST_F(ClientLockTest, NewLockDoesNotHideTheLossOfAnOldOne) {
   ASSERT_TRUE(is_ok(set_lock(*first, LockType::kShared)));
   simulator.run_for(1s);
