@@ -22,6 +22,6 @@ whose timeout of 2 s then let another unlock skip its pages. The mount now first
 - Compare every page with a copy. That doubles the memory of all mappings, and loses a store of the value that a stale page already has.
 
 **Cost.** One attribute request per granted lock. A mapped file is read again after each lock call. If the refresher cannot reach the mount, as after `umount -l`, a lock on such a file is refused.
-[A later fix](bug-store-overwrites-page.md) compares every page after all.
+Mappings without locks [still overwrite whole pages](bug-store-overwrites-page.md).
 
 **Tests.** The tests with locks in `tests/cluster/test_page_writes.py`.

@@ -46,8 +46,7 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
   if (file.lock_owner == 0) {
-    node->shared_pages.remove_copies({static_cast<uint64_t>(offset), offset + length});
-    context.page_copy_limiter.record_contents(*node, offset, data);
+    node->shared_pages.record_contents(offset, length, node->writer_count > 0 ? data : Buffer());
     // The kernel takes a short read for the end of the file.
     if (data.size() < length) node->kernel_attributes.add_possible_size(offset + data.size());
   }
@@ -316,27 +315,22 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   const std::shared_ptr<void> page_write =
       context.open_file_updater.record_page_write(node->handle);
   co_await wait_for_buffered_writes(*node);
-  const std::optional<uint32_t> session_id =
-      context.open_files.at(write.open_handle).process_session_id;
-  const std::vector<Range> ranges =
-      node->shared_pages.list_ranges_to_write(write.offset, write.data);
-  const auto write_range = [&](size_t index) {
-    const Range range = ranges[index];
+  Result<void> result;
+  for (const Range& range : node->shared_pages.list_ranges_to_write(write.offset, write.data)) {
     const Buffer data = write.data.get_slice(range.begin - write.offset, range.end - range.begin);
-    return context.page_writer.write_pages(
-        node->handle, range.begin, data, session_id,
-        node->shared_pages.make_unchanged_mask(range.begin, data));
-  };
-  const Result<void> result = co_await run_until_error(ranges.size(), ranges.size(), write_range);
+    result = co_await context.page_writer.write_pages(
+        node->handle, range.begin, data,
+        context.open_files.at(write.open_handle).process_session_id);
+    if (!result) break;
+  }
   if (!result) {
-    // A repetition of the lost stores must not count as unchanged.
-    node->shared_pages.remove_copies({write.offset, write.offset + write.data.size()});
+    node->shared_pages.record_contents(write.offset, write.data.size());
     for (auto& [open_handle, file] : context.open_files) {
       if (file.node == node) file.page_write_error = result.error();
     }
     co_return Failure(result.error());
   }
-  context.page_copy_limiter.record_contents(*node, write.offset, write.data);
+  node->shared_pages.record_page_write(write.offset, write.data);
   fuse_reply_write(request.get_raw_request(), write.data.size());
   co_return Result<void>{};
 }
@@ -399,10 +393,7 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
        .clears_range = (flags & kClearingFlags) != 0,
        .clears_set_id_bits = request.get_caller().uid != 0}));
   // The kernel clears the range in its pages too.
-  if ((flags & kClearingFlags) != 0) {
-    node->shared_pages.remove_copies(
-        {static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)});
-  }
+  if ((flags & kClearingFlags) != 0) node->shared_pages.clear_range(offset, length);
   if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {
     co_await context.attribute_refresher.record_write(*node, offset + length);
   }

@@ -16,7 +16,6 @@
 #include "fuse/node_selector.h"
 #include "fuse/node_table.h"
 #include "fuse/open_file_updater.h"
-#include "fuse/page_copy_limiter.h"
 #include "fuse/page_writer.h"
 #include "fuse/pending_unlocks.h"
 #include "fuse/write_sizer.h"
@@ -124,7 +123,6 @@ struct MountContext {
   AttributeRefresher attribute_refresher;
   DirectoryRelocator directory_relocator;
   OpenFileUpdater open_file_updater{*this};
-  PageCopyLimiter page_copy_limiter{client.get_runtime(), *this};
   // Last, because its destruction ends the system calls that other members wait for.
   KernelSession session;
 };

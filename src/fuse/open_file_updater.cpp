@@ -108,6 +108,19 @@ Task<std::shared_ptr<void>> OpenFileUpdater::watch_file(FileAttributes& attribut
   co_return watch;
 }
 
+bool OpenFileUpdater::should_keep_pages(const MountNode& node) const {
+  if (!node.may_have_cached_pages || node.writer_count == 0) return false;
+  const auto watch = watches_.find(node.handle);
+  if (watch == watches_.end()) return false;
+  const FileState& file = watch->second.lock()->get_file();
+  return file.applied_count == file.change_count &&
+         node.kernel_attributes.is_confirmed(node.kernel_attributes.get_change_count());
+}
+
+void OpenFileUpdater::protect_pages(const MountNode& node) {
+  if (should_keep_pages(node)) context_.session.discard_earlier_attribute_replies(node.node_id);
+}
+
 std::shared_ptr<void> OpenFileUpdater::record_page_write(FileHandle handle) {
   const auto watch = watches_.find(handle);
   if (watch == watches_.end()) return nullptr;

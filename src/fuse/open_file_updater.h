@@ -9,6 +9,7 @@ namespace quorumfs {
 
 class FileWatcher;
 struct MountContext;
+struct MountNode;
 
 // Passes other clients' changes of the files that are open for reading to the kernel, which answers
 // some reads from its size and pages without a request. See docs/design/file-watches.md.
@@ -21,6 +22,11 @@ class OpenFileUpdater {
   // ones, and are replaced by newer ones. The wait for the partition's leader is bounded, and no
   // failure fails the open.
   Task<std::shared_ptr<void>> watch_file(FileAttributes& attributes);
+  // Returns whether `node` may have a writable mapping, and no known change by another client. An
+  // open or a new mtime must then not drop its pages, which loses the data of a read(2) into them.
+  bool should_keep_pages(const MountNode& node) const;
+  // Call it directly before a reply to a LOOKUP or GETATTR of `node`.
+  void protect_pages(const MountNode& node);
   // Keep the result while pages of a mapping are being written.
   [[nodiscard]] std::shared_ptr<void> record_page_write(FileHandle handle);
 

@@ -17,6 +17,7 @@ bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode>& node,
                    fuse_file_info& file, std::shared_ptr<void> watch) {
   MountContext& context = request.get_context();
+  const bool keeps_pages = context.open_file_updater.should_keep_pages(*node);
   const RequestOrigin origin{node->handle.inode_id, request.get_caller().uid,
                              request.get_caller().pid};
   OpenFile open_file{.node = node, .origin = origin, .watch = std::move(watch)};
@@ -46,6 +47,7 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   node->recent_lookup.reset();
   // The page cache would split writes and serve reads without validation.
   file.direct_io = 1;
+  file.keep_cache = keeps_pages;
   file.fh = context.next_open_handle++;
   context.open_files[file.fh] = std::move(open_file);
   context.session.get_clone().set_open_file_count(context.open_files.size());
@@ -179,7 +181,7 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   remove_open_file(context, file.fh);
   if (is_writable(file.flags)) {
     if (--open_file.node->writer_count == 0)
-      open_file.node->shared_pages.remove_copies({0, UINT64_MAX});
+      open_file.node->shared_pages.record_contents(0, UINT64_MAX);
     context.last_mutation_time = context.get_time();
   }
   std::list<PendingUnlocks::Unlock> unlocks;

@@ -13,55 +13,40 @@ PageWriter::PageWriter(Client& client, const MountOptions& options)
     : client_(client), options_(options), in_flight_bytes_(kMaxStripeLength) {}
 
 Task<Result<void>> PageWriter::write_pages(FileHandle handle, uint64_t offset, Buffer data,
-                                           std::optional<uint32_t> process_session_id,
-                                           std::vector<bool> unchanged_mask) {
+                                           std::optional<uint32_t> process_session_id) {
   constexpr size_t kPartLength = WriteSizer::kMinPartLength;
   const size_t part_count = (data.size() + kPartLength - 1) / kPartLength;
   co_return co_await run_until_error(part_count, part_count, [&](size_t index) {
     const size_t begin = index * kPartLength;
-    const size_t length = std::min(data.size() - begin, size_t{kPartLength});
-    Part part{handle, offset + begin, data.get_slice(begin, length), process_session_id};
-    if (!unchanged_mask.empty()) {
-      part.unchanged_mask.assign(unchanged_mask.begin() + begin,
-                                 unchanged_mask.begin() + begin + length);
-    }
-    return write_part(std::move(part));
+    return write_part(handle, offset + begin,
+                      data.get_slice(begin, std::min(data.size() - begin, size_t{kPartLength})),
+                      process_session_id);
   });
 }
 
-Task<Result<void>> PageWriter::write_part(Part part) {
+Task<Result<void>> PageWriter::write_part(FileHandle handle, uint64_t offset, Buffer data,
+                                          std::optional<uint32_t> process_session_id) {
   Runtime& runtime = client_.get_runtime();
   const TimePoint arrival_time = runtime.get_time();
   // The kernel may write a page any number of times, so an unknown outcome is repeated too.
   co_return co_await retry_operation(
-      runtime, [&] { return attempt_write(part, arrival_time); },
+      runtime,
+      [&] { return attempt_write(handle, offset, data, arrival_time, process_session_id); },
       [&](const Error& error) { return is_transient_error(error) && !has_expired(arrival_time); });
 }
 
-Task<Result<WriteResult>> PageWriter::merge_and_write(const Part& part) {
-  Buffer data = part.data;
-  if (!part.unchanged_mask.empty()) {
-    QFS_CO_ASSIGN_OR_RETURN(const Buffer current_data,
-                            co_await client_.read_file(part.handle, part.offset, data.size()));
-    data = Buffer::copy_from(data.get_view());
-    for (size_t i = 0; i < current_data.size(); ++i) {
-      if (part.unchanged_mask[i]) data.get_mutable_data()[i] = current_data.data()[i];
-    }
-  }
-  if (part.process_session_id) {
-    QFS_CO_RETURN_IF_ERROR(
-        co_await verify_session_locks(client_, *part.process_session_id, part.handle.inode_id));
-  }
-  co_return co_await client_.write_file(part.handle, part.offset, std::move(data));
-}
-
-Task<Result<void>> PageWriter::attempt_write(const Part& part, TimePoint arrival_time) {
-  // This also bounds the number of tiny writes in flight.
-  constexpr size_t kMinPermitBytes = 16 << 10;
-  const std::optional<Semaphore::Permit> permit =
-      co_await in_flight_bytes_.acquire(std::max(part.data.size(), kMinPermitBytes));
+Task<Result<void>> PageWriter::attempt_write(FileHandle handle, uint64_t offset, Buffer data,
+                                             TimePoint arrival_time,
+                                             std::optional<uint32_t> process_session_id) {
+  const std::optional<Semaphore::Permit> permit = co_await in_flight_bytes_.acquire(data.size());
   if (first_failure_ && has_expired(arrival_time)) co_return Failure(first_failure_->first);
-  Result<WriteResult> result = co_await merge_and_write(part);
+  Result<WriteResult> result;
+  if (process_session_id) {
+    const Result<void> verified =
+        co_await verify_session_locks(client_, *process_session_id, handle.inode_id);
+    if (!verified) result = Failure(verified.error());
+  }
+  if (result) result = co_await client_.write_file(handle, offset, std::move(data));
   if (result) {
     first_failure_.reset();
     co_return Result<void>{};

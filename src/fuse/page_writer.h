@@ -16,25 +16,17 @@ class PageWriter {
   PageWriter(Client& client, const MountOptions& options);
 
   // With `process_session_id`, each attempt first verifies that session's locks on other files.
-  // It also reads the file's current values for the bytes that are set in `unchanged_mask`.
   // Errors: those of Client::write_file(). Transient ones only after no page write has succeeded
   // until MountOptions::get_retry_deadline().
   Task<Result<void>> write_pages(FileHandle handle, uint64_t offset, Buffer data,
-                                 std::optional<uint32_t> process_session_id = {},
-                                 std::vector<bool> unchanged_mask = {});
+                                 std::optional<uint32_t> process_session_id = {});
 
  private:
-  struct Part {
-    FileHandle handle;
-    uint64_t offset = 0;
-    Buffer data;
-    std::optional<uint32_t> process_session_id;
-    std::vector<bool> unchanged_mask;
-  };
-
-  Task<Result<void>> write_part(Part part);
-  Task<Result<void>> attempt_write(const Part& part, TimePoint arrival_time);
-  Task<Result<WriteResult>> merge_and_write(const Part& part);
+  Task<Result<void>> write_part(FileHandle handle, uint64_t offset, Buffer data,
+                                std::optional<uint32_t> process_session_id);
+  Task<Result<void>> attempt_write(FileHandle handle, uint64_t offset, Buffer data,
+                                   TimePoint arrival_time,
+                                   std::optional<uint32_t> process_session_id);
   bool has_expired(TimePoint arrival_time) const;
 
   Client& client_;

@@ -3,17 +3,27 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace quorumfs {
 namespace {
 
-// Each range is one commit.
-constexpr size_t kMaxRangeCount = 64;
-constexpr uint64_t kGapGrowthFactor = 8;
-// Of a page's node in the map.
-constexpr uint64_t kPageOverheadBytes = 96;
-
 uint64_t get_page_begin(uint64_t offset) { return offset - offset % getpagesize(); }
+
+// Returns the first boundary after `offset`, or the end of its page.
+uint64_t find_piece_end(const std::multiset<uint64_t>& boundaries, uint64_t offset) {
+  const uint64_t page_end = get_page_begin(offset) + getpagesize();
+  const auto next = boundaries.upper_bound(offset);
+  return next == boundaries.end() ? page_end : std::min(*next, page_end);
+}
+
+bool is_divided(const std::multiset<uint64_t>& boundaries, uint64_t page_begin) {
+  return find_piece_end(boundaries, page_begin) < page_begin + getpagesize();
+}
+
+bool is_partial(std::string_view page) { return std::cmp_less(page.size(), getpagesize()); }
+
+bool has_only_zeros(std::string_view bytes) { return bytes.find_first_not_of('\0') == bytes.npos; }
 
 }  // namespace
 
@@ -36,82 +46,62 @@ void SharedPages::record_lock(const FileLock& lock) {
   if (adds_boundaries && locks_.emplace(lock.owner, lock.begin, lock.end).second) {
     boundaries_.insert({lock.begin, lock.end});
   }
+  std::erase_if(pages_, [&](const auto& page) {
+    return !is_divided(boundaries_, page.first) && !is_partial(page.second.get_view());
+  });
 }
 
-void SharedPages::record_contents(uint64_t offset, const Buffer& data) {
-  remove_copies({offset, offset + data.size()});
-  if (offset != get_page_begin(offset)) return;
-  ++sequence_number_;
+void SharedPages::record_contents(uint64_t offset, uint64_t length, const Buffer& data) {
+  pages_.erase(pages_.lower_bound(get_page_begin(offset)), pages_.lower_bound(offset + length));
+  for (size_t position = 0; position < data.size(); position += getpagesize()) {
+    const std::string_view page = data.get_view().substr(position, getpagesize());
+    if (offset == get_page_begin(offset) &&
+        (is_divided(boundaries_, offset + position) || is_partial(page))) {
+      pages_[offset + position] = Buffer::copy_from(page);
+    }
+  }
+}
+
+void SharedPages::record_page_write(uint64_t offset, const Buffer& data) {
   for (size_t position = 0; position < data.size(); position += getpagesize()) {
     std::string_view bytes = data.get_view().substr(position, getpagesize());
-    bytes = bytes.substr(0, bytes.find_last_not_of('\0') + 1);
-    pages_[offset + position] = {std::string(bytes), sequence_number_};
-    memory_bytes_ += kPageOverheadBytes + bytes.size();
-  }
-}
-
-SharedPages::PageMap::iterator SharedPages::erase_page(PageMap::iterator page) {
-  memory_bytes_ -= kPageOverheadBytes + page->second.bytes.size();
-  return pages_.erase(page);
-}
-
-void SharedPages::remove_copies(Range range) {
-  auto page = pages_.lower_bound(get_page_begin(range.begin));
-  while (page != pages_.end() && page->first < range.end) page = erase_page(page);
-}
-
-void SharedPages::remove_earlier_copies(uint64_t sequence_number) {
-  for (auto page = pages_.begin(); page != pages_.end();) {
-    page = page->second.sequence_number <= sequence_number ? erase_page(page) : std::next(page);
-  }
-}
-
-std::vector<Range> SharedPages::list_changed_ranges(uint64_t offset, const Buffer& data) const {
-  std::vector<Range> ranges;
-  const auto add_range = [&](uint64_t begin, uint64_t end) {
-    if (ranges.empty() || ranges.back().end != begin) ranges.push_back({begin, end});
-    ranges.back().end = end;
-  };
-  for (uint64_t begin = offset, end = 0; begin < offset + data.size(); begin = end) {
-    end = std::min(get_page_begin(begin) + getpagesize(), offset + data.size());
-    const auto page = pages_.find(get_page_begin(begin));
-    if (page == pages_.end()) {
-      add_range(begin, end);
-      continue;
+    // The zeros after the old end of the file were not written, and stay a separate piece.
+    if (const auto page = pages_.find(offset + position);
+        page != pages_.end() && page->second.size() < bytes.size() &&
+        has_only_zeros(bytes.substr(page->second.size()))) {
+      bytes = bytes.substr(0, page->second.size());
     }
-    const std::string& old_bytes = page->second.bytes;
-    for (uint64_t i = begin; i < end; ++i) {
-      const char old_byte = i - page->first < old_bytes.size() ? old_bytes[i - page->first] : '\0';
-      if (data.data()[i - offset] != old_byte) add_range(i, i + 1);
-    }
+    record_contents(offset + position, bytes.size(), data.get_slice(position, bytes.size()));
   }
-  return ranges;
+}
+
+void SharedPages::clear_range(uint64_t offset, uint64_t length) {
+  for (auto& [page_begin, page] : pages_) {
+    const uint64_t begin = std::max(offset, page_begin);
+    const uint64_t end = std::min(offset + length, page_begin + page.size());
+    if (begin < end) std::fill_n(page.get_mutable_data() + (begin - page_begin), end - begin, 0);
+  }
 }
 
 std::vector<Range> SharedPages::list_ranges_to_write(uint64_t offset, const Buffer& data) const {
-  std::vector<Range> ranges = list_changed_ranges(offset, data);
-  for (uint64_t gap_limit = 1; ranges.size() > kMaxRangeCount && gap_limit < data.size();) {
-    gap_limit *= kGapGrowthFactor;
-    const auto can_join = [&](uint64_t gap_begin, uint64_t gap_end) {
-      return gap_end - gap_begin < gap_limit &&
-             boundaries_.lower_bound(gap_begin) == boundaries_.upper_bound(gap_end);
-    };
-    for (const Range& range : std::exchange(ranges, {})) {
-      if (ranges.empty() || !can_join(ranges.back().end, range.begin)) ranges.push_back(range);
-      ranges.back().end = range.end;
+  std::vector<Range> ranges;
+  for (uint64_t begin = offset, end = 0; begin < offset + data.size(); begin = end) {
+    end = std::min(find_piece_end(boundaries_, begin), offset + data.size());
+    const auto page = pages_.find(get_page_begin(begin));
+    if (page != pages_.end()) {
+      const uint64_t copy_end = page->first + page->second.size();
+      if (begin < copy_end) end = std::min(end, copy_end);
+      const std::string_view piece = data.get_view().substr(begin - offset, end - begin);
+      const bool is_unchanged =
+          begin < copy_end ? page->second.get_view().substr(begin - page->first).starts_with(piece)
+                           : has_only_zeros(piece);
+      // Without a lock's boundary, a store of the same values must replace other clients' writes.
+      if (is_unchanged && (begin >= copy_end || is_divided(boundaries_, page->first))) continue;
     }
+    if (ranges.empty() || ranges.back().end != begin) ranges.push_back({begin, end});
+    ranges.back().end = end;
   }
   return ranges;
-}
-
-std::vector<bool> SharedPages::make_unchanged_mask(uint64_t offset, const Buffer& data) const {
-  const std::vector<Range> ranges = list_changed_ranges(offset, data);
-  if (ranges.size() == 1 && ranges[0].end - ranges[0].begin == data.size()) return {};
-  std::vector<bool> mask(data.size(), true);
-  for (const Range& range : ranges) {
-    std::fill_n(mask.begin() + (range.begin - offset), range.end - range.begin, false);
-  }
-  return mask;
 }
 
 }  // namespace quorumfs

@@ -14,7 +14,7 @@ import pytest
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import FORK_CONTEXT, add_mount, expect_errno, open_descriptor, start_process
-from mount_variants import mark_known_race, mount_directory
+from mount_variants import mark_known_race, mount_directory, repeat_in_background
 from test_large_writes import LENGTH, count_torn_files
 from test_page_writes import map_file, pytestmark as requires_shared_mappings
 from test_system_calls import APPEND_FLAGS
@@ -44,49 +44,40 @@ def test_large_appends_of_an_uninspectable_caller_are_not_torn(container_directo
 
 
 @requires_shared_mappings
-@pytest.mark.parametrize("is_deferred", [
-    False, mark_known_race(True, "the store leaves a stale page unchanged")
-])
-def test_store_of_the_cached_value_replaces_a_later_write(shared_directories, is_deferred):
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel writes whole pages")
+def test_store_without_a_lock_keeps_the_other_bytes_of_its_page(shared_directories):
     first_path, second_path = (directory / "file" for directory in shared_directories)
-    first_path.write_bytes(b".")
-    with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_WRONLY) as second:
-        mapping[:] = b"a"
-        if is_deferred:
-            # A write during which the page is dirty defers the mount's next updates.
-            os.pwrite(second, b"a", 0)
-        mapping.flush()
-        assert mapping[:] == b"a"
-        os.pwrite(second, b"b", 0)
-        if not is_deferred:
-            # The write waits for the update for a limited time.
-            wait_until(lambda: mapping[:] == b"b", timeout=4)
-        mapping[:] = b"a"
+    first_path.write_bytes(b"..")
+    with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_RDWR) as second:
+        mapping[:1] = b"a"
+        os.pwrite(second, b"b", 1)
         mapping.flush()
     contents = second_path.read_bytes()
-    check_known_issue(contents == b"a", f"the file has {contents}")
+    check_known_issue(contents == b"ab", f"the file has {contents}")
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="short gaps are read and written again")
-def test_interleaved_stores_keep_concurrent_writes(shared_directories):
-    first_path, second_path = (directory / "file" for directory in shared_directories)
-    pair_count = 100
-    first_path.write_bytes(b".." * pair_count)
+@pytest.mark.parametrize("call", [
+    "open", mark_known_race("mmap", "the kernel drops pages that a read has pinned")
+])
+def test_read_into_a_mapping_is_stored_beside_another_call(shared_directories, call):
+    source_path, target_path = (shared_directories[0] / name for name in ("source", "target"))
+    block_bytes, length = 1 << 20, 16 << 20
+    source_path.write_bytes(b"n" * block_bytes)
+    target_path.touch()
+    os.truncate(target_path, length)
 
-    def write_odd_bytes():
-        with open_descriptor(second_path, os.O_WRONLY) as descriptor:
-            for index in range(pair_count):
-                os.pwrite(descriptor, b"b", 2 * index + 1)
+    def use_target():
+        with open(target_path, "rb") if call == "open" else map_file(target_path):
+            time.sleep(0.01)
 
-    with map_file(first_path) as (_, mapping), ThreadPoolExecutor(1) as executor:
-        future = executor.submit(write_odd_bytes)
-        while not future.done():
-            mapping[::2] = bytes([mapping[0] ^ 1]) * pair_count
+    with repeat_in_background(use_target), map_file(target_path) as (_, mapping), \
+            open_descriptor(source_path, os.O_RDONLY) as source, memoryview(mapping) as view:
+        for offset in range(0, length, block_bytes):
+            assert os.preadv(source, [view[offset:offset + block_bytes]], 0) == block_bytes
             mapping.flush()
-        future.result()
-    lost_count = second_path.read_bytes()[1::2].count(b".")
-    check_known_issue(lost_count == 0, f"{lost_count} writes are lost")
+    lost_count = length - (shared_directories[1] / "target").read_bytes().count(b"n")
+    check_known_issue(lost_count == 0, f"{lost_count} bytes are lost")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the kernel sends no request for syncfs")

@@ -12,7 +12,6 @@ import time
 import pytest
 
 from history_checker import system_calls
-from local_cluster import wait_until
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
 )
@@ -22,6 +21,7 @@ pytestmark = pytest.mark.skipif(
 )
 PAUSED_NODES = range(11, 14)
 SYNC_FILE_RANGE_WRITE = 2
+FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
 
 
 def test_hard_mount_keeps_pages_whose_writeback_a_dying_process_started(start_cluster):
@@ -136,15 +136,21 @@ def test_page_write_keeps_the_record_that_another_mount_has_locked(shared_direct
     assert list(paths[0].read_bytes()[:5]) == [100, 100, 100, 100, 0]
 
 
-@pytest.mark.parametrize("pair_count", [1, 2000], ids=["sparse", "dense"])
-def test_store_without_a_lock_keeps_the_other_bytes_of_its_page(shared_directories, pair_count):
+def test_record_that_is_stored_under_a_lock_file_is_not_torn(shared_directories):
     first_path, second_path = (directory / "file" for directory in shared_directories)
-    first_path.write_bytes(b".." * pair_count)
-    with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_RDWR) as second:
-        mapping[::2] = b"a" * pair_count
-        os.pwrite(second, b"b", 1)
+    first_path.write_bytes(b"..")
+    with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_RDWR) as second, \
+            open(first_path.with_name("lock"), "w") as lock:
+        mapping[:] = b"a1"
+        # A write during which the page is dirty defers the mount's next updates.
+        os.pwrite(second, b"a1", 0)
         mapping.flush()
-    assert second_path.read_bytes() == b"ab" + b"a." * (pair_count - 1)
+        assert mapping[:] == b"a1"
+        os.pwrite(second, b"b2", 0)
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        mapping[:] = b"a3"
+        mapping.flush()
+    assert second_path.read_bytes() == b"a3"
 
 
 def test_store_keeps_an_append_to_its_page(shared_directories):
@@ -158,35 +164,19 @@ def test_store_keeps_an_append_to_its_page(shared_directories):
     assert second_path.read_bytes() == b"a.b"
 
 
-def test_mounts_store_to_different_bytes_of_a_page_without_locks(shared_directories):
-    paths = [directory / "table" for directory in shared_directories]
-    paths[0].write_bytes(bytes(mmap.PAGESIZE))
-
-    def increment_record(path, offset):
-        with map_file(path) as (_, mapping):
-            for _ in range(100):
-                mapping[offset] += 1
-                mapping.flush()
-
-    join_processes(*[start_process(increment_record, paths[i % 2], i) for i in range(4)])
-    assert list(paths[0].read_bytes()[:5]) == [100, 100, 100, 100, 0]
-
-
-def test_copies_of_a_large_mapping_are_discarded_without_losing_a_store(start_cluster):
-    cluster = start_cluster(node_count=14, mount_count=2)
-    first_path, second_path = (mount / "file" for mount in cluster.mounts)
-    block, block_count = b"." * (1 << 20), 260
-    with add_mount(cluster, "-o", "hard") as (mount_point, _), \
-            open(mount_point / "file", "wb") as file:
-        file.writelines([block] * block_count)
-    with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_RDONLY) as second:
+def test_page_write_after_a_punched_hole_keeps_the_record_of_another_mount(shared_directories):
+    first_path, second_path = (directory / "file" for directory in shared_directories)
+    first_path.write_bytes(b"...")
+    with map_file(first_path) as (first, mapping), open_descriptor(second_path, os.O_RDWR) as other:
+        fcntl.lockf(first, fcntl.LOCK_EX, 2)
+        assert mapping[:] == b"..."
+        assert ctypes.CDLL(None).fallocate(
+            first, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, ctypes.c_long(1), ctypes.c_long(1)
+        ) == 0
         mapping[:1] = b"a"
-        assert set(mapping[1::mmap.PAGESIZE]) == set(b".")
-        # Otherwise the kernel would write the page after 30 s.
-        wait_until(lambda: os.pread(second, 2, 0) == b"a.", timeout=10)
-        mapping[1:2] = b"b"
+        os.pwrite(other, b"b", 2)
         mapping.flush()
-        assert os.pread(second, 3, 0) == b"ab."
+    assert second_path.read_bytes() == b"a\0b"
 
 
 def test_store_fails_after_the_loss_of_a_lock_on_another_file(start_cluster):
