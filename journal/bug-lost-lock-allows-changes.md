@@ -26,12 +26,12 @@ its removal ended its locks. A descriptor now claims its file when it requests a
 
 Another model read that a write in several parts was checked only at its start. Nine pauses did not reproduce a loss; the check is now repeated every 2 s.
 
-Reading `/proc` for every change would be slow, so the whole session's locks are checked first. Only a failure, or no answer within 20 ms, starts the narrower check.
+Reading `/proc` for every change would be slow, so the whole session's locks are checked first. Only a failure, or no answer within 100 ms, starts the narrower check.
 Whatever cannot be determined stays fenced: a caller that cannot be inspected, an orphan that is younger than the lock, and page writes.
 The first version fenced all descendants of any orphan, which is every job of a daemon whose session leader has exited. Repeating the test in the background showed that.
 
 **Cost.** A session with an exclusive lock pays one more request for each change, except for writes to its only locked file. A write sends it together with its shards; other changes take a round trip longer. A holder's changes are refused
-while a lock's partition is unavailable, because the holder cannot tell that from being cut off while the lock passes to another client. Meanwhile, each change by another process of its session takes 20 ms longer.
+while a lock's partition is unavailable, because the holder cannot tell that from being cut off while the lock passes to another client. Meanwhile, each change by another process of its session takes 100 ms longer.
 
 **Not covered.** Shared locks fence only their own file. So does a lock that a child holds for its parent or siblings, which looks the same as an unrelated job's. Page writes of mappings belong to no process, and buffered writes are checked when they enter the buffer.
 A change that is under way when a pause begins can pass if the machine's clock stops, or if `metadata.lock_timeout_ms` is below `client.operation_timeout_ms`.

@@ -32,6 +32,19 @@ TimePoint read_start_time(pid_t process_id) {
   return TimePoint(Duration(1s) / ::sysconf(_SC_CLK_TCK) * (tick_count + 1));
 }
 
+// The last field of NSpid is the id in the process's own PID namespace.
+bool is_namespace_init(pid_t process_id) {
+  return read_thread_file(process_id, "status").find("\t1\nNSpgid:") != std::string::npos;
+}
+
+// Returns the start time of the youngest process that may have lost its parent, or TimePoint().
+// /proc does not show whether a process is a subreaper.
+TimePoint read_orphan_start_time(const std::vector<pid_t>& ancestry, pid_t session_id) {
+  const auto init = std::find_if(ancestry.begin() + 1, ancestry.end(), is_namespace_init);
+  const pid_t process_id = *std::prev(init);
+  return process_id == session_id ? TimePoint() : read_start_time(process_id);
+}
+
 // Erases the inodes that the process has open, in any file system. Returns false after an error.
 bool erase_open_inodes(pid_t process_id, std::set<InodeId>& inode_ids) {
   std::error_code error;
@@ -53,8 +66,7 @@ std::set<InodeId> list_unrelated_inodes(pid_t thread_id, pid_t session_id,
   const std::vector<pid_t> ancestry = read_ancestry(thread_id, session_id);
   if (ancestry.empty()) return {};
   // An orphan that is younger than a lock may have been started under it.
-  const TimePoint orphan_start_time =
-      ancestry.back() == session_id ? TimePoint() : read_start_time(ancestry.back());
+  const TimePoint orphan_start_time = read_orphan_start_time(ancestry, session_id);
   std::set<InodeId> inode_ids;
   for (const auto& [inode_id, holders] : holders_by_inode) {
     const auto is_holder = [&](pid_t process_id) {

@@ -5,8 +5,10 @@ import errno
 import fcntl
 import os
 import select
+import shlex
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -82,6 +84,31 @@ def test_lost_lock_of_a_job_does_not_fence_a_daemon_without_a_session_leader(clu
     with run_lock_script(f"setsid --fork bash -c '({daemon}) <&0 &'", cluster.mounts[0]) as resume:
         take_over_lock(cluster)
         assert resume() == b"0\n"
+
+
+def is_adopted_descendant_fenced(cluster, runner):
+    """Run a job whose worker closes the lock's descriptor and is adopted by `runner`."""
+    job = ("(flock 9; { (sh -c 'read line; rm data; echo $?' <&8 9>&- &); echo locked; } | cat) "
+           "8<&0 9>lock; true")
+    with run_lock_script(shlex.join([*runner, "bash", "-c", job]), cluster.mounts[0]) as resume:
+        take_over_lock(cluster)
+        return {b"0\n": False, b"1\n": True}[resume()]
+
+
+def test_descendant_that_a_container_init_has_adopted_is_fenced(cluster):
+    runner = ["unshare", "--pid", "--fork"]
+    if subprocess.call([*runner, "true"], timeout=60) != 0:
+        pytest.skip("PID namespaces are unavailable")
+    assert is_adopted_descendant_fenced(cluster, runner)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="/proc does not show subreapers")
+def test_descendant_that_a_subreaper_has_adopted_is_fenced(cluster):
+    # 36 is PR_SET_CHILD_SUBREAPER. Start times have a resolution of 10 ms.
+    program = ("import ctypes, subprocess, sys, time; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); "
+               "time.sleep(0.1); subprocess.run(sys.argv[1:])")
+    check_known_issue(is_adopted_descendant_fenced(cluster, [sys.executable, "-c", program]),
+                      "the worker deleted the next holder's file")
 
 
 def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
