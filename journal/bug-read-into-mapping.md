@@ -14,4 +14,6 @@ An open without `FOPEN_KEEP_CACHE` calls it, and so does a reply whose mtime the
 **What remains.** The kernel also drops the pages at every `mmap` of the file and at a change of its size. Lock calls and other clients' writes have to drop them.
 Copying the data with `process_vm_writev` was not built: a request that is attributed to the wrong call would corrupt the program's memory.
 
-**Test.** `test_read_into_a_mapping_is_stored_beside_another_call` in `tests/cluster/test_kernel_limits.py`. Its `mmap` case is expected to fail.
+With opens alone, 1 of 60 runs on a loaded machine still lost 40 KiB. The cause is not known. A change of leader, or an open that is answered before the first page fault, would explain it.
+
+**Tests.** `test_open_and_stat_keep_the_pages_of_a_writable_mapping` in `tests/cluster/test_page_writes.py`. `test_read_into_a_mapping_is_stored_beside_another_call` in `test_kernel_limits.py` is expected to fail.

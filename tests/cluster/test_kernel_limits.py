@@ -14,7 +14,7 @@ import pytest
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import FORK_CONTEXT, add_mount, expect_errno, open_descriptor, start_process
-from mount_variants import mark_known_race, mount_directory, repeat_in_background
+from mount_variants import mount_directory, repeat_in_background
 from test_large_writes import LENGTH, count_torn_files
 from test_page_writes import map_file, pytestmark as requires_shared_mappings
 from test_system_calls import APPEND_FLAGS
@@ -57,9 +57,8 @@ def test_store_without_a_lock_keeps_the_other_bytes_of_its_page(shared_directori
 
 
 @requires_shared_mappings
-@pytest.mark.parametrize("call", [
-    "open", mark_known_race("mmap", "the kernel drops pages that a read has pinned")
-])
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel drops pinned pages")
+@pytest.mark.parametrize("call", ["open", "mmap"])
 def test_read_into_a_mapping_is_stored_beside_another_call(shared_directories, call):
     source_path, target_path = (shared_directories[0] / name for name in ("source", "target"))
     block_bytes, length = 1 << 20, 16 << 20

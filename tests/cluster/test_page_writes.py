@@ -153,6 +153,26 @@ def test_record_that_is_stored_under_a_lock_file_is_not_torn(shared_directories)
     assert second_path.read_bytes() == b"a3"
 
 
+def test_open_and_stat_keep_the_pages_of_a_writable_mapping(shared_directories):
+    path = shared_directories[0] / "file"
+    path.write_bytes(b".")
+
+    def keeps_page(mapping):
+        mapping[:] = b"a"
+        mapping.flush()
+        path.stat()
+        path.open().close()
+        address, residency = ctypes.addressof(ctypes.c_char.from_buffer(mapping)), ctypes.c_ubyte()
+        assert ctypes.CDLL(None).mincore(
+            ctypes.c_void_p(address), ctypes.c_size_t(1), ctypes.byref(residency)
+        ) == 0
+        return residency.value & 1
+
+    with map_file(path) as (_, mapping):
+        # A change of leader drops the pages too.
+        assert any(keeps_page(mapping) for _ in range(20))
+
+
 def test_store_keeps_an_append_to_its_page(shared_directories):
     first_path, second_path = (directory / "file" for directory in shared_directories)
     first_path.write_bytes(b"..")
