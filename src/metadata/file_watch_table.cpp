@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxWatchCount = 1 << 22;
 constexpr Duration kSessionTimeout = 3 * kWatchRenewalInterval;
+// An acknowledgement within this fraction of the timeout does not count as a delay.
+constexpr int kToleratedDelayDivisor = 30;
 // A kernel computes the size after its append from the size before it, which misses the appends of
 // other clients that are committed first. This covers the time for which an append can be buffered.
 constexpr Duration kAppendOverlapPeriod = 15s;
@@ -48,7 +50,9 @@ FileWatchTable::~FileWatchTable() {
 Task<void> FileWatchTable::expire_sessions() {
   while (true) {
     co_await runtime_.sleep_for(kWatchRenewalInterval);
+    timed_out_client_ids_.clear();
     for (const auto& [client_id, session] : Sessions(sessions_)) {
+      session->total_delay = 0s;
       if (runtime_.get_time() - session->renewal_time > kSessionTimeout) end_session(client_id);
     }
   }
@@ -63,7 +67,13 @@ Result<proto::UpdateWatchesResponse> FileWatchTable::update_watches(
   session.renewal_time = runtime_.get_time();
   session.connection_id = connection_id;
   for (const uint64_t change_id : request.acknowledged_change_ids()) {
-    session.unacknowledged_change_ids.erase(change_id);
+    const auto change = session.unacknowledged_change_ids.extract(change_id);
+    if (!change) continue;
+    const TimePoint delay_start_time =
+        std::max(change.mapped() + timeout_ / kToleratedDelayDivisor, session.delay_end_time);
+    if (runtime_.get_time() <= delay_start_time) continue;
+    session.delay_end_time = runtime_.get_time();
+    session.total_delay += session.delay_end_time - delay_start_time;
   }
   session.acknowledged.notify_all();
   for (const proto::WatchedFile& file : request.removed_files()) {
@@ -125,7 +135,11 @@ void FileWatchTable::notify_watchers(InodeId inode_id, const proto::MutationRequ
     if (client_id != mutation_id.first) {
       watches_.at({handle, client_id}) = runtime_.get_time() + kAppendOverlapPeriod;
     }
-    session->second->unacknowledged_change_ids.insert(notification.change_id());
+    // A kernel sends one append at a time, so the delays of queued ones add up.
+    if (session->second->total_delay >= timeout_ || timed_out_client_ids_.contains(client_id))
+      continue;
+    session->second->unacknowledged_change_ids.emplace(notification.change_id(),
+                                                       runtime_.get_time());
     notified_sessions.insert(*session);
   }
   pending_changes_.try_emplace(mutation_id, std::make_shared<Event>());
@@ -137,10 +151,11 @@ Task<void> FileWatchTable::wait_for_acknowledgements(MutationId mutation_id, uin
                                                      Sessions sessions) {
   const Deadline deadline = runtime_.get_time() + timeout_;
   for (const auto& [client_id, session] : sessions) {
-    const absl::btree_set<uint64_t>& change_ids = session->unacknowledged_change_ids;
+    const auto& change_ids = session->unacknowledged_change_ids;
     const auto is_acknowledged = [&] { return !change_ids.contains(change_id); };
     if (co_await session->acknowledged.wait_until(is_acknowledged, deadline)) continue;
     timeout_counter_.Increment();
+    timed_out_client_ids_.insert(client_id);
     end_session(client_id);
   }
   if (const auto change = pending_changes_.extract(mutation_id)) change.mapped()->set();

@@ -16,7 +16,8 @@ namespace quorumfs {
 // change that the partition applies.
 class FileWatchTable {
  public:
-  // A client that has not acknowledged a notification after `timeout` loses its session.
+  // A client that has not acknowledged a notification after `timeout` loses its session. One
+  // whose delays add up to `timeout` is not awaited for the rest of a renewal interval.
   FileWatchTable(Runtime& runtime, Partition& partition, RpcServer& rpc_server, Duration timeout);
   FileWatchTable(const FileWatchTable&) = delete;
   ~FileWatchTable();
@@ -42,8 +43,12 @@ class FileWatchTable {
     uint64_t connection_id = 0;
     TimePoint renewal_time;
     absl::btree_set<FileHandle> handles;
-    absl::btree_set<uint64_t> unacknowledged_change_ids;
+    // With the time of the notification.
+    absl::btree_map<uint64_t, TimePoint> unacknowledged_change_ids;
     WaitQueue acknowledged;
+    // For how long its acknowledgements were late in this renewal interval, and until when.
+    Duration total_delay{0};
+    TimePoint delay_end_time;
   };
   // By client id.
   using Sessions = std::map<uint64_t, std::shared_ptr<Session>>;
@@ -60,6 +65,8 @@ class FileWatchTable {
   const Duration timeout_;
   prometheus::Counter& timeout_counter_;
   Sessions sessions_;
+  // In this renewal interval.
+  absl::btree_set<uint64_t> timed_out_client_ids_;
   // By file and client id. Until that time, the client is also notified of its own appends.
   absl::btree_map<std::pair<FileHandle, uint64_t>, TimePoint> watches_;
   std::map<MutationId, std::shared_ptr<Event>> pending_changes_;

@@ -19,7 +19,7 @@ from known_issue import KnownIssue, check_known_issue
 from library_support import run_python_program
 from local_cluster import wait_until
 from mount_support import open_descriptor, run_as_user
-from mount_variants import mount_directory
+from mount_variants import mount_directory, repeat_in_background
 
 
 @pytest.fixture(scope="module", params=[False, True], ids=["default", "write_leases"])
@@ -240,6 +240,26 @@ def test_paused_mount_does_not_report_the_old_size(open_file_in_private_cluster)
         os.kill(cluster.get_pid(0, "client"), signal.SIGCONT)
     wait_until(lambda: count_readable_bytes(reader) == 4)
     check_known_issue(first_size == 4, "the kernel had the old size")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a slow mount is awaited for 0.3 s in 5")
+def test_slow_mount_does_not_report_the_old_size(open_file_in_private_cluster):
+    cluster, reader, writer = open_file_in_private_cluster
+    process_id = cluster.get_pid(0, "client")
+
+    def pause_reader():
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(0.08)
+        os.kill(process_id, signal.SIGCONT)
+        time.sleep(0.01)
+
+    stale_count = 0
+    with repeat_in_background(pause_reader):
+        for size in range(2, 41):
+            write_until_acknowledged(writer, bytes(size))
+            stale_count += count_readable_bytes(reader) != size
+    wait_until(lambda: count_readable_bytes(reader) == 40)
+    check_known_issue(stale_count == 0, f"the kernel had {stale_count} old sizes")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a new leader has no watches")
