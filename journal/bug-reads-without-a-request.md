@@ -29,6 +29,9 @@ so a mount that writes pages acknowledges at once and updates later. And an appe
 A model that tested the first version found two more cycles. A creation for reading waited 2 s for an update that needed its own reply; that reply now carries the new attributes.
 And the kernel ignores sizes during a truncation or an extending `fallocate` or copy, so two such calls waited for each other until the timeout. The mount now acknowledges after 20 ms, and finishes the update after its call.
 
+That model also slowed a reader's mount to 20 ms of running in every 220. It never timed out, so 64 queued appends of another mount took up to 4.7 s. Exactness and the deadline cannot both hold there.
+The leader now limits the sum of a mount's delays, and the longest append took 0.9 s. No test asserts that duration, which depends on the machine's load.
+
 **Cost.** One request to the leader per open for reading, and one per 5 s for each partition with such files: at most 600 per second and partition from 3,000 mounts.
 A write to a file that another mount reads waits for two more round trips and a refresh of that kernel, and costs each such mount two requests. A silent reader delays one write by 300 ms.
 A mapped file is read again after each change. None of this was measured.
