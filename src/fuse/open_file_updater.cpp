@@ -168,7 +168,8 @@ Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file) {
   record_attributes(context_, *node, attributes, request_time);
   AttributeRefresher& refresher = context_.attribute_refresher;
   if (node->may_have_cached_pages && attributes.version != file.attributes.version) {
-    QFS_CO_RETURN_IF_ERROR(co_await refresher.discard_cached_pages(node, false));
+    // Without an open, each dirty page would be a separate commit.
+    QFS_CO_RETURN_IF_ERROR(co_await refresher.discard_cached_pages(node, node->writer_count > 0));
   }
   QFS_CO_RETURN_IF_ERROR(co_await refresher.refresh_attributes(node));
   file.attributes = attributes;

@@ -236,6 +236,23 @@ def test_unlock_writes_many_dirty_pages_within_the_operation_timeout(start_clust
         assert (cluster.mounts[1] / "file").read_bytes() == data
 
 
+def test_fstat_after_a_remote_write_to_a_dirty_mapping_meets_the_operation_timeout(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    first_path, second_path = (mount / "file" for mount in cluster.mounts)
+    data = os.urandom(4 << 20)
+    first_path.write_bytes(bytes(len(data)))
+    with map_file(first_path) as (descriptor, mapping), open(second_path, "ab", 0) as second:
+        # One commit per page would take over 20 s.
+        for index in range(14):
+            cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 10)
+        mapping[:] = data
+        second.write(b"appended")
+        start_time = time.monotonic()
+        os.fstat(descriptor)
+        assert time.monotonic() - start_time < 10
+    assert second_path.read_bytes() == data + b"appended"
+
+
 def test_each_of_many_concurrent_unlocks_waits_for_its_pages(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=2)
     process_count = 40
