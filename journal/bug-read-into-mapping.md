@@ -9,7 +9,8 @@ An open without `FOPEN_KEEP_CACHE` calls it, and so does a reply whose mtime the
 
 **Fix.** While a file has cached pages and a writer, and its [watch](../docs/design/file-watches.md) has reported no other change, an open keeps the pages and the kernel is made to ignore the attributes of lookups and `stat`.
 
-**Cost.** While that watch is lost, an open or `fstat` no longer refreshes such a mapping. A lock still does.
+**Cost.** While that watch is lost, an open or `fstat` no longer refreshes such a mapping. A lock or a new mapping still does. A model testing the fix showed that a store then undoes another client's write
+(`test_open_refreshes_a_writable_mapping_after_a_leader_failure`, expected to fail). The fix was kept, because the old loss needed no fault. Telling the mount's own versions of the file from others' would end this, and is untried.
 
 **What remains.** The kernel also drops the pages at every `mmap` of the file and at a change of its size. Lock calls and other clients' writes have to drop them.
 Copying the data with `process_vm_writev` was not built: a request that is attributed to the wrong call would corrupt the program's memory.

@@ -270,3 +270,16 @@ def test_size_is_current_after_a_leader_failure(open_file_in_private_cluster):
     first_size = count_readable_bytes(reader)
     wait_until(lambda: count_readable_bytes(reader) == 4)
     check_known_issue(first_size == 4, "the kernel had the old size")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="an open trusts the lost watch")
+def test_open_refreshes_a_writable_mapping_after_a_leader_failure(open_file_in_private_cluster):
+    cluster, _, writer = open_file_in_private_cluster
+    path = cluster.mounts[0] / "file"
+    with open_descriptor(path, os.O_RDWR) as descriptor, \
+            mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE) as mapping:
+        assert mapping[:] == b"x"
+        cluster.kill_nodes(cluster.get_leader_indexes()[:1])
+        write_until_acknowledged(writer, b"y")
+        assert path.read_bytes() == b"y"
+        check_known_issue(mapping[:] == b"y", "the mapping had the old byte")
