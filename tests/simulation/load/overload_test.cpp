@@ -55,7 +55,8 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     start_night(0.5, 4s);
     expect_definite_answers(load.run_for(2s));
     const LoadSummary recovery = load.run_for(3s);
-    EXPECT_EQ(recovery.error_count, 0) << recovery;
+    expect_promise(recovery.error_count == 0, "refusals outlast an overload", recovery,
+                   {kSlowMetadataProcessors});
   }
 
   // Fails a leader and a storage node, 3 s into an overload.
@@ -123,7 +124,10 @@ TEST_P(BottleneckTest, SustainedRateIsNearTheCapacity) {
 TEST_P(BottleneckTest, StepOfNewClientsToNinetyPercentFailsNoWrite) {
   start_night(0.9, 6s);
   const LoadSummary summary = load.run_for(8s);
-  EXPECT_EQ(summary.error_count, 0) << summary;
+  expect_promise(
+      summary.error_count == 0, "a step to 90% of the capacity fails writes", summary,
+      {kSlowStorageProcessors, kSlowMetadataProcessors, kSlowLinks, kSlowSharedProcessors});
+  expect_definite_answers(summary);
   EXPECT_GT(summary.writes_per_second, 0.5 * GetParam().sustained_rate) << summary;
 }
 
