@@ -24,13 +24,13 @@ Simulated failovers with shared roles, seeds 1 to 4, killed and paused, with and
 
 | Build | Runs of 16 with starvation | With unknown outcomes |
 |---|---|---|
-| Before | 7 | Not recorded separately |
+| An earlier build | 7 | Not recorded separately |
 | Short election, reserve in the queue | 11, up to 6 s | 1 (39 writes) |
 | The permit; repetitions wait | 11, up to 6 s | 3 (113 writes) |
 | The pacer, the shards' share, the weights | 7, up to 5.5 s | 2 (2 writes) |
 | Datagrams pass the streams | 1, for 4.1 s | 0 |
 
-So the first two steps alone gained nothing here. They stay because each trace showed its wait.
+So the first two steps alone gained nothing here. They stay because they shorten waits that the traces showed; the last build was not run without them.
 
 ## What remains
 
@@ -38,12 +38,26 @@ So the first two steps alone gained nothing here. They stay because each trace s
   The generator itself stalled for up to 1.3 s, which also explains writes over 2 s: their timers expire after 1.9 s.
 - **Write leases with slow leaders.** A late append has only 0.9 s for its release, and the simulated new leader takes 100 to 180 ms per iteration and accepts one connection in each.
   No commit was shown to have caused this, although an earlier build had passed 24 runs and a later one failed 5 of 26. The probes of relays, which are that new, were about a third of such a leader's requests; removing them did not help.
-- **Goodput with shared roles** fell below 90% of the sustained rate in 1 of 6 runs before (88%) and 1 of 8 after (70%, with write leases; the bytes per second were kept).
+- **Goodput with shared roles** fell below 90% of the sustained rate in 1 of 7 runs before (88%), and in 2 of 14 after (70 and 73%, both with write leases).
+  Those two seeds had passed, so this is probably a cost of the shards' share or of the datagrams' turns. It was not isolated.
 - **3,000 clients** get no goodput from a capacity of 1,500 writes/s, because a timeout and the longest pause take 2 s together. A longer pause was not tried.
 
 ## Seeds and the commit weight
 
 Any change of the code shifts the simulations' random stream, and so acts like another seed. An expectation is a known issue only on the hardware where it has failed, and keeps its limit.
+Seeds 5 to 7, in 189 runs, broke these:
+
+| Expectation | Runs |
+|---|---|
+| No error at 90% of the capacity | 4 of 27: 1 to 4 writes, and 397 with slow leaders. The build before these fixes fails 2 of those 4 |
+| No error of a light client | 4 of 27 |
+| No refusal before 1 s | 2 of 27 |
+| Goodput; no refusal 2 s after the overload | 1 of 54 each |
+| No unknown outcome in a failover | 2 of about 54, both with write leases, shared roles and a paused leader |
+| No starvation in a failover | None |
+
+**The commit weight 8 is no better than 4 or 16.** With write leases and slow leaders, on seeds 1 to 6, the weights 4, 8 and 16 left one write unknown in 1, 2 and 1 of 12 runs.
+All four runs had seed 4. The earlier difference was therefore probably that of the seeds.
 
 **Tests.** `BusyLeaderTest`, `OnlyALeaderWithClosedConnectionsIsReplacedBeforeTheLongTimeout`, `BacklogOfRequestsLowersTheFloorOnlyWhileClientsWrite`, `TimeoutsAheadOfTheTargetDelayNoLaterWrite`
-and `AbortsOfARunningCommitAddNoLogEntries`. `FailoverTest`, `BottleneckTest` and `GoodputOf3000ClientsStaysAtTheCapacity` show what remains.
+and `AbortsOfARunningCommitAddNoLogEntries`. `test_overload_run.py`, `FailoverTest`, `BottleneckTest` and `GoodputOf3000ClientsStaysAtTheCapacity` show what remains.
