@@ -115,10 +115,10 @@ std::optional<Rebalancer::Move> Rebalancer::find_move(const proto::ClusterMap& m
                              std::bind_front(&LeaderContext::is_node_up, &context_))) {
       continue;
     }
-    // A segment never returns to a node that it has left, so it cannot oscillate.
+    // A fragment never returns to a node that it has left, so it cannot oscillate.
     NodeIdSet retired_nodes;
     for (const proto::FragmentLocation& location : record->retired_locations()) {
-      retired_nodes.insert(location.node_id());
+      if (location.shard_index() == shard_index) retired_nodes.insert(location.node_id());
     }
     const uint64_t fragment_bytes = get_stored_bytes(*record) / kDataShardCount;
     const std::optional<NodeId> target_id =

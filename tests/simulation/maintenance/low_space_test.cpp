@@ -1,3 +1,4 @@
+#include "controller/methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "support/seeds.h"
 
@@ -90,6 +91,30 @@ TEST_P(LowSpaceTest, AddedNodesMakeAFullClusterWritable) {
   EXPECT_GE(fill_cluster({"new"}), std::max(reported_bytes, initial_bytes / 3) * 9 / 10);
   EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
   crash_nodes({0, 1, 18, 19});
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_P(LowSpaceTest, NodesThatReturnAfterTheirRepairAreFilledAgain) {
+  options_.node.controller.dead_timeout = 10s;
+  options_.node.maintenance.is_compaction_enabled = false;
+  start_cluster(18);
+  for (uint64_t count = get_writable_bytes() * 7 / 10 / kBlockBytes; count > 0; --count) {
+    append_to_file("file", kBlockBytes);
+    simulator_.run_for(kWriteInterval);
+  }
+  call_group(kControllerGroupId, kRaiseEpoch);
+  simulator_.run_for(90s);
+  const uint64_t writable_bytes = get_writable_bytes();
+  const std::vector<int> nodes = {10, 11, 12, 13};
+  crash_nodes(nodes);
+  for (const int node : nodes) {
+    ASSERT_TRUE(wait_until([&] { return count_segments(node) == 0; }, 8min))
+        << get_status().ShortDebugString();
+  }
+  start_nodes(nodes);
+  simulator_.run_for(3min);
+  // Rebalancing tolerates a difference of 10 percentage points, a third of the free space.
+  EXPECT_GE(get_writable_bytes(), writable_bytes * 2 / 3);
   EXPECT_TRUE(are_files_intact());
 }
 
