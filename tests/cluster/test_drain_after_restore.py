@@ -7,7 +7,7 @@ from local_cluster import run_quorumfs, wait_until
 def test_node_that_missed_a_restore_is_drained_only_with_its_fragments(start_cluster, tmp_path):
     cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1], settings={
         "maintenance.reclamation_interval_ms": 1000, "maintenance.compaction": False,
-        "maintenance.commit_grace_period_ms": 2000})
+        "maintenance.commit_grace_period_ms": 2000, "maintenance.check_interval_ms": 500})
     files = write_tree(cluster, "/tree", 2)
     cluster.run_command("gc", "run")
     cluster.run_command("admin", "backup", tmp_path / "backup")

@@ -57,6 +57,8 @@ def test_blocked_file_is_reported_listed_and_deleted(cluster):
         listing = cluster.run_command("ls", "-l", "/", check=False)
         assert "other" in listing.stdout
         wait_for_problem(cluster, f"the file with inode {inode} is blocked")
+        problems = cluster.get_report("fsck", check=False)["problems"]
+        assert "unsettled_write_lease" in {problem["kind"] for problem in problems}
         cluster.run_command("rm", "/log")
         assert client.listdir("/") == ["other"]
 

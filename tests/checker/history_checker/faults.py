@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from .cluster import Cluster, ClusterError, find_faketime_library
+from .cluster import Cluster, ClusterError, find_faketime_library, wait_until
 from .history import HistoryWriter
 from .network import Network, get_client_group, get_node_group
 from .overload import BUSY_CLIENTS, MANY_CLIENTS, OfferedLoad, Overload, has_enough_cores
@@ -23,6 +23,8 @@ NETWORK_RECOVERY_SECONDS = 6
 OVERLOAD_OBSERVATION_SECONDS = 3
 AUDIT_AGE_SECONDS = 60
 DEPOSITION_COUNT = 5
+SHARD_COUNT = 14
+VOTER_COUNT = 9
 # An epoch closes in this time.
 ABSENCE_SECONDS = 10
 # More than the losses that a segment tolerates.
@@ -41,6 +43,7 @@ class FaultInjector:
         self._writer = writer
         self._steal_percent = steal_percent
         self._random = random.Random(seed)
+        self._start_time = time.monotonic()
         self._nodes = list(range(cluster.node_count))
         self._clients = list(range(len(cluster.interfaces)))
 
@@ -211,6 +214,25 @@ class FaultInjector:
                         os.rename(f"{path}.absent", path)
             for _ in range(ABSENCE_DRAIN_COUNT):
                 self._drain_node()
+            self._verify_reported_redundancy()
+
+    def _verify_reported_redundancy(self) -> None:
+        """Data for which `status` reports all shards must be readable without four nodes."""
+        nodes = self._choose_nodes(4)
+        with self._record_fault("kill", nodes), contextlib.ExitStack() as stack:
+            with self._suspend_clients(self._clients):
+                wait_until(self._is_full_redundancy_reported, "a report of all shards", 600)
+                stack.enter_context(self._stop_nodes(nodes))
+            self._cluster.run_audit(time.monotonic() - self._start_time)
+
+    def _is_full_redundancy_reported(self) -> bool:
+        status = self._cluster.get_status()
+        return bool(
+            status and status["backfill"]["lowest_shard_count"] == SHARD_COUNT
+            and status["backfill"]["unchecked_segment_count"] == 0
+            and all(group["healthy_voter_count"] == VOTER_COUNT and not group["is_changing_members"]
+                    for group in [*status["partitions"], status["controller"]])
+        )
 
     @contextlib.contextmanager
     def _retain_deleted_file(self) -> Iterator[None]:
