@@ -14,6 +14,9 @@ Segment ids repeat in every cluster. Only the stored map names the cluster, and 
 A node with fragments but no map accepts only a map that lists its random id, and refuses a bootstrap. `node --check` applies the
 same rule. Cost: a removed node that has also lost its first disk must be erased before it joins again.
 
+My first version counted only the fragments of working disks. A model testing it started the node once without the data disk, and it
+joined. A recorded disk that is missing now counts too, so a node that loses a disk before it first joins must also be erased.
+
 The report suggested a cluster id in each identity file. That would not protect against the disks of earlier releases, which lack
 it.
 

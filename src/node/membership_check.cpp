@@ -1,5 +1,7 @@
 #include "node/membership_check.h"
 
+#include <set>
+
 #include "cluster/map_subscriber.h"
 #include "common/log.h"
 #include "node/map_cache.h"
@@ -8,10 +10,25 @@
 
 namespace quorumfs {
 
+bool may_hold_fragments(const std::vector<NodeDisk>& disks) {
+  std::set<uint64_t> recorded_ids;
+  std::set<uint64_t> empty_ids;
+  for (const NodeDisk& source : disks) {
+    proto::DiskIdentity identity;
+    if (source.disk == nullptr || !read_record_file(*source.disk, kIdentityPath, identity))
+      continue;
+    const auto owners = list_fragment_directories(*source.disk);
+    if (owners ? !owners->empty() : !has_error(owners, ErrorCode::kNotFound)) return true;
+    recorded_ids.insert(identity.node_disk_ids().begin(), identity.node_disk_ids().end());
+    empty_ids.insert(identity.disk_id());
+  }
+  return !std::ranges::includes(empty_ids, recorded_ids);
+}
+
 Failure make_foreign_fragments_error(NodeId node_id) {
   return make_error(ErrorCode::kInvalidArgument,
-                    "the directories hold fragments of node {:016x}, which was removed or belongs "
-                    "to another cluster; erase them to add a new node",
+                    "node {:016x} has fragments or a missing disk, and was removed, never joined "
+                    "or belongs to another cluster; erase all its directories to add a new node",
                     node_id);
 }
 
@@ -33,13 +50,11 @@ Task<Result<void>> check_membership(RpcClient& rpc_client, std::vector<std::stri
   NodeId node_id = 0;
   for (const NodeDisk& source : disks) {
     if (proto::ClusterMap map; read_record_file(*source.disk, kMapPath, map)) co_return {};
-    const auto owners = list_fragment_directories(*source.disk);
-    if (proto::DiskIdentity identity;
-        owners && !owners->empty() && read_record_file(*source.disk, kIdentityPath, identity)) {
+    if (proto::DiskIdentity identity; read_record_file(*source.disk, kIdentityPath, identity)) {
       node_id = identity.node_id();
     }
   }
-  if (node_id == 0) co_return {};
+  if (!may_hold_fragments(disks)) co_return {};
   ClusterView view;
   MapSubscriber subscriber(rpc_client, view, std::move(seed_addresses));
   const Result<void> fetched = co_await subscriber.wait_for_map(deadline);

@@ -1,5 +1,6 @@
 // Segment ids repeat in every cluster, and only the stored cluster map, which is on one disk, names
-// the cluster. So a node that has fragments but no map may join only a cluster that lists its id.
+// the cluster. So a node that may have fragments but no map may join only a cluster that lists its
+// id.
 #pragma once
 
 #include "cluster/cluster_view.h"
@@ -7,6 +8,9 @@
 #include "rpc/rpc_client.h"
 
 namespace quorumfs {
+
+// Also true if a disk that the others record is unusable or absent. Blocks.
+bool may_hold_fragments(const std::vector<NodeDisk>& disks);
 
 Failure make_foreign_fragments_error(NodeId node_id);
 

@@ -48,6 +48,8 @@ Node::~Node() { rpc_server_.stop(); }
 
 Task<Result<void>> Node::start_roles() {
   QFS_CO_RETURN_IF_ERROR(map_cache_.load_map());
+  had_fragments_without_map_ =
+      view_.get_map()->version() == 0 && may_hold_fragments(environment_.disks);
   if (options_.has_storage_role) {
     std::vector<Disk*> disks = identity_.disks;
     disks.resize(environment_.disks.size(), nullptr);
@@ -112,7 +114,7 @@ Task<Result<void>> Node::start_roles() {
 }
 
 bool Node::has_fragments_without_map() const {
-  return view_.get_map()->version() == 0 && storage_ && storage_->get_status().fragment_count > 0;
+  return view_.get_map()->version() == 0 && had_fragments_without_map_;
 }
 
 void Node::subscribe_to_map() {
@@ -164,6 +166,8 @@ Task<void> Node::rewrite_identity(size_t disk_index) {
     });
     if (!result) QFS_LOG_WARNING("cannot rewrite an identity: {}", format_error(result.error()));
   };
+  // The record of a missing disk is what keeps the node out of another cluster.
+  co_await view_.get_change_queue().wait_until([this] { return !has_fragments_without_map(); });
   if (identity_.has_replaced_disk) co_await write_after_delay(options_.controller.dead_timeout);
   // Only a start reads the file, so damage to it would accumulate unnoticed.
   while (options_.storage.scrub_bytes_per_second != 0) {

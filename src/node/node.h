@@ -101,6 +101,7 @@ class Node {
                                       options_.storage.scrub_bytes_per_second};
   std::optional<MetadataRole> metadata_;
   std::optional<MetadataSpaceMonitor> metadata_space_monitor_;
+  bool had_fragments_without_map_ = false;
   bool has_started_replicas_ = false;
   std::optional<MapSubscriber> map_subscriber_;
   std::optional<HeartbeatSender> heartbeat_sender_;

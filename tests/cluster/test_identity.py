@@ -2,13 +2,14 @@
 
 import shutil
 import socket
+import subprocess
 
 import pytest
 
 from administration import (
     assert_files_equal, find_node, get_node_address, is_healthy, run_node, write_tree,
 )
-from local_cluster import run_quorumfs, wait_until
+from local_cluster import BINARY, run_quorumfs, wait_until
 
 
 def get_config_path(cluster, index):
@@ -40,7 +41,7 @@ def test_seed_of_an_earlier_cluster_is_ignored_and_reported(start_cluster, tmp_p
         wait_until(lambda: "they are from an earlier cluster" in capfd.readouterr().err)
 
 
-def test_data_disk_of_an_earlier_cluster_does_not_join(start_cluster, capfd):
+def test_data_disk_of_an_earlier_cluster_does_not_join(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0, arguments=["--disks", 2])
     write_tree(cluster, "/tree")
     cluster.run_command("backfill", "wait")
@@ -60,12 +61,22 @@ def test_data_disk_of_an_earlier_cluster_does_not_join(start_cluster, capfd):
     config_path.write_text("\n".join([f"listen_address = '{host}:19000'"] + [
         line for line in lines if not line.startswith(("listen_address", "metrics_address"))]))
 
-    with run_node(config_path):
-        wait_until(lambda: "belongs to another cluster" in capfd.readouterr().err
-                   or len(cluster.get_report("status")["nodes"]) > 14)
-        assert len(cluster.get_report("status")["nodes"]) == 14
+    def assert_refused():
+        with (open(root / "log", "w") as log_file, subprocess.Popen(
+                [BINARY, "node", "--config", config_path], stderr=log_file) as process):
+            try:
+                wait_until(lambda: "belongs to another cluster" in (root / "log").read_text()
+                           or len(cluster.get_report("status")["nodes"]) > 14)
+                assert len(cluster.get_report("status")["nodes"]) == 14
+            finally:
+                process.kill()
+
+    assert_refused()
     result = run_quorumfs("node", "--config", config_path, "--check", check=False)
     assert result.returncode == 1 and "belongs to another cluster" in result.stderr
+    # Otherwise it could join first, and mount the disk afterwards.
+    (root / "disk.1").rename(root / "unmounted")
+    assert_refused()
 
 
 @pytest.mark.parametrize("advertises_original_address", [False, True])
