@@ -13,10 +13,12 @@ Any failed flush of RocksDB counted as a failure of the disk.
 ## Fix
 
 RocksDB resumes by itself once a memtable fits, so the same batch is repeated. Reads and deletions continue meanwhile. Replicas
-that wait for a minute count as hung, and are replaced. The wait for a descriptor has no limit; reads need none.
+that wait for a minute are replaced. The wait for a descriptor has no limit; reads need none.
 
 A bad sector that a restart has to verify still fails its disk, because the node cannot tell what the sector held. That is one
 loss, and is rebuilt.
+
+My first version marked the whole disk as hung during that wait. A model testing it found that its fragments then became unreadable.
 
 ## Tests
 

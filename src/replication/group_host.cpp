@@ -264,7 +264,7 @@ void GroupHost::start_scrubber(Duration interval, ScrubThrottle throttle) {
 }
 
 const std::optional<Error>& GroupHost::get_disk_error() const {
-  return state_->storage.get_failure();
+  return state_->storage.get_disk_error();
 }
 
 Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& context,

@@ -14,6 +14,8 @@ constexpr char kJournalPath[] = "replication/journal";
 constexpr char kStorePath[] = "replication/store";
 constexpr char kReservePath[] = "replication/reserve";
 constexpr Duration kNoSpaceRetryInterval = 1s;
+// The controller replaces the replicas of a node that reports an error.
+constexpr Duration kNoSpaceReportDelay = 1min;
 
 constexpr std::string_view kFormatVersion = "1";
 constexpr std::string_view kFormatVersionKey = "V";
@@ -187,13 +189,14 @@ Task<Result<void>> ReplicaStorage::wait_until_durable(uint64_t sequence) {
 
 Task<Result<void>> ReplicaStorage::run_store_call(std::function<Result<void>()> function) {
   QFS_CO_RETURN_IF_ERROR(check_result({}));
-  // RocksDB accepts writes again once the file system has space. Until then the disk counts as
-  // hung, so that the controller replaces the replicas after a minute.
-  Disk::Operation operation(disk_);
+  // RocksDB accepts writes again once the file system has space.
+  const Deadline report_time = runtime_.get_time() + kNoSpaceReportDelay;
   Result<void> result = co_await disk_.run(std::ref(function));
   while (has_error(result, ErrorCode::kNoSpace) && !failure_) {
+    if (runtime_.get_time() >= report_time) space_error_ = result.error();
     co_await runtime_.sleep_for(kNoSpaceRetryInterval);
     result = co_await disk_.run(std::ref(function));
+    if (result) space_error_.reset();
   }
   co_return has_error(result, ErrorCode::kProtocolError) ? result : check_result(result);
 }

@@ -66,6 +66,8 @@ class ReplicaStorage {
   // Records the error of `result`, if it has one.
   Result<void> check_result(Result<void> result);
   const std::optional<Error>& get_failure() const { return failure_; }
+  // Also has the error of a store call that has waited for space for a minute, until that ends.
+  const std::optional<Error>& get_disk_error() const { return failure_ ? failure_ : space_error_; }
 
  private:
   using ReplicasByInstance = std::map<uint64_t, StoredReplica>;
@@ -90,6 +92,7 @@ class ReplicaStorage {
   Semaphore write_mutex_{1};
   std::string write_buffer_;
   std::optional<Error> failure_;
+  std::optional<Error> space_error_;
   TaskScope store_calls_{runtime_};
 };
 

@@ -105,6 +105,14 @@ def test_replicas_survive_checkpoints_on_full_file_systems(cluster_on_small_disk
         return count_logs_with(cluster, "replication/store/") >= 5
 
     wait_until(have_checkpoints_failed)
+
+    def list_nodes_without_replicas():
+        # Asks the nodes, because the controller may wait for space too.
+        return [node for node in cluster.get_report("status")["nodes"] if node["failed_disk_count"]]
+
+    # Only a disk that serves its fragments has an error of the replicas as its first error.
+    for node in wait_until(list_nodes_without_replicas, timeout=180):
+        assert node["disks"][0]["error"] == "its replicas have stopped"
     enlarge_file_systems(disks)
     wait_until(lambda: cluster.run_command("mkdir", "-p", "/new", check=False).returncode == 0)
     assert count_logs_with(cluster, "stopping all replicas") == 0
