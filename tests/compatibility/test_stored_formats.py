@@ -85,7 +85,7 @@ def test_stored_backup_is_restored(cluster):
 
 
 def convert_to_version_1(backup_path):
-    """Also make the header pass all checks, as a wrong wall clock or an overlap of backups can."""
+    """Also make the header pass all checks, as a wrong wall clock can."""
     contents = backup_path.read_bytes()
     header_end = 16 + int.from_bytes(contents[8:12], "big")
     # Later fields override earlier ones: retention_seconds = map_version = 16,383 and backup_id = 0.
