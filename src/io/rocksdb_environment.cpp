@@ -33,12 +33,6 @@ class BackgroundThreadMarker final : public rocksdb::EventListener {
   }
 };
 
-// A status has no errno. The message of ENFILE starts with that of EMFILE.
-bool lacks_descriptor(const rocksdb::IOStatus& status) {
-  return status.IsIOError() &&
-         status.ToString().find(std::generic_category().message(EMFILE)) != std::string::npos;
-}
-
 template <typename Open>
 rocksdb::IOStatus open_with_retries(Open open) {
   while (true) {
@@ -106,6 +100,12 @@ class BackgroundThreadReservation final : public rocksdb::EventListener {
 };
 
 }  // namespace
+
+// A status has no errno. The message of ENFILE starts with that of EMFILE.
+bool lacks_descriptor(const rocksdb::Status& status) {
+  return status.IsIOError() &&
+         status.ToString().find(std::generic_category().message(EMFILE)) != std::string::npos;
+}
 
 void redirect_info_log(rocksdb::Options& options, const std::string& directory) {
   options.info_log = std::make_shared<InfoLogger>(directory);

@@ -4,9 +4,12 @@
 
 namespace rocksdb {
 struct Options;
-}
+class Status;
+}  // namespace rocksdb
 
 namespace quorumfs {
+
+bool lacks_descriptor(const rocksdb::Status& status);
 
 // Sets a file system that supports try_without_disk_reads(). It also makes flushes and compactions
 // wait while the process has no free descriptor, because RocksDB refuses all writes

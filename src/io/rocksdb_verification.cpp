@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "io/descriptor.h"
+#include "io/rocksdb_environment.h"
 
 namespace quorumfs {
 namespace {
@@ -70,8 +71,9 @@ Result<uint64_t> verify_rocksdb_file(rocksdb::DB& database, const std::string& n
   if (status.ok()) status = database.GetEnv()->GetFileSize(path, &size);
   if (status.ok()) return size;
   const bool is_damaged = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound();
-  return make_error(is_damaged ? ErrorCode::kCorruption : ErrorCode::kIoError, "verify {}: {}",
-                    path, status.ToString());
+  ErrorCode code = is_damaged ? ErrorCode::kCorruption : ErrorCode::kIoError;
+  if (lacks_descriptor(status)) code = ErrorCode::kUnavailable;
+  return make_error(code, "verify {}: {}", path, status.ToString());
 }
 
 }  // namespace quorumfs

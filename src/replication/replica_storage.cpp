@@ -259,7 +259,7 @@ Task<Result<void>> ReplicaStorage::verify_journal() {
     return make_error(ErrorCode::kCorruption, "{} lacks {} durable records", kJournalPath,
                       durable_sequence - record_count);
   };
-  co_return co_await disk_.run(replay_journal);
+  co_return co_await run_verification(disk_, replay_journal);
 }
 
 // The replicas have the effects of all records in memory, and a checkpoint writes them to the

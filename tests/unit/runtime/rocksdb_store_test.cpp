@@ -162,6 +162,9 @@ TEST(RocksDbStoreTest, StoreSurvivesMoreThanAMinuteWithoutAFreeDescriptor) {
   {
     const ScopedDescriptorLimit limit(0);
     EXPECT_EQ(get_value(store->get("stored")), "value");
+    for (const std::string& name : store->list_files()) {
+      EXPECT_TRUE(is_error(store->verify_file(name), ErrorCode::kUnavailable)) << name;
+    }
     flush = std::async(std::launch::async, [&] { return store->flush(); });
     flush.wait_for(std::chrono::seconds(65));
   }
