@@ -179,7 +179,10 @@ void AttributeRefresher::record_setattr_reply(MountNode& node) {
 
 Task<void> AttributeRefresher::record_write(MountNode& node, uint64_t end_offset) {
   // First, so that every later reply of a refresh includes it.
-  node.kernel_attributes.record_write(end_offset, loop_.get_time());
+  if (!node.kernel_attributes.record_write(end_offset, loop_.get_time())) {
+    co_await run_with_deadline(refresh_attributes(context_.nodes.get_node(node.node_id)),
+                               loop_.get_time() + kMaxBarrierDuration);
+  }
   const std::shared_ptr<Refresh> refresh = find_refresh(node);
   if (!refresh || end_offset <= refresh->sent_size.value_or(UINT64_MAX)) co_return;
   co_await wait_for_sent_attributes(node);

@@ -21,7 +21,14 @@ void KernelAttributes::record_attributes(const FileAttributes& attributes, TimeP
     }
   }
   if (request_time > last_write_time_) written_end_offset_ = 0;
-  expected_size_ = std::max(attributes.size, written_end_offset_);
+  const uint64_t old_size =
+      std::exchange(expected_size_, std::max(attributes.size, written_end_offset_));
+  if (expected_size_ < old_size) {
+    constexpr Duration kMaxWriteDuration = 10s;
+    if (now >= truncation_overlap_end_time_) size_before_truncation_ = 0;
+    size_before_truncation_ = std::max(size_before_truncation_, old_size);
+    truncation_overlap_end_time_ = now + kMaxWriteDuration;
+  }
   latest_ = attributes;
   add_possible_size(attributes.size);
   add_possible_size(expected_size_);
@@ -30,13 +37,23 @@ void KernelAttributes::record_attributes(const FileAttributes& attributes, TimeP
   if (!may_have_owner(attributes.uid)) owner_ids_.push_back(attributes.uid);
 }
 
-void KernelAttributes::record_write(uint64_t end_offset, TimePoint now) {
+bool KernelAttributes::record_write(uint64_t end_offset, TimePoint now) {
   record_inode_lock();
+  // An asynchronous write does not raise the size if it was within it at its submission.
+  const bool may_keep_size = (end_offset > expected_size_ || !is_confirmed(change_count_)) &&
+                             end_offset <= size_before_truncation_ &&
+                             now < truncation_overlap_end_time_;
   last_write_time_ = now;
   written_end_offset_ = std::max(written_end_offset_, end_offset);
   expected_size_ = std::max(expected_size_, end_offset);
   last_write_end_offset_ = end_offset;
-  possible_sizes_.raise_sizes(end_offset);
+  if (!may_keep_size) {
+    possible_sizes_.raise_sizes(end_offset);
+    return true;
+  }
+  add_possible_size(end_offset);
+  record_change();
+  return false;
 }
 
 void KernelAttributes::remove_replaced_sizes() {
@@ -48,6 +65,7 @@ void KernelAttributes::remove_replaced_sizes() {
 }
 
 void KernelAttributes::reset_possible_sizes() {
+  truncation_overlap_end_time_ = {};
   possible_sizes_.remove_sizes(possible_sizes_.get_sequence_number());
   add_possible_size(latest_.size);
 }

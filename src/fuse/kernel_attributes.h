@@ -27,7 +27,8 @@ class KernelAttributes {
   // Records the result of a request that started at `request_time`, unless a newer one is recorded.
   void record_attributes(const FileAttributes& attributes, TimePoint request_time, TimePoint now);
   // Records a reply after which the kernel raises its size to `end_offset`.
-  void record_write(uint64_t end_offset, TimePoint now);
+  // Returns false if it may not, which counts as a change.
+  bool record_write(uint64_t end_offset, TimePoint now);
   void record_unconditional_reply(pid_t thread_id, TimePoint now);
   // Records a request under the inode's lock, which the caller of such a reply held until it had
   // applied it.
@@ -63,6 +64,9 @@ class KernelAttributes {
   // The highest since the last result that no write overlapped.
   uint64_t written_end_offset_ = 0;
   // The kernel applies or discards a reply whenever its caller next runs.
+  // Until that time, a write in progress may have been submitted within this former size.
+  uint64_t size_before_truncation_ = 0;
+  TimePoint truncation_overlap_end_time_;
   PossibleSizes possible_sizes_;
   uint64_t replaced_sequence_number_ = 0;
   uint64_t last_write_end_offset_ = 0;

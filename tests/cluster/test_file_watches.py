@@ -122,6 +122,24 @@ def test_size_is_current_after_competing_creations(shared_directories):
     assert sum(duration >= 2 for duration in open_durations) < 10
 
 
+def test_append_follows_an_aio_write_that_overlapped_a_truncation(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    with open_descriptor(local, os.O_RDWR | os.O_CREAT | os.O_DIRECT) as descriptor, \
+            open_descriptor(remote, os.O_WRONLY) as truncator, ThreadPoolExecutor(1) as executor:
+        for _ in range(40):
+            os.ftruncate(descriptor, 1_000_000)
+            truncation = executor.submit(os.ftruncate, truncator, 1)
+            system_calls.write_with_aio(descriptor, b"w" * 900_000, 2)
+            truncation.result(60)
+            size = remote.stat().st_size
+            try:
+                system_calls.write_with_aio(descriptor, b"a", 0, os.RWF_APPEND)
+            except OSError as error:
+                assert error.errno == errno.EOPNOTSUPP
+                continue
+            assert remote.stat().st_size == size + 1
+
+
 def test_concurrent_truncations_do_not_wait_for_each_other(shared_directories):
     with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as first, \
             open_descriptor(shared_directories[1] / "file", os.O_RDWR) as second, \
