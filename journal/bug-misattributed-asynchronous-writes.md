@@ -33,6 +33,9 @@ An append starts at a size that the kernel has had, and a write beyond all of th
 | Prevention | Once a file has had an asynchronous write, the barrier comes first and lasts through the refresh, so no submission overlaps it. It is awaited for only 10 ms, because `SEEK_END` holds the lock |
 | Ambiguous writes | One at a possible size whose flags cannot be read is committed only if that is still the file's size. The partition checks it. Otherwise it gets `EOPNOTSUPP`, and the kernel's size is refreshed |
 
+The history checker found a fault of this fix. A write that does not block leaves the kernel's size alone, even if another client's truncation has lowered it meanwhile. The mount assumed that the size rose,
+and stored the next append as an overwrite. That size now stays possible. And a request that matches an append at an unrecorded size is ambiguous, so another gap would cause a refusal.
+
 **Options that were not built.**
 
 - Clear `FUSE_ASYNC_DIO`, so that every write blocks its thread. Plain io_uring reads then [return wrong bytes](mount-system-calls.md).

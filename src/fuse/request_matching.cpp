@@ -74,7 +74,9 @@ std::optional<WriteMatch> match_transfers(pid_t thread_id, const std::vector<Tra
   for (const Transfer& transfer : transfers) {
     const std::optional<uint64_t> length = match_transfer(thread_id, transfer, write);
     if (!length) continue;
-    const WriteKind kind = get_transfer_kind(transfer, write);
+    WriteKind kind = get_transfer_kind(transfer, write);
+    // An overwrite with the same bytes, or an append at a size that the mount has not recorded.
+    if (kind == WriteKind::kAppend && !may_be_append(write)) kind = WriteKind::kAmbiguous;
     if (!match) match = {.kind = kind, .is_asynchronous = true};
     if (match->kind != kind) match->kind = WriteKind::kAmbiguous;
     match->call_length = std::max(match->call_length, length);
@@ -105,9 +107,12 @@ std::optional<WriteMatch> match_synchronous_call(const SystemCall& call,
   const WriteMatch match{.kind = get_transfer_kind(transfer, write)};
   const DescriptorState descriptor = read_descriptor_state(call.thread_id, call.arguments[0]);
   if (transfer.offset == Transfer::kFileOffset) transfer.offset = descriptor.offset;
-  const bool is_identified = descriptor.inode_id == write.inode_id &&
-                             (match.kind == WriteKind::kOverwrite || may_be_append(write)) &&
-                             match_transfer(call.thread_id, transfer, write);
+  const bool is_identified =
+      descriptor.inode_id == write.inode_id && match_transfer(call.thread_id, transfer, write);
+  if (is_identified && match.kind == WriteKind::kAppend && !may_be_append(write) &&
+      has_asynchronous_queue(call.thread_id)) {
+    return WriteMatch{.kind = WriteKind::kAmbiguous};
+  }
   // Another thread can have changed the call's buffer.
   if (is_identified || !has_asynchronous_queue(call.thread_id)) return match;
   return {};
@@ -140,7 +145,7 @@ Result<std::optional<WriteMatch>> match_aio_call(const SystemCall& call,
   }
   const std::optional<WriteMatch> match = match_transfers(call.thread_id, transfers, write);
   if (!write.may_be_within_size) return match.value_or(WriteMatch{kind, true});
-  return kind == WriteKind::kOverwrite || may_be_append(write) ? match : std::nullopt;
+  return match;
 }
 
 // Finished entries match too if the program has reused their buffer and descriptor number.
@@ -149,15 +154,19 @@ Result<std::optional<WriteMatch>> match_ring_entries(pid_t thread_id,
   std::vector<Transfer> transfers = read_ring_transfers(thread_id, TransferDirection::kWrite);
   filter_by_inode(thread_id, write.inode_id, transfers);
   std::vector<Transfer> file_offset_transfers;
+  std::vector<Transfer> excluded_appends;
   std::erase_if(transfers, [&](const Transfer& transfer) {
-    if (is_append_transfer(transfer, write)) return !may_be_append(write);
+    if (is_append_transfer(transfer, write)) {
+      if (!may_be_append(write)) excluded_appends.push_back(transfer);
+      return !may_be_append(write);
+    }
     if (transfer.offset == Transfer::kFileOffset) file_offset_transfers.push_back(transfer);
     return transfer.offset == Transfer::kFileOffset;
   });
   if (const auto match = match_transfers(thread_id, transfers, write)) return match;
   const auto match = match_transfers(thread_id, file_offset_transfers, write);
   if (match) QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
-  return match;
+  return match ? match : match_transfers(thread_id, excluded_appends, write);
 }
 
 // Refusing every write that may be an append would refuse plain ones. An append is always at a
@@ -254,8 +263,10 @@ Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall c
     co_return WriteMatch{.kind = get_transfer_kind(transfer, write)};
   }
   const bool is_aio = call.number == SYS_io_getevents;
-  if ((is_synchronous || is_aio) && !has_append_flag(write) && !may_be_append(write) &&
-      write.may_be_within_size) {
+  const bool has_append_argument =
+      call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0;
+  if ((is_synchronous || is_aio) && !has_append_argument && !has_append_flag(write) &&
+      !may_be_append(write) && write.may_be_within_size) {
     co_return WriteMatch{.kind = WriteKind::kOverwrite, .is_asynchronous = is_aio};
   }
   co_return co_await inspector.run_memory_reader([=] { return inspect_write(call, write); });

@@ -126,6 +126,25 @@ def test_aio_overwrite_at_the_size_before_a_truncation_succeeds(shared_cluster, 
     assert paths[1].read_bytes() == b"HH\0\0"
 
 
+def test_append_follows_an_aio_overwrite_that_a_truncation_has_overtaken(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    requests = [(ctypes.create_string_buffer(b"aio", 3), 1, 0)]
+    with mount_directory(cluster, Path("file"), "hard") as path, \
+            open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+        os.write(descriptor, b"....")
+        # The metadata keeps its majority, but no data can be stored.
+        cluster.pause_nodes(range(11, 14))
+        with system_calls.start_aio(system_calls.IOCB_CMD_PWRITE, descriptor, requests) as results:
+            try:
+                os.truncate(cluster.mounts[1] / "file", 1)
+                os.fstat(descriptor)
+            finally:
+                cluster.resume_nodes(range(11, 14))
+        assert results == [3]
+        os.pwritev(descriptor, [b"!"], 0, os.RWF_APPEND)
+        assert path.read_bytes() == b".aio!"
+
+
 @requires_noappend
 def test_aio_rwf_noappend_at_an_earlier_size_writes_at_its_offset(shared_cluster, paths):
     def try_overwrite(descriptor):
