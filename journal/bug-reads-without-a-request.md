@@ -39,5 +39,7 @@ A mapped file is read again after each change. None of this was measured.
 **Still open.** A paused or cut-off mount's kernel still answers, so a write could only be exact by missing its deadline. A new leader does not know the watches. Replicating them would
 cost a log entry per open, and its writes would still have to time out the mounts that have not found it yet. Those cases, and the mount that writes pages, now have [bounds](../docs/design/file-watches.md#limits).
 
+A tester also saw too large a size in 4 of 20 races of an extending write with a remote truncation. By the source, the writer raises `i_size` whenever it next runs, which can be after the update. No fix was tried.
+
 **Tests.** `tests/cluster/test_file_watches.py`. Its tests of the open cases are expected to fail, but require that the kernel is updated later.
 One of the others failed in 2 of 10 runs on an overloaded machine. The suspected cause is the balancing of leaders after a start, so their cluster now keeps its leaders.

@@ -162,6 +162,20 @@ def test_size_is_current_after_concurrent_allocations(shared_directories):
             check_known_issue(first_size == size, "the kernel had the old size")
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the writer raises the size afterwards")
+def test_size_is_current_after_a_truncation_beside_a_write(shared_directories):
+    with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as writer, \
+            open_descriptor(shared_directories[1] / "file", os.O_WRONLY) as truncator, \
+            ThreadPoolExecutor(1) as executor:
+        for index in range(40):
+            write = executor.submit(os.pwrite, writer, b"x", 100 + index)
+            time.sleep(index % 10 * 0.0005)
+            os.ftruncate(truncator, index)
+            write.result(60)
+            check_known_issue(count_readable_bytes(writer) == os.fstat(truncator).st_size,
+                              "the kernel had another size")
+
+
 def test_truncating_open_of_the_library_updates_the_size(shared_cluster, shared_directories):
     program = "import sys, quorumfs; quorumfs.FileSystem().open(sys.argv[1], 'wb').close()"
     path = shared_directories[0] / "file"
