@@ -81,6 +81,8 @@ def test_disks_survive_checkpoints_on_full_file_systems(cluster_on_small_disks):
     for disk in disks:
         fill_file_system(disk)
     wait_until(lambda: count_logs_with(cluster, "storage/index: IO error") > 4)
+    wait_until(lambda: "the metadata disks of partition 0 are nearly full"
+               in cluster.get_report("status")["problems"])
     assert read_file(cluster, "/file") == contents
 
     enlarge_file_systems(disks)
@@ -129,7 +131,6 @@ def test_deletions_end_the_refusals_of_full_metadata_disks(cluster_on_small_disk
             # The margin of these small disks must outlast the delay of a heartbeat.
             time.sleep(0.1)
     assert error.value.errno == errno.ENOSPC
-    wait_until(lambda: "are nearly full" in cluster.run_command("status").stdout)
     for path in mount.iterdir():
         path.unlink()
     wait_until(lambda: cluster.run_command("mkdir", "/new", check=False).returncode == 0)

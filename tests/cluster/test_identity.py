@@ -128,6 +128,7 @@ def test_clone_that_replaces_its_stopped_original_loses_nothing(start_cluster):
         cluster.run_command("backfill", "wait")
     cluster.start()
     cluster.run_command("backfill", "wait")
+    wait_until(lambda: is_healthy(cluster))
     cluster.kill_nodes(range(1, 5))
     cluster.get_leader_indexes()
     assert_files_equal(cluster, files)

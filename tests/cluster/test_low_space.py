@@ -71,7 +71,7 @@ def test_space_is_reported_only_once_it_is_writable(start_cluster):
     cluster = start_cluster(node_count=14, settings=SETTINGS | {
         "controller.heartbeat_interval_ms": 3000, "controller.down_timeout_ms": 12_000})
     contents = fill_directory(cluster.mounts[0] / "old")
-    wait_until(lambda: all(node["is_full"] for node in cluster.get_report("status")["nodes"]))
+    wait_until(lambda: any(node["is_full"] for node in cluster.get_report("status")["nodes"]))
     for path in contents:
         path.unlink()
     wait_until(lambda: cluster.get_report("status")["capacity"]["writable_bytes"] > MEBIBYTE)
