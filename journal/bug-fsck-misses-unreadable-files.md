@@ -14,9 +14,9 @@ changed.
 
 The identity is the segment, and the problem persists while the intersection of the passes' ranges is not empty. Reading the
 command for similar omissions gave three more: it now also probes the segments that only a retained backup refers to, reports a
-write lease that cannot be settled, and scans inodes above a partition's id counter. The last two were not reproduced and have no
-test.
+write lease that cannot be settled, and scans inodes above a partition's id counter.
 
 ## Test
 
-`test_fsck_lists_unreadable_files_during_a_cleanup`, `test_reports_name_unavailable_backup_data_and_refused_writes`.
+`test_fsck_lists_unreadable_files_during_a_cleanup`, `test_reports_name_unavailable_backup_data_and_refused_writes`,
+`test_blocked_file_is_reported_listed_and_deleted`, `ConsistencyCheckTest.InodeFarAboveTheIdCounterIsFound`.

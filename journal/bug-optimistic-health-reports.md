@@ -15,7 +15,7 @@ without a mark. A report of 5 s was listed for 6 s. A survey kept a node's first
 
 Less than 15% of writable space is a problem, as for the alert. The report has `is_writable`, which both verdicts show. Rates are
 marked as lower bounds while a node is silent. An exiting client's report is listed for 5 s, and a refusal clears the earlier
-answer; these two have no test.
+answer; the latter has no test.
 
 ## Failed attempts and alternatives
 
@@ -25,4 +25,5 @@ refuses writes too. The report now calls the functions that the clients and part
 ## Test
 
 `test_status_reports_low_space_and_then_refused_writes`, `test_reports_name_unavailable_backup_data_and_refused_writes`,
-`test_dashboard_marks_client_figures_as_partial_while_a_node_is_silent`.
+`test_dashboard_marks_client_figures_as_partial_while_a_node_is_silent`, `ActivityTableTest`,
+`test_disks_survive_checkpoints_on_full_file_systems`.

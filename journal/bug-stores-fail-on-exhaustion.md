@@ -20,6 +20,8 @@ loss, and is rebuilt.
 
 My first version marked the whole disk as hung during that wait. A model testing it found that its fragments then became unreadable.
 
+It also found that the scrubs took a minute without descriptors for damage. They now wait too.
+
 ## Tests
 
 `test_disks_survive_checkpoints_on_full_file_systems`, `test_replicas_survive_checkpoints_on_full_file_systems`,
