@@ -3,6 +3,8 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # Each cluster test runs up to 18 node processes.
 CLUSTER_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+# It runs alone, because it would make other tests miss their deadlines.
+OVERLOAD_TEST := tests/checker/test_overload_run.py
 CPP_FILES = $(shell find src include python tests -name '*.cpp' -o -name '*.h')
 
 .PHONY: build run test test-asan test-tsan lint format package install-packages install-test-packages clean
@@ -17,7 +19,8 @@ run: build
 test: build install-test-packages
 	cmake --build build/release
 	ctest --test-dir build/release/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error --timeout 900
-	$(PYTHON) -m pytest tests --numprocesses $(CLUSTER_TEST_JOBS)
+	$(PYTHON) -m pytest $(OVERLOAD_TEST) --dist no
+	$(PYTHON) -m pytest tests --ignore $(OVERLOAD_TEST) --numprocesses $(CLUSTER_TEST_JOBS)
 
 test-tsan: export TSAN_OPTIONS := suppressions=$(CURDIR)/tests/tsan_suppressions.txt
 test-asan test-tsan: test-%: install-packages install-test-packages
