@@ -42,6 +42,15 @@ So the first two steps alone gained nothing here. They stay because they shorten
   Those two seeds had passed, so this is probably a cost of the shards' share or of the datagrams' turns. It was not isolated.
 - **3,000 clients** get no goodput from a capacity of 1,500 writes/s, because a timeout and the longest pause take 2 s together. A longer pause was not tried.
 
+With all fixes, on the same 12 shared cores at load averages of 60 to 200, one run each, without the final verification:
+
+| Scenario | Unknown outcomes, and other violations | With `--steal-percent 20` |
+|---|---|---|
+| `overload` | 409, with three elections in partitions and no failed node | 0; `deadline` |
+| `overload_few_clients` | 10; `starvation` | 21, all excused |
+| `overload_kill_2` | 9. A complete run at a low priority: 793; `starvation` | The generator's set-up was late |
+| `overload_pause_2` | 419; `deadline`, `availability`, `starvation`. The host stalled, and the terms rose to 20 | 1; `starvation` |
+
 ## Seeds and the commit weight
 
 Any change of the code shifts the simulations' random stream, and so acts like another seed. An expectation is a known issue only on the hardware where it has failed, and keeps its limit.
