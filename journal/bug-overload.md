@@ -65,6 +65,8 @@ Seeds 5 to 7, in 189 runs, broke these:
 | No unknown outcome in a failover | 2 of about 54, both with write leases, shared roles and a paused leader |
 | No starvation in a failover | None |
 
+Since these fixes, the default seed with write leases also misses the goodput and has one late refusal with shared roles, and has early refusals with slow disks.
+
 **The commit weight 8 is no better than 4 or 16.** With write leases and slow leaders, on seeds 1 to 6, the weights 4, 8 and 16 left one write unknown in 1, 2 and 1 of 12 runs.
 All four runs had seed 4. The earlier difference was therefore probably that of the seeds.
 

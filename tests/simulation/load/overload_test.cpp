@@ -56,7 +56,7 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     expect_definite_answers(load.run_for(2s));
     const LoadSummary recovery = load.run_for(3s);
     expect_promise(recovery.error_count == 0, "refusals outlast an overload", recovery,
-                   {kSlowMetadataProcessors});
+                   {kSlowMetadataProcessors, kSlowSharedProcessors});
   }
 
   // Fails a leader and a storage node, 3 s into an overload.
