@@ -44,4 +44,28 @@ In one run each, the three adapted scripts failed on 3b7592b and passed on 13ea9
 - The four overload tests have their original assertions again, for all of their old cases but one: with slow disks and leases, the default seed fails a light client's writes. [The overload entry](bug-overload.md) has the rates at which other seeds fail.
 - `FileGoneTakesPrecedenceOverOverloadAfterAMissedRecall` turns write leases on.
 - The calibration `SustainedRateIsNearTheCapacity` offers shared roles with leases 1.35 times their rate, because no write failed at 1.25. Raising that rate from 1,500 to 1,620 instead gave a goodput of only 78% in the fourfold overload. A second model judged this **weaker** for that one case.
-- `test_node_refuses_unknown_versions_and_leaves_the_file_unchanged` gives its edited record a valid checksum, as the reviewed unit test does. Nobody else has checked that change.
+- `test_node_refuses_unknown_versions_and_leaves_the_file_unchanged` gives its edited record a valid checksum, as the reviewed unit test does.
+
+# Review of the changed tests, e3a1950 to 5a2d009, and 4dba02e
+
+Model-labelled, by a model that wrote none of the changes and ran no test. No seed changed. Unlisted changes only add checks, remove an expected-failure mark, or follow a signature or a new method.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| `BottleneckTest`, `FailoverTest` | No | **Weaker.** Five assertions only skip on more hardware: goodput, recovery, the step to 90%, early refusals and unknown outcomes. Goodput, recovery and early refusals each failed a case on the default seed that had passed, so a regression is not ruled out. The hard goodput floor is 50% instead of 90%; errors in the recovery have no limit |
+| `test_aio_appends_beside_stat_calls_overwrite_nothing` | No | Stricter on lost records. **Weaker** on success: 5% may be refused, also with `O_APPEND` |
+| Checker: an asynchronous write is repeated after `EOPNOTSUPP` | Outdated by a documented refusal | **Weaker.** It would pass if all were refused. A refused append that was applied still shows |
+| Checker: a short transfer is replaced by a `read` | Only by reading; no failure was shown | **Weaker.** A false end of file shows only in logs, which are never truncated |
+| `test_rebuild_does_not_decode_from_a_wrong_shard` | Probably: ten sources cannot reveal a wrong shard | **Slightly weaker.** Same assertions, but only `RebuildFromTenSourcesIsCorrectedWithoutAScrub` now covers a loss across a restart |
+| `test_node_starts_without_a_disk_that_hangs…` | No | Stricter, with a second disk and no mark, but it waits 180 s instead of 75 |
+| `test_idle_descriptor_sees…`, `test_sendfile_sees…` | No | They must pass now, but with long timeouts and fixed leaders instead of the defaults |
+| `test_size_includes_the_concurrent_appends_of_both_mounts` (new) | Not shown | **Workload changed after 2 of 10 runs failed.** A change of leader loses the watches, which is plausible and has its own test, but no failed run was traced to one |
+| `test_finished_io_uring_entry_does_not_misdirect…` | Yes: a correct append is allowed | As strict on the contents |
+| `test_aio_rwf_noappend_at_an_earlier_size…` | No | Stricter: the contents must be right. It repeats a documented refusal |
+| `test_owner_cannot_set_the_setgid_bit…`, `test_new_owner_changes_the_mode…` | Outdated by file watches | As strict. A write-only descriptor keeps the stale attributes |
+| `LeasedPathResolvesWithoutRequests…` | Yes: by default, no request means trusting a stopped clock | As strict. `ReferenceClockTest` covers the default |
+| `test_holder_of_a_lock_in_a_failed_partition…`, `SegmentOnAHungDisk…` | They allowed or required a refusal | Stricter |
+| `test_methods_agree_with_the_os_module` | Only slow | As strict. The four slices cover every case |
+| `HostResolverTest` | Yes: a pending lookup could take the response first | As strict. The response now follows the waiter's registration |
+| `QueuedBytesFallToZeroOnceThePeerReads` | Yes: its own copying could reach the connection's timeout | As strict, with the same bytes |
+| `test_node_refuses_unknown_versions…` (4dba02e) | Yes: without a valid checksum, the record is damaged instead of newer | As strict, with the same assertions |
