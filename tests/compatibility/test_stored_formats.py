@@ -88,7 +88,7 @@ def convert_to_version_1(backup_path):
     """Also make the header pass all checks, as a wrong wall clock can."""
     contents = backup_path.read_bytes()
     header_end = 16 + int.from_bytes(contents[8:12], "big")
-    # Later fields override earlier ones: retention_seconds = map_version = 16,383 and backup_id = 0.
+    # Later fields override others: retention_seconds = map_version = 16,383 and backup_id = 0.
     header = contents[16:header_end] + b"\x20\xff\x7f\x28\xff\x7f\x31" + bytes(8)
     prefix = struct.pack(">4s3I", b"QFSB", 1, len(header), compute_crc32c(header))
     backup_path.write_bytes(prefix + header + contents[header_end:])
