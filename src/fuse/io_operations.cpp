@@ -208,6 +208,10 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   // An append holds its ticket across the attempts.
   if (is_overwrite) {
     ticket.reset();
+    // The thread waits for a write that extends the file, so its earlier append has no more parts.
+    if (!transfer.may_be_within_size && last_append && last_append->thread_id == call.thread_id) {
+      last_append.reset();
+    }
   } else {
     const bool follows_failed_part = follows_append && last_append &&
                                      !last_append->allows_next_part && !call.is_synchronous_write();

@@ -42,6 +42,11 @@ uint64_t get_total_length(const std::vector<iovec>& buffers) {
   return length;
 }
 
+// Each buffer can start and end within a page.
+bool may_fill_request(uint64_t length, uint64_t buffer_count) {
+  return std::min(length, length / getpagesize() + 2 * buffer_count) >= kMinSplitPageCount;
+}
+
 bool may_be_append(const TransferRequest& write) {
   return write.is_at_possible_size || write.follows_append;
 }
@@ -58,7 +63,10 @@ std::optional<uint64_t> match_transfer(pid_t thread_id, const Transfer& transfer
   if (is_append) {
     // An append almost always blocks its thread, so the later requests are its own parts.
     if (length < write.data.size() + write.later_length) return {};
-    if (write.follows_append && length > write.data.size() + write.later_length) return length;
+    if (write.follows_append && length > write.data.size() + write.later_length &&
+        may_fill_request(length, buffers.size())) {
+      return length;
+    }
   }
   if (length != position + write.data.size() && !may_have_next_part(write, buffers.size())) {
     return {};
@@ -247,10 +255,8 @@ std::optional<CallData> read_matching_data(const SystemCall& call, const Transfe
 
 }  // namespace
 
-// Each buffer can start and end within a page.
 bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count) {
-  const uint64_t length = write.data.size();
-  return std::min(length, length / getpagesize() + 2 * buffer_count) >= kMinSplitPageCount;
+  return may_fill_request(write.data.size(), buffer_count);
 }
 
 Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall call,

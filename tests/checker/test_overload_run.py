@@ -23,7 +23,7 @@ def test_history_of_a_failover_in_an_overload_has_no_violation(tmp_path):
     # The low priority keeps the overload from delaying concurrent tests.
     result = subprocess.run(
         [
-            "timeout", "--foreground", "180", "nice", "-n", "19",
+            "timeout", "--foreground", "--kill-after=60", "180", "nice", "-n", "19",
             sys.executable, "-m", "history_checker", "run", tmp_path / "run",
             "--build-directory", BUILD_DIRECTORY, "--libraries", "2", "--mounts", "0",
             "--scenarios", "overload_kill_2",
@@ -32,7 +32,8 @@ def test_history_of_a_failover_in_an_overload_has_no_violation(tmp_path):
     )
     if "violations: " not in result.stdout:
         pytest.skip(f"no report within 180 s; the exit status is {result.returncode}")
-    assert not re.search(CRASH_OR_WRONG_DATA, result.stdout, re.DOTALL), result.stdout
+    for violation in result.stdout.split("VIOLATION "):
+        assert not re.search(CRASH_OR_WRONG_DATA, violation, re.DOTALL), result.stdout
     violated_rules = set(re.findall(r"^VIOLATION (\w+):", result.stdout, re.MULTILINE))
     assert violated_rules <= TIMING_RULES | {"cluster"}, result.stdout
     if "cluster" in violated_rules:

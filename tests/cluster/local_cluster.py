@@ -46,6 +46,14 @@ def kill_process(pid):
         os.close(descriptor)
 
 
+def has_active_thread(pid):
+    try:
+        return any(path.read_text().rpartition(") ")[2].startswith(("R", "S"))
+                   for path in Path(f"/proc/{pid}/task").glob("*/stat"))
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
 class LocalCluster:
     def __init__(self, directory, node_count=18, mount_count=1, settings=None, arguments=()):
         """settings maps "section.key" to a value; arguments are added to `cluster up`."""
@@ -89,7 +97,13 @@ class LocalCluster:
             os.kill(self.get_pid(index), signal_number)
 
     def pause_nodes(self, indexes):
+        """Send SIGSTOP, and wait up to 1 s for it, which a thread on a hung disk can exceed."""
+        indexes = list(indexes)
         self.signal_nodes(indexes, signal.SIGSTOP)
+        deadline = time.monotonic() + 1
+        for index in indexes:
+            while has_active_thread(self.get_pid(index)) and time.monotonic() < deadline:
+                time.sleep(0.001)
 
     def resume_nodes(self, indexes):
         self.signal_nodes(indexes, signal.SIGCONT)

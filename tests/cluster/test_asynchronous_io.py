@@ -1,5 +1,6 @@
 """AIO and io_uring calls whose requests look like those of other calls."""
 
+import contextlib
 import ctypes
 import errno
 import os
@@ -14,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from history_checker import system_calls
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import (
     FORK_CONTEXT, expect_errno, join_processes, open_descriptor, start_process,
@@ -118,6 +120,30 @@ def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
     assert (contents.count(b"l"), contents.count(b"r")) == (results[1], remote_count.value)
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the request equals that of an append")
+def test_aio_overwrite_at_an_earlier_size_of_a_growing_file_succeeds(paths):
+    refusal_count = FORK_CONTEXT.Value("i")
+    buffer = ctypes.create_string_buffer(4096)
+    end_time = time.monotonic() + 15
+
+    def write_alternate_blocks(path, first_index):
+        with open_descriptor(path, os.O_RDWR | os.O_CREAT | os.O_DIRECT) as descriptor:
+            for batch_index in range(first_index, 256, 16):
+                with contextlib.ExitStack() as stack:
+                    results = [stack.enter_context(system_calls.start_aio(
+                        system_calls.IOCB_CMD_PWRITE, descriptor, [(buffer, 4096 * index, 0)]
+                    )) for index in range(batch_index, batch_index + 16, 2)]
+                assert {result for result, in results} <= {4096, -errno.EOPNOTSUPP}
+                if [-errno.EOPNOTSUPP] in results:
+                    refusal_count.value += 1
+
+    while time.monotonic() < end_time:
+        paths[0].unlink()
+        join_processes(*(start_process(write_alternate_blocks, path, index)
+                         for index, path in enumerate(paths)))
+        check_known_issue(refusal_count.value == 0, "a write without flags was refused")
+
+
 def test_aio_overwrite_at_the_size_before_a_truncation_succeeds(shared_cluster, paths):
     with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
         os.ftruncate(descriptor, 4)
@@ -183,9 +209,9 @@ def test_rwf_noappend_of_an_uninspectable_caller_is_refused(shared_cluster, path
     assert paths[1].read_bytes() == b"01234"
 
 
-def write_before_inspection(cluster, descriptor, offset, flags, after_submission):
+def write_before_inspection(cluster, descriptor, offset, flags, after_submission, data=b"ring"):
     """Submit a write to io_uring, and call after_submission(ring) while the mount is stopped."""
-    ring, buffer = system_calls._Ring(), ctypes.create_string_buffer(b"ring", 4)
+    ring, buffer = system_calls._Ring(), ctypes.create_string_buffer(data, len(data))
     pid = cluster.get_pid(0, role="client")
     # The submission would wait for the mount's first FUSE_POLL.
     select.select([], [descriptor], [], 0)
@@ -218,6 +244,19 @@ def test_io_uring_append_whose_entry_is_reused_overwrites_nothing(shared_cluster
         os.fstat(descriptor)
         append_and_clear_entry(descriptor)
     assert paths[1].read_bytes() == b"peerring"
+
+
+@requires_io_uring
+@pytest.mark.parametrize("header", [b"", b"h" * 65536], ids=["empty", "after_append"])
+def test_io_uring_writes_out_of_order_whose_entries_are_reused(shared_cluster, paths, header):
+    blocks = [bytes([index]) * 4096 for index in range(7)]
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        if header:
+            system_calls.write_with_io_uring(descriptor, header, 0, os.RWF_APPEND)
+        for index in (0, 2, 1, 3, 4, 6, 5):
+            write_before_inspection(shared_cluster, descriptor, len(header) + 4096 * index, 0,
+                                    lambda ring: ring._entry.write(bytes(64)), blocks[index])
+    assert paths[1].read_bytes() == header + b"".join(blocks)
 
 
 @requires_io_uring

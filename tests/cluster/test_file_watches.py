@@ -126,6 +126,7 @@ def test_append_follows_an_aio_write_that_overlapped_a_truncation(shared_directo
     local, remote = (directory / "file" for directory in shared_directories)
     with open_descriptor(local, os.O_RDWR | os.O_CREAT | os.O_DIRECT) as descriptor, \
             open_descriptor(remote, os.O_WRONLY) as truncator, ThreadPoolExecutor(1) as executor:
+        append_count = 0
         for _ in range(40):
             os.ftruncate(descriptor, 1_000_000)
             truncation = executor.submit(os.ftruncate, truncator, 1)
@@ -138,6 +139,8 @@ def test_append_follows_an_aio_write_that_overlapped_a_truncation(shared_directo
                 assert error.errno == errno.EOPNOTSUPP
                 continue
             assert remote.stat().st_size == size + 1
+            append_count += 1
+    assert append_count > 0
 
 
 def test_concurrent_truncations_do_not_wait_for_each_other(shared_directories):

@@ -155,8 +155,10 @@ os._exit(0)
     for margin_mib in range(60, 100, 5):
         try:
             run_python_program(shared_cluster, program, path, margin_mib, timeout=60)
-        except subprocess.SubprocessError as error:
-            check_known_issue(False, f"margin_mib={margin_mib}: {error}")
+        except subprocess.CalledProcessError as error:
+            # The dynamic linker exits with 127.
+            check_known_issue(0 < error.returncode < 127, f"margin_mib={margin_mib}: {error}")
+            raise
 
 
 def test_reads_from_many_nodes_leave_descriptors_for_the_application(start_cluster):

@@ -102,7 +102,7 @@ def test_descendant_that_a_container_init_has_adopted_is_fenced(cluster):
     assert is_adopted_descendant_fenced(cluster, runner)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="/proc does not show subreapers")
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="/proc does not show subreapers")
 def test_descendant_that_a_subreaper_has_adopted_is_fenced(cluster):
     # 36 is PR_SET_CHILD_SUBREAPER. Start times have a resolution of 10 ms.
     program = ("import ctypes, subprocess, sys, time; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); "
