@@ -157,8 +157,9 @@ Result<std::optional<WriteMatch>> match_aio_call(const SystemCall& call,
 }
 
 // Finished entries match too if the program has reused their buffer and descriptor number.
-Result<std::optional<WriteMatch>> match_ring_entries(pid_t thread_id,
+Result<std::optional<WriteMatch>> match_ring_entries(const SystemCall& call,
                                                      const TransferRequest& write) {
+  const pid_t thread_id = call.thread_id;
   std::vector<Transfer> transfers = read_ring_transfers(thread_id, TransferDirection::kWrite);
   filter_by_inode(thread_id, write.inode_id, transfers);
   std::vector<Transfer> file_offset_transfers;
@@ -174,7 +175,8 @@ Result<std::optional<WriteMatch>> match_ring_entries(pid_t thread_id,
   if (const auto match = match_transfers(thread_id, transfers, write)) return match;
   const auto match = match_transfers(thread_id, file_offset_transfers, write);
   if (match) QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
-  return match ? match : match_transfers(thread_id, excluded_appends, write);
+  if (match || !call.is_running_io_uring()) return match;
+  return match_transfers(thread_id, excluded_appends, write);
 }
 
 // Refusing every write that may be an append would refuse plain ones. An append is always at a
@@ -203,7 +205,7 @@ Result<WriteMatch> inspect_write(const SystemCall& call, const TransferRequest& 
   }
   if (match) return *match;
   // io_uring can submit a write at the end of any call.
-  QFS_ASSIGN_OR_RETURN(match, match_ring_entries(call.thread_id, write));
+  QFS_ASSIGN_OR_RETURN(match, match_ring_entries(call, write));
   if (match) return *match;
   // A thread of the kernel, as of a loop device or an NFS server, has no mappings.
   if (call.number == SystemCall::kRingWorker && read_thread_file(call.thread_id, "maps").empty()) {

@@ -311,6 +311,19 @@ def test_finished_io_uring_entry_does_not_misdirect_a_write_of_the_same_buffer(p
 
 
 @requires_io_uring
+def test_aio_overwrite_from_the_buffer_of_a_finished_io_uring_append(shared_cluster, paths):
+    ring, buffer = system_calls._Ring(), ctypes.create_string_buffer(b"1111", 4)
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        ring.run_request(system_calls._IORING_OP_WRITE, descriptor, buffer, 0, os.RWF_APPEND)
+        buffer.raw = b"2222"
+        os.ftruncate(descriptor, 6)
+        pause_mount_briefly(shared_cluster)
+        with system_calls.start_aio(system_calls.IOCB_CMD_PWRITE, descriptor, [(buffer, 1, 0)]):
+            time.sleep(1)
+    assert paths[1].read_bytes() == b"12222\0"
+
+
+@requires_io_uring
 def test_io_uring_at_the_file_offset_is_refused(paths):
     paths[1].write_bytes(b"abcd")
     with open_descriptor(paths[0], os.O_RDWR) as descriptor:
