@@ -97,10 +97,10 @@ class LocalCluster:
             os.kill(self.get_pid(index), signal_number)
 
     def pause_nodes(self, indexes):
-        """Send SIGSTOP, and wait up to 1 s for it, which a thread on a hung disk can exceed."""
+        """Send SIGSTOP, and wait up to 3 s for it, which a thread on a hung disk can exceed."""
         indexes = list(indexes)
         self.signal_nodes(indexes, signal.SIGSTOP)
-        deadline = time.monotonic() + 1
+        deadline = time.monotonic() + 3
         for index in indexes:
             while has_active_thread(self.get_pid(index)) and time.monotonic() < deadline:
                 time.sleep(0.001)

@@ -71,6 +71,8 @@ def test_mount_deletes_a_blocked_file_but_reports_no_size(cluster):
             with pytest.raises(OSError):
                 (mount_point / "log").stat()
             wait_for_problem(cluster, f"the file with inode {inode} is blocked")
+            # For 100 ms after a timeout, the mount refuses other threads' calls in the directory.
+            time.sleep(0.2)
             subprocess.run(["rm", "-f", mount_point / "log"], check=True, timeout=60)
             assert list(mount_point.iterdir()) == []
 
