@@ -12,7 +12,7 @@ A request that matches an append entry at a size that the kernel cannot have had
 
 ## Fix
 
-The guard applies only to a thread in `io_uring_enter` and to a worker.
+The guard applies only to a thread in `io_uring_enter` and to a worker. Cost: other threads rely on the record of sizes alone. No gap in it is known.
 
 ## Test
 

@@ -13,7 +13,8 @@ Block 0 was at the end of the file and had no readable entry, so it could be the
 ## Fix
 
 An overwrite that extends the file ends its thread's earlier append. A continuation matches only an entry that is large enough for the kernel to split.
+A reviewing model found that this was not enough if another mount wrote block 2 and the finished append had 2 MiB. So the write after an ambiguous one now matches only by its bytes.
 
 ## Test
 
-`test_io_uring_writes_out_of_order_whose_entries_are_reused`.
+`test_io_uring_writes_out_of_order_whose_entries_are_reused` and `test_io_uring_overwrite_is_not_taken_for_a_part_of_a_finished_append`.

@@ -170,6 +170,7 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
                               last_append->end_offset == transfer.offset &&
                               transfer.offset < last_append->call_end_offset;
   transfer.follows_append = follows_append || position > 0;
+  transfer.follows_ambiguous_write = follows_append && last_append && last_append->is_ambiguous;
   if (!call.is_plain_write(transfer.data.size()))
     co_await context.session.wait_for_queued_requests();
   transfer.later_length = ticket->get_later_length();
@@ -225,7 +226,10 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
     } else if (may_have_next_part(transfer, UIO_MAXIOV)) {
       call_end_offset = UINT64_MAX;
     }
-    last_append = {call.thread_id, end_offset, call_end_offset};
+    last_append = {.thread_id = call.thread_id,
+                   .end_offset = end_offset,
+                   .call_end_offset = call_end_offset,
+                   .is_ambiguous = match->kind == WriteKind::kAmbiguous};
     if (follows_failed_part) {
       co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
     }

@@ -48,6 +48,7 @@ struct MountNode {
     // Of the whole call. UINT64_MAX if unknown.
     uint64_t call_end_offset = 0;
     bool allows_next_part = false;
+    bool is_ambiguous = false;
   };
 
   // The last unlink, or replacing rename, of one of several links.

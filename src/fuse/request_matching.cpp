@@ -63,7 +63,8 @@ std::optional<uint64_t> match_transfer(pid_t thread_id, const Transfer& transfer
   if (is_append) {
     // An append almost always blocks its thread, so the later requests are its own parts.
     if (length < write.data.size() + write.later_length) return {};
-    if (write.follows_append && length > write.data.size() + write.later_length &&
+    if (write.follows_append && !write.follows_ambiguous_write &&
+        length > write.data.size() + write.later_length &&
         may_fill_request(length, buffers.size())) {
       return length;
     }

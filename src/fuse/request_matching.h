@@ -23,6 +23,8 @@ struct TransferRequest {
   bool may_be_within_size = false;
   // It starts where an unfinished append of the thread to the inode has ended.
   bool follows_append = false;
+  // That append may have been an overwrite at the end of the file.
+  bool follows_ambiguous_write = false;
   // Of the thread's later write requests that are queued for the file.
   uint64_t later_length = 0;
 };

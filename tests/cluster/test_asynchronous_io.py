@@ -260,6 +260,28 @@ def test_io_uring_writes_out_of_order_whose_entries_are_reused(shared_cluster, p
 
 
 @requires_io_uring
+def test_io_uring_overwrite_is_not_taken_for_a_part_of_a_finished_append(shared_cluster, paths):
+    header = bytes(2 << 20)
+
+    def write_block(index):
+        write_before_inspection(shared_cluster, descriptor, len(header) + 4096 * index, 0,
+                                lambda ring: ring._entry.write(bytes(64)), b"l" * 4096)
+
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor, \
+            open_descriptor(paths[1], os.O_WRONLY) as remote:
+        system_calls.write_with_io_uring(descriptor, header, 0, os.RWF_APPEND)
+        write_block(0)
+        os.pwrite(remote, b"r" * 4096, len(header) + 8192)
+        expected_block = b"l" * 4096
+        try:
+            write_block(1)
+        except OSError as error:
+            assert error.errno == errno.EOPNOTSUPP
+            expected_block = bytes(4096)
+    assert paths[1].read_bytes()[len(header):] == b"l" * 4096 + expected_block + b"r" * 4096
+
+
+@requires_io_uring
 def test_io_uring_at_the_file_offset_is_refused_after_its_submission(shared_cluster, paths):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_DIRECT) as descriptor:
         os.ftruncate(descriptor, 8)

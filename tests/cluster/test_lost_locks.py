@@ -162,8 +162,8 @@ def test_lock_check_of_a_change_is_repeated_during_an_outage(start_cluster):
             open_descriptor(cluster.mounts[0] / "data", os.O_RDWR | os.O_CREAT) as data, \
             ThreadPoolExecutor(1) as executor:
         assert try_flock(lock)
-        start_time = time.monotonic()
         cluster.pause_nodes(range(14))
+        start_time = time.monotonic()
         truncation = executor.submit(os.ftruncate, data, 1)
         time.sleep(2)
         cluster.resume_nodes(range(14))
