@@ -115,12 +115,15 @@ Json describe_group(const proto::ClusterMap& map, const proto::GroupRecord& grou
   const auto healthy_count = std::ranges::count_if(
       leader_status.healthy_voter_ids(),
       [&](NodeId node_id) { return observations[node_id].status.has_value(); });
+  // The tenth voter during a replacement raises the majority, so it adds no redundancy.
+  const int extra_voter_count =
+      std::max(0, leader_status.membership().voter_ids_size() - int{kVoterCount});
   return {{"id", group.group_id()},
           {"name", get_group_name(group.group_id())},
           {"leader", leader},
           {"term", leader_status.term()},
           {"commit_index", leader_status.commit_index()},
-          {"healthy_voter_count", healthy_count},
+          {"healthy_voter_count", healthy_count - extra_voter_count},
           {"is_changing_members", group.joining_node_id() != 0 || group.leaving_node_id() != 0},
           {"members", members}};
 }
