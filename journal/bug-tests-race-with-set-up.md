@@ -1,4 +1,4 @@
-# Two cluster tests raced with their set-up
+# Cluster tests raced with their set-up
 
 Found by a full run of the tests.
 
@@ -15,6 +15,8 @@ Found by a full run of the tests.
 `pause_nodes` waits until no thread of the nodes runs or sleeps. The second test lets the 100 ms pass. No assertion has changed. The refusal itself is a known issue, with no fix tried: `test_timeout_of_one_name_fails_no_other_call_in_its_directory`.
 
 The expected failure of `test_descendant_that_a_subreaper_has_adopted_is_fenced` is not strict, because a late lock check also fails its `rm`.
+
+`test_recovery_continues_from_a_slow_member_that_is_most_complete` once recovered all files from a restarted node, which the remaining voter had probably updated while it still led. Its set-up now waits for the end of that leadership.
 
 ## Test
 

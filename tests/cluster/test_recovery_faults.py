@@ -40,6 +40,8 @@ def leave_one_complete_replica(start_cluster):
     cluster.get_leader_indexes()
     files = write_tree(cluster, "/tree", directory_count=2)
     cluster.kill_nodes(range(18, 22))
+    # While node 22 still leads, it would replicate the files to the restarted nodes.
+    wait_until(lambda: not cluster.get_report("status", check=False)["partitions"][0]["leader"])
     with contextlib.ExitStack() as stack:
         for index in range(14, 18):
             stack.enter_context(run_node(cluster.directory / f"config/node.{index}.toml"))
