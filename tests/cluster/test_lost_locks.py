@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import multiprocessing
 import os
 import select
 import shlex
@@ -28,6 +29,15 @@ MAX_LOCK_CHECK_AGE_SECONDS = 5
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(node_count=14, mount_count=2, settings={"metadata.lock_timeout_ms": 2000})
+
+
+def run_in_new_session(function, *arguments):
+    """Return the result of `function` in the leader of a new session.
+
+    In pytest's session, an ancestor that the mount cannot inspect would fence every process.
+    """
+    with multiprocessing.get_context("fork").Pool(1, initializer=os.setsid) as pool:
+        return pool.apply_async(function, arguments).get(timeout=300)
 
 
 def take_over_lock(cluster):
@@ -56,7 +66,7 @@ def run_lock_script(script, directory):
                 os.killpg(process.pid, signal.SIGKILL)
 
 
-def test_lost_lock_fences_the_descendants_of_its_holders_only(cluster):
+def check_dispatcher_with_lost_locks(cluster):
     first, second = cluster.mounts
     command = "echo locked; read line; rm data; echo $?"
     # These files precede "lock" in the order of expiry.
@@ -75,6 +85,10 @@ def test_lost_lock_fences_the_descendants_of_its_holders_only(cluster):
         assert [resume() for resume in resume_functions] == [b"1\n"] * len(scripts)
     assert (second / "output").read_bytes() == b"frame\n"
     assert (second / "data").read_bytes() == b"new"
+
+
+def test_lost_lock_fences_the_descendants_of_its_holders_only(cluster):
+    run_in_new_session(check_dispatcher_with_lost_locks, cluster)
 
 
 def test_lost_lock_of_a_job_does_not_fence_a_daemon_without_a_session_leader(cluster):
@@ -99,7 +113,7 @@ def test_descendant_that_a_container_init_has_adopted_is_fenced(cluster):
     runner = ["unshare", "--pid", "--fork"]
     if subprocess.call([*runner, "true"], timeout=60) != 0:
         pytest.skip("PID namespaces are unavailable")
-    assert is_adopted_descendant_fenced(cluster, runner)
+    assert run_in_new_session(is_adopted_descendant_fenced, cluster, runner)
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="/proc does not show subreapers")
@@ -107,7 +121,8 @@ def test_descendant_that_a_subreaper_has_adopted_is_fenced(cluster):
     # 36 is PR_SET_CHILD_SUBREAPER. Start times have a resolution of 10 ms.
     program = ("import ctypes, subprocess, sys, time; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); "
                "time.sleep(0.1); subprocess.run(sys.argv[1:])")
-    check_known_issue(is_adopted_descendant_fenced(cluster, [sys.executable, "-c", program]),
+    runner = [sys.executable, "-c", program]
+    check_known_issue(run_in_new_session(is_adopted_descendant_fenced, cluster, runner),
                       "the worker deleted the next holder's file")
 
 
@@ -189,10 +204,7 @@ def test_lock_check_of_a_long_write_is_repeated_before_its_commit(start_cluster)
         assert error or time.monotonic() - failure_time < MAX_LOCK_CHECK_AGE_SECONDS
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True,
-                   reason="a holder cannot tell a failed partition from one that it cannot reach")
-def test_holder_of_a_lock_in_a_failed_partition_writes_to_a_healthy_one(start_cluster):
-    cluster, directory, victims = start_cluster_with_two_partitions(start_cluster)
+def is_holder_write_accepted_in_outage(cluster, directory, victims):
     root = cluster.mounts[0]
     script = f"flock {directory}/lock sh -c 'echo locked; read line; echo >&3; echo $?' 3>data"
     with run_lock_script(script, root) as resume_holder, \
@@ -200,7 +212,15 @@ def test_holder_of_a_lock_in_a_failed_partition_writes_to_a_healthy_one(start_cl
         cluster.kill_nodes(victims)
         wait_until(lambda: subprocess.call(["echo"], stdout=data, timeout=60) == 0,
                    description="a write by an unrelated process of the holder's session")
-        check_known_issue(resume_holder() == b"0\n", "the holder's write was refused")
+        return resume_holder() == b"0\n"
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True,
+                   reason="a holder cannot tell a failed partition from one that it cannot reach")
+def test_holder_of_a_lock_in_a_failed_partition_writes_to_a_healthy_one(start_cluster):
+    arguments = start_cluster_with_two_partitions(start_cluster)
+    check_known_issue(run_in_new_session(is_holder_write_accepted_in_outage, *arguments),
+                      "the holder's write was refused")
 
 
 def test_write_in_several_parts_does_not_outlast_the_lock(cluster):
