@@ -1,5 +1,6 @@
 """Archives of a stopped cluster. Run this file with an output path to create one."""
 
+import contextlib
 import hashlib
 import itertools
 import json
@@ -101,7 +102,6 @@ def clear_owner(member):
 
 
 def create_archive(cluster, output_path):
-    """The archive has no keys, which `cluster up` generates, and no logs."""
     write_files(cluster.mounts[0] / "checkpointed")
     force_checkpoints(cluster)
     write_files(cluster.mounts[0] / "journaled")
@@ -113,7 +113,12 @@ def create_archive(cluster, output_path):
     manifest = json.dumps(describe_tree(cluster.mounts[0]), indent=1, sort_keys=True)
     (cluster.directory / "manifest.json").write_text(manifest)
     kill_during_changes(cluster)
-    paths = [cluster.directory / name for name in ["backup", "manifest.json", "cluster.toml"]]
+    write_archive(cluster, ["backup", "manifest.json"], output_path)
+
+
+def write_archive(cluster, extra_names, output_path):
+    """The archive has no keys, which `cluster up` generates, and no logs."""
+    paths = [cluster.directory / name for name in [*extra_names, "cluster.toml"]]
     paths += [*cluster.directory.glob("config/*"), *cluster.directory.glob("node.*/**/*")]
     # Adjacent replicas of one file compress best.
     paths.sort(key=lambda path: (path.is_file(), path.parts[len(cluster.directory.parts) + 1:]))
@@ -124,7 +129,8 @@ def create_archive(cluster, output_path):
                 archive.add(path, name, recursive=False, filter=clear_owner)
 
 
-if __name__ == "__main__":
+@contextlib.contextmanager
+def run_small_cluster():
     with tempfile.TemporaryDirectory() as temporary_directory:
         new_cluster = LocalCluster(
             Path(temporary_directory) / "cluster", CLUSTER_SIZE, arguments=["--partitions", 2],
@@ -136,6 +142,11 @@ if __name__ == "__main__":
         )
         try:
             new_cluster.start()
-            create_archive(new_cluster, sys.argv[1])
+            yield new_cluster
         finally:
             new_cluster.stop()
+
+
+if __name__ == "__main__":
+    with run_small_cluster() as small_cluster:
+        create_archive(small_cluster, sys.argv[1])

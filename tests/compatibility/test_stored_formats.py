@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import json
+import os
 import struct
 import tarfile
 import tempfile
@@ -12,7 +13,9 @@ import pytest
 
 from checksum import compute_crc32c
 from local_cluster import LocalCluster, run_quorumfs, wait_until
+from restored_cluster import store_name
 from stored_cluster import CLUSTER_SIZE, MOVED_NAMES, OPEN_LOG_LINES, describe_tree, write_files
+from test_recovery_faults import start_restore
 
 ARCHIVE_NAMES = ["0.1.0.tar.xz", "0.3.0.tar.xz", "0.4.0.tar.xz"]
 
@@ -84,14 +87,25 @@ def test_stored_backup_is_restored(cluster):
     assert describe_tree(cluster.mounts[0]) == expected_entries
 
 
-def convert_to_version_1(backup_path):
-    """Also make the header pass all checks, as a wrong wall clock can."""
+def write_version_1_header(backup_path, encoded_fields):
+    """Append encoded_fields to the header, where they override the earlier values."""
     contents = backup_path.read_bytes()
     header_end = 16 + int.from_bytes(contents[8:12], "big")
-    # Later fields override others: retention_seconds = map_version = 16,383 and backup_id = 0.
-    header = contents[16:header_end] + b"\x20\xff\x7f\x28\xff\x7f\x31" + bytes(8)
+    header = contents[16:header_end] + encoded_fields
     prefix = struct.pack(">4s3I", b"QFSB", 1, len(header), compute_crc32c(header))
     backup_path.write_bytes(prefix + header + contents[header_end:])
+
+
+def convert_to_version_1(backup_path):
+    """Also make the header pass all checks, as a wrong wall clock can."""
+    # retention_seconds = map_version = 16,383 and backup_id = 0.
+    write_version_1_header(backup_path, b"\x20\xff\x7f\x28\xff\x7f\x31" + bytes(8))
+
+
+def try_reclaim_data(cluster, backup_path):
+    cluster.run_command("gc", "run")
+    result = cluster.run_command("admin", "restore", backup_path, check=False)
+    return "were reclaimed" in result.stderr
 
 
 @pytest.mark.parametrize("cluster", ["0.4.0.tar.xz"], indirect=True)
@@ -105,8 +119,83 @@ def test_version_1_backup_is_refused_once_its_data_is_reclaimed(cluster, tmp_pat
 
     cluster.run_command("admin", "restore", cluster.directory / "backup", "--allow-expired",
                         "--yes")
+    wait_until(lambda: try_reclaim_data(cluster, backup_path))
     result = cluster.run_command("admin", "restore", backup_path, "--yes", check=False)
     assert result.returncode == 1 and "were reclaimed" in result.stderr
+
+
+def wait_for_fifo_reader(fifo_path):
+    """Return the write end once a reader has opened the FIFO, and replace it for the next one."""
+
+    def try_open_fifo():
+        with contextlib.suppress(OSError):
+            return open(os.open(fifo_path, os.O_WRONLY | os.O_NONBLOCK), "wb")
+
+    fifo = wait_until(try_open_fifo)
+    os.set_blocking(fifo.fileno(), True)
+    fifo_path.unlink()
+    os.mkfifo(fifo_path)
+    return fifo
+
+
+@pytest.mark.parametrize("cluster", ["0.4.0-restored.tar.xz"], indirect=True)
+def test_version_1_backup_is_refused_if_its_data_is_reclaimed_during_the_restore(cluster, tmp_path):
+    cluster.start()
+    store_name(cluster, "file")
+    backup_path, fifo_path = tmp_path / "backup", tmp_path / "fifo"
+    cluster.run_command("admin", "backup", backup_path)
+    convert_to_version_1(backup_path)
+    os.mkfifo(fifo_path)
+    with start_restore(cluster, fifo_path) as restore:
+        # The command reads the file twice for its checks, and then for the import.
+        for read_index in range(3):
+            with wait_for_fifo_reader(fifo_path) as fifo:
+                if read_index == 2:
+                    cluster.run_command("admin", "restore", cluster.directory / "backup.later",
+                                        "--allow-expired", "--yes")
+                    wait_until(lambda: try_reclaim_data(cluster, backup_path))
+                fifo.write(backup_path.read_bytes())
+        _, errors = restore.communicate(timeout=120)
+    assert restore.returncode == 1 and "were reclaimed" in errors
+    assert_stored_names(cluster, ["later", "restored"])
+
+
+def assert_stored_names(cluster, expected_names):
+    assert cluster.run_command("ls", "/").stdout.split() == expected_names
+    for name in expected_names:
+        assert cluster.run_command("get", f"/{name}", "-").stdout == name
+
+
+@pytest.mark.parametrize("cluster", ["0.4.0-restored.tar.xz"], indirect=True)
+def test_cluster_that_was_restored_is_upgraded_and_restored_again(cluster):
+    """Its lineages are Unix seconds, which those of later restores must exceed."""
+    for backup_path in cluster.directory.glob("backup.*"):
+        # retention_seconds = 2^35 - 1, so that the age of the archive does not matter.
+        write_version_1_header(backup_path, b"\x20\xff\xff\xff\xff\x7f")
+    cluster.start()
+    cluster.run_command("backfill", "wait")
+    assert_stored_names(cluster, ["later", "restored"])
+    result = cluster.run_command("admin", "restore", cluster.directory / "backup.discarded",
+                                 "--yes", check=False)
+    assert result.returncode == 1 and "a restore has discarded" in result.stderr
+    store_name(cluster, "upgraded")
+    cluster.run_command("admin", "backup", cluster.directory / "backup.upgraded")
+    cluster.run_command("rm", "/restored")
+
+    # This member returns with the lineage of 0.4.0.
+    member_name = cluster.get_report("status")["partitions"][0]["members"][-1]
+    cluster.kill_nodes([int(member_name.removeprefix("node."))])
+    for name, expected_names in [("upgraded", ["later", "restored", "upgraded"]),
+                                 ("later", ["later", "restored"])]:
+        cluster.run_command("admin", "restore", cluster.directory / f"backup.{name}", "--yes")
+        assert_stored_names(cluster, expected_names)
+    cluster.run_command("admin", "restore", cluster.directory / "backup.restored", "--yes")
+    store_name(cluster, "written")
+    cluster.stop()
+    cluster.start()
+    cluster.run_command("backfill", "wait")
+    assert_stored_names(cluster, ["restored", "written"])
+    cluster.run_command("fsck")
 
 
 def test_node_refuses_unknown_versions_and_leaves_the_file_unchanged(cluster):

@@ -25,8 +25,10 @@ class AdminRestoreCommand final : public ClusterCommand {
     const std::string time_text = fmt::format("{:%F %T} UTC", fmt::gmtime(creation_time));
     QFS_CO_RETURN_IF_ERROR(
         check_backup_usable(cluster.loop, cluster.view, header, allows_expired_));
+    SegmentIdsByOwner required_segments;
     if (header.backup_id() == 0 && !allows_expired_) {
-      QFS_CO_RETURN_IF_ERROR(co_await check_backup_segments_exist(cluster, path_));
+      QFS_CO_ASSIGN_OR_RETURN(required_segments, list_backup_segments(path_));
+      QFS_CO_RETURN_IF_ERROR(co_await check_backup_segments_exist(cluster, required_segments));
     }
     if (!is_confirmed_) {
       co_return make_error(
@@ -35,7 +37,8 @@ class AdminRestoreCommand final : public ClusterCommand {
           "--yes",
           path_, time_text);
     }
-    QFS_CO_RETURN_IF_ERROR(co_await restore_backup(cluster, path_, allows_expired_));
+    QFS_CO_RETURN_IF_ERROR(
+        co_await restore_backup(cluster, path_, allows_expired_, std::move(required_segments)));
     fmt::print(
         "Restored the state of {}. Remount every client, then run `backfill wait` and `fsck`.\n",
         time_text);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/cluster_command.h"
+#include "cli/recovery/backup_segments.h"
 #include "proto/backup.pb.h"
 
 namespace quorumfs {
@@ -17,9 +18,10 @@ Result<void> check_backup_usable(const Runtime& runtime, const ClusterView& view
                                  const proto::BackupHeader& header, bool allows_expired);
 
 // Replaces the state of all partitions with the backup at `path`, which has been verified and has
-// passed check_backup_usable(). That check is repeated once the partitions are suspended. It can be
-// repeated after any failure.
-Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path,
-                                  bool allows_expired);
+// passed check_backup_usable(). Once the partitions are suspended, that check is repeated, and
+// `required_segments` must pass check_backup_segments_exist(). It can be repeated after any
+// failure.
+Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path, bool allows_expired,
+                                  SegmentIdsByOwner required_segments);
 
 }  // namespace quorumfs

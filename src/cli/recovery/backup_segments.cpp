@@ -1,53 +1,82 @@
 #include "cli/recovery/backup_segments.h"
 
-#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
 
 #include "cli/recovery/backup_file.h"
+#include "cli/recovery/group_replicas.h"
 #include "common/key_encoding.h"
-#include "maintenance/partition_calls.h"
+#include "common/stripe_geometry.h"
+#include "io/concurrent_loop.h"
 #include "metadata/keys.h"
-#include "metadata/segment_methods.h"
-#include "storage/batches.h"
+#include "storage/methods.h"
 
 namespace quorumfs {
+namespace {
 
-Task<Result<void>> check_backup_segments_exist(ClusterConnection& cluster, std::string path) {
-  QFS_CO_ASSIGN_OR_RETURN(BackupReader reader, BackupReader::open(path));
-  std::map<PartitionId, absl::btree_set<SegmentId>> ids_by_owner;
+using ShardIndexesBySegment = absl::flat_hash_map<SegmentId, std::bitset<kShardCount>>;
+
+Task<Result<void>> add_node_fragments(ClusterConnection& cluster, Peer peer, PartitionId owner,
+                                      ShardIndexesBySegment& shard_indexes) {
+  proto::ListFragmentsRequest request;
+  request.set_owner_partition(owner);
   while (true) {
-    QFS_CO_ASSIGN_OR_RETURN(const std::optional<proto::BackupPage> page, reader.read_page());
-    if (!page) break;
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::ListFragmentsResponse page,
+        co_await cluster.rpc_client.call(peer, kListFragments, request,
+                                         cluster.get_deadline(kRecoveryRequestTimeout)));
+    for (const proto::FragmentId& fragment : page.fragments()) {
+      if (fragment.shard_index() < kShardCount)
+        shard_indexes[fragment.segment_id()].set(fragment.shard_index());
+    }
+    if (!page.has_more() || page.fragments().empty()) co_return {};
+    request.set_start_segment_id(page.fragments().rbegin()->segment_id() + 1);
+  }
+}
+
+}  // namespace
+
+Result<SegmentIdsByOwner> list_backup_segments(const std::string& path) {
+  QFS_ASSIGN_OR_RETURN(BackupReader reader, BackupReader::open(path));
+  SegmentIdsByOwner segment_ids;
+  while (true) {
+    QFS_ASSIGN_OR_RETURN(const std::optional<proto::BackupPage> page, reader.read_page());
+    if (!page) return segment_ids;
     for (const proto::KeyValueRecord& record : page->records()) {
       if (!record.key().starts_with(keys::kReferenceTag)) continue;
       const auto segment_id = decode_key_integer<SegmentId>(record.key(), 1);
-      ids_by_owner[get_segment_owner(segment_id)].insert(segment_id);
+      segment_ids[get_segment_owner(segment_id)].insert(segment_id);
     }
   }
+}
 
-  int64_t reclaimed_count = 0;
-  const auto check_owner = [&](PartitionId owner) -> Task<Result<void>> {
-    const std::vector<SegmentId> ids(ids_by_owner[owner].begin(), ids_by_owner[owner].end());
-    for (const auto& batch : split_into_batches(ids, kMaxSegmentBatchLength)) {
-      proto::GetLayoutsRequest request;
-      request.mutable_segment_ids()->Add(batch.begin(), batch.end());
-      QFS_CO_ASSIGN_OR_RETURN(
-          const proto::GetLayoutsResponse response,
-          co_await query_partition(cluster.group_client, owner, kGetLayouts, request));
-      reclaimed_count +=
-          std::ranges::count(response.layouts(), 0, &proto::SegmentLayout::locations_size);
-    }
-    co_return {};
-  };
-  if (const Result<void> result = co_await run_for_all_partitions(cluster.view, check_owner);
-      !result) {
-    fmt::print(stderr, "Cannot confirm that all data of this backup exists: {}\n",
-               result.error().message);
+Task<Result<void>> check_backup_segments_exist(ClusterConnection& cluster,
+                                               const SegmentIdsByOwner& segment_ids) {
+  // A peer is reset at its first error, so that a silent node costs one timeout.
+  std::vector<std::optional<Peer>> peers;
+  for (const proto::NodeRecord& node : cluster.view.get_map()->nodes()) {
+    if (node.has_storage_role() && node.state() == proto::NODE_STATE_UP)
+      peers.push_back(cluster.view.find_peer(node.node_id()));
   }
-  if (reclaimed_count == 0) co_return {};
+  int64_t missing_count = 0;
+  for (const auto& [owner, owned_ids] : segment_ids) {
+    ShardIndexesBySegment shard_indexes;
+    const auto query_node = [&](size_t index) -> Task<void> {
+      if (!peers[index]) co_return;
+      if (!co_await add_node_fragments(cluster, *peers[index], owner, shard_indexes))
+        peers[index].reset();
+    };
+    co_await run_concurrently(peers.size(), query_node);
+    missing_count += std::ranges::count_if(owned_ids, [&](SegmentId segment_id) {
+      return shard_indexes[segment_id].count() < kDataShardCount;
+    });
+  }
+  if (missing_count == 0) co_return {};
   co_return make_error(ErrorCode::kNotPermitted,
-                       "{} segments of the backup were reclaimed, so some of its files are "
-                       "unreadable; --allow-expired accepts that",
-                       reclaimed_count);
+                       "{} segments of the backup were reclaimed or are on unavailable nodes, so "
+                       "some of its files are unreadable; --allow-expired accepts that",
+                       missing_count);
 }
 
 }  // namespace quorumfs

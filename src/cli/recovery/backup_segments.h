@@ -1,13 +1,22 @@
+// The retention record of the backups of format version 1 can outlive the data of some of them, so
+// a restore looks for that data itself.
 #pragma once
+
+#include <absl/container/btree_set.h>
 
 #include "cli/cluster_command.h"
 
 namespace quorumfs {
 
-// Asks the partitions for every segment that a file of the backup at `path` refers to. This is for
-// backups of format version 1, whose expiry only wall clocks show. A partition that does not
-// answer is skipped with a warning, because a restore must work without it.
-// Errors: kNotPermitted if a segment was reclaimed; those of BackupReader.
-Task<Result<void>> check_backup_segments_exist(ClusterConnection& cluster, std::string path);
+using SegmentIdsByOwner = std::map<PartitionId, absl::btree_set<SegmentId>>;
+
+// Returns the segments that the files of the backup at `path` refer to.
+// Errors: those of BackupReader.
+Result<SegmentIdsByOwner> list_backup_segments(const std::string& path);
+
+// Asks the storage nodes, so it also works while the partitions are suspended or lost.
+// Errors: kNotPermitted if the nodes that answer hold fewer than ten shard indexes of a segment.
+Task<Result<void>> check_backup_segments_exist(ClusterConnection& cluster,
+                                               const SegmentIdsByOwner& segment_ids);
 
 }  // namespace quorumfs

@@ -19,9 +19,11 @@ namespace {
 // restart has ended is staged again after the suspension.
 class BackupRestoration {
  public:
-  BackupRestoration(ClusterConnection& cluster, std::string path)
+  BackupRestoration(ClusterConnection& cluster, std::string path,
+                    SegmentIdsByOwner required_segments)
       : cluster_(cluster),
         path_(std::move(path)),
+        required_segments_(std::move(required_segments)),
         imports_(cluster.view.get_map()->partition_count()) {}
 
   Task<Result<void>> run(bool allows_expired) {
@@ -62,7 +64,8 @@ class BackupRestoration {
       fmt::print(stderr, "Staging again: {}\n", confirmed.error().message);
       QFS_CO_RETURN_IF_ERROR(co_await stage_missing_partitions());
     }
-    // Suspended partitions delete no segment, so this result stays valid until the switch.
+    // Suspended partitions delete no segment, so these results stay valid until the switch.
+    QFS_CO_RETURN_IF_ERROR(co_await check_backup_segments_exist(cluster_, required_segments_));
     co_return check_backup_usable(cluster_.loop, cluster_.view, *header_, allows_expired);
   }
 
@@ -194,13 +197,15 @@ class BackupRestoration {
 
   ClusterConnection& cluster_;
   const std::string path_;
+  const SegmentIdsByOwner required_segments_;
   const uint64_t restore_id_ = cluster_.loop.get_random() | 1;
   std::optional<proto::BackupHeader> header_;
   std::vector<Import> imports_;
   proto::MapVersionResponse suspension_;
 };
 
-// Backups of format version 1 share one record, and have no time of the retention clock.
+// Backups of format version 1 share one record, and have no time of the retention clock. A wrong
+// wall clock can make this true, which check_backup_segments_exist() makes harmless.
 bool is_version_1_backup_retained(const Runtime& runtime, const proto::BackupRetention& retention,
                                   const proto::BackupHeader& header) {
   const Duration age(runtime.get_wall_time_ns() - header.creation_time_ns());
@@ -235,9 +240,9 @@ Result<void> check_backup_usable(const Runtime& runtime, const ClusterView& view
                     "so its files may be unreadable; --allow-expired accepts that");
 }
 
-Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path,
-                                  bool allows_expired) {
-  BackupRestoration restoration(cluster, std::move(path));
+Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path, bool allows_expired,
+                                  SegmentIdsByOwner required_segments) {
+  BackupRestoration restoration(cluster, std::move(path), std::move(required_segments));
   co_return co_await restoration.run(allows_expired);
 }
 
