@@ -145,7 +145,7 @@ Json sum_capacity(const Json& nodes) {
   return capacity;
 }
 
-Json describe_maintenance(const MaintenanceSummary& summary) {
+Json describe_maintenance(const MaintenanceSummary& summary, bool covers_latest_writes) {
   const proto::MaintenanceStatus& total = summary.total;
   return {{"debt_bytes", total.debt_bytes()},
           {"debt_segment_count", total.debt_segment_count()},
@@ -156,7 +156,8 @@ Json describe_maintenance(const MaintenanceSummary& summary) {
           {"unavailable_bytes", total.unavailable_bytes()},
           {"unavailable_segment_count", total.unavailable_segment_count()},
           {"is_redundancy_known", total.is_redundancy_known()},
-          {"lowest_shard_count", total.lowest_shard_count()},
+          {"lowest_shard_count",
+           covers_latest_writes ? total.lowest_shard_count() : total.guaranteed_shard_count()},
           {"misplaced_segment_count", total.misplaced_segment_count()},
           {"unreachable_fragment_count", total.unreachable_fragment_count()},
           {"segment_count", total.segment_count()},
@@ -308,7 +309,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
                           are_partitions_writable(cluster.view, observations)},
       {"problems", nullptr},
       {"capacity", sum_capacity(nodes)},
-      {"backfill", describe_maintenance(maintenance)},
+      {"backfill", describe_maintenance(maintenance, covers_latest_writes)},
       {"slow_nodes", slow_nodes},
       {"nodes", nodes},
       {"controller", controller},
@@ -320,6 +321,11 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
       space.writable_bytes < space.capacity_bytes / 100 * kLowSpacePercent) {
     report["problems"].push_back(
         fmt::format("less than {}% of the capacity is writable", kLowSpacePercent));
+  }
+  if (const proto::WriteAdmission& admission = maintenance.total.admission();
+      admission.delay_ms() > 0) {
+    report["problems"].push_back(fmt::format("backfill is late, so writers that miss shards are {}",
+                                             admission.is_refused() ? "refused" : "delayed"));
   }
   for (const InodeId inode_id : maintenance.total.blocked_inode_ids()) {
     report["problems"].push_back(fmt::format(

@@ -38,6 +38,7 @@ void RedundancyCounter::count_redundancy(const proto::GetMaintenanceStatusReques
   std::array<int64_t, kShardCount + 1> segment_counts{};
   int64_t unchecked_count = 0;
   int64_t unknown_count = 0;
+  int unchecked_write_shard_count = kShardCount;
   const auto add_segments = [&](int count, int checked_shard_count, const NodeMask& lost_nodes,
                                 bool is_outdated = false) {
     const int shard_count = std::max(0, checked_shard_count - static_cast<int>(lost_nodes.count()));
@@ -62,8 +63,12 @@ void RedundancyCounter::count_redundancy(const proto::GetMaintenanceStatusReques
     if (!health.is_redundancy_known) {
       ++unknown_count;
     } else if (health.redundancy) {
-      add_segments(1, health.redundancy->shard_count,
-                   find_lost_nodes(*health.redundancy, mask, suspects), segment.is_report_outdated);
+      const NodeMask lost_nodes = find_lost_nodes(*health.redundancy, mask, suspects);
+      add_segments(1, health.redundancy->shard_count, lost_nodes, segment.is_report_outdated);
+      if (!health.is_sealed) {
+        unchecked_write_shard_count = std::clamp(
+            kWriteQuorum - static_cast<int>(lost_nodes.count()), 0, unchecked_write_shard_count);
+      }
     } else {
       add_segments(1, kShardCount, mask & (lost_if_untracked | suspects.unverified));
     }
@@ -80,6 +85,7 @@ void RedundancyCounter::count_redundancy(const proto::GetMaintenanceStatusReques
     ++lowest_shard_count;
   }
   status.set_lowest_shard_count(lowest_shard_count);
+  status.set_guaranteed_shard_count(std::min(lowest_shard_count, unchecked_write_shard_count));
 }
 
 void RedundancyCounter::record_disputed_nodes(const proto::GetMaintenanceStatusRequest& request) {

@@ -46,8 +46,8 @@ constexpr GaugeDefinition kGauges[] = {
      read_field<&Status::misplaced_segment_count>},
     {"redundancy_known", "1 if this node leads the partition and knows its lowest redundancy",
      read_field<&Status::is_redundancy_known>},
-    {"most_missing_shards", "Shards that the least redundant range lacks; 14 if that is unknown",
-     [](const Status& status) -> double { return kShardCount - status.lowest_shard_count(); }},
+    {"most_missing_shards", "Shards that the least redundant range may lack; 14 if that is unknown",
+     [](const Status& status) -> double { return kShardCount - status.guaranteed_shard_count(); }},
     {"admission_delay_seconds", "Delay that admission control adds to writers with late shards",
      [](const Status& status) { return status.admission().delay_ms() / 1000.0; }},
 };

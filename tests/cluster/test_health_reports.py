@@ -106,3 +106,17 @@ def test_status_shows_all_shards_after_a_wait_for_returned_nodes(start_cluster):
     cluster.run_command("backfill", "wait")
     backfill = wait_for_checked_backfill(cluster)
     assert (backfill["lowest_shard_count"], backfill["debt_bytes"]) == (14, 0)
+
+
+def test_status_names_writers_that_late_backfill_refuses(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1], settings={
+        "maintenance.check_interval_ms": 200, "maintenance.admission_debt_age_ms": 1000})
+    member_names = cluster.get_report("status")["partitions"][0]["members"]
+    slow_index = next(index for index in range(14) if f"node.{index}" not in member_names)
+    cluster.run_command("fault", slow_index, "--disk-delay-ms", 50_000)
+    try:
+        write_file(cluster, "/file", 5000)
+        wait_until(lambda: "backfill is late, so writers that miss shards are refused"
+                   in cluster.get_report("status")["problems"])
+    finally:
+        cluster.kill_nodes([slow_index])

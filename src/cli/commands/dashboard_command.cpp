@@ -37,12 +37,14 @@ Task<void> publish_samples(ClusterConnection& cluster, PublishedState& published
   while (true) {
     const TimePoint next_sample_time = cluster.get_deadline(kSampleInterval);
     const auto expiry_time = std::chrono::steady_clock::now() + kSampleLifetime;
+    // No figure is older than this, even if the process is paused during the sample.
+    const int64_t start_time_ms = cluster.loop.get_wall_time_ns() / 1'000'000;
     const Json status = co_await collect_status_report(cluster);
     const Json activity = co_await collect_activity_summary(cluster);
     const auto get_if_known = [&backfill = status["backfill"]](const char* key) {
       return backfill["is_redundancy_known"] ? backfill[key] : Json();
     };
-    history.push_back({{"time_ms", cluster.loop.get_wall_time_ns() / 1'000'000},
+    history.push_back({{"time_ms", start_time_ms},
                        {"p50_ms", activity["p50_ms"]},
                        {"p99_ms", activity["p99_ms"]},
                        {"p999_ms", activity["p999_ms"]},

@@ -148,8 +148,9 @@ function renderBackfill(backfill) {
   }
   if (!backfill.is_redundancy_known) return;
   const spareShardCount = backfill.lowest_shard_count - 10;
+  const lossText = `some data ${backfill.unavailable_segment_count > 0 ? 'is' : 'may be'} unavailable`;
   renderFigure('redundancy', `${backfill.lowest_shard_count} of 14`,
-      spareShardCount < 0 ? 'some data is unavailable' : `checked data survives\n${spareShardCount} node losses`,
+      spareShardCount < 0 ? lossText : `data survives at least\n${spareShardCount} node losses`,
       spareShardCount < 2);
 }
 

@@ -55,6 +55,8 @@ void add_status(const Status& status, Status& total) {
                                        status.unreachable_fragment_count());
   total.mutable_blocked_inode_ids()->MergeFrom(status.blocked_inode_ids());
   total.set_lowest_shard_count(std::min(total.lowest_shard_count(), status.lowest_shard_count()));
+  total.set_guaranteed_shard_count(
+      std::min(total.guaranteed_shard_count(), status.guaranteed_shard_count()));
   total.set_is_redundancy_known(total.is_redundancy_known() && status.is_redundancy_known());
   if (status.admission().delay_ms() > total.admission().delay_ms()) {
     *total.mutable_admission() = status.admission();
@@ -69,6 +71,7 @@ Task<MaintenanceSummary> collect_maintenance_summary(GroupClient& group_client,
                                                      Deadline deadline, bool covers_latest_writes) {
   MaintenanceSummary summary;
   summary.total.set_lowest_shard_count(kShardCount);
+  summary.total.set_guaranteed_shard_count(kShardCount);
   summary.total.set_is_redundancy_known(true);
   co_await run_concurrently(
       cluster_view.get_map()->partition_count(), [&](PartitionId partition_id) -> Task<void> {
