@@ -11,8 +11,14 @@ counter times 4,096.
 
 ## Fix
 
-None was attempted. A smaller step would need the controller to reserve inode ranges. It would only postpone the error, because
-any partition passes 32 bits after 2^20 creations.
+None was built. Any partition passes 32 bits after 2^20 creations, so each option only postpones the error.
+
+| Option | Verdict |
+|---|---|
+| A smaller step per epoch | Unsafe. One busy epoch can use all 2^20 counters, and a reused inode lets an old handle write to a new file |
+| The counter of the surviving replicas | Unsafe. The lost members may have had a higher one |
+| Folding `st_ino` to 32 bits | Two files can get one number, which `cp` and `tar` take for hard links |
+| Ranges that the controller reserves | Creations would depend on the controller, whose own recovery can forget a range |
 
 ## Test
 

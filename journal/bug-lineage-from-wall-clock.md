@@ -17,7 +17,9 @@ repeated, even if the lost members return.
 
 ## Test
 
-`DurabilityTest.OldLineageCommitsNothingAfterAnInterruptedRecovery`.
+`DurabilityTest.OldLineageCommitsNothingAfterAnInterruptedRecovery`. In
+`test_restore_that_was_interrupted_under_fast_clocks_undoes_no_later_change`, the target, the controller and the command are an hour
+ahead. On release 0.4.0 it loses the later file and gets the deleted one back.
 
 The original script delays only its target, which a restore now avoids. A copy that delays all nodes fails on release 0.4.0 and passes.
-A cluster that 0.4.0 had restored was upgraded once by a script, and then restored from old and new backups.
+`test_cluster_that_was_restored_is_upgraded_and_restored_again` starts from the lineages of a restore by 0.4.0.

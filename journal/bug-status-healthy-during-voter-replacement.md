@@ -16,4 +16,5 @@ By the logs, the new voter was promoted, and the dead one not yet removed. `stat
 
 ## Test
 
-`test_backup_is_restored_after_every_metadata_node_is_lost` showed it once in five runs. No test forces that interval.
+`test_backup_is_restored_after_every_metadata_node_is_lost` showed it once in five runs.
+`test_tenth_voter_does_not_count_as_redundancy` slows the commits and kills the controller after the promotion. It fails on release 0.4.0.

@@ -11,13 +11,17 @@ Such backups have no id and share one retention, which a later backup may have e
 
 ## Fix
 
-`admin restore` asks the partitions whether every segment that the backup refers to still exists. For a partition that does not
-answer only the wall clock is left, and the command says so. A retention that ends between this check and the switch is also seen
-only by the wall clock.
+`admin restore` lists the fragments of the storage nodes, and needs ten shard indexes of every segment that the backup refers to.
+It repeats that once the partitions are suspended. The wall clock can still refuse a backup, but no longer suffices to accept one.
+Cost: the suspension lasts for that listing, and a backup whose data is on 5 unavailable nodes needs `--allow-expired`.
+
+The first fix asked the partitions. Those do not answer while they are suspended or lost, so data that was reclaimed during the
+command went unnoticed. Refusing whenever a partition is silent would have made an interrupted restore unrepeatable.
 
 A segment that only the shared retention keeps counts as reclaimed if the nodes of ten shard indexes prove that they hold nothing
 of it.
 
 ## Tests
 
-`test_version_1_backup_is_refused_once_its_data_is_reclaimed`, `BackupRepairTest.ReclaimedSegmentIsNoLossOfAVersion1Backup`.
+`test_version_1_backup_is_refused_once_its_data_is_reclaimed`, `test_version_1_backup_is_refused_if_its_data_is_reclaimed_during_the_restore`,
+`BackupRepairTest.ReclaimedSegmentIsNoLossOfAVersion1Backup`.
