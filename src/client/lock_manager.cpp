@@ -232,10 +232,20 @@ void LockManager::end_request(InodeId inode_id) {
   if (--locks.request_count == 0 && locks.requested_ranges.empty()) inodes_.erase(inode_id);
 }
 
+bool LockManager::extend_deadline(const InodeLocks& locks, Deadline& deadline) const {
+  const Deadline extended_deadline = locks.last_response_time + options_.operation_timeout;
+  if (extended_deadline <= deadline) return false;
+  deadline = extended_deadline;
+  return true;
+}
+
 Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline) {
   InodeLocks& locks = begin_request(inode_id);
   const absl::Cleanup finish_request = [&] { end_request(inode_id); };
-  const auto permit = co_await locks.request_mutex.acquire(1, deadline);
+  std::optional<Semaphore::Permit> permit;
+  do {
+    permit = co_await locks.request_mutex.acquire(1, deadline);
+  } while (extend_deadline(locks, deadline) && !permit);
   if (!permit) {
     co_return make_error(ErrorCode::kUnavailable,
                          "an earlier lock request on inode {} is unanswered", inode_id);
@@ -251,6 +261,7 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
   const uint64_t request_index = ++grant_event_count_;
   const Result<proto::MutationResponse> response =
       co_await session_.send_mutation(std::move(request), deadline);
+  if (!is_transient_failure(response)) locks.last_response_time = runtime_.get_time();
   if (!response) {
     if (!has_error(response, ErrorCode::kOutcomeUnknown)) std::move(record_request).Cancel();
     co_return Failure(response.error());
@@ -265,9 +276,12 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
 
 Task<Result<void>> LockManager::release_lock(InodeId inode_id, FileLock lock, Deadline deadline) {
   if (!inodes_.contains(inode_id)) co_return Result<void>{};
+  const std::shared_ptr<const InodeLocks> locks = inodes_.at(inode_id);
   const auto release = std::make_shared<Release>();
   scope_.spawn(deliver_release(inode_id, lock, release));
-  if (co_await release->finished.wait(deadline)) co_return release->result;
+  do {
+    if (co_await release->finished.wait(deadline)) co_return release->result;
+  } while (extend_deadline(*locks, deadline));
   co_return make_error(ErrorCode::kOutcomeUnknown,
                        "partition {} has not confirmed the unlock of inode {}",
                        get_inode_partition(inode_id), inode_id);
@@ -297,6 +311,7 @@ Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock,
     return session_.send_mutation(request, runtime_.get_time() + options_.operation_timeout);
   };
   const auto response = co_await retry_operation(runtime_, send_request, is_transient_error);
+  locks.last_response_time = runtime_.get_time();
   if (has_error(response, ErrorCode::kTooManyLocks)) {
     locks.granted_ranges = std::move(granted_ranges);
     locks.grants.insert(std::move(grant));

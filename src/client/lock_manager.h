@@ -29,9 +29,10 @@ class LockManager {
   LockManager(Runtime& runtime, MetadataSession& session, const ClientOptions& options);
 
   // Acquires, converts or releases a lock, without waiting for a conflicting one. A release that
-  // fails with kOutcomeUnknown is completed in the background.
-  // Errors: kWouldBlock, kFileGone, kTooManyLocks, kLockLost (the owner's earlier locks on the
-  // inode have expired).
+  // fails with kOutcomeUnknown is completed in the background. Requests on one inode are queued,
+  // and each response to an earlier one restarts ClientOptions::operation_timeout. Errors:
+  // kWouldBlock, kFileGone, kTooManyLocks, kLockLost (the owner's earlier locks on the inode have
+  // expired).
   Task<Result<void>> set_lock(InodeId inode_id, FileLock lock);
   // Returns a lock that conflicts with `lock`, after waiting up to `wait_duration` for there to be
   // none.
@@ -92,6 +93,8 @@ class LockManager {
     Semaphore request_mutex{1};
     // The requests that hold or await `request_mutex`.
     size_t request_count = 0;
+    // When the partition last answered a holder of `request_mutex`.
+    TimePoint last_response_time = TimePoint::min();
   };
 
   struct Release {
@@ -104,6 +107,9 @@ class LockManager {
   void record_confirmation(const RequiredLock& lock, uint64_t request_index);
   InodeLocks& begin_request(InodeId inode_id);
   void end_request(InodeId inode_id);
+  // Moves `deadline` to one timeout after the last response, if that is later. Returns whether it
+  // did.
+  bool extend_deadline(const InodeLocks& locks, Deadline& deadline) const;
   Task<Result<void>> acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline);
   Task<Result<void>> release_lock(InodeId inode_id, FileLock lock, Deadline deadline);
   Task<void> deliver_release(InodeId inode_id, FileLock lock, std::shared_ptr<Release> release);

@@ -10,6 +10,7 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kReleaseBatchLength = 256;
+constexpr int kMinCachedListLength = 16;
 
 bool has_same_owner(const proto::FileLock& left, const proto::FileLock& right) {
   return left.client_id() == right.client_id() && left.owner() == right.owner() &&
@@ -73,6 +74,7 @@ proto::FileLockList FileLockTable::load_locks(InodeId inode_id) const {
 void FileLockTable::store_locks(proto::InodeRecord& inode, const proto::FileLockList& old_list,
                                 const proto::FileLockList& new_list) {
   const InodeId inode_id = inode.attributes().inode_id();
+  cached_lists_.erase(inode_id);
   inode.set_has_file_locks(!new_list.locks().empty());
   if (inode.has_file_locks()) {
     store_.put_record(keys::FixedKey(keys::kFileLocksTag, inode_id), new_list);
@@ -94,7 +96,13 @@ void FileLockTable::store_locks(proto::InodeRecord& inode, const proto::FileLock
 
 std::optional<proto::FileLock> FileLockTable::find_conflict(InodeId inode_id,
                                                             const proto::FileLock& lock) const {
-  return find_conflict_in(load_locks(inode_id), lock);
+  if (const auto cached = cached_lists_.find(inode_id); cached != cached_lists_.end()) {
+    return find_conflict_in(cached->second, lock);
+  }
+  proto::FileLockList list = load_locks(inode_id);
+  std::optional<proto::FileLock> conflict = find_conflict_in(list, lock);
+  if (list.locks_size() >= kMinCachedListLength) cached_lists_.emplace(inode_id, std::move(list));
+  return conflict;
 }
 
 bool FileLockTable::has_required_locks(InodeId inode_id,

@@ -39,6 +39,8 @@ class FileLockTable {
 
   GroupStore& store_;
   std::map<uint64_t, size_t> holders_;
+  // The long lists that find_conflict() has loaded since their last change.
+  mutable std::map<InodeId, proto::FileLockList> cached_lists_;
 };
 
 }  // namespace quorumfs

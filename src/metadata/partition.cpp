@@ -257,9 +257,15 @@ Result<proto::MutationResponse> Partition::apply_inode_mutation(const Request& r
       return allocate_range(tables, request.allocate_range(), time_ns);
     case Request::kSetExtendedAttribute:
       return set_extended_attribute(tables, request.set_extended_attribute(), time_ns);
-    case Request::kSetFileLock:
-      file_locks_changed_.notify_all();
-      return set_file_lock(tables, request.set_file_lock(), request.session().client_id());
+    case Request::kSetFileLock: {
+      const auto& change = request.set_file_lock();
+      auto response = set_file_lock(tables, change, request.session().client_id());
+      if (response) {
+        file_locks_changed_.notify_range(change.inode_id(),
+                                         {change.lock().begin(), change.lock().end()});
+      }
+      return response;
+    }
     case Request::kAbortMutation:
       return make_error(ErrorCode::kAborted, "the client aborted the mutation");
     default:

@@ -5,6 +5,7 @@
 
 #include "io/sync.h"
 #include "metadata/command_codec.h"
+#include "metadata/file_lock_waiters.h"
 #include "metadata/partition_tables.h"
 #include "metadata/segment_table.h"
 #include "metadata/transaction_coordinator.h"
@@ -46,7 +47,7 @@ class Partition final : public StateMachine {
   // Notified when a pending mutation may have its result, or a key may have been unlocked.
   WaitQueue& get_transaction_progress_queue() { return transaction_progressed_; }
   // Notified when a flock or fcntl lock may have been released.
-  WaitQueue& get_file_lock_queue() { return file_locks_changed_; }
+  FileLockWaiters& get_file_lock_queue() { return file_locks_changed_; }
   // Notified while dead extents await removal.
   WaitQueue& get_garbage_queue() { return has_garbage_; }
   // Notified when a write lease may have ended or become contended.
@@ -77,7 +78,7 @@ class Partition final : public StateMachine {
   uint64_t applied_commit_count_ = 0;
   WaitQueue transaction_started_;
   WaitQueue transaction_progressed_;
-  WaitQueue file_locks_changed_;
+  FileLockWaiters file_locks_changed_;
   WaitQueue has_garbage_;
   WaitQueue write_leases_changed_;
   WaitQueue read_leases_changed_;

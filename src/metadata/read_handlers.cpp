@@ -114,13 +114,12 @@ Task<Result<proto::TestFileLockResponse>> handle_test_file_lock(ServiceContext& 
       std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWaitTime);
   const Deadline wait_deadline = std::min(deadline, context.runtime.get_time() + wait_time);
   std::optional<proto::FileLock> conflict;
-  co_await partition.get_file_lock_queue().wait_until(
-      [&] {
-        conflict =
-            partition.get_tables().file_locks.find_conflict(request.inode_id(), request.lock());
-        return !conflict;
-      },
-      wait_deadline);
+  while (true) {
+    conflict = partition.get_tables().file_locks.find_conflict(request.inode_id(), request.lock());
+    if (!conflict || context.runtime.get_time() >= wait_deadline) break;
+    co_await partition.get_file_lock_queue().wait_for_change(
+        request.inode_id(), {request.lock().begin(), request.lock().end()}, wait_deadline);
+  }
   proto::TestFileLockResponse response;
   if (conflict) *response.mutable_conflicting_lock() = std::move(*conflict);
   co_return response;

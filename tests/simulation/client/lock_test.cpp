@@ -12,6 +12,16 @@ class ClientLockTest : public ClientFixture {
                client.get_lock_manager().set_lock(file.inode_id, {.owner = owner, .type = type}));
   }
 
+  // Makes one request of `first` for each of the owners 1 to `owner_count`.
+  std::vector<Result<void>> set_locks_concurrently(LockType type, uint64_t owner_count) {
+    std::vector<Task<Result<void>>> requests;
+    for (uint64_t owner = 1; owner <= owner_count; ++owner) {
+      requests.push_back(
+          first->get_lock_manager().set_lock(file.inode_id, {.owner = owner, .type = type}));
+    }
+    return run(*first, run_all(std::move(requests)));
+  }
+
   // Pauses `first` until its locks have expired.
   void expire_first_client() {
     simulator.get_host("first").set_paused(true);
@@ -67,6 +77,55 @@ TEST_F(ClientLockTest, UnlockThatWouldExceedTheRangeLimitFailsAndKeepsTheLock) {
                        ErrorCode::kTooManyLocks));
   ASSERT_TRUE(is_ok(set_lock(*first, LockType::kUnlocked, 0)));
   EXPECT_TRUE(is_ok(set_lock(*second, LockType::kExclusive)));
+}
+
+TEST_F(ClientLockTest, RequestsSucceedInAQueueThatExceedsTheTimeout) {
+  const Duration timeout = ClientOptions().operation_timeout;
+  simulator.get_host("first").set_network_delay(timeout / 200);
+  for (const LockType type : {LockType::kShared, LockType::kUnlocked}) {
+    const TimePoint start_time = simulator.get_time();
+    for (const Result<void>& result : set_locks_concurrently(type, 500)) ASSERT_TRUE(is_ok(result));
+    EXPECT_GT(simulator.get_time() - start_time, 2 * timeout);
+  }
+  EXPECT_TRUE(is_ok(set_lock(*second, LockType::kExclusive)));
+}
+
+TEST_F(ClientLockTest, QueuedRequestsFailAfterOneTimeoutInAnOutage) {
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kShared)));
+  for (int index = 0; index < kMetadataNodeCount; ++index) cluster.crash_node(index);
+  for (const LockType type : {LockType::kShared, LockType::kUnlocked}) {
+    const TimePoint start_time = simulator.get_time();
+    for (const Result<void>& result : set_locks_concurrently(type, 10)) {
+      EXPECT_TRUE(is_transient_failure(result));
+    }
+    EXPECT_LT(simulator.get_time() - start_time, ClientOptions().operation_timeout + 1s);
+  }
+}
+
+TEST_F(ClientLockTest, WaitAmongManyLocksEndsWithTheReleaseOfItsRange) {
+  const auto make_byte_lock = [](LockType type, uint64_t offset) {
+    return FileLock{.owner = offset, .type = type, .begin = offset, .end = offset + 1};
+  };
+  const auto set_byte_lock = [&](LockType type, uint64_t offset) {
+    return run(*first,
+               first->get_lock_manager().set_lock(file.inode_id, make_byte_lock(type, offset)));
+  };
+  simulator.run_for(3s);
+  for (uint64_t offset = 0; offset < 100; ++offset) {
+    ASSERT_TRUE(is_ok(set_byte_lock(LockType::kExclusive, offset)));
+  }
+  std::optional<Result<std::optional<FileLock>>> conflict;
+  TaskScope scope(second->get_runtime());
+  scope.spawn(detail::store_result(second->get_lock_manager().find_conflict(
+                                       file.inode_id, make_byte_lock(LockType::kShared, 50), 20s),
+                                   conflict));
+  simulator.run_for(100ms);
+  ASSERT_TRUE(is_ok(set_byte_lock(LockType::kUnlocked, 49)));
+  simulator.run_for(100ms);
+  ASSERT_FALSE(conflict);
+  ASSERT_TRUE(is_ok(set_byte_lock(LockType::kShared, 50)));
+  ASSERT_TRUE(simulator.run_until([&] { return conflict.has_value(); }, 100ms));
+  EXPECT_FALSE(get_value(*conflict));
 }
 
 TEST_F(ClientLockTest, LockSurvivesEveryPauseBelowTheTimeout) {
