@@ -101,18 +101,20 @@ def test_put_names_a_partial_file_that_it_cannot_remove(start_cluster):
 def test_put_that_fails_in_an_outage_keeps_the_old_file(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0)
     cluster.run_command("put", "-", "/frame", input="old")
-    upload = start_command(cluster, "put", "--quiet", "-", "/frame", stdin=subprocess.PIPE)
+    upload = start_command(cluster, "put", "--quiet", "-", "/frame", stdin=subprocess.PIPE,
+                           stderr=subprocess.PIPE)
     upload.stdin.write(bytes(4 << 20))
     upload.stdin.flush()
     wait_until(lambda: any(entry["size"] == 4 << 20 for entry in cluster.get_report("ls")))
     follower_indexes = set(range(14)) - {cluster.get_leader_indexes()[0]}
     cluster.pause_nodes(follower_indexes)
-    upload.communicate(timeout=120)
+    _, error_output = upload.communicate(timeout=120)
     cluster.resume_nodes(follower_indexes)
     cluster.run_command("backfill", "wait")
     assert upload.returncode == 1
     size = cluster.get_report("stat", "/frame")["size"]
     assert size in (3, 4 << 20)
+    assert size == 3 or b"may have replaced the old file" in error_output
     check_known_issue(size == 3, "the failed put replaced the file")
 
 

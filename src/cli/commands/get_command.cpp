@@ -3,12 +3,25 @@
 #include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
 #include "cli/files/local_tree.h"
+#include "cli/files/mounted_inode.h"
 #include "client/path_resolution.h"
 
 namespace quorumfs {
 namespace {
 
 namespace fs = std::filesystem;
+
+// A copy of a directory into itself would never end.
+Result<void> check_outside_source(const std::string& local_path, const FileAttributes& source) {
+  std::error_code ignored;
+  for (fs::path path = fs::weakly_canonical(fs::absolute(local_path, ignored), ignored);;
+       path = path.parent_path()) {
+    if (is_mounted_inode(path, source)) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is its source, or inside it", local_path);
+    }
+    if (!path.has_relative_path()) return {};
+  }
+}
 
 class GetCommand final : public FileCommand {
   void add_command_options(CLI::App& app) override {
@@ -30,6 +43,8 @@ class GetCommand final : public FileCommand {
     if (copies_into_directory && has_base_name(path_)) {
       local_path_ = join_path(local_path_, get_base_name(path_));
     }
+    if (attributes.is_directory())
+      QFS_CO_RETURN_IF_ERROR(check_outside_source(local_path_, attributes));
     // Such a destination keeps its own metadata. /dev/stdout is a symlink.
     const bool is_written_in_place = local_path_ == "-" || fs::is_other(local_path_, ignored) ||
                                      fs::is_symlink(local_path_, ignored) ||

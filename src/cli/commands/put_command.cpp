@@ -1,6 +1,7 @@
 #include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
 #include "cli/files/local_tree.h"
+#include "cli/files/mounted_inode.h"
 #include "client/path_resolution.h"
 
 namespace quorumfs {
@@ -27,9 +28,36 @@ class PutCommand final : public FileCommand {
     co_return operation.finish(co_await copy_root(client, copy, root));
   }
 
+  // A copy of a directory into itself would never end, and one of a file onto itself would fence
+  // its writers.
+  Task<Result<void>> check_outside_source(Client& client, std::string path, bool is_directory) {
+    Result<FileAttributes> inode = co_await resolve_path(
+        client, path, is_directory ? FinalSymlink::kFollow : FinalSymlink::kDoNotFollow);
+    if (is_directory && has_error(inode, ErrorCode::kNotFound) && has_base_name(path)) {
+      path = path.substr(0, path.rfind(get_base_name(path))) + ".";
+      inode = co_await resolve_path(client, path);
+    }
+    while (inode) {
+      if (is_mounted_inode(source_path_, *inode)) {
+        co_return make_error(ErrorCode::kInvalidArgument,
+                             "the destination in {} is the source {}, or inside it", path_,
+                             source_path_);
+      }
+      if (!is_directory || inode->handle.inode_id == kRootInodeId) co_return Result<void>{};
+      path += "/..";
+      inode = co_await resolve_path(client, path);
+    }
+    if (is_unresolvable_path(inode.error())) co_return Result<void>{};
+    co_return Failure(inode.error());
+  }
+
   Task<Result<void>> copy_root(Client& client, TreeCopy& copy, SourceEntry root) {
     QFS_CO_ASSIGN_OR_RETURN(const std::string path,
                             co_await resolve_destination(client, source_path_, path_));
+    if (source_path_ != "-") {
+      QFS_CO_RETURN_IF_ERROR(
+          co_await check_outside_source(client, path, root.attributes.is_directory()));
+    }
     if (root.attributes.is_directory()) {
       // `path` may be a symlink to the directory, or the root, which has no parent.
       const auto existing = co_await resolve_path(client, path);
@@ -43,6 +71,9 @@ class PutCommand final : public FileCommand {
       }
     }
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
+    if (entry.requires_directory && !root.attributes.is_directory()) {
+      co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", path);
+    }
     co_return co_await copy.copy_entry(root, {path, entry.directory_id, entry.name});
   }
 

@@ -34,6 +34,7 @@ Task<Result<InodeId>> replace_entry(Client& client, const DestinationEntry& entr
       // The lookup waits until the rename is settled.
       const auto current = co_await client.look_up_entry(entry.directory_id, entry.name);
       if (current && current->handle.inode_id == inode->handle.inode_id) result = {};
+      if (!current) result.error().message += "; the complete copy may have replaced the old file";
     }
   }
   // After kFileGone the inode is deleted, or another client has recreated it.

@@ -65,7 +65,7 @@ Task<Result<std::string>> resolve_destination(Client& client, std::string source
   if (!attributes && !is_unresolvable_path(attributes.error())) {
     co_return Failure(attributes.error());
   }
-  const bool is_directory = attributes ? attributes->is_directory() : destination.ends_with('/');
+  const bool is_directory = attributes && attributes->is_directory();
   if (!is_directory || !has_base_name(source)) co_return destination;
   co_return join_path(destination, get_base_name(source));
 }

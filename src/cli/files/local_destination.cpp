@@ -1,7 +1,5 @@
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <linux/openat2.h>
-#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -12,6 +10,7 @@
 #include "cli/files/local_file.h"
 #include "cli/files/local_replacement.h"
 #include "cli/files/local_tree.h"
+#include "cli/files/mounted_inode.h"
 #include "io/descriptor.h"
 
 namespace quorumfs {
@@ -53,18 +52,9 @@ Result<void> apply_metadata(const std::string& path, const CopiedMetadata& metad
   return result;
 }
 
-// A mount shows the cluster's inode numbers. The access time, which reads do not change, separates
-// equal numbers of other FUSE file systems.
 Result<void> check_not_source(const std::string& path, const FileAttributes& source,
                               int flags = O_NOFOLLOW) {
-  const Result<Descriptor> entry = Descriptor::open_path(path, O_PATH | flags);
-  struct stat status{};
-  struct statfs file_system{};
-  const timespec atime = to_timespec(source.atime_ns);
-  if (entry && fstat(entry->get_number(), &status) == 0 &&
-      status.st_ino == source.handle.inode_id && status.st_atim.tv_sec == atime.tv_sec &&
-      status.st_atim.tv_nsec == atime.tv_nsec && fstatfs(entry->get_number(), &file_system) == 0 &&
-      file_system.f_type == FUSE_SUPER_MAGIC) {
+  if (is_mounted_inode(path, source, flags)) {
     return make_error(ErrorCode::kInvalidArgument, "{} and its source are the same file", path);
   }
   return {};

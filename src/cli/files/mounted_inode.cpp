@@ -1,0 +1,31 @@
+#include "cli/files/mounted_inode.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
+#include "io/descriptor.h"
+
+namespace quorumfs {
+namespace {
+
+bool is_same_time(const timespec& time, int64_t time_ns) {
+  return __int128_t{time.tv_sec} * std::nano::den + time.tv_nsec == time_ns;
+}
+
+}  // namespace
+
+// A mount shows the cluster's inode numbers. The access time, which reads do not change, separates
+// equal numbers of other FUSE file systems. It is 0 for the root of every cluster.
+bool is_mounted_inode(const std::string& local_path, const FileAttributes& inode, int flags) {
+  const Result<Descriptor> entry = Descriptor::open_path(local_path, O_PATH | flags);
+  struct stat status{};
+  struct statfs file_system{};
+  return entry && fstat(entry->get_number(), &status) == 0 &&
+         status.st_ino == inode.handle.inode_id && is_same_time(status.st_atim, inode.atime_ns) &&
+         (status.st_ino != kRootInodeId || is_same_time(status.st_ctim, inode.ctime_ns)) &&
+         fstatfs(entry->get_number(), &file_system) == 0 && file_system.f_type == FUSE_SUPER_MAGIC;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "client/file_types.h"
+
+namespace quorumfs {
+
+// Returns whether `local_path` leads to `inode` on a mount. `flags` is 0 or O_NOFOLLOW.
+bool is_mounted_inode(const std::string& local_path, const FileAttributes& inode, int flags = 0);
+
+}  // namespace quorumfs
