@@ -25,3 +25,4 @@ Both are refusals that the two original scripts did not expect, so they were rer
 ## Test
 
 `test_signal_does_not_repeat_a_buffered_append`, `test_buffered_writer_does_not_repeat_an_append_with_an_unknown_outcome` and `test_partly_applied_write_is_not_reported_as_refused` in `tests/cluster/test_python_writes.py`.
+The last continues the write after a restart and compares the whole file. Text mode is in the second, and in `test_signal_does_not_repeat_a_text_append`.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import errno
 import io
 import os
 from collections.abc import Mapping
@@ -16,6 +17,7 @@ BinaryMode = Literal["rb", "r+b", "rb+", "wb", "w+b", "wb+", "ab", "a+b", "ab+",
 TextMode = Literal["r", "rt", "r+", "w", "wt", "w+", "a", "at", "a+", "x", "xt", "x+"]
 
 _TEXT_BLOCK_BYTES = 1 << 20
+_UNRESOLVABLE_PATH_ERRNOS = {errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG}
 _CREATE_MODES = {"w": IfExists.TRUNCATE, "a": IfExists.OPEN, "x": IfExists.FAIL}
 
 
@@ -83,7 +85,9 @@ class FileSystem:
         """Raises, rather than returning False, if the cluster does not answer."""
         try:
             self.stat(path)
-        except (FileNotFoundError, NotADirectoryError):
+        except OSError as error:
+            if error.errno not in _UNRESOLVABLE_PATH_ERRNOS:
+                raise
             return False
         return True
 

@@ -43,6 +43,7 @@ void File::write(uint64_t offset, std::string_view data) const {
 }
 
 uint64_t File::append(std::string_view data) const {
+  if (data.empty()) return get_status().size;
   return write_data(*session_, {inode_, generation_}, kAppendOffset, data);
 }
 

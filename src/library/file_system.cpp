@@ -219,8 +219,14 @@ void FileSystem::create_directory(const std::string& path, uint32_t permissions)
 }
 
 void FileSystem::create_directories(const std::string& path, uint32_t permissions) const {
-  session_->run_operation([&](Client& client) {
-    return quorumfs::create_directories(client, path, make_inode_template(permissions));
+  session_->run_operation([&](Client& client) -> Task<Result<FileAttributes>> {
+    Result<FileAttributes> directory =
+        co_await quorumfs::create_directories(client, path, make_inode_template(permissions));
+    if (directory || !is_unresolvable_path(directory.error())) co_return directory;
+    const Result<EntryLocation> entry = co_await resolve_parent(client, path);
+    if (!entry || !co_await client.look_up_entry(entry->directory_id, entry->name))
+      co_return directory;
+    co_return make_error(ErrorCode::kAlreadyExists, "{} exists and is not a directory", path);
   });
 }
 

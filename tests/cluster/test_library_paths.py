@@ -82,3 +82,18 @@ def test_makedirs_does_not_create_the_target_of_a_symlink(shared_cluster, shared
     client.makedirs(f"{directory}/absent/below")
     client.makedirs(f"{directory}/link/frames")
     assert client.listdir(f"{directory}/absent/below") == ["frames"]
+
+
+def test_exists_and_makedirs_agree_with_the_os_module(shared_cluster, shared_directories, tmp_path):
+    client = quorumfs.FileSystem(shared_cluster.config_path)
+    root = shared_directories[0].name
+    for directory in (tmp_path, shared_directories[0]):
+        create_tree(directory)
+        (directory / "loop").symlink_to("loop")
+    # The last one creates the target of `dangling`.
+    names = [name for name in NAMES if name != "absent"] + ["loop", "n" * 256, "absent"]
+    for path in map("".join, itertools.product(names, ("", "/", "/below"))):
+        assert client.exists(f"{root}/{path}") == os.path.exists(f"{tmp_path}/{path}"), path
+        assert (get_error_name(client.makedirs, root, [path], [])
+                == get_error_name(os.makedirs, tmp_path, [path], [0o755, True])), path
+    assert describe_tree(shared_directories[0]) == describe_tree(tmp_path)
