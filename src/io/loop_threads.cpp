@@ -20,7 +20,11 @@ bool LoopThreads::reserve_follower() {
   if (threads_.size() > running_call_count_) return true;
   if (threads_.size() == kMaxAddedThreadCount) return false;
   if (!follower_poller_ && !open_follower_poller()) return false;
-  threads_.emplace_back(thread_function_);
+  try {
+    threads_.emplace_back(thread_function_);
+  } catch (const std::system_error&) {
+    return false;
+  }
   return true;
 }
 
