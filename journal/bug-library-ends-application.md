@@ -18,11 +18,18 @@ Python aborted in 20 of 20 exits with a daemon thread in a call. A C++ program c
 - An exit handler, registered after that of OpenSSL while the library is loaded, stops every session.
 - Without a new thread, a bulk connection stays on the main loop, a computation runs on an existing thread, and a DNS lookup fails.
 - A failed allocation ends its thread instead of the process. No coroutine of the client is exception-safe, so every session of that moment is stopped and never destroyed. Calls in progress get `outcome_unknown`, later ones `unavailable`, and a new `FileSystem` works.
+- OpenSSL 3.0 dereferences null pointers after some failed allocations, and glibc aborts if it cannot allocate a thread's local storage or the record of a thread-local destructor.
+  Neither can be caught, so the library checks for 4 MiB of free memory before each handshake step, datagram key and new thread. It therefore fails up to 4 MiB earlier.
+- The network threads of a failed session kept running during OpenSSL's cleanup at exit. The exit handler now suspends them: 0 of 48 exits crashed, instead of 12.
 
-**Still open:** OpenSSL 3.0 dereferences a null lock if an allocation of its lazy initialization fails, and the dynamic linker aborts if it cannot allocate a new thread's local storage.
-Neither can be caught. 3 of 104 reads and writes of 16 MiB still crashed, instead of 63, with 0 to 125 MiB left below `RLIMIT_AS` or `RLIMIT_DATA`.
+Reads and writes of 16 MiB, and connections, ran with 0 to 200 MiB left below `RLIMIT_AS` or `RLIMIT_DATA`. Of 880 runs, 18 crashed without the last two changes, and 9 with only the checks.
+
+**Still open:** the checks reserve nothing, so another thread can take the memory first. Each of two such series had one abort for a new thread's local storage.
 
 ## Rejected or failed
+
+The crashes in OpenSSL were first attributed to its initialization, but they occur in processes that have already completed a handshake. Initializing it at load time was therefore not built.
+Direct primitives cannot replace a TLS handshake, and `CRYPTO_set_mem_functions` would replace the application's allocator for OpenSSL too.
 
 `OPENSSL_INIT_NO_ATEXIT` has no effect if the application has initialized OpenSSL first, as `import ssl` does.
 
@@ -32,4 +39,4 @@ global objects, so a logger that wrote its last line there aborted in 20 of 20 r
 ## Test
 
 `test_python_exits_while_a_daemon_thread_writes`, `test_exit_stops_clients_after_global_destructors_and_before_openssl` and `test_read_at_a_resource_limit_does_not_abort` in `tests/cluster/test_library_process.py`.
-`test_new_client_works_after_a_failed_allocation` is there too, and `test_write_survives_any_remaining_address_space` is expected to fail.
+`test_new_client_works_after_a_failed_allocation`, `test_connection_fails_cleanly_if_only_the_stack_of_its_thread_fits` and `test_exit_succeeds_after_a_failed_allocation` are there too, and `test_write_survives_any_remaining_address_space` is expected to fail.

@@ -30,6 +30,9 @@ void rethrow_allocation_failure() {
 void run_until_allocation_failure(const std::function<void()>& function) {
   // After dlopen(), the first use of the exception state allocates it, and aborts if that fails.
   [[maybe_unused]] const volatile int exception_count = std::uncaught_exceptions();
+  // The same holds for this library's own thread-local variables.
+  [[maybe_unused]] thread_local volatile bool has_local_storage = false;
+  has_local_storage = true;
   try {
     function();
   } catch (const std::bad_alloc&) {

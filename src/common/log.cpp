@@ -17,7 +17,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kFlushTimeout{1000};
 
-thread_local std::string log_prefix;
+// glibc aborts if it cannot allocate the record of a thread-local destructor.
+[[clang::no_destroy]] thread_local std::string log_prefix;
 std::atomic<bool> uses_syslog = false;
 
 spdlog::level::level_enum convert_level(LogLevel level) {

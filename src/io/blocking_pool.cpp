@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/allocation_failure.h"
+#include "common/memory_headroom.h"
 
 namespace quorumfs {
 
@@ -25,6 +26,7 @@ void BlockingPool::submit(std::function<void()> call) {
     return;
   }
   try {
+    check_thread_headroom();
     threads_.emplace_back([this] { run_until_allocation_failure([this] { run_calls(); }); });
   } catch (const std::system_error&) {
     // At the process's limit of threads, the call waits for an existing one or runs on this one.

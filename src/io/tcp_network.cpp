@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "common/log.h"
+#include "common/memory_headroom.h"
 #include "io/admission_queue.h"
 #include "io/descriptor.h"
 #include "io/host_resolver.h"
@@ -119,7 +120,12 @@ class TcpStream final : public Stream, private WorkItem {
   // No read has to end in EAGAIN: a short one has emptied the socket.
   void receive_bytes() {
     // Receivers do not keep bytes, so one buffer serves all streams of a thread.
-    thread_local Buffer input = Buffer::allocate(kReceiveBufferBytes);
+    thread_local Buffer input = [] {
+      Buffer buffer = Buffer::allocate(kReceiveBufferBytes);
+      // glibc aborts if it cannot register the destructor.
+      check_heap_headroom();
+      return buffer;
+    }();
     const ssize_t size = ::recv(socket_->get_number(), input.get_mutable_data(), input.size(), 0);
     if (has_scheduled_reads_ && size > 0 && (has_input_ended_ || size == kReceiveBufferBytes)) {
       schedule_read();

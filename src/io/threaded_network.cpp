@@ -8,6 +8,7 @@
 
 #include "common/allocation_failure.h"
 #include "common/log.h"
+#include "common/memory_headroom.h"
 
 namespace quorumfs {
 namespace {
@@ -266,7 +267,10 @@ class ThreadedNetwork final : public Network {
     if (workers_.empty()) co_return co_await network_->connect(std::move(address));
     std::unique_ptr<NetworkWorker>& worker = workers_[stream_count_++ % workers_.size()];
     try {
-      if (!worker) worker = std::make_unique<NetworkWorker>(create_network_);
+      if (!worker) {
+        check_thread_headroom();
+        worker = std::make_unique<NetworkWorker>(create_network_);
+      }
     } catch (const std::system_error& error) {
       QFS_LOG_DEBUG("no network thread for {}: {}", address, error.what());
     }

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "common/background_thread.h"
+#include "common/memory_headroom.h"
 #include "library/session_registry.h"
 
 namespace quorumfs::api::detail {
@@ -64,6 +65,7 @@ Session::Session(const ClientConfig& config)
   rlimit descriptor_limit{};
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   client_->get_rpc_client().set_socket_limit(descriptor_limit.rlim_cur / 2);
+  check_thread_headroom();
   thread_ =
       start_background_thread([this] { run_until_allocation_failure([this] { loop_.run(); }); });
 }

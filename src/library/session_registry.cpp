@@ -7,29 +7,34 @@
 
 #include "common/allocation_failure.h"
 #include "common/check.h"
+#include "common/memory_headroom.h"
 #include "io/fork_lock.h"
 
 namespace quorumfs::api::detail {
 namespace {
 
-// Held while a session is created or stopped. It guards the two variables below.
+// Held while a session is created or stopped. It guards the variables below.
 std::mutex registry_mutex;
 [[clang::no_destroy]] std::set<Session*> sessions;
 bool is_exiting = false;
+bool are_loops_suspended = false;
 
 void stop_all_sessions() {
   const std::lock_guard lock(registry_mutex);
   is_exiting = true;
   for (Session* session : sessions) session->stop_client();
+  // A failed session cannot join its network threads, which must not use OpenSSL after its cleanup.
+  are_loops_suspended = get_failed_thread_count() > 0;
+  if (are_loops_suspended) event_loop_fork_lock.lock_before_fork();
 }
 
 void prepare_fork() {
   registry_mutex.lock();
-  event_loop_fork_lock.lock_before_fork();
+  if (!are_loops_suspended) event_loop_fork_lock.lock_before_fork();
 }
 
 void finish_fork_in_parent() {
-  event_loop_fork_lock.unlock_in_parent();
+  if (!are_loops_suspended) event_loop_fork_lock.unlock_in_parent();
   registry_mutex.unlock();
 }
 
@@ -44,6 +49,7 @@ void finish_fork_in_child() {
 // destructors of the application's globals, which may still write, and precedes OpenSSL's cleanup.
 [[gnu::constructor]] void register_process_handlers() {
   enable_allocation_failure_handling();
+  enable_headroom_checks();
   QFS_CHECK(OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, nullptr) == 1);
   QFS_CHECK(std::atexit(stop_all_sessions) == 0);
   QFS_CHECK(pthread_atfork(prepare_fork, finish_fork_in_parent, finish_fork_in_child) == 0);

@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "common/memory_headroom.h"
+
 namespace quorumfs {
 namespace {
 
@@ -42,6 +44,7 @@ DatagramCipher::DatagramCipher(const ClusterKey& key, uint32_t datagrams_per_key
 
 DatagramCipher::Context DatagramCipher::create_context(const KeyId& key_id,
                                                        bool is_encrypting) const {
+  check_heap_headroom();
   const Secret traffic_key = derive_secret(
       client_key_.secret, std::string(kTrafficKeyLabel).append(key_id.begin(), key_id.end()));
   Context context(EVP_CIPHER_CTX_new());
@@ -54,6 +57,7 @@ DatagramCipher::Context DatagramCipher::create_context(const KeyId& key_id,
 std::string_view DatagramCipher::encrypt_datagram(std::string_view plaintext) {
   QFS_CHECK(plaintext.size() + kOverheadBytes <= ciphertext_.size());
   if (!encryption_context_ || next_header_.sequence == datagrams_per_key_) {
+    check_heap_headroom();
     next_header_ = {};
     QFS_CHECK(RAND_bytes(next_header_.key_id.data(), next_header_.key_id.size()) == 1);
     encryption_context_ = create_context(next_header_.key_id, /*is_encrypting=*/true);

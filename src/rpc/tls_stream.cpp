@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/memory_headroom.h"
 #include "io/event_loop.h"
 
 namespace quorumfs {
@@ -85,6 +86,7 @@ struct TlsCallbacks {
   }
 
   static SSL_CTX* get_context() {
+    check_heap_headroom();
     static SSL_CTX* const context = [] {
       SSL_CTX* new_context = SSL_CTX_new(TLS_method());
       if (new_context == nullptr) throw std::bad_alloc();
@@ -157,6 +159,7 @@ Task<Result<void>> TlsStream::complete_handshake(Deadline deadline) {
 }
 
 void TlsStream::advance_handshake() {
+  check_heap_headroom();
   ERR_clear_error();
   const int result = SSL_do_handshake(session_.get());
   flush_output();

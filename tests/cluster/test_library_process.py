@@ -138,8 +138,56 @@ assert quorumfs.FileSystem().open(sys.argv[1], "rb").read(4) == b"xxxx"
     run_python_program(shared_cluster, program, path)
 
 
+LIMIT_ADDRESS_SPACE = """
+import contextlib, os, resource, sys, quorumfs
+limits = resource.getrlimit(resource.RLIMIT_AS)
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+def limit_address_space(margin_bytes):
+    used_bytes = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_AS, (used_bytes + margin_bytes, limits[1]))
+"""
+
+
+def test_connection_fails_cleanly_if_only_the_stack_of_its_thread_fits(shared_cluster):
+    program = LIMIT_ADDRESS_SPACE + """
+stack_bytes = resource.getrlimit(resource.RLIMIT_STACK)[0]
+if stack_bytes == resource.RLIM_INFINITY:
+    stack_bytes = 2 << 20
+for extra_bytes in range(0, 256 << 10, 4 << 10):
+    if os.fork() == 0:
+        limit_address_space(stack_bytes + extra_bytes)
+        with contextlib.suppress(OSError, MemoryError):
+            quorumfs.FileSystem()
+        os._exit(0)
+    assert os.wait()[1] == 0, f"extra_bytes={extra_bytes}"
+"""
+    run_python_program(shared_cluster, program)
+
+
+def test_exit_succeeds_after_a_failed_allocation(shared_cluster, path):
+    """At these margins, network threads are in their handshakes when another thread fails."""
+    program = LIMIT_ADDRESS_SPACE + """
+file = quorumfs.FileSystem().open(sys.argv[1], "wb")
+data = bytes(16 << 20)
+limit_address_space(int(sys.argv[2]) << 20)
+with contextlib.suppress(OSError, MemoryError):
+    file.write(data)
+resource.setrlimit(resource.RLIMIT_AS, limits)
+os.write(1, b"exiting")
+"""
+    exit_count = 0
+    for margin_mib in range(140, 164):
+        try:
+            run_python_program(shared_cluster, program, path, margin_mib, timeout=60)
+            exit_count += 1
+        except subprocess.CalledProcessError as error:
+            # An earlier crash is the known issue of the next test.
+            assert not error.output, f"margin_mib={margin_mib}: {error}"
+    assert exit_count >= 12
+
+
 @pytest.mark.xfail(raises=KnownIssue, strict=False,
-                   reason="OpenSSL and the dynamic linker crash if some of their allocations fail")
+                   reason="another thread can take the memory that OpenSSL or glibc needs next")
 def test_write_survives_any_remaining_address_space(shared_cluster, path):
     program = """
 import contextlib, os, resource, sys, quorumfs
