@@ -1,11 +1,8 @@
 #include "fuse/call_transfers.h"
 
-#include <absl/strings/str_split.h>
 #include <linux/aio_abi.h>
 #include <linux/io_uring.h>
 #include <sys/syscall.h>
-
-#include <sstream>
 
 #include "fuse/compat_system_calls.h"
 #include "fuse/thread_files.h"
@@ -15,22 +12,15 @@ namespace {
 
 // The default of fs.aio-max-nr.
 constexpr uint64_t kMaxControlBlockCount = 65536;
-constexpr std::string_view kRingMappingName = " anon_inode:[io_uring]";
+constexpr std::string_view kRingMappingName = "anon_inode:[io_uring]";
 
 std::vector<io_uring_sqe> read_submission_entries(pid_t thread_id) {
   std::vector<io_uring_sqe> entries;
-  const std::vector<std::string> lines = absl::StrSplit(read_thread_file(thread_id, "maps"), '\n');
-  for (const std::string& line : lines) {
-    if (!line.ends_with(kRingMappingName) || line.find('/') != std::string::npos) continue;
-    uint64_t begin = 0;
-    uint64_t end = 0;
-    uint64_t offset = 0;
-    char separator = 0;
-    std::string permissions;
-    std::istringstream(line) >> std::hex >> begin >> separator >> end >> permissions >> offset;
-    if (offset != IORING_OFF_SQES) continue;
+  for (const SharedMapping& mapping : read_shared_mappings(thread_id)) {
+    if (mapping.path != kRingMappingName || mapping.file_offset != IORING_OFF_SQES) continue;
     std::ranges::copy(
-        read_array<io_uring_sqe>(thread_id, begin, (end - begin) / sizeof(io_uring_sqe)),
+        read_array<io_uring_sqe>(thread_id, mapping.begin,
+                                 (mapping.end - mapping.begin) / sizeof(io_uring_sqe)),
         std::back_inserter(entries));
   }
   return entries;
@@ -47,11 +37,12 @@ std::vector<uint64_t> read_words(pid_t thread_id, bool is_32_bit, uint64_t addre
 }  // namespace
 
 Transfer get_synchronous_transfer(const SystemCall& call) {
-  const bool has_offset = call.number != SYS_write && call.number != SYS_writev;
+  const auto is_any_of = [&](auto... numbers) { return ((call.number == numbers) || ...); };
+  const bool has_offset = !is_any_of(SYS_read, SYS_readv, SYS_write, SYS_writev);
   return {.descriptor = call.arguments[0],
           .address = call.arguments[1],
           .count = call.arguments[2],
-          .is_vectored = call.number != SYS_write && call.number != SYS_pwrite64,
+          .is_vectored = !is_any_of(SYS_read, SYS_pread64, SYS_write, SYS_pwrite64),
           .offset = has_offset ? call.arguments[3] : Transfer::kFileOffset,
           .flags = call.number == SYS_pwritev2 ? static_cast<uint32_t>(call.arguments[5]) : 0,
           .is_32_bit = call.is_32_bit};
@@ -98,9 +89,9 @@ std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection dir
 }
 
 bool has_asynchronous_queue(pid_t thread_id) {
-  const std::string mappings = read_thread_file(thread_id, "maps");
-  return mappings.find(" /[aio]") != std::string::npos ||
-         mappings.find(kRingMappingName) != std::string::npos;
+  return std::ranges::any_of(read_shared_mappings(thread_id), [](const SharedMapping& mapping) {
+    return mapping.path.starts_with("/[aio]") || mapping.path == kRingMappingName;
+  });
 }
 
 void filter_by_inode(pid_t thread_id, InodeId inode_id, std::vector<Transfer>& transfers) {

@@ -28,7 +28,7 @@ struct Transfer {
 
 enum class TransferDirection { kRead, kWrite };
 
-// Requires `call.is_synchronous_write()`. Reads no memory.
+// Requires a synchronous read or write. Reads no memory.
 Transfer get_synchronous_transfer(const SystemCall& call);
 // Returns the writes of an io_submit(2).
 std::vector<Transfer> read_aio_writes(const SystemCall& call);

@@ -58,6 +58,11 @@ Task<T> wait_for_read(Task<T> read, T blocked_result = {}) {
 
 }  // namespace
 
+bool SystemCall::is_synchronous_read() const {
+  return std::ranges::count(std::array{SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2},
+                            number) > 0;
+}
+
 bool SystemCall::is_synchronous_write() const {
   return std::ranges::count(
              std::array{SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2}, number) >

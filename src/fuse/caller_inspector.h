@@ -21,6 +21,7 @@ struct SystemCall {
   static constexpr long kRingWorker = -2;
   static constexpr long kOther = -3;
 
+  bool is_synchronous_read() const;
   // Such a call sends one request at a time, and none after a failure.
   bool is_synchronous_write() const;
   // Returns whether it is a write(2) or pwrite(2) of `length` bytes.

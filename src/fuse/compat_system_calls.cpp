@@ -38,7 +38,9 @@ SystemCall translate_32_bit_call(SystemCall call) {
   call.number = found == kNativeNumbers.end() ? SystemCall::kOther : found->second;
   call.is_32_bit = true;
   for (uint64_t& argument : call.arguments) argument &= UINT32_MAX;
-  if (call.number == SYS_pwrite64 || call.number == SYS_pwritev || call.number == SYS_pwritev2) {
+  constexpr std::array kCallsWithOffset{SYS_pread64,  SYS_preadv,  SYS_preadv2,
+                                        SYS_pwrite64, SYS_pwritev, SYS_pwritev2};
+  if (std::ranges::count(kCallsWithOffset, call.number) > 0) {
     call.arguments[3] |= call.arguments[4] << 32;
   }
   return call;

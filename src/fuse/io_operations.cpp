@@ -6,6 +6,7 @@
 #include "client/lock_manager.h"
 #include "common/end_of_file_offset.h"
 #include "fuse/attribute_replies.h"
+#include "fuse/mapped_buffers.h"
 #include "fuse/mount_context.h"
 #include "fuse/request_matching.h"
 #include "io/concurrent_loop.h"
@@ -32,6 +33,7 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   // from there, without another request. EINVAL makes programs fall back to read(2).
   if (file.lock_owner == 0) {
     node->may_have_cached_pages = true;
+    if (node->writer_count > 0) context.writable_mapping_node_ids.insert(node->node_id);
     const SystemCall call =
         co_await context.caller_inspector.read_system_call(request.get_caller().pid);
     if (call.is_caching_without_mapping(node->handle.inode_id)) {
@@ -49,6 +51,11 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     node->shared_pages.record_contents(offset, length, node->writer_count > 0 ? data : Buffer());
     // The kernel takes a short read for the end of the file.
     if (data.size() < length) node->kernel_attributes.add_possible_size(offset + data.size());
+  } else if (!context.writable_mapping_node_ids.empty() && !data.empty()) {
+    const TransferRequest read{node->handle.inode_id, static_cast<uint64_t>(offset), file.flags,
+                               data};
+    QFS_CO_RETURN_IF_ERROR(
+        co_await copy_to_mapped_buffers(context.caller_inspector, request.get_caller().pid, read));
   }
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "client/client.h"
 #include "common/circuit_breaker.h"
@@ -95,6 +96,8 @@ struct MountContext {
   uint64_t next_open_handle = 1;
   absl::flat_hash_map<uint64_t, OpenFile> open_files;
   absl::flat_hash_map<uint64_t, std::shared_ptr<OpenDirectory>> open_directories;
+  // The nodes whose pages the kernel has read while they had a writer, and that still have one.
+  absl::flat_hash_set<fuse_ino_t> writable_mapping_node_ids;
   DirectoryOffsetTable directory_offsets{client.get_runtime().get_random()};
   // The threads whose last open with O_TRUNC failed with ESTALE, which the kernel repeats once.
   struct StaleOpen {

@@ -180,8 +180,10 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   const OpenFile open_file = context.open_files.at(file.fh);
   remove_open_file(context, file.fh);
   if (is_writable(file.flags)) {
-    if (--open_file.node->writer_count == 0)
+    if (--open_file.node->writer_count == 0) {
       open_file.node->shared_pages.record_contents(0, UINT64_MAX);
+      context.writable_mapping_node_ids.erase(open_file.node->node_id);
+    }
     context.last_mutation_time = context.get_time();
   }
   std::list<PendingUnlocks::Unlock> unlocks;

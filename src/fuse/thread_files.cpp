@@ -2,6 +2,7 @@
 
 #include <array>
 #include <filesystem>
+#include <sstream>
 
 namespace quorumfs {
 namespace {
@@ -16,11 +17,11 @@ bool has_own_process_directory() {
 
 }  // namespace
 
-Result<Descriptor> open_thread_file(pid_t thread_id, std::string_view name) {
+Result<Descriptor> open_thread_file(pid_t thread_id, std::string_view name, int flags) {
   if (!has_own_process_directory()) {
     return make_error(ErrorCode::kNotSupported, "/proc belongs to another PID namespace");
   }
-  return Descriptor::open_path(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name), O_RDONLY);
+  return Descriptor::open_path(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name), flags);
 }
 
 std::string read_text(const Descriptor& file) {
@@ -59,8 +60,24 @@ DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor) {
   return {.inode_id = parse_field(text, "\nino:"), .offset = parse_field(text, "pos:")};
 }
 
-Buffer read_memory(pid_t thread_id, std::span<const iovec> buffers, size_t position,
-                   size_t length) {
+std::vector<SharedMapping> read_shared_mappings(pid_t thread_id) {
+  std::vector<SharedMapping> mappings;
+  std::istringstream lines(read_thread_file(thread_id, "maps"));
+  for (std::string line; std::getline(lines, line);) {
+    // The second field is like "rw-s".
+    if (!line.substr(line.find(' ') + 1, 4).ends_with('s')) continue;
+    SharedMapping& mapping = mappings.emplace_back();
+    char separator = 0;
+    std::string field;
+    std::istringstream stream(line);
+    stream >> std::hex >> mapping.begin >> separator >> mapping.end >> field >>
+        mapping.file_offset >> field >> field >> std::ws;
+    std::getline(stream, mapping.path);
+  }
+  return mappings;
+}
+
+std::vector<iovec> slice_buffers(std::span<const iovec> buffers, size_t position, size_t length) {
   std::vector<iovec> ranges;
   size_t total_length = 0;
   for (const iovec& buffer : buffers) {
@@ -71,6 +88,14 @@ Buffer read_memory(pid_t thread_id, std::span<const iovec> buffers, size_t posit
     if (range_length == 0) continue;
     ranges.push_back({static_cast<char*>(buffer.iov_base) + skipped_length, range_length});
   }
+  return ranges;
+}
+
+Buffer read_memory(pid_t thread_id, std::span<const iovec> buffers, size_t position,
+                   size_t length) {
+  const std::vector<iovec> ranges = slice_buffers(buffers, position, length);
+  size_t total_length = 0;
+  for (const iovec& range : ranges) total_length += range.iov_len;
   if (total_length == 0) return {};
   Buffer bytes = Buffer::allocate(total_length);
   const iovec destination{bytes.get_mutable_data(), total_length};

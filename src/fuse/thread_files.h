@@ -1,6 +1,7 @@
 // Reads the files in /proc, and the memory, of a thread that has sent a request.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 #include <sys/uio.h>
 
@@ -16,7 +17,7 @@
 
 namespace quorumfs {
 
-Result<Descriptor> open_thread_file(pid_t thread_id, std::string_view name);
+Result<Descriptor> open_thread_file(pid_t thread_id, std::string_view name, int flags = O_RDONLY);
 // These two return an empty string after an error.
 std::string read_text(const Descriptor& file);
 std::string read_thread_file(pid_t thread_id, std::string_view name);
@@ -32,6 +33,16 @@ struct DescriptorState {
 };
 DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor);
 
+struct SharedMapping {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t file_offset = 0;
+  std::string path;
+};
+std::vector<SharedMapping> read_shared_mappings(pid_t thread_id);
+
+// Returns the ranges of up to `length` bytes at `position` of the concatenated `buffers`.
+std::vector<iovec> slice_buffers(std::span<const iovec> buffers, size_t position, size_t length);
 // Returns `length` bytes at `position` of the thread's concatenated `buffers`, or as many as are
 // readable. A page fault can wait for this mount, so call it within run_without_descriptors().
 Buffer read_memory(pid_t thread_id, std::span<const iovec> buffers, size_t position, size_t length);
