@@ -30,7 +30,7 @@ the offset of the descriptor's last read, so the second one is refused.
 | `RWF_NOAPPEND` of AIO whose thread keeps running | Fixed. It is not at a [possible size](bug-misattributed-asynchronous-writes.md) |
 | `RWF_APPEND` in a reused slot, or with `IORING_SETUP_NO_MMAP` | Right at the true end of the file, and otherwise refused. A ring's `fdinfo` lists only entries that are not consumed |
 | `RWF_NOAPPEND` without inspection | Refused, unless it is at the kernel's size. It is not written, because a gap in the mount's record of sizes would then make a plain append overwrite |
-| `RWF_APPEND` without inspection; offset -1 without inspection or a readable entry; `RWF_NOAPPEND` at the kernel's size in those cases | Not fixed |
+| Concurrent `RWF_APPEND` without inspection; offset -1 without inspection or a readable entry; `RWF_NOAPPEND` at the kernel's size in those cases | Not fixed |
 
 For the last row, `fs/fuse/file.c` of 6.12.124 and of mainline 637315cb400e was read again. On the direct path, `IOCB_APPEND` has two effects. `fuse_dio_lock` takes the lock exclusively, as for any extending write,
 and `generic_write_checks` sets the offset to `i_size`. `fuse_send_write` then fills the request from that offset and the descriptor. So the append and a `pwrite` at that size cause the same requests, locks and later state.
@@ -40,6 +40,7 @@ and `generic_write_checks` sets the offset to `i_size`. `fuse_send_write` then f
 | Update the size and make the kernel repeat the call | A reply cannot carry `ERESTARTSYS`. `EINTR` or a count of 0 reaches the program, also from a plain `write` |
 | Refuse every write at an outdated size | It refuses the plain writes of programs that fill one file from several machines |
 | The cached write path, which can fetch the size first | It does so only with the writeback cache, which ignores the mount's sizes |
-| Keep the kernel's size current | It shortens the interval, but two clients can still append at one size |
+| Keep the kernel's size current | Built: the mount watches the files of such callers, so an append follows all acknowledged ones. It costs a read of `/proc` per write-only open. Two clients can still append at one size at the same time |
 
 **Tests.** The io_uring and `RWF_NOAPPEND` tests in `tests/cluster/test_asynchronous_io.py`, and `test_32_bit_callers.py`. The original script for offset -1 expects the writes to succeed, so it now stops at the refusal.
+`test_rwf_append_of_an_uninspectable_caller_keeps_concurrent_appends` and `test_io_uring_writes_at_the_file_offset_whose_entries_are_reused` are expected to fail.

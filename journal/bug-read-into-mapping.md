@@ -9,12 +9,21 @@ An open without `FOPEN_KEEP_CACHE` calls it, and so does a reply whose mtime the
 
 **Fix.** While a file has cached pages and a writer, and its [watch](../docs/design/file-watches.md) has reported no other change, an open keeps the pages and the kernel is made to ignore the attributes of lookups and `stat`.
 
-**Cost.** While that watch is lost, an open or `fstat` no longer refreshes such a mapping. A lock or a new mapping still does. A model testing the fix showed that a store then undoes another client's write
-(`test_open_refreshes_a_writable_mapping_after_a_leader_failure`, expected to fail). The fix was kept, because the old loss needed no fault. Telling the mount's own versions of the file from others' would end this, and is untried.
+That fix caused [stale pages after an open](bug-open-keeps-stale-pages.md), and left the drops that it cannot prevent: `fuse_file_mmap` and every change of the size invalidate all pages, and lock calls and other clients' writes have to.
 
-**What remains.** The kernel also drops the pages at every `mmap` of the file and at a change of its size. Lock calls and other clients' writes have to drop them.
-Copying the data with `process_vm_writev` was not built: a request that is attributed to the wrong call would corrupt the program's memory.
+**Second fix.** Before the reply, the mount writes the data to those of the caller's buffers that are in shared mappings, page by page, and reads each page back. That write can hit a detached page too, and is then repeated.
+The kernel's own copy stores the same bytes, so its loss no longer matters.
 
-With opens alone, 1 of 60 runs on a loaded machine still lost 40 KiB. The cause is not known. A change of leader, or an open that is answered before the first page fault, would explain it.
+| Risk | Rule |
+|---|---|
+| The request belongs to an earlier asynchronous read, so the inspected call can return during the copy | Nothing is copied for a process with a queue of AIO or io_uring. The first test failed for this reason: another test had created a ring in its process |
+| Another thread's `execve` kills the caller and takes its id | The mount writes through `/proc/ID/mem`, opened before any reply. `process_vm_writev` would reach the new program |
 
-**Tests.** `test_open_and_stat_keep_the_pages_of_a_writable_mapping` in `tests/cluster/test_page_writes.py`. `test_read_into_a_mapping_is_stored_beside_another_call` in `test_kernel_limits.py` is expected to fail.
+**Cost.** While the mount has a mapped file with a writer, each of its reads starts a thread and reads the caller's `maps`. On an overloaded machine, the median read of 4 KiB then took 5 to 13 ms instead of 0.5 ms.
+
+**What remains.** Callers that cannot be inspected, processes with such a queue, and sources on another mount or file system. For the first and for other file systems there is no fix: the request names no buffer,
+and `invalidate_complete_folio2` (6.12.124) removes a clean page whatever its pin count. Delaying the page's write does not help, because the page is locked meanwhile and removed directly afterwards.
+Not tried: inspecting every read, for a mapping on another mount, and proving that a request belongs to the synchronous call of a process with a queue.
+
+**Tests.** `tests/cluster/test_mappings_beside_calls.py`, and `test_open_and_stat_keep_the_pages_of_a_writable_mapping` in `test_page_writes.py`.
+`test_read_of_an_uninspectable_caller_into_a_mapping_is_stored` in `test_kernel_limits.py` is expected to fail.

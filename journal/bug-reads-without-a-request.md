@@ -30,16 +30,34 @@ A model that tested the first version found two more cycles. A creation for read
 And the kernel ignores sizes during a truncation or an extending `fallocate` or copy, so two such calls waited for each other until the timeout. The mount now acknowledges after 20 ms, and finishes the update after its call.
 
 That model also slowed a reader's mount to 20 ms of running in every 220. It never timed out, so 64 queued appends of another mount took up to 4.7 s. Exactness and the deadline cannot both hold there.
-The leader now limits the sum of a mount's delays, and the longest append took 0.9 s. No test asserts that duration, which depends on the machine's load.
+A limit on the sum of a mount's delays cut that to 0.9 s, but was [removed again](bug-slow-watcher-skipped.md).
 
 **Cost.** One request to the leader per open for reading, and one per 5 s for each partition with such files: at most 600 per second and partition from 3,000 mounts.
 A write to a file that another mount reads waits for two more round trips and a refresh of that kernel, and costs each such mount two requests. A silent reader delays one write by 300 ms.
 A mapped file is read again after each change. None of this was measured.
 
-**Still open.** A paused or cut-off mount's kernel still answers, so a write could only be exact by missing its deadline. A new leader does not know the watches. Replicating them would
-cost a log entry per open, and its writes would still have to time out the mounts that have not found it yet. Those cases, and the mount that writes pages, now have [bounds](../docs/design/file-watches.md#limits).
+## After a change of leader
 
-A tester also saw too large a size in 4 of 20 races of an extending write with a remote truncation. By the source, the writer raises `i_size` whenever it next runs, which can be after the update. No fix was tried.
+A new leader knew no watches, and a mount noticed the exit of the old one only at its next renewal, up to 5 s later. The mount now checks its connection every 50 ms, and for 300 ms a new leader holds
+the changes of a file that has more claims than watches. Claims are already replicated. Holding all changes would have delayed every write of the partition at every change of leader.
+
+The cost is that delay for files that a library has open, which never registers, and a burst of registrations after a failure.
+
+## Beside the mount's own calls
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Too large a size in 4 of 20 races of an extending write with a remote truncation | `fuse_write_update_attr` raises `i_size` whenever the writer next runs | After a truncation, the mount takes the inode's lock and updates again. A first version skipped that refresh if the size was already recorded, and still failed sometimes |
+| An old size after 10 of 30 pairs of concurrent `fallocate` calls or copies had returned | Both mounts acknowledged after 20 ms | Only the one whose own range ends at least as far does, so its own call sets the size. Two mounts cannot both wait |
+
+The first wait cannot be part of the update loop: two mounts with writes in progress would each wait for the other's acknowledgement.
+
+## Still open
+
+- A paused or cut-off mount's kernel still answers, so a write could only be exact by missing its deadline.
+- A leader whose machine fails closes no connection, and a file has no claim in its first 2 s. Renewals every 100 ms and a log entry per open would cover them, and were not tried.
+- Of two concurrent resizing calls, one returns first. The other's kernel then has `FUSE_I_SIZE_UNSTABLE` set, with which `fuse_change_attributes` and `fuse_read_update_size` store nothing (6.12.124).
+  Only `fuse_notify_store` changes the size regardless. It cannot lower it, and it waits for a page lock while it holds `/dev/fuse` open, so it was not used.
 
 **Tests.** `tests/cluster/test_file_watches.py`. Its tests of the open cases are expected to fail, but require that the kernel is updated later.
 One of the others failed in 2 of 10 runs on an overloaded machine. The suspected cause is the balancing of leaders after a start, so their cluster now keeps its leaders.

@@ -12,7 +12,7 @@ Found by a full run of the tests.
 
 ## Fix
 
-`pause_nodes` waits until no thread of the nodes runs or sleeps. The second test lets the 100 ms pass. No assertion has changed. The refusal itself is a known issue, with no fix tried: `test_timeout_of_one_name_fails_no_other_call_in_its_directory`.
+`pause_nodes` waits until no thread of the nodes runs or sleeps. The second test lets the 100 ms pass. No assertion has changed. The refusal itself was [fixed later](bug-timeout-fails-other-names.md).
 
 The expected failure of `test_descendant_that_a_subreaper_has_adopted_is_fenced` is not strict, because a late lock check also fails its `rm`.
 

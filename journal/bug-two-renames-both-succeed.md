@@ -14,7 +14,9 @@ whether it is for the source or the target.
 
 **Cost.** One read of `/proc` when a known inode appears under another name.
 
-**Still open.** A caller that cannot be inspected, if the inode is a FIFO or socket, whose second kernel inode would not connect to the first. Threads outside the PID namespace cannot be told apart, so for them a file with several links gets another id only under a name that it has not had on this mount.
-A rename back to an earlier name is not covered. Another id for every change of name would make concurrent opens of two links fail with `ESTALE`.
+**Still open.** A caller that cannot be inspected, if the inode is a FIFO or socket, whose second kernel inode would not connect to the first.
+
+**Hard links.** Threads outside the PID namespace cannot be told apart, and another id for every change of name would make concurrent opens of two links fail with `ESTALE`. So a file with several links first got one only under a name
+that it had not had on this mount, and two renames back to an earlier name still both succeeded. The mount now also looks up the previous name, and gives another id if that is gone. That costs one lookup per change of name.
 
 **Tests.** `tests/cluster/test_renames_across_mounts.py`, and the history checker's rule `repeated_rename`.

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kRemovalInterval = 1s;
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kRetryDelay = 100ms;
+// Well below metadata.watch_timeout_ms, for which a new leader waits for registrations.
+constexpr Duration kLeaderCheckInterval = 50ms;
 
 Task<void> set_after_task(Task<void> task, std::shared_ptr<Event> finished) {
   co_await task;
@@ -18,7 +20,8 @@ Task<void> set_after_task(Task<void> task, std::shared_ptr<Event> finished) {
 }  // namespace
 
 FileWatcher::FileWatcher(RpcClient& rpc_client, MetadataSession& session)
-    : runtime_(rpc_client.get_runtime()),
+    : rpc_client_(rpc_client),
+      runtime_(rpc_client.get_runtime()),
       session_(session),
       subscription_(rpc_client.subscribe_to_notifications(
           kNotifyWatcher, std::bind_front(&FileWatcher::handle_notification, this))),
@@ -39,6 +42,26 @@ Task<void> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Observer> ob
   co_await registered->wait(runtime_.get_time() + kRequestTimeout);
 }
 
+Task<Result<proto::WatchedFileState>> FileWatcher::fetch_file_state(FileHandle handle) {
+  proto::UpdateWatchesRequest request;
+  request.set_client_id(session_.get_client_id());
+  *request.add_added_files() = encode_watched_file(handle);
+  QFS_CO_ASSIGN_OR_RETURN(const proto::UpdateWatchesResponse response,
+                          co_await send_request(get_inode_partition(handle.inode_id), request));
+  co_return response.states(0);
+}
+
+Task<Result<proto::UpdateWatchesResponse>> FileWatcher::send_request(
+    PartitionId partition_id, const proto::UpdateWatchesRequest& request) {
+  Result<proto::UpdateWatchesResponse> response = co_await session_.send_renewal(
+      partition_id, kUpdateWatches, request, runtime_.get_time() + kRequestTimeout,
+      // Its latency must not count as that of a commit.
+      {.is_long_running = true});
+  if (!response || response->states_size() == request.added_files_size()) co_return response;
+  co_return make_error(ErrorCode::kUnavailable, "the response has {} states for {} added_files",
+                       response->states_size(), request.added_files_size());
+}
+
 void FileWatcher::handle_notification(const proto::WatchNotification& notification) {
   const PartitionId partition_id = notification.partition_id();
   PartitionState& partition = partitions_[partition_id];
@@ -50,7 +73,7 @@ void FileWatcher::handle_notification(const proto::WatchNotification& notificati
       watch != partition.watches.end()) {
     watch->second.is_reusable = false;
     if (const std::shared_ptr<Observer> observer = watch->second.observer.lock()) {
-      return tasks_.spawn(acknowledge_change(observer->handle_change(std::nullopt), partition_id,
+      return tasks_.spawn(acknowledge_change(observer->handle_change(notification), partition_id,
                                              notification.change_id()));
     }
   }
@@ -81,18 +104,21 @@ Task<void> FileWatcher::send_updates(PartitionId partition_id) {
   PartitionState& partition = partitions_.at(partition_id);
   while (!partition.watches.empty() || !partition.handled_change_ids.empty()) {
     proto::UpdateWatchesRequest request = collect_updates(partition);
-    if (request.ByteSizeLong() == 0 && runtime_.get_time() < partition.renewal_time) {
-      co_await partition.has_work.wait(std::min(partition.renewal_time, partition.removal_time));
+    const TimePoint now = runtime_.get_time();
+    if (request.ByteSizeLong() == 0 && now < partition.renewal_time &&
+        session_.find_connected_leader(partition_id, rpc_client_) == partition.leader_id) {
+      // The tasks of all partitions wake at the same time.
+      co_await partition.has_work.wait(now + kLeaderCheckInterval -
+                                       now.time_since_epoch() % kLeaderCheckInterval);
       continue;
     }
     request.set_client_id(session_.get_client_id());
     partition.renewal_time = runtime_.get_time() + kWatchRenewalInterval;
     while (true) {
-      const Result<proto::UpdateWatchesResponse> response = co_await session_.send_renewal(
-          partition_id, kUpdateWatches, request, runtime_.get_time() + kRequestTimeout,
-          // Its latency must not count as that of a commit.
-          {.is_long_running = true});
-      if (response && response->states_size() == request.added_files_size()) {
+      const Result<proto::UpdateWatchesResponse> response =
+          co_await send_request(partition_id, request);
+      if (response) {
+        partition.leader_id = session_.find_connected_leader(partition_id, rpc_client_);
         record_response(partition, request, *response);
         break;
       }
@@ -140,7 +166,7 @@ void FileWatcher::record_response(PartitionState& partition,
     const Watch& watch = partition.watches.at(handle);
     if (const std::shared_ptr<Observer> observer = watch.observer.lock()) {
       tasks_.spawn(
-          set_after_task(observer->handle_change(response.states(index)), watch.registered));
+          set_after_task(observer->handle_registration(response.states(index)), watch.registered));
     }
   }
   if (std::exchange(partition.session_id, response.session_id()) == response.session_id()) return;

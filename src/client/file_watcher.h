@@ -14,10 +14,11 @@ class FileWatcher {
   class Observer {
    public:
     virtual ~Observer() = default;
-    // `state` is the result of a registration, before which changes may have been missed. Without
-    // it the file has changed, and the writer waits for the end of the task. The task must not
-    // depend on the lifetime of the observer.
-    virtual Task<void> handle_change(std::optional<proto::WatchedFileState> state) = 0;
+    // These tasks must not depend on the lifetime of the observer.
+    // `state` is the result of a registration, before which changes may have been missed.
+    virtual Task<void> handle_registration(const proto::WatchedFileState& state) = 0;
+    // The writer waits for the end of the task.
+    virtual Task<void> handle_change(const proto::WatchNotification& notification) = 0;
   };
 
   FileWatcher(RpcClient& rpc_client, MetadataSession& session);
@@ -25,6 +26,8 @@ class FileWatcher {
   // Watches the file while `observer` exists. A file has one observer at a time. Waits until the
   // observer has handled the registration, which continues in the background after 2 s.
   Task<void> watch_file(FileHandle handle, std::weak_ptr<Observer> observer);
+  // Asks the leader for the state of a file that is watched. Errors: those of a query, after 2 s.
+  Task<Result<proto::WatchedFileState>> fetch_file_state(FileHandle handle);
 
  private:
   struct Watch {
@@ -35,6 +38,8 @@ class FileWatcher {
   };
   struct PartitionState {
     uint64_t session_id = 0;
+    // MetadataSession::find_connected_leader() at the last response.
+    NodeId leader_id = 0;
     std::map<FileHandle, Watch> watches;
     absl::btree_set<FileHandle> unregistered_handles;
     std::vector<uint64_t> handled_change_ids;
@@ -44,6 +49,8 @@ class FileWatcher {
     WaitQueue has_work;
   };
 
+  Task<Result<proto::UpdateWatchesResponse>> send_request(
+      PartitionId partition_id, const proto::UpdateWatchesRequest& request);
   void handle_notification(const proto::WatchNotification& notification);
   Task<void> acknowledge_change(Task<void> handler, PartitionId partition_id, uint64_t change_id);
   void add_acknowledgement(PartitionId partition_id, uint64_t change_id);
@@ -53,6 +60,7 @@ class FileWatcher {
   void record_response(PartitionState& partition, const proto::UpdateWatchesRequest& request,
                        const proto::UpdateWatchesResponse& response);
 
+  RpcClient& rpc_client_;
   Runtime& runtime_;
   MetadataSession& session_;
   std::map<PartitionId, PartitionState> partitions_;

@@ -53,6 +53,13 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_mutation(proto::Muta
   }
 }
 
+NodeId MetadataSession::find_connected_leader(PartitionId partition_id,
+                                              const RpcClient& rpc_client) const {
+  const std::optional<Peer> leader =
+      cluster_view_.find_peer(group_client_.get_presumed_leader(partition_id));
+  return leader && rpc_client.is_connected(*leader, Lane::kLatency) ? leader->node_id : 0;
+}
+
 bool MetadataSession::is_settled(PartitionId partition_id) const {
   const auto found = partitions_.find(partition_id);
   return found == partitions_.end() || found->second.unsettled_epochs.empty();

@@ -59,6 +59,9 @@ class MetadataSession {
   // Succeeds once the partition has replicated a mutation that changes nothing.
   Task<Result<void>> probe_partition(PartitionId partition_id, Deadline deadline);
 
+  // Returns the presumed leader, or 0 if there is no connection to it.
+  NodeId find_connected_leader(PartitionId partition_id, const RpcClient& rpc_client) const;
+
   uint64_t get_client_id() const { return client_id_; }
 
  private:

@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <sys/syscall.h>
 
 #include "client/lock_manager.h"
 #include "common/end_of_file_offset.h"
@@ -29,6 +30,8 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
                                    off_t offset, fuse_file_info file) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  const Range range{static_cast<uint64_t>(offset), offset + length};
+  std::optional<PageAccessQueue::Access> access;
   // Only a read into the page cache has no lock owner. Some kernels serve sendfile(2) and splice(2)
   // from there, without another request. EINVAL makes programs fall back to read(2).
   if (file.lock_owner == 0) {
@@ -36,9 +39,13 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     if (node->writer_count > 0) context.writable_mapping_node_ids.insert(node->node_id);
     const SystemCall call =
         co_await context.caller_inspector.read_system_call(request.get_caller().pid);
-    if (call.is_caching_without_mapping(node->handle.inode_id)) {
+    const bool is_kernel_copy =
+        call.number == SYS_copy_file_range && context.open_files.at(file.fh).is_kernel_copy_source;
+    if (!is_kernel_copy && call.is_caching_without_mapping(node->handle.inode_id)) {
       co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
     }
+    access.emplace(node->page_accesses, PageAccessQueue::Kind::kPageCache, range);
+    co_await access->wait_for_conflicts();
   } else if (std::exchange(context.open_files.at(file.fh).last_read_offset, offset) == offset) {
     // io_uring with offset -1 reads the same bytes again and again.
     const SystemCall call =
@@ -48,6 +55,7 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
   if (file.lock_owner == 0) {
+    node->page_accesses.record_page_read(range);
     node->shared_pages.record_contents(offset, length, node->writer_count > 0 ? data : Buffer());
     // The kernel takes a short read for the end of the file.
     if (data.size() < length) node->kernel_attributes.add_possible_size(offset + data.size());
@@ -67,6 +75,8 @@ struct WriteArguments {
   Buffer data;
   SetIdBits set_id_bits = SetIdBits::kKeep;
   bool may_be_buffered = true;
+  // Where the kernel expects an append to start.
+  uint64_t kernel_offset = UINT64_MAX;
 };
 
 // A buffered write could be committed after the loss or release of a lock on another file.
@@ -100,6 +110,7 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
     QFS_CO_RETURN_IF_ERROR(co_await file.write_buffer->flush_writes());
   }
   while (true) {
+    const TimePoint start_time = context.get_time();
     const size_t part_length = std::min(write.data.size(), sizer.get_part_length());
     const auto start_write = [&](Event* commit_gate) {
       return context.client.write_file(file.node->handle, write.offset, write.data,
@@ -107,11 +118,28 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
     };
     Result<WriteResult> result = co_await sizer.measure_write(
         write.data.size(), write_under_caller_locks(request, inode_id, start_write));
+    if (result && result->offset > write.kernel_offset) {
+      co_await context.open_file_updater.update_after_append(*file.node, result->version,
+                                                             start_time + kSizeUpdateTimeout);
+    }
     if (result) co_return Result<void>{};
     if (!has_error(result, ErrorCode::kOverloaded) || part_length <= WriteSizer::kMinPartLength) {
       co_return Failure(std::move(result.error()));
     }
   }
+}
+
+// `range` has the kernel's offsets, also for an append.
+Task<Result<void>> write_between_page_accesses(KernelRequest& request, MountNode& node,
+                                               WriteArguments write, Range range) {
+  const PageAccessQueue::Access access(node.page_accesses, PageAccessQueue::Kind::kDirectWrite,
+                                       range);
+  co_await access.wait_for_conflicts();
+  const Result<void> result = co_await request.run_attempts<write_atomically>(std::move(write));
+  if (result && request.get_context().writable_mapping_node_ids.contains(node.node_id)) {
+    node.page_accesses.record_direct_write(range);
+  }
+  co_return result;
 }
 
 // Returns the data of `first` and of the queued requests that continue it, which join `group`.
@@ -209,6 +237,7 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
                                     end_offset - split.written_offset);
   // The kernel's offset of an append is the size that it last saw, so the partition assigns it.
   write.offset = is_overwrite ? split.written_offset : kAppendOffset;
+  if (!is_overwrite) write.kernel_offset = split.written_offset;
   if (match->kind == WriteKind::kAmbiguous) {
     write.offset = split.written_offset | kEndOfFileOffsetFlag;
     write.may_be_buffered = false;
@@ -241,7 +270,8 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
       co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
     }
   }
-  const Result<void> result = co_await request.run_attempts<write_atomically>(std::move(write));
+  const Result<void> result = co_await write_between_page_accesses(
+      request, *node, std::move(write), {split.written_offset, end_offset});
   // A failed synchronous call has no further parts, so a write at its end offset is a new call.
   if (!is_overwrite && last_append)
     last_append->allows_next_part = result || call.is_synchronous_write();
@@ -329,9 +359,14 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   request.set_write_origin(context.open_files.at(write.open_handle).origin);
   const std::shared_ptr<void> page_write =
       context.open_file_updater.record_page_write(node->handle);
+  const PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageCache,
+                                       {write.offset, write.offset + write.data.size()});
+  co_await access.wait_for_conflicts();
   co_await wait_for_buffered_writes(*node);
+  const RangeSet ranges = node->page_accesses.remove_stale_ranges(
+      node->shared_pages.list_ranges_to_write(write.offset, write.data));
   Result<void> result;
-  for (const Range& range : node->shared_pages.list_ranges_to_write(write.offset, write.data)) {
+  for (const Range& range : ranges) {
     const Buffer data = write.data.get_slice(range.begin - write.offset, range.end - range.begin);
     result = co_await context.page_writer.write_pages(
         node->handle, range.begin, data,
@@ -363,6 +398,21 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t lengt
   dispatch_request<write_or_append>(request, std::move(write), file->flags);
 }
 
+// After the reply to a copy, the kernel discards the stores to the rest of its first and last page.
+// So if there can be any, this makes the kernel copy by ordinary writes, and returns true.
+bool delegate_copy_to_kernel(KernelRequest& request, uint64_t source_handle,
+                             const WriteArguments& write) {
+  MountContext& context = request.get_context();
+  const fuse_ino_t node_id = context.open_files.at(write.open_handle).node->node_id;
+  const bool is_aligned = (write.offset | write.data.size()) % getpagesize() == 0;
+  if (write.data.empty() || is_aligned || !context.writable_mapping_node_ids.contains(node_id)) {
+    return false;
+  }
+  context.open_files.at(source_handle).is_kernel_copy_source = true;
+  fuse_reply_err(request.get_raw_request(), EXDEV);
+  return true;
+}
+
 // Without this, the kernel would copy in writes of 64 KiB.
 KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t,
                                               off_t source_offset, fuse_file_info source,
@@ -379,7 +429,11 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
       .data = std::move(data),
       .set_id_bits = request.get_caller().uid != 0 ? SetIdBits::kClear : SetIdBits::kKeep,
       .may_be_buffered = false};
+  if (delegate_copy_to_kernel(request, source.fh, write)) co_return Result<void>{};
+  request.set_end_offset(write.offset + write.data.size());
   QFS_CO_RETURN_IF_ERROR(co_await write_atomically(request, write));
+  // The target's first page fault can have come meanwhile.
+  if (delegate_copy_to_kernel(request, source.fh, write)) co_return Result<void>{};
   co_return co_await reply_to_write(request, write, write.data.size());
 }
 
@@ -402,6 +456,7 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   co_await wait_for_buffered_writes(*node);
+  request.set_end_offset(offset + length);
   QFS_CO_RETURN_IF_ERROR(co_await context.client.allocate_range(
       node->handle, offset, length,
       {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,

@@ -20,9 +20,13 @@ void KernelAttributes::record_attributes(const FileAttributes& attributes, TimeP
       record_change();
     }
   }
-  if (request_time > last_write_time_) written_end_offset_ = 0;
+  write_replies_.erase(
+      write_replies_.begin(),
+      std::ranges::lower_bound(write_replies_, request_time, {}, &WriteReply::time));
+  const uint64_t written_end_offset =
+      write_replies_.empty() ? 0 : write_replies_.front().end_offset;
   const uint64_t old_size =
-      std::exchange(expected_size_, std::max(attributes.size, written_end_offset_));
+      std::exchange(expected_size_, std::max(attributes.size, written_end_offset));
   if (expected_size_ < old_size) {
     constexpr Duration kMaxWriteDuration = 10s;
     if (now >= truncation_overlap_end_time_) size_before_truncation_ = 0;
@@ -43,8 +47,12 @@ bool KernelAttributes::record_write(uint64_t end_offset, TimePoint now) {
   const bool may_keep_size = (end_offset > expected_size_ || !is_confirmed(change_count_)) &&
                              end_offset <= size_before_truncation_ &&
                              now < truncation_overlap_end_time_;
-  last_write_time_ = now;
-  written_end_offset_ = std::max(written_end_offset_, end_offset);
+  constexpr size_t kMaxWriteReplyCount = 16;
+  while (!write_replies_.empty() && write_replies_.back().end_offset <= end_offset) {
+    write_replies_.pop_back();
+  }
+  if (write_replies_.size() < kMaxWriteReplyCount) write_replies_.push_back({now, end_offset});
+  write_replies_.back().time = now;
   expected_size_ = std::max(expected_size_, end_offset);
   last_write_end_offset_ = end_offset;
   if (!may_keep_size) {

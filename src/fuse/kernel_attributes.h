@@ -55,14 +55,18 @@ class KernelAttributes {
   const PossibleSizes& get_possible_sizes() const { return possible_sizes_; }
 
  private:
+  struct WriteReply {
+    TimePoint time;
+    uint64_t end_offset = 0;
+  };
+
   FileAttributes latest_;
   // `latest_` includes every change that was acknowledged before the first.
   TimePoint request_time_;
   TimePoint response_time_;
   uint64_t expected_size_ = 0;
-  TimePoint last_write_time_;
-  // The highest since the last result that no write overlapped.
-  uint64_t written_end_offset_ = 0;
+  // Those that `latest_` may lack, by ascending time and descending end offset.
+  absl::InlinedVector<WriteReply, 1> write_replies_;
   // The kernel applies or discards a reply whenever its caller next runs.
   // Until that time, a write in progress may have been submitted within this former size.
   uint64_t size_before_truncation_ = 0;

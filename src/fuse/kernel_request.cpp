@@ -15,6 +15,7 @@ constexpr Duration kSignalPollInterval = 50ms;
 constexpr Duration kUninterruptedPollInterval = 1s;
 // A failure after this long is a timeout. Writes fail sooner, and have their own circuit breakers.
 constexpr Duration kMinTimeoutDuration = 3s;
+constexpr Duration kDirectoryProbeTimeout = 500ms;
 
 // Returns whether the kernel may hold an inode's lock during the request.
 bool may_hold_inode_lock(uint32_t opcode) {
@@ -70,6 +71,10 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
       node_id_(context_.session.get_request_header().nodeid),
       belongs_to_caller_(belongs_to_caller(context_.session.get_request_header())),
       scope_(runtime_) {
+  if (opcode_ == FUSE_LOOKUP) {
+    entry_.emplace(node_id_,
+                   reinterpret_cast<const char*>(&context_.session.get_request_header() + 1));
+  }
   link_.request = this;
   context_.pending_requests.push_back(link_);
   context_.request_counter.Increment();
@@ -84,8 +89,16 @@ void KernelRequest::start_handler(Handler handler) {
   if (context_.options.is_hard) {
     runtime_.schedule_at(*this, start_time_ + kUninterruptedPollInterval);
   } else if (follows_timeout()) {
-    return abort_handler({ErrorCode::kUnavailable, "a request on the inode has just timed out"});
+    const std::optional<EntryKey>& failed_entry = context_.recent_timeouts.at(node_id_).entry;
+    if (!failed_entry || failed_entry == entry_) {
+      return abort_handler({ErrorCode::kUnavailable, "a request on the inode has just timed out"});
+    }
+    return start_interruptible_handler(run_if_directory_is_available(std::move(handler)));
   }
+  start_interruptible_handler(std::move(handler));
+}
+
+void KernelRequest::start_interruptible_handler(Handler handler) {
   scope_.spawn(run_handler(std::move(handler)));
   fuse_req_interrupt_func(raw_request_, handle_interrupt, this);
 }
@@ -160,7 +173,23 @@ void KernelRequest::record_timeout() {
                  [now](const auto& entry) { return !entry.second.breaker.is_open(now); });
   MountContext::Timeout& timeout = context_.recent_timeouts[node_id_];
   timeout.thread_id = caller_.pid;
+  timeout.entry = entry_;
   timeout.breaker.record_failure(now);
+}
+
+KernelRequest::Handler KernelRequest::run_if_directory_is_available(Handler handler) {
+  const auto attributes = co_await run_with_deadline(
+      context_.client.get_attributes(context_.nodes.get_node(node_id_)->handle),
+      start_time_ + kDirectoryProbeTimeout);
+  if (attributes && (*attributes || !is_cluster_failure(attributes->error())))
+    co_return co_await handler;
+  MountContext::Timeout& timeout = context_.recent_timeouts[node_id_];
+  timeout.thread_id = caller_.pid;
+  timeout.entry.reset();
+  timeout.breaker.record_failure(runtime_.get_time());
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "a lookup in the directory has just timed out, and its partition does not answer");
 }
 
 Task<void> KernelRequest::run_handler(Handler handler) {

@@ -9,6 +9,7 @@
 #include "fuse/caller_locks.h"
 #include "fuse/failure_log.h"
 #include "fuse/kernel_session.h"
+#include "fuse/node_table.h"
 #include "io/task_scope.h"
 
 namespace quorumfs {
@@ -53,11 +54,14 @@ class KernelRequest final : private WorkItem {
   // Makes a failure of this request a failed write of `origin` in the log.
   void set_write_origin(const RequestOrigin& origin) { write_origin_ = origin; }
   RequestOrigin get_origin() const;
-  // Returns whether this is an unanswered setattr, fallocate or copy on the inode.
-  bool may_resize_file(InodeId inode_id) const {
+  // For a fallocate or copy, before its mutation.
+  void set_end_offset(uint64_t end_offset) { end_offset_ = end_offset; }
+  // Returns whether this is an unanswered setattr on the inode, or such a fallocate or copy whose
+  // range reaches `min_end_offset`.
+  bool may_resize_file(InodeId inode_id, uint64_t min_end_offset) const {
+    const bool has_range = opcode_ == FUSE_FALLOCATE || opcode_ == FUSE_COPY_FILE_RANGE;
     return raw_request_ != nullptr &&
-           (opcode_ == FUSE_SETATTR || opcode_ == FUSE_FALLOCATE ||
-            opcode_ == FUSE_COPY_FILE_RANGE) &&
+           (opcode_ == FUSE_SETATTR || (has_range && end_offset_ >= min_end_offset)) &&
            get_origin().inode_id == inode_id;
   }
   // Set by any signal to the caller.
@@ -69,12 +73,14 @@ class KernelRequest final : private WorkItem {
  private:
   explicit KernelRequest(fuse_req_t raw_request);
 
+  void start_interruptible_handler(Handler handler);
   bool should_retry(const Error& error);
   void reply_error(const Error& error);
   void release_caller(const Error& error);
   static void handle_interrupt(fuse_req_t raw_request, void* request);
   bool follows_timeout() const;
   void record_timeout();
+  Handler run_if_directory_is_available(Handler handler);
   Task<void> run_handler(Handler handler);
   void run() override;
 
@@ -87,7 +93,10 @@ class KernelRequest final : private WorkItem {
   const uint32_t opcode_;
   const fuse_ino_t node_id_;
   const bool belongs_to_caller_;
+  // Present in a lookup.
+  std::optional<EntryKey> entry_;
   std::optional<RequestOrigin> write_origin_;
+  uint64_t end_offset_ = 0;
   bool is_repeated_ = false;
   Link link_;
   Event interrupted_;

@@ -20,6 +20,7 @@ KernelRequest::Handler remove_link(KernelRequest& request, EntryKey entry,
     removal->answered.set();
   };
   QFS_CO_RETURN_IF_ERROR(co_await mutation);
+  if (node) node->last_link = {};
   if (link_count > 1) context.session.write_next_reply_immediately();
   co_return request.reply_success();
 }

@@ -46,11 +46,13 @@ struct OpenFile {
   // Present if the handle can read or has requested a lock. The kernel releases a handle only after
   // its last mapping.
   FileClaim claim;
-  // Present if the handle can read. See OpenFileUpdater.
+  // Present if calls through the handle can depend on the kernel's size. See OpenFileUpdater.
   std::shared_ptr<void> watch;
   // Keyed by thread id.
   std::map<pid_t, SplitWrite> split_writes;
   std::optional<off_t> last_read_offset;
+  // The mount has left a copy from this handle to the kernel, which can need the page cache.
+  bool is_kernel_copy_source = false;
 };
 
 // The entries that one descriptor has listed. Their offsets do not expire while it is open.
@@ -117,6 +119,8 @@ struct MountContext {
   // Per node, the latest request that timed out.
   struct Timeout {
     pid_t thread_id = 0;
+    // Of a lookup, which can time out although its directory is available.
+    std::optional<EntryKey> entry;
     CircuitBreaker breaker;
   };
   absl::flat_hash_map<fuse_ino_t, Timeout> recent_timeouts;

@@ -9,6 +9,7 @@
 
 #include "client/file_types.h"
 #include "fuse/kernel_attributes.h"
+#include "fuse/page_access_queue.h"
 #include "fuse/shared_pages.h"
 #include "fuse/truncation_filter.h"
 #include "fuse/write_buffer.h"
@@ -78,6 +79,8 @@ struct MountNode {
   InodeId parent_inode_id = 0;
   // The earlier values of `entry` of a file with several links. The oldest is first.
   std::vector<EntryKey> other_entries;
+  // The directory and name of the last lookup of such a file from outside the PID namespace.
+  std::pair<InodeId, std::string> last_link;
   // The kernel has been told of this entry, and may have moved the directory there.
   std::optional<EntryKey> offered_entry;
   // A parent to which DirectoryRelocator cannot move the directory.
@@ -100,6 +103,7 @@ struct MountNode {
   // A reply has allowed the kernel to resolve a name to this node without a lookup.
   bool may_have_cached_entry = false;
   SharedPages shared_pages;
+  PageAccessQueue page_accesses;
   // Present while the file is open for buffered writes.
   std::weak_ptr<WriteBuffer> write_buffer;
   // Empty while the file is not open.

@@ -14,9 +14,9 @@ constexpr Duration kMappedUpdateInterval = 5s;
 constexpr Duration kResizePollInterval = 20ms;
 constexpr Duration kRetryDelay = 200ms;
 
-bool has_pending_resize(MountContext& context, InodeId inode_id) {
+bool has_pending_resize(MountContext& context, InodeId inode_id, uint64_t min_end_offset) {
   return std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
-    return link.request->may_resize_file(inode_id);
+    return link.request->may_resize_file(inode_id, min_end_offset);
   });
 }
 
@@ -54,31 +54,39 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
 
   FileState& get_file() { return *file_; }
 
-  Task<void> handle_change(std::optional<proto::WatchedFileState> state) override {
-    const bool has_changed = !state || state->has_write_lease() ||
-                             state->version() != file_->attributes.version ||
-                             state->ctime_ns() != file_->attributes.ctime_ns;
-    if (has_changed) {
-      if (file_->change_count == file_->applied_count) {
-        updater_.tasks_.spawn(updater_.run_updates(file_));
-      }
-      ++file_->change_count;
-      file_->defer_overlapping_update(updater_.context_.get_time());
+  Task<void> handle_registration(const proto::WatchedFileState& state) override {
+    if (state.has_write_lease() || state.version() != file_->attributes.version ||
+        state.ctime_ns() != file_->attributes.ctime_ns) {
+      updater_.record_change(file_);
     }
-    return wait_for_update(updater_.context_, file_, file_->change_count);
+    return wait_for_update(updater_.context_, file_,
+                           std::make_shared<uint64_t>(file_->change_count), 0);
+  }
+
+  Task<void> handle_change(const proto::WatchNotification& notification) override {
+    updater_.record_change(file_);
+    const auto change_count = std::make_shared<uint64_t>(file_->change_count);
+    if (const auto node = updater_.context_.nodes.find_node(file_->attributes.handle);
+        notification.is_truncation() && node && node->writer_count > 0) {
+      *change_count = UINT64_MAX;
+      updater_.tasks_.spawn(updater_.record_change_after_writes(file_, node, change_count));
+    }
+    return wait_for_update(updater_.context_, file_, change_count, notification.end_offset());
   }
 
  private:
   static Task<void> wait_for_update(MountContext& context, std::shared_ptr<FileState> file,
-                                    uint64_t change_count) {
+                                    std::shared_ptr<const uint64_t> change_count,
+                                    uint64_t end_offset) {
     const auto may_acknowledge = [&] {
-      return file->applied_count >= change_count || !file->is_open ||
+      return file->applied_count >= *change_count || !file->is_open ||
              context.get_time() < file->deferral_end_time;
     };
     while (!co_await file->progressed.wait_until(may_acknowledge,
                                                  context.get_time() + kResizePollInterval)) {
       // The kernel ignores the update until that request ends, which may wait for the other mount.
-      if (has_pending_resize(context, file->attributes.handle.inode_id)) co_return;
+      // So one of the two must not wait: the one whose request extends the file at least as far.
+      if (has_pending_resize(context, file->attributes.handle.inode_id, end_offset)) co_return;
     }
   }
 
@@ -117,6 +125,27 @@ bool OpenFileUpdater::should_keep_pages(const MountNode& node) const {
          node.kernel_attributes.is_confirmed(node.kernel_attributes.get_change_count());
 }
 
+Task<bool> OpenFileUpdater::verify_cached_pages(const MountNode& node) {
+  if (!should_keep_pages(node)) co_return false;
+  const std::shared_ptr<Watch> watch = watches_.at(node.handle).lock();
+  // A former leader can answer too, and lack this version.
+  const uint64_t known_version = node.kernel_attributes.get_latest().version;
+  const Result<proto::WatchedFileState> state = co_await watcher_->fetch_file_state(node.handle);
+  const bool is_current = state && !state->has_write_lease() && state->version() >= known_version;
+  co_return is_current && state->last_remote_version() <= watch->get_file().attributes.version;
+}
+
+Task<void> OpenFileUpdater::update_after_append(const MountNode& node, uint64_t version,
+                                                Deadline deadline) {
+  const auto found = watches_.find(node.handle);
+  if (found == watches_.end()) co_return;
+  const std::shared_ptr<Watch> watch = found->second.lock();
+  if (watch->get_file().attributes.version >= version) co_return;
+  TaskScope scope(context_.client.get_runtime());
+  scope.spawn(watch->handle_change({}));
+  co_await scope.join(deadline);
+}
+
 void OpenFileUpdater::protect_pages(const MountNode& node) {
   if (should_keep_pages(node)) context_.session.discard_earlier_attribute_replies(node.node_id);
 }
@@ -129,6 +158,24 @@ std::shared_ptr<void> OpenFileUpdater::record_page_write(FileHandle handle) {
   if (!page_write) file.page_write = page_write = std::make_shared<bool>();
   file.defer_overlapping_update(context_.get_time());
   return page_write;
+}
+
+void OpenFileUpdater::record_change(const std::shared_ptr<FileState>& file) {
+  if (file->change_count == file->applied_count) tasks_.spawn(run_updates(file));
+  ++file->change_count;
+  file->defer_overlapping_update(context_.get_time());
+}
+
+// A write that was committed before a truncation raises the kernel's size whenever its caller next
+// runs. The wait is not part of an update, because the write can wait for another mount, and that
+// mount's write for an update.
+Task<void> OpenFileUpdater::record_change_after_writes(std::shared_ptr<FileState> file,
+                                                       std::shared_ptr<MountNode> node,
+                                                       std::shared_ptr<uint64_t> change_count) {
+  co_await context_.attribute_refresher.wait_for_inode_lock(node, context_.get_time());
+  node->kernel_attributes.record_change();
+  record_change(file);
+  *change_count = file->change_count;
 }
 
 Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {

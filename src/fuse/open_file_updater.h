@@ -25,8 +25,13 @@ class OpenFileUpdater {
   // Returns whether `node` may have a writable mapping, and no known change by another client. An
   // open or a new mtime must then not drop its pages, which loses the data of a read(2) into them.
   bool should_keep_pages(const MountNode& node) const;
+  // The same, but the partition's leader must confirm that the watch has missed no change.
+  Task<bool> verify_cached_pages(const MountNode& node);
   // Call it directly before a reply to a LOOKUP or GETATTR of `node`.
   void protect_pages(const MountNode& node);
+  // For an append that was committed as `version` beyond the kernel's size, because of changes that
+  // can precede the watch.
+  Task<void> update_after_append(const MountNode& node, uint64_t version, Deadline deadline);
   // Keep the result while pages of a mapping are being written.
   [[nodiscard]] std::shared_ptr<void> record_page_write(FileHandle handle);
 
@@ -34,6 +39,11 @@ class OpenFileUpdater {
   struct FileState;
   class Watch;
 
+  void record_change(const std::shared_ptr<FileState>& file);
+  // Sets `change_count` to the number of that change.
+  Task<void> record_change_after_writes(std::shared_ptr<FileState> file,
+                                        std::shared_ptr<MountNode> node,
+                                        std::shared_ptr<uint64_t> change_count);
   Task<void> run_updates(std::shared_ptr<FileState> file);
   Task<Result<void>> update_kernel(FileState& file);
 

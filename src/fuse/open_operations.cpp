@@ -13,11 +13,19 @@ constexpr int kMaxCreateAttemptCount = 100;
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 
+// RWF_APPEND by a caller that cannot be inspected writes at the kernel's size.
+Task<bool> needs_watch(KernelRequest& request, int flags) {
+  if (is_readable(flags)) co_return true;
+  if ((flags & O_APPEND) != 0) co_return false;
+  const SystemCall call =
+      co_await request.get_context().caller_inspector.read_system_call(request.get_caller().pid);
+  co_return !call.is_inspectable;
+}
+
 // Sets the fields of `file` for the reply that the caller sends next.
 void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode>& node,
                    fuse_file_info& file, std::shared_ptr<void> watch) {
   MountContext& context = request.get_context();
-  const bool keeps_pages = context.open_file_updater.should_keep_pages(*node);
   const RequestOrigin origin{node->handle.inode_id, request.get_caller().uid,
                              request.get_caller().pid};
   OpenFile open_file{.node = node, .origin = origin, .watch = std::move(watch)};
@@ -47,7 +55,6 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   node->recent_lookup.reset();
   // The page cache would split writes and serve reads without validation.
   file.direct_io = 1;
-  file.keep_cache = keeps_pages;
   file.fh = context.next_open_handle++;
   context.open_files[file.fh] = std::move(open_file);
   context.session.get_clone().set_open_file_count(context.open_files.size());
@@ -89,8 +96,9 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   if (node_id != node->node_id) {
     co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
   }
+  file.keep_cache = co_await context.open_file_updater.verify_cached_pages(*node);
   std::shared_ptr<void> watch;
-  if (is_readable(file.flags)) {
+  if (co_await needs_watch(request, file.flags)) {
     FileAttributes attributes = node->kernel_attributes.get_latest();
     watch = co_await context.open_file_updater.watch_file(attributes);
     // The watch does not report the changes that a lookup has recorded since the getattr.
@@ -149,7 +157,9 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
                           co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
                                                        name, mode, file.flags));
   std::shared_ptr<void> watch;
-  if (is_readable(file.flags)) watch = co_await context.open_file_updater.watch_file(attributes);
+  if (co_await needs_watch(request, file.flags)) {
+    watch = co_await context.open_file_updater.watch_file(attributes);
+  }
   const fuse_entry_param entry =
       make_created_entry(request, {parent, name}, attributes, request_time);
   const std::shared_ptr<MountNode> node = context.nodes.get_node(entry.ino);
@@ -182,6 +192,7 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   if (is_writable(file.flags)) {
     if (--open_file.node->writer_count == 0) {
       open_file.node->shared_pages.record_contents(0, UINT64_MAX);
+      open_file.node->page_accesses.clear_stale_ranges();
       context.writable_mapping_node_ids.erase(open_file.node->node_id);
     }
     context.last_mutation_time = context.get_time();

@@ -7,8 +7,6 @@ namespace {
 
 constexpr size_t kMaxWatchCount = 1 << 22;
 constexpr Duration kSessionTimeout = 3 * kWatchRenewalInterval;
-// An acknowledgement within this fraction of the timeout does not count as a delay.
-constexpr int kToleratedDelayDivisor = 30;
 // A kernel computes the size after its append from the size before it, which misses the appends of
 // other clients that are committed first. This covers the time for which an append can be buffered.
 constexpr Duration kAppendOverlapPeriod = 15s;
@@ -24,6 +22,17 @@ proto::WatchedFileState read_file_state(const PartitionTables& tables, FileHandl
   return state;
 }
 
+uint64_t get_end_offset(const proto::MutationRequest& request) {
+  if (request.has_allocate_range()) {
+    return request.allocate_range().offset() + request.allocate_range().length();
+  }
+  if (!request.has_commit_write() || request.commit_write().is_append()) return UINT64_MAX;
+  uint64_t end_offset = request.commit_write().offset();
+  for (const proto::Extent& extent : request.commit_write().extents())
+    end_offset += extent.length();
+  return end_offset;
+}
+
 }  // namespace
 
 FileWatchTable::FileWatchTable(Runtime& runtime, Partition& partition, RpcServer& rpc_server,
@@ -33,11 +42,12 @@ FileWatchTable::FileWatchTable(Runtime& runtime, Partition& partition, RpcServer
       partition_id_(partition.get_tables().partition_id),
       rpc_server_(rpc_server),
       timeout_(timeout),
+      registration_deadline_(runtime.get_time() + timeout),
       timeout_counter_(runtime.get_metrics().get_counter(
           "metadata_watch_timeouts_total",
           "Times that a mount did not acknowledge the change of an open file in time")),
       tasks_(runtime) {
-  partition_.set_file_change_handler(std::bind_front(&FileWatchTable::notify_watchers, this));
+  partition_.set_file_change_handler(std::bind_front(&FileWatchTable::handle_file_change, this));
 }
 
 FileWatchTable::~FileWatchTable() {
@@ -50,9 +60,7 @@ FileWatchTable::~FileWatchTable() {
 Task<void> FileWatchTable::expire_sessions() {
   while (true) {
     co_await runtime_.sleep_for(kWatchRenewalInterval);
-    timed_out_client_ids_.clear();
     for (const auto& [client_id, session] : Sessions(sessions_)) {
-      session->total_delay = 0s;
       if (runtime_.get_time() - session->renewal_time > kSessionTimeout) end_session(client_id);
     }
   }
@@ -67,13 +75,7 @@ Result<proto::UpdateWatchesResponse> FileWatchTable::update_watches(
   session.renewal_time = runtime_.get_time();
   session.connection_id = connection_id;
   for (const uint64_t change_id : request.acknowledged_change_ids()) {
-    const auto change = session.unacknowledged_change_ids.extract(change_id);
-    if (!change) continue;
-    const TimePoint delay_start_time =
-        std::max(change.mapped() + timeout_ / kToleratedDelayDivisor, session.delay_end_time);
-    if (runtime_.get_time() <= delay_start_time) continue;
-    session.delay_end_time = runtime_.get_time();
-    session.total_delay += session.delay_end_time - delay_start_time;
+    session.unacknowledged_change_ids.erase(change_id);
   }
   session.acknowledged.notify_all();
   for (const proto::WatchedFile& file : request.removed_files()) {
@@ -89,9 +91,13 @@ Result<proto::UpdateWatchesResponse> FileWatchTable::update_watches(
   for (const proto::WatchedFile& file : request.added_files()) {
     const FileHandle handle = decode_watched_file(file);
     session.handles.insert(handle);
-    watches_.try_emplace({handle, client_id});
-    *response.add_states() = read_file_state(partition_.get_tables(), handle);
+    proto::WatchedFileState& state = *response.add_states();
+    state = read_file_state(partition_.get_tables(), handle);
+    const Watch& watch =
+        watches_.try_emplace({handle, client_id}, Watch{state.version()}).first->second;
+    state.set_last_remote_version(watch.last_remote_version);
   }
+  if (!request.added_files().empty()) watch_added_.notify_all();
   return response;
 }
 
@@ -102,7 +108,8 @@ std::vector<std::pair<FileHandle, uint64_t>> FileWatchTable::list_affected_watch
   for (auto watch = watches_.lower_bound({{inode_id, generation}, 0});
        watch != watches_.end() && watch->first.first.inode_id == inode_id; ++watch) {
     if (watch->first.second != request.session().client_id() ||
-        (request.commit_write().is_append() && runtime_.get_time() < watch->second)) {
+        (request.commit_write().is_append() &&
+         runtime_.get_time() < watch->second.append_overlap_end_time)) {
       keys.push_back(watch->first);
     }
   }
@@ -115,13 +122,47 @@ std::shared_ptr<Event> FileWatchTable::find_pending_change(
   return found == pending_changes_.end() ? nullptr : found->second;
 }
 
+void FileWatchTable::handle_file_change(InodeId inode_id, const proto::MutationRequest& request) {
+  proto::InodeRecord buffer;
+  const proto::InodeRecord* inode = partition_.get_tables().inodes.find_inode(inode_id, buffer);
+  if (inode == nullptr) return;
+  const proto::InodeAttributes& attributes = inode->attributes();
+  const FileHandle handle{inode_id, attributes.generation()};
+  const uint64_t client_id = request.session().client_id();
+  for (auto watch = watches_.lower_bound({handle, 0});
+       watch != watches_.end() && watch->first.first == handle; ++watch) {
+    if (watch->first.second != client_id) watch->second.last_remote_version = attributes.version();
+  }
+  if (!may_lack_watches(handle)) return notify_watchers(handle.inode_id, request);
+  pending_changes_.try_emplace({client_id, request.session().sequence()},
+                               std::make_shared<Event>());
+  tasks_.spawn(notify_after_registrations(handle, request));
+}
+
+// Claims are replicated, but do not name their client.
+bool FileWatchTable::may_lack_watches(FileHandle handle) const {
+  return runtime_.get_time() < registration_deadline_ &&
+         std::cmp_less(std::distance(watches_.lower_bound({handle, 0}),
+                                     watches_.upper_bound({handle, UINT64_MAX})),
+                       partition_.get_tables().retained_files.get_claim_count(handle));
+}
+
+Task<void> FileWatchTable::notify_after_registrations(FileHandle handle,
+                                                      proto::MutationRequest request) {
+  co_await watch_added_.wait_until([&] { return !may_lack_watches(handle); },
+                                   registration_deadline_);
+  notify_watchers(handle.inode_id, request);
+}
+
 void FileWatchTable::notify_watchers(InodeId inode_id, const proto::MutationRequest& request) {
   const auto keys = list_affected_watches(inode_id, request);
-  if (keys.empty()) return;
   const MutationId mutation_id{request.session().client_id(), request.session().sequence()};
+  if (keys.empty()) return finish_change(mutation_id);
   proto::WatchNotification notification;
   notification.set_partition_id(partition_id_);
   notification.set_change_id(runtime_.get_random());
+  notification.set_is_truncation(request.set_attributes().has_size() || request.has_create_inode());
+  notification.set_end_offset(get_end_offset(request));
   Sessions notified_sessions;
   for (const auto& [handle, client_id] : keys) {
     const auto session = sessions_.find(client_id);
@@ -133,13 +174,10 @@ void FileWatchTable::notify_watchers(InodeId inode_id, const proto::MutationRequ
       continue;
     }
     if (client_id != mutation_id.first) {
-      watches_.at({handle, client_id}) = runtime_.get_time() + kAppendOverlapPeriod;
+      watches_.at({handle, client_id}).append_overlap_end_time =
+          runtime_.get_time() + kAppendOverlapPeriod;
     }
-    // A kernel sends one append at a time, so the delays of queued ones add up.
-    if (session->second->total_delay >= timeout_ || timed_out_client_ids_.contains(client_id))
-      continue;
-    session->second->unacknowledged_change_ids.emplace(notification.change_id(),
-                                                       runtime_.get_time());
+    session->second->unacknowledged_change_ids.insert(notification.change_id());
     notified_sessions.insert(*session);
   }
   pending_changes_.try_emplace(mutation_id, std::make_shared<Event>());
@@ -155,9 +193,12 @@ Task<void> FileWatchTable::wait_for_acknowledgements(MutationId mutation_id, uin
     const auto is_acknowledged = [&] { return !change_ids.contains(change_id); };
     if (co_await session->acknowledged.wait_until(is_acknowledged, deadline)) continue;
     timeout_counter_.Increment();
-    timed_out_client_ids_.insert(client_id);
     end_session(client_id);
   }
+  finish_change(mutation_id);
+}
+
+void FileWatchTable::finish_change(MutationId mutation_id) {
   if (const auto change = pending_changes_.extract(mutation_id)) change.mapped()->set();
 }
 

@@ -16,8 +16,7 @@ namespace quorumfs {
 // change that the partition applies.
 class FileWatchTable {
  public:
-  // A client that has not acknowledged a notification after `timeout` loses its session. One
-  // whose delays add up to `timeout` is not awaited for the rest of a renewal interval.
+  // A client that has not acknowledged a notification after `timeout` loses its session.
   FileWatchTable(Runtime& runtime, Partition& partition, RpcServer& rpc_server, Duration timeout);
   FileWatchTable(const FileWatchTable&) = delete;
   ~FileWatchTable();
@@ -43,16 +42,24 @@ class FileWatchTable {
     uint64_t connection_id = 0;
     TimePoint renewal_time;
     absl::btree_set<FileHandle> handles;
-    // With the time of the notification.
-    absl::btree_map<uint64_t, TimePoint> unacknowledged_change_ids;
+    absl::btree_set<uint64_t> unacknowledged_change_ids;
     WaitQueue acknowledged;
-    // For how long its acknowledgements were late in this renewal interval, and until when.
-    Duration total_delay{0};
-    TimePoint delay_end_time;
   };
   // By client id.
   using Sessions = std::map<uint64_t, std::shared_ptr<Session>>;
 
+  struct Watch {
+    // The file's version at the registration, or after the last change by another client.
+    uint64_t last_remote_version = 0;
+    // Until then, the client is also notified of its own appends.
+    TimePoint append_overlap_end_time;
+  };
+
+  void handle_file_change(InodeId inode_id, const proto::MutationRequest& request);
+  // Returns whether a client that had a watch at the previous leader may be about to register it.
+  bool may_lack_watches(FileHandle handle) const;
+  Task<void> notify_after_registrations(FileHandle handle, proto::MutationRequest request);
+  void finish_change(MutationId mutation_id);
   void notify_watchers(InodeId inode_id, const proto::MutationRequest& request);
   Task<void> wait_for_acknowledgements(MutationId mutation_id, uint64_t change_id,
                                        Sessions sessions);
@@ -63,12 +70,13 @@ class FileWatchTable {
   const PartitionId partition_id_;
   RpcServer& rpc_server_;
   const Duration timeout_;
+  // Until then, the change of a claimed file waits for the watches of the previous leader.
+  const Deadline registration_deadline_;
+  WaitQueue watch_added_;
   prometheus::Counter& timeout_counter_;
   Sessions sessions_;
-  // In this renewal interval.
-  absl::btree_set<uint64_t> timed_out_client_ids_;
-  // By file and client id. Until that time, the client is also notified of its own appends.
-  absl::btree_map<std::pair<FileHandle, uint64_t>, TimePoint> watches_;
+  // By file and client id.
+  absl::btree_map<std::pair<FileHandle, uint64_t>, Watch> watches_;
   std::map<MutationId, std::shared_ptr<Event>> pending_changes_;
   TaskScope tasks_;
 };

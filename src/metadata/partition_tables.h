@@ -13,8 +13,8 @@
 
 namespace quorumfs {
 
-// Called with each inode whose contents or attributes a request has changed. It must not use the
-// tables.
+// Called with each inode whose contents or attributes a request has changed. It must not change
+// the tables.
 using FileChangeHandler = std::function<void(InodeId, const proto::MutationRequest&)>;
 
 // The tables over one partition's store, which its operations share.

@@ -247,6 +247,22 @@ def test_io_uring_append_whose_entry_is_reused_overwrites_nothing(shared_cluster
 
 
 @requires_io_uring
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the request equals one at offset 0")
+def test_io_uring_writes_at_the_file_offset_whose_entries_are_reused(shared_cluster, paths):
+    expected = b""
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        for data in (b"first", b"second"):
+            try:
+                write_before_inspection(shared_cluster, descriptor, -1, 0,
+                                        lambda ring: ring._entry.write(bytes(64)), data)
+                expected += data
+            except OSError as error:
+                assert error.errno == errno.EOPNOTSUPP
+    contents = paths[1].read_bytes()
+    check_known_issue(contents == expected, f"the file has {contents}")
+
+
+@requires_io_uring
 @pytest.mark.parametrize("header", [b"", b"h" * 65536], ids=["empty", "after_append"])
 def test_io_uring_writes_out_of_order_whose_entries_are_reused(shared_cluster, paths, header):
     blocks = [bytes([index]) * 4096 for index in range(7)]

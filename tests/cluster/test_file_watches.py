@@ -9,6 +9,7 @@ import signal
 import sys
 import termios
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -17,19 +18,24 @@ from conftest import run_cluster
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from library_support import run_python_program
-from local_cluster import wait_until
+from local_cluster import has_active_thread, wait_until
 from mount_support import open_descriptor, run_as_user
 from mount_variants import mount_directory, repeat_in_background
+from test_monitoring import list_metrics_addresses
+
+LONG_TIMEOUT_SETTINGS = {
+    "metadata.watch_timeout_ms": 20_000, "client.write_timeout_ms": 30_000,
+    "client.operation_timeout_ms": 30_000,
+    "replication.leader_balancing": False, "controller.replica_balancing": False,
+    "replication.election_timeout_ms": 3000, "replication.slow_leader_threshold_ms": 0,
+    "replication.active_election_timeout_ms": 0,
+}
 
 
 @pytest.fixture(scope="module", params=[False, True], ids=["default", "write_leases"])
 def shared_cluster(request):
     """No reader times out and no leader changes in this cluster, even on a loaded machine."""
-    settings = {"metadata.watch_timeout_ms": 20_000, "client.write_timeout_ms": 30_000,
-                "client.operation_timeout_ms": 30_000, "client.use_write_leases": request.param,
-                "replication.leader_balancing": False, "controller.replica_balancing": False,
-                "replication.election_timeout_ms": 3000, "replication.slow_leader_threshold_ms": 0,
-                "replication.active_election_timeout_ms": 0}
+    settings = LONG_TIMEOUT_SETTINGS | {"client.use_write_leases": request.param}
     with run_cluster(node_count=14, mount_count=2, settings=settings) as cluster:
         yield cluster
 
@@ -101,6 +107,20 @@ def test_size_includes_the_concurrent_appends_of_both_mounts(shared_directories)
             assert [count_readable_bytes(reader) for reader in readers] == [size, size]
 
 
+def test_size_is_current_after_an_open_during_an_append(shared_directories):
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(10):
+            local, remote = (directory / str(index) for directory in shared_directories)
+            with open(local, "ab", 0) as appender:
+                remote.write_bytes(b"r")
+                append = executor.submit(appender.write, bytes(4_000_000))
+                time.sleep(index * 0.001)
+                with open_descriptor(local, os.O_RDONLY) as reader:
+                    size = append.result(60) + 1
+                    # An append of over 1 s does not wait for the update.
+                    wait_until(lambda: count_readable_bytes(reader) == size)
+
+
 def test_size_is_current_after_competing_creations(shared_directories):
     def open_and_append(path):
         start_time = time.monotonic()
@@ -152,7 +172,6 @@ def test_concurrent_truncations_do_not_wait_for_each_other(shared_directories):
             list(executor.map(os.ftruncate, [first, second], [size, size + 100], timeout=19))
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel ignores sizes meanwhile")
 def test_size_is_current_after_concurrent_allocations(shared_directories):
     with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as first, \
             open_descriptor(shared_directories[1] / "file", os.O_RDWR) as second, \
@@ -160,12 +179,25 @@ def test_size_is_current_after_concurrent_allocations(shared_directories):
         for size in range(2, 20, 2):
             list(executor.map(os.posix_fallocate, [first, second], [0, 0], [size - 1, size],
                               timeout=60))
-            first_size = count_readable_bytes(first)
-            wait_until(lambda: count_readable_bytes(first) == size)
-            check_known_issue(first_size == size, "the kernel had the old size")
+            assert [count_readable_bytes(first), count_readable_bytes(second)] == [size, size]
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the writer raises the size afterwards")
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel ignores sizes meanwhile")
+def test_size_is_current_during_a_concurrent_truncation(shared_directories):
+    def truncate_and_read_size(descriptor, size, other_descriptor):
+        os.ftruncate(descriptor, size)
+        return count_readable_bytes(other_descriptor)
+
+    with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as first, \
+            open_descriptor(shared_directories[1] / "file", os.O_RDWR) as second, \
+            ThreadPoolExecutor(2) as executor:
+        for index in range(1, 10):
+            sizes = [index, index + 100]
+            results = executor.map(truncate_and_read_size, [first, second], sizes, [second, first],
+                                   timeout=60)
+            check_known_issue(set(results) <= set(sizes), "the kernel had the old size")
+
+
 def test_size_is_current_after_a_truncation_beside_a_write(shared_directories):
     with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as writer, \
             open_descriptor(shared_directories[1] / "file", os.O_WRONLY) as truncator, \
@@ -175,8 +207,18 @@ def test_size_is_current_after_a_truncation_beside_a_write(shared_directories):
             time.sleep(index % 10 * 0.0005)
             os.ftruncate(truncator, index)
             write.result(60)
-            check_known_issue(count_readable_bytes(writer) == os.fstat(truncator).st_size,
-                              "the kernel had another size")
+            assert count_readable_bytes(writer) == os.fstat(truncator).st_size
+
+
+@pytest.mark.parametrize("variant", ["pid_namespace", "no_ptrace"])
+def test_rwf_append_of_an_uninspectable_caller_follows_other_appends(
+    shared_cluster, shared_directories, variant
+):
+    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
+            open_descriptor(directory / "file", os.O_WRONLY | os.O_CREAT) as descriptor:
+        (shared_directories[1] / "file").write_bytes(b"second")
+        os.pwritev(descriptor, [b" first"], 0, os.RWF_APPEND)
+    assert (shared_directories[1] / "file").read_bytes() == b"second first"
 
 
 def test_truncating_open_of_the_library_updates_the_size(shared_cluster, shared_directories):
@@ -190,6 +232,16 @@ def test_truncating_open_of_the_library_updates_the_size(shared_cluster, shared_
             os.pwrite(descriptor, b"data", 0)
             run_python_program(shared_cluster, program, f"/{shared_directories[0].name}/{name}")
             assert count_readable_bytes(descriptor) == 0
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="st_ino lacks the generation")
+def test_recreated_file_has_another_inode_number(shared_cluster, shared_directories):
+    program = "import sys, quorumfs; quorumfs.FileSystem().recreate(sys.argv[1]).close()"
+    path = shared_directories[0] / "file"
+    path.touch()
+    old_status = path.stat()
+    run_python_program(shared_cluster, program, f"/{shared_directories[0].name}/file")
+    check_known_issue(not os.path.samestat(old_status, path.stat()), "st_ino is unchanged")
 
 
 @pytest.mark.parametrize("variant", ["rw", "pid_namespace"])
@@ -277,9 +329,7 @@ def test_paused_mount_does_not_report_the_old_size(open_file_in_private_cluster)
     check_known_issue(first_size == 4, "the kernel had the old size")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a slow mount is awaited for 0.3 s in 5")
-def test_slow_mount_does_not_report_the_old_size(open_file_in_private_cluster):
-    cluster, reader, writer = open_file_in_private_cluster
+def slow_down_first_mount(cluster):
     process_id = cluster.get_pid(0, "client")
 
     def pause_reader():
@@ -288,33 +338,94 @@ def test_slow_mount_does_not_report_the_old_size(open_file_in_private_cluster):
         os.kill(process_id, signal.SIGCONT)
         time.sleep(0.01)
 
+    return repeat_in_background(pause_reader)
+
+
+def test_slow_mount_does_not_report_the_old_size(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1],
+                            settings=LONG_TIMEOUT_SETTINGS | {"metadata.watch_timeout_ms": 1000})
     stale_count = 0
-    with repeat_in_background(pause_reader):
-        for size in range(2, 41):
+    with open_descriptor(cluster.mounts[1] / "file", os.O_WRONLY | os.O_CREAT) as writer, \
+            open_descriptor(cluster.mounts[0] / "file", os.O_RDONLY) as reader, \
+            slow_down_first_mount(cluster):
+        for size in range(1, 41):
             write_until_acknowledged(writer, bytes(size))
             stale_count += count_readable_bytes(reader) != size
-    wait_until(lambda: count_readable_bytes(reader) == 40)
-    check_known_issue(stale_count == 0, f"the kernel had {stale_count} old sizes")
+    # On an overloaded machine, a single update can exceed the timeout.
+    assert stale_count == 0 or sum_counter(cluster, "metadata_watch_timeouts_total") > 0
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="each queued append awaits the reader")
+def test_concurrent_appends_beside_a_slow_reader_meet_the_deadline(open_file_in_private_cluster):
+    cluster, _, writer = open_file_in_private_cluster
+    fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND)
+    with slow_down_first_mount(cluster), ThreadPoolExecutor(64) as executor:
+        seconds = max(executor.map(write_until_acknowledged, [writer] * 64, [b"x"] * 64))
+    check_known_issue(seconds <= 2, f"an append took {seconds:.2f} s")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a new leader has no watches")
 def test_size_is_current_after_a_leader_failure(open_file_in_private_cluster):
     cluster, reader, writer = open_file_in_private_cluster
-    cluster.kill_nodes(cluster.get_leader_indexes()[:1])
+    cluster.pause_nodes(cluster.get_leader_indexes()[:1])
     write_until_acknowledged(writer, b"data")
     first_size = count_readable_bytes(reader)
     wait_until(lambda: count_readable_bytes(reader) == 4)
     check_known_issue(first_size == 4, "the kernel had the old size")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="an open trusts the lost watch")
 def test_open_refreshes_a_writable_mapping_after_a_leader_failure(open_file_in_private_cluster):
     cluster, _, writer = open_file_in_private_cluster
     path = cluster.mounts[0] / "file"
     with open_descriptor(path, os.O_RDWR) as descriptor, \
             mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE) as mapping:
         assert mapping[:] == b"x"
-        cluster.kill_nodes(cluster.get_leader_indexes()[:1])
+        # Unlike a kill, this closes no connection.
+        cluster.pause_nodes(cluster.get_leader_indexes()[:1])
         write_until_acknowledged(writer, b"y")
         assert path.read_bytes() == b"y"
-        check_known_issue(mapping[:] == b"y", "the mapping had the old byte")
+        assert mapping[:] == b"y"
+
+
+def sum_counter(cluster, name):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    total = 0
+    for address in list_metrics_addresses(cluster):
+        with opener.open(f"http://{address}/metrics", timeout=30) as response:
+            total += sum(float(line.split()[-1]) for line in response.read().decode().splitlines()
+                         if line.startswith(f"quorumfs_{name}"))
+    return total
+
+
+def test_mount_that_has_timed_out_loses_its_next_session_too(start_cluster):
+    """Otherwise it would not register again after a notification that is lost."""
+    cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1],
+                            settings=LONG_TIMEOUT_SETTINGS | {"metadata.watch_timeout_ms": 100})
+    process_id = cluster.get_pid(0, "client")
+    for index in range(4):
+        with open_descriptor(cluster.mounts[1] / str(index), os.O_WRONLY | os.O_CREAT) as writer, \
+                open_descriptor(cluster.mounts[0] / str(index), os.O_RDONLY) as reader:
+            os.kill(process_id, signal.SIGSTOP)
+            try:
+                wait_until(lambda: not has_active_thread(process_id))
+                write_until_acknowledged(writer, b"x")
+            finally:
+                os.kill(process_id, signal.SIGCONT)
+            wait_until(lambda: count_readable_bytes(reader) == 1)
+    assert sum_counter(cluster, "metadata_watch_timeouts_total") >= 3
+
+
+def test_size_of_a_claimed_file_is_current_after_the_leader_exits(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1],
+                            settings=LONG_TIMEOUT_SETTINGS)
+    with open_descriptor(cluster.mounts[1] / "file", os.O_WRONLY | os.O_CREAT) as writer, \
+            open_descriptor(cluster.mounts[0] / "file", os.O_RDONLY) as reader:
+        wait_until(lambda: sum_counter(cluster, "metadata_claim_updates_total"))
+        # This commits the claim too.
+        os.fchmod(writer, 0o600)
+        for size, signal_number in enumerate([signal.SIGKILL, signal.SIGTERM], 1):
+            process_id = cluster.get_pid(cluster.get_leader_indexes()[0])
+            os.kill(process_id, signal_number)
+            wait_until(lambda: not has_active_thread(process_id))
+            write_until_acknowledged(writer, bytes(size))
+            assert count_readable_bytes(reader) == size

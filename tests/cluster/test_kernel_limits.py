@@ -14,8 +14,9 @@ import pytest
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import FORK_CONTEXT, add_mount, expect_errno, open_descriptor, start_process
-from mount_variants import mount_directory, repeat_in_background
+from mount_variants import mount_directory
 from test_large_writes import LENGTH, count_torn_files
+from test_mappings_beside_calls import PLAIN_READ, count_lost_bytes, map_again
 from test_page_writes import map_file, pytestmark as requires_shared_mappings
 from test_system_calls import APPEND_FLAGS
 
@@ -27,14 +28,18 @@ def container_directories(shared_cluster, shared_directories):
         yield [directory, shared_directories[1]]
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the request equals that of a pwrite")
-def test_rwf_append_of_an_uninspectable_caller_follows_other_appends(container_directories):
-    first_path, second_path = (directory / "file" for directory in container_directories)
-    with open_descriptor(first_path, os.O_WRONLY | os.O_CREAT) as descriptor:
-        second_path.write_bytes(b"second")
-        os.pwritev(descriptor, [b" first"], 0, os.RWF_APPEND)
-    contents = second_path.read_bytes()
-    check_known_issue(contents == b"second first", f"the file has {contents}")
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the request equals that of a pwrite")
+def test_rwf_append_of_an_uninspectable_caller_keeps_concurrent_appends(container_directories):
+    def append_bytes(directory):
+        with open_descriptor(directory / "file", os.O_WRONLY) as descriptor:
+            for _ in range(30):
+                os.pwritev(descriptor, [b"x"], 0, os.RWF_APPEND)
+
+    (container_directories[1] / "file").touch()
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(append_bytes, container_directories, timeout=120))
+    size = (container_directories[1] / "file").stat().st_size
+    check_known_issue(size == 60, f"the file has {size} of 60 bytes")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="no request marks the end of a call")
@@ -58,24 +63,8 @@ def test_store_without_a_lock_keeps_the_other_bytes_of_its_page(shared_directori
 
 @requires_shared_mappings
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel drops pinned pages")
-@pytest.mark.parametrize("call", ["open", "mmap"])
-def test_read_into_a_mapping_is_stored_beside_another_call(shared_directories, call):
-    source_path, target_path = (shared_directories[0] / name for name in ("source", "target"))
-    block_bytes, length = 1 << 20, 16 << 20
-    source_path.write_bytes(b"n" * block_bytes)
-    target_path.touch()
-    os.truncate(target_path, length)
-
-    def use_target():
-        with open(target_path, "rb") if call == "open" else map_file(target_path):
-            time.sleep(0.01)
-
-    with repeat_in_background(use_target), map_file(target_path) as (_, mapping), \
-            open_descriptor(source_path, os.O_RDONLY) as source, memoryview(mapping) as view:
-        for offset in range(0, length, block_bytes):
-            assert os.preadv(source, [view[offset:offset + block_bytes]], 0) == block_bytes
-            mapping.flush()
-    lost_count = length - (shared_directories[1] / "target").read_bytes().count(b"n")
+def test_read_of_an_uninspectable_caller_into_a_mapping_is_stored(container_directories):
+    lost_count = count_lost_bytes(container_directories, PLAIN_READ, map_again)
     check_known_issue(lost_count == 0, f"{lost_count} bytes are lost")
 
 

@@ -77,7 +77,6 @@ def test_mount_deletes_a_blocked_file_but_reports_no_size(cluster):
             assert list(mount_point.iterdir()) == []
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the call may have been queued")
 def test_timeout_of_one_name_fails_no_other_call_in_its_directory(cluster):
     cut_power_during_append(cluster)
     with run_nodes(cluster, range(13)), ThreadPoolExecutor(1) as executor:
@@ -85,7 +84,6 @@ def test_timeout_of_one_name_fails_no_other_call_in_its_directory(cluster):
         with add_mount(cluster) as (mount_point, _):
             subprocess.run(["stat", mount_point / "log"], timeout=60)
             error = executor.submit((mount_point / "other").mkdir).exception(60)
-    check_known_issue(not isinstance(error, OSError), f"mkdir failed: {error}")
     assert error is None
 
 

@@ -76,6 +76,19 @@ def test_one_of_two_renames_of_a_hard_link_succeeds(directories):
     check_competing_renames(directories, create_with_two_links, os.rename)
 
 
+@pytest.mark.parametrize("directories", ["pid_namespace"], indirect=True)
+def test_one_of_two_renames_of_a_hard_link_to_an_earlier_name_succeeds(directories):
+    def create_under_target_name(path):
+        target = directories[1] / "new" / path.name
+        os.mknod(target)
+        os.link(target, path.with_suffix(".link"))
+        (directories[0] / "new" / path.name).stat()
+        target.rename(path)
+        (directories[0] / "old" / path.name).stat()
+
+    check_competing_renames(directories, create_under_target_name, os.rename)
+
+
 @pytest.mark.parametrize("directories", [
     mark_known_race("pid_namespace", "a second kernel inode would not connect to the first"),
 ], indirect=True)

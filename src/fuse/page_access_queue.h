@@ -1,0 +1,48 @@
+#pragma once
+
+#include <list>
+
+#include "common/range_set.h"
+#include "io/sync.h"
+
+namespace quorumfs {
+
+// Keeps the page writes of one file's mappings from undoing the mount's direct writes.
+//
+// The kernel drops the pages of a direct write before and after it. A page that is faulted in
+// between the two can lack the write, and a store makes the kernel write all of that page.
+class PageAccessQueue {
+ public:
+  enum class Kind { kPageCache, kDirectWrite };
+
+  // A read or write of the page cache, or a direct write, for as long as it exists.
+  class Access {
+   public:
+    Access(PageAccessQueue& queue, Kind kind, Range range);
+    Access(const Access&) = delete;
+    ~Access();
+
+    // Waits for the earlier accesses of the other kind that overlap this one.
+    Task<void> wait_for_conflicts() const;
+
+   private:
+    PageAccessQueue& queue_;
+    const Kind kind_;
+    const Range range_;
+    const std::list<const Access*>::iterator position_;
+  };
+
+  void record_page_read(Range range);
+  void record_direct_write(Range range);
+  // Call it when the file can no longer have dirty pages.
+  void clear_stale_ranges() { stale_ranges_ = {}; }
+  // Returns the parts of `ranges` that no direct write has replaced since their page was read.
+  RangeSet remove_stale_ranges(const std::vector<Range>& ranges) const;
+
+ private:
+  std::list<const Access*> accesses_;
+  WaitQueue access_ended_;
+  RangeSet stale_ranges_;
+};
+
+}  // namespace quorumfs

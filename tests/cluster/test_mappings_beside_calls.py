@@ -1,0 +1,122 @@
+"""Shared mappings whose pages the kernel drops during a read or write of the same mount."""
+
+import fcntl
+import mmap
+import os
+import random
+import subprocess
+import sys
+import time
+
+import pytest
+
+from history_checker import system_calls
+from mount_support import open_descriptor
+from mount_variants import repeat_in_background
+from test_page_writes import map_file, pytestmark  # noqa: F401
+
+requires_invalidation_after_writes = pytest.mark.skipif(
+    not system_calls.has_kernel_version(7, 0), reason="older kernels can keep a page after a write"
+)
+# A new program has no queue of AIO or io_uring, which another test may have left in this process.
+FILL_PROGRAM = """
+import mmap, os, sys
+source, target = open(sys.argv[1], "rb", 0), open(sys.argv[2], "r+b")
+mapping = mmap.mmap(target.fileno(), 0)
+for offset in range(0, 1 << 19, 1 << 17):
+    view = memoryview(mapping)[offset:offset + (1 << 17)]
+    assert {read_expression} == len(view)
+    mapping.flush()
+"""
+PLAIN_READ = "source.readinto(view)"
+VECTORED_READ = "os.preadv(source.fileno(), [view[:5000], view[5000:]], offset)"
+
+
+def map_again(descriptor):
+    mmap.mmap(descriptor, 1).close()
+
+
+def lock_file(descriptor):
+    fcntl.flock(descriptor, fcntl.LOCK_SH)
+
+
+def extend_file(descriptor):
+    os.ftruncate(descriptor, os.fstat(descriptor).st_size + 1)
+
+
+def count_lost_bytes(directories, read_expression, call, mount_index=0):
+    """Fill a mapping by `read_expression`, beside call(descriptor) on its file."""
+    data = random.randbytes(1 << 19)
+    (directories[0] / "source").write_bytes(data)
+    (directories[0] / "target").write_bytes(bytes(len(data)))
+
+    def use_target():
+        with open_descriptor(directories[mount_index] / "target", os.O_RDWR) as descriptor:
+            call(descriptor)
+        time.sleep(0.001)
+
+    with repeat_in_background(use_target):
+        subprocess.run([sys.executable, "-c", FILL_PROGRAM.format(read_expression=read_expression),
+                        directories[0] / "source", directories[0] / "target"],
+                       check=True, timeout=300)
+    stored = (directories[1] / "target").read_bytes()[:len(data)]
+    return sum(actual != expected for actual, expected in zip(stored, data, strict=True))
+
+
+@pytest.mark.parametrize("read_expression, call, mount_index", [
+    (PLAIN_READ, map_again, 0), (VECTORED_READ, lock_file, 0),
+    (VECTORED_READ, extend_file, 0), (PLAIN_READ, extend_file, 1),
+], ids=["mmap", "lock", "resize", "remote_resize"])
+def test_read_into_a_mapping_is_stored_beside_another_call(
+    shared_directories, read_expression, call, mount_index
+):
+    assert count_lost_bytes(shared_directories, read_expression, call, mount_index) == 0
+
+
+def test_short_read_of_several_requests_changes_only_its_bytes_of_a_mapping(shared_directories):
+    data = random.randbytes((4 << 20) + 5000)
+    (shared_directories[0] / "source").write_bytes(data)
+    (shared_directories[0] / "target").write_bytes(b"." * (5 << 20))
+    private_buffer = bytearray(100)
+    with map_file(shared_directories[0] / "target") as (_, mapping), memoryview(mapping) as view, \
+            open_descriptor(shared_directories[0] / "source", os.O_RDONLY) as source:
+        assert os.preadv(source, [view[1:11], private_buffer, view[20:]], 3) == len(data) - 3
+    assert private_buffer == data[13:113]
+    expected = (b"." + data[3:13] + b"." * 9 + data[113:]).ljust(5 << 20, b".")
+    assert (shared_directories[1] / "target").read_bytes() == expected
+
+
+@requires_invalidation_after_writes
+def test_stores_keep_the_writes_of_their_mount_to_the_same_page(shared_directories):
+    path = shared_directories[0] / "file"
+    path.write_bytes(bytes(200))
+
+    def store_first_byte():
+        mapping[0] = 1
+        time.sleep(0.0001)
+
+    with map_file(path) as (descriptor, mapping):
+        with repeat_in_background(store_first_byte):
+            for offset in range(1, 200):
+                os.pwrite(descriptor, b"w", offset)
+        mapping[199] = 2
+    assert (shared_directories[1] / "file").read_bytes() == b"\1" + b"w" * 198 + b"\2"
+
+
+@requires_invalidation_after_writes
+def test_copy_keeps_the_stores_to_the_rest_of_its_page(shared_directories):
+    source_path, target_path = (shared_directories[0] / name for name in ("source", "target"))
+    source_path.write_bytes(b"c" * 100)
+    target_path.write_bytes(bytes(200))
+
+    def copy_source():
+        assert os.copy_file_range(source, target, 100, 0, 200) == 100
+
+    with map_file(target_path) as (target, mapping), \
+            open_descriptor(source_path, os.O_RDONLY) as source:
+        assert mapping[0] == 0
+        with repeat_in_background(copy_source):
+            for offset in range(200):
+                mapping[offset] = 1
+                time.sleep(0.001)
+    assert (shared_directories[1] / "target").read_bytes() == b"\1" * 200 + b"c" * 100
