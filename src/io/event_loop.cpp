@@ -107,9 +107,6 @@ EventLoop::EventLoop() : Runtime(generate_seed()), state_(std::make_unique<State
 }
 
 EventLoop::~EventLoop() {
-  if (state_->signal_watch) {
-    for (const int signal_number : kTerminationSignals) std::signal(signal_number, SIG_DFL);
-  }
   // These use `state_` while they are destroyed.
   state_->network.reset();
   state_->posted_functions.clear();
@@ -265,6 +262,7 @@ void EventLoop::handle_termination_signals(std::function<void()> handler) {
                                  ::eventfd_read(get_signal_descriptor(), &signal_count);
                                  handler();
                                });
+  // These outlive the loop, so that another signal does not interrupt the exit of the process.
   for (const int signal_number : kTerminationSignals) std::signal(signal_number, record_signal);
 }
 

@@ -105,7 +105,7 @@ def run_node(config_path):
         finally:
             process.terminate()
             process.send_signal(signal.SIGINT)
-    assert process.returncode == 0
+    assert process.returncode == 0, f"the node exited with {process.returncode}"
 
 
 @contextlib.contextmanager
