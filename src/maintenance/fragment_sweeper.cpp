@@ -188,10 +188,12 @@ Task<void> FragmentSweeper::drain_queue(NodeId node_id) {
   deletions_finished_.notify_all();
 }
 
-Task<Result<SegmentId>> FragmentSweeper::sweep_page(NodeId node_id, SegmentId start_id) {
+Task<Result<SegmentId>> FragmentSweeper::sweep_page(NodeId node_id, SegmentId start_id,
+                                                    bool& is_partial) {
   QFS_CO_ASSIGN_OR_RETURN(
       const proto::ListFragmentsResponse page,
       co_await list_and_adopt_fragments(context_, node_id, start_id, kPageLength));
+  is_partial |= page.is_partial();
   std::vector<proto::FragmentId> orphans;
   for (const proto::FragmentId& fragment : page.fragments()) {
     if (is_orphan(node_id, fragment)) orphans.push_back(fragment);
@@ -209,11 +211,15 @@ Task<Result<SegmentId>> FragmentSweeper::sweep_page(NodeId node_id, SegmentId st
 Task<void> FragmentSweeper::sweep_node(NodeId node_id) {
   requested_nodes_.erase(node_id);
   Result<SegmentId> start_id = 0;
+  bool is_partial = false;
   do {
-    start_id = co_await sweep_page(node_id, *start_id);
+    start_id = co_await sweep_page(node_id, *start_id, is_partial);
   } while (start_id && *start_id != 0);
-  if (start_id) swept_nodes_.insert(node_id);
-  if (!start_id && context_.view.find_node(node_id) != nullptr) request_sweep(node_id);
+  // An unavailable disk may have locations that the table lacks.
+  const bool is_complete =
+      start_id && !(is_partial && context_.table.get_header().has_stale_locations());
+  if (is_complete) swept_nodes_.insert(node_id);
+  if (!is_complete && context_.view.find_node(node_id) != nullptr) request_sweep(node_id);
 }
 
 Task<void> FragmentSweeper::sweep_requested_nodes() {
@@ -234,8 +240,10 @@ Task<void> FragmentSweeper::sweep_periodically() {
         context_.runtime.add_jitter(context_.options.reclamation_interval));
     const auto map = context_.view.get_map();
     const proto::NodeRecord& node = map->nodes(static_cast<int>(node_index % map->nodes_size()));
-    start_id =
-        node.has_storage_role() ? (co_await sweep_page(node.node_id(), start_id)).value_or(0) : 0;
+    bool is_partial = false;
+    start_id = node.has_storage_role()
+                   ? (co_await sweep_page(node.node_id(), start_id, is_partial)).value_or(0)
+                   : 0;
     if (start_id == 0) ++node_index;
   }
 }

@@ -42,8 +42,9 @@ class FragmentSweeper {
   Task<Result<std::vector<proto::FragmentId>>> exclude_referenced_fragments(
       NodeId node_id, std::vector<proto::FragmentId> fragments);
   Task<void> drain_queue(NodeId node_id);
-  // Returns where the next page starts, or 0 after the last page.
-  Task<Result<SegmentId>> sweep_page(NodeId node_id, SegmentId start_id);
+  // Returns where the next page starts, or 0 after the last page. Sets `is_partial` if the node
+  // lacks a disk.
+  Task<Result<SegmentId>> sweep_page(NodeId node_id, SegmentId start_id, bool& is_partial);
   Task<void> sweep_node(NodeId node_id);
   Task<void> sweep_nodes(std::vector<NodeId> node_ids);
   // Sweeps each full node once, for the deletions that earlier leaders did not finish.

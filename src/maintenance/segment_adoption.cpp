@@ -71,11 +71,13 @@ std::vector<proto::SegmentUpdate> plan_adoptions(const SegmentTable& table, Node
 }
 
 Task<Result<void>> adopt_node_locations(const LeaderContext& context, NodeId node_id) {
+  Result<void> result;
   for (SegmentId start_id = 0;;) {
     QFS_CO_ASSIGN_OR_RETURN(
         const proto::ListFragmentsResponse page,
         co_await list_and_adopt_fragments(context, node_id, start_id, kPageLength));
-    if (!page.has_more() || page.fragments().empty()) co_return Result<void>();
+    if (page.is_partial()) result = make_error(ErrorCode::kUnavailable, "a disk is unavailable");
+    if (!page.has_more() || page.fragments().empty()) co_return result;
     start_id = page.fragments().rbegin()->segment_id() + 1;
   }
 }

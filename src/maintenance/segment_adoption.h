@@ -21,7 +21,7 @@ Task<Result<proto::ListFragmentsResponse>> list_and_adopt_fragments(const Leader
                                                                     uint32_t limit);
 
 // Does that for all fragments of all storage nodes. Clears SegmentTableHeader.has_stale_locations
-// if every node has answered.
+// if every node has answered for all its disks.
 Task<void> adopt_all_locations(const LeaderContext& context);
 
 }  // namespace quorumfs

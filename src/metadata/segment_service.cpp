@@ -149,10 +149,11 @@ Task<Result<proto::GetSegmentCountsResponse>> handle_get_segment_counts(
     const uint64_t fragment_count = table.get_node(node_id).fragment_count();
     if (fragment_count == 0 && table.get_header().has_stale_locations() &&
         !is_node_swept(replica.get_group_id(), node_id)) {
-      co_return make_error(
-          ErrorCode::kUnavailable,
-          "partition {} has not listed the fragments of node {:016x} since its restore or recovery",
-          replica.get_group_id(), node_id);
+      co_return make_error(ErrorCode::kUnavailable,
+                           "partition {} has not listed the fragments of node {:016x} since its "
+                           "restore or recovery; "
+                           "the node must run, and its disks must work or be replaced",
+                           replica.get_group_id(), node_id);
     }
     response.add_fragment_counts(fragment_count);
   }

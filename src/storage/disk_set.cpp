@@ -39,13 +39,16 @@ Result<void> DiskSet::check_health() const {
                     failed_disk->check_health().error().message);
 }
 
+bool DiskSet::has_recently_replaced_disk() const {
+  return options_.has_replaced_disk && runtime_.get_time() - start_time_ < options_.dead_timeout;
+}
+
 UnlistedRanges DiskSet::find_unlisted_ranges(FragmentKey key) const {
   const auto has_timed_out = [&](TimePoint outage_start_time) {
     return runtime_.get_time() - outage_start_time >= options_.dead_timeout;
   };
-  UnlistedRanges result = options_.has_replaced_disk && !has_timed_out(start_time_)
-                              ? UnlistedRanges::kOnDeadDisk
-                              : UnlistedRanges::kNone;
+  UnlistedRanges result =
+      has_recently_replaced_disk() ? UnlistedRanges::kOnDeadDisk : UnlistedRanges::kNone;
   for (size_t i = 0; i < disks_.size(); ++i) {
     const StorageDisk* disk = disks_[i].get();
     if (disk != nullptr && disk->get_store().has_unreadable_blocks(key)) {

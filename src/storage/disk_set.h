@@ -33,6 +33,8 @@ class DiskSet {
   // By disk index. Null for a disk that could not be opened.
   const std::vector<std::unique_ptr<StorageDisk>>& get_disks() const { return disks_; }
 
+  // True for one dead timeout after such a start, because the old disk may only be unmounted.
+  bool has_recently_replaced_disk() const;
   // Unless this is kNone, a range that the node does not list may still exist.
   UnlistedRanges find_unlisted_ranges(FragmentKey key) const;
 

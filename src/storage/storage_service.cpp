@@ -330,7 +330,8 @@ class DiskStorageService final : public StorageService {
     const SegmentId first = std::max(request.start_segment_id(), make_segment_id(owner, 0, 0));
     const SegmentId last = make_segment_id(owner, 0, 0) + (make_segment_id(1, 0, 0) - 1);
     proto::ListFragmentsResponse response;
-    response.set_is_partial(get_status().failed_disk_count > 0);
+    response.set_is_partial(get_status().failed_disk_count > 0 ||
+                            disks_.has_recently_replaced_disk());
     if (first > last) co_return response;
     const size_t limit = request.limit() == 0 ? kMaxListingLimit
                                               : std::min<size_t>(request.limit(), kMaxListingLimit);

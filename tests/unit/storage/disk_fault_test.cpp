@@ -2,6 +2,7 @@
 
 #include "io/journal_format.h"
 #include "storage/fragment_index.h"
+#include "storage/methods.h"
 #include "storage_cluster.h"
 #include "support/disk_faults.h"
 
@@ -236,6 +237,19 @@ TEST_F(DiskFaultTest, OtherDisksWorkAfterOneFailsReturnsOrIsReplaced) {
   EXPECT_EQ(get_value(run(get_client().list_fragments(1, 7))).size(), kCount);
   for (uint32_t i = 0; i < kCount; ++i) get_value(run(get_client().delete_fragment(get_key(i))));
   EXPECT_EQ(get_status().used_bytes, 0);
+}
+
+TEST_F(DiskFaultTest, ListingIsPartialForADeadTimeoutAfterADiskIsReplaced) {
+  options.has_replaced_disk = true;
+  get_value(start_node());
+  const auto is_listing_partial = [&] {
+    StorageClient& node = get_client();
+    return get_value(run(node.client.call(node.peer, kListFragments, {}, node.get_deadline())))
+        .is_partial();
+  };
+  EXPECT_TRUE(is_listing_partial());
+  simulator.run_for(options.dead_timeout);
+  EXPECT_FALSE(is_listing_partial());
 }
 
 TEST_F(DiskFaultTest, FullNodeRefusesClientsButKeepsReserveUsable) {
