@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/checksum.h"
+#include "common/log.h"
 
 namespace quorumfs {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr uint64_t kTransferBytes = 1 << 20;
+// More indicate a failure of the whole disk.
+constexpr size_t kMaxUnreadableBlockCount = 16;
 // Positions and sequence numbers below this limit cannot overflow.
 constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 
@@ -38,6 +41,25 @@ Result<Buffer> read_blocks(File& file, uint64_t offset, size_t length) {
                        file.read(offset, {buffer.get_mutable_data(), length}));
   std::memset(buffer.get_mutable_data() + read_bytes, 0, length - read_bytes);
   return buffer;
+}
+
+// Unreadable blocks read as zeros, and their ring offsets are added to `unreadable_offsets`.
+Result<Buffer> read_ring_blocks(File& file, uint64_t begin, uint64_t end,
+                                std::vector<uint64_t>& unreadable_offsets) {
+  Result<Buffer> result = read_blocks(file, kJournalRingOffset + begin, end - begin);
+  if (!has_error(result, ErrorCode::kIoError)) return result;
+  Buffer blocks = allocate_zeroed(end - begin);
+  for (uint64_t offset = begin; offset < end; offset += kJournalBlockBytes) {
+    result = read_blocks(file, kJournalRingOffset + offset, kJournalBlockBytes);
+    if (result) {
+      std::memcpy(blocks.get_mutable_data() + (offset - begin), result->data(), result->size());
+    } else if (unreadable_offsets.size() == kMaxUnreadableBlockCount) {
+      return result;
+    } else {
+      unreadable_offsets.push_back(offset);
+    }
+  }
+  return blocks;
 }
 
 uint32_t compute_superblock_checksum(const JournalSuperblock& superblock) {
@@ -77,8 +99,8 @@ Result<JournalSuperblock> read_superblock(File& file) {
 
 // Returns the headers that may belong to unreleased batches, in position order. It examines every
 // block, because a valid batch after a damaged one distinguishes corruption from a torn write.
-Result<std::vector<JournalBatchHeader>> find_batch_headers(File& file,
-                                                           const JournalSuperblock& superblock) {
+Result<std::vector<JournalBatchHeader>> find_batch_headers(
+    File& file, const JournalSuperblock& superblock, std::vector<uint64_t>& unreadable_offsets) {
   QFS_ASSIGN_OR_RETURN(const uint64_t file_size, file.get_size());
   if (file_size < kJournalRingOffset + superblock.ring_bytes) {
     return make_error(ErrorCode::kCorruption, "journal has {} bytes, expected {}", file_size,
@@ -88,7 +110,7 @@ Result<std::vector<JournalBatchHeader>> find_batch_headers(File& file,
   for (uint64_t begin = 0; begin < superblock.ring_bytes; begin += kTransferBytes) {
     const uint64_t end = std::min(begin + kTransferBytes, superblock.ring_bytes);
     QFS_ASSIGN_OR_RETURN(const Buffer blocks,
-                         read_blocks(file, kJournalRingOffset + begin, end - begin));
+                         read_ring_blocks(file, begin, end, unreadable_offsets));
     for (uint64_t offset = begin; offset < end; offset += kJournalBlockBytes) {
       const auto header = load_value<JournalBatchHeader>(blocks.get_view(), offset - begin);
       if (header.journal_id == superblock.journal_id &&
@@ -166,7 +188,9 @@ Result<RecoveredJournal> replay_journal_file(File& file, const JournalReplayHand
   RecoveredJournal recovered;
   QFS_ASSIGN_OR_RETURN(recovered.superblock, read_superblock(file));
   const JournalSuperblock& superblock = recovered.superblock;
-  QFS_ASSIGN_OR_RETURN(const auto headers, find_batch_headers(file, superblock));
+  std::vector<uint64_t> unreadable_offsets;
+  QFS_ASSIGN_OR_RETURN(const auto headers,
+                       find_batch_headers(file, superblock, unreadable_offsets));
 
   uint64_t end_position = superblock.start_position;
   uint64_t last_sequence = 0;
@@ -190,6 +214,20 @@ Result<RecoveredJournal> replay_journal_file(File& file, const JournalReplayHand
                                         superblock.released_sequence, follows_gap, handler));
     end_position = header.position + blocks.size();
     recovered.batches.push_back({last_sequence, end_position});
+  }
+  // A read error may be transient, so it must not discard a batch. A further batch would start at
+  // `end_position` or with the next lap.
+  const uint64_t ring_bytes = superblock.ring_bytes;
+  for (const uint64_t offset : unreadable_offsets) {
+    const uint64_t distance =
+        (offset + ring_bytes - superblock.start_position % ring_bytes) % ring_bytes;
+    if (offset == 0 || superblock.start_position + distance <= end_position) {
+      return make_error(ErrorCode::kIoError,
+                        "the journal block at offset {} is unreadable and may hold records",
+                        kJournalRingOffset + offset);
+    }
+    QFS_LOG_WARNING("the unused journal block at offset {} is unreadable",
+                    kJournalRingOffset + offset);
   }
   return recovered;
 }

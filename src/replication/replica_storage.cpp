@@ -63,8 +63,8 @@ ReplicaStorage::ReplicaStorage(Runtime& runtime, Disk& disk, std::function<void(
 
 Result<std::vector<StoredReplica>> ReplicaStorage::open(const ReplicationOptions& options) {
   QFS_RETURN_IF_ERROR(disk_.create_directory(kDirectory));
-  QFS_RETURN_IF_ERROR(update_restart_reserve(disk_, kReservePath, options.restart_reserve_bytes));
-  QFS_ASSIGN_OR_RETURN(store_, disk_.open_key_value_store(kStorePath));
+  QFS_ASSIGN_OR_RETURN(store_, open_store_with_reserve(disk_, kStorePath, kReservePath,
+                                                       options.restart_reserve_bytes));
   QFS_RETURN_IF_ERROR(check_format_version());
   QFS_ASSIGN_OR_RETURN(ReplicasByInstance replicas, read_descriptors());
   QFS_RETURN_IF_ERROR(open_journal(options.journal_bytes, replicas));

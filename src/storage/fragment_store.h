@@ -144,10 +144,14 @@ class FragmentStore {
   Task<Result<void>> replace_index();
 
   // fragment_store_recovery.cpp
+  struct ReplayState {
+    std::set<FragmentKey> synced_files;
+    std::map<FragmentKey, RangeSet> unreadable_blocks;
+  };
   Result<void> recover(NodeId node_id);
-  Result<void> replay_record(const JournalRecord& record, std::set<FragmentKey>& synced_files);
+  Result<void> replay_record(const JournalRecord& record, ReplayState& state);
   Result<void> replay_direct_write(const FragmentPointer& fragment, Range blocks,
-                                   std::set<FragmentKey>& synced_files);
+                                   ReplayState& state);
 
   Runtime& runtime_;
   Disk& disk_;

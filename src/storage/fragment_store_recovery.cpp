@@ -11,6 +11,29 @@ namespace {
 
 // Gives 4 MiB with the default journal, and less on the small disks of tests.
 constexpr uint64_t kRestartReserveDivisor = 32;
+// Of blocks in a direct write, and of fragments. More indicate a failure of the whole disk.
+constexpr size_t kMaxUnreadableCount = 16;
+
+// Returns those of `blocks` whose reads give an I/O error.
+Result<RangeSet> verify_blocks(Disk& disk, FragmentKey key, const RangeSet& blocks,
+                               RangeSet& damaged_blocks) {
+  FragmentFileReader reader(disk, key, CacheMode::kBypassPageCache);
+  const auto read_blocks = [&](const RangeSet& part) {
+    return reader.read_blocks(part, [](Range, const char*) {}, damaged_blocks);
+  };
+  RangeSet unreadable_blocks;
+  if (read_blocks(blocks)) return unreadable_blocks;
+  size_t unreadable_count = 0;
+  for (const Range& block : list_blocks(blocks)) {
+    const Result<void> result = read_blocks(RangeSet(block));
+    if (result) continue;
+    if (!has_error(result, ErrorCode::kIoError) || ++unreadable_count > kMaxUnreadableCount) {
+      return Failure(result.error());
+    }
+    unreadable_blocks.add(block);
+  }
+  return unreadable_blocks;
+}
 
 bool is_record_valid(const FragmentRecordHeader& header, size_t data_length) {
   using Kind = FragmentRecordHeader::Kind;
@@ -31,9 +54,9 @@ Result<std::unique_ptr<FragmentStore>> FragmentStore::open(Runtime& runtime, Dis
                                                            FragmentDirectory& directory,
                                                            DamageHandler damage_handler) {
   QFS_RETURN_IF_ERROR(create_storage_directories(disk));
-  QFS_RETURN_IF_ERROR(update_restart_reserve(disk, "storage/reserve",
-                                             options.journal_bytes / kRestartReserveDivisor));
-  QFS_ASSIGN_OR_RETURN(auto key_value_store, disk.open_key_value_store(kIndexPath));
+  QFS_ASSIGN_OR_RETURN(auto key_value_store,
+                       open_store_with_reserve(disk, kIndexPath, "storage/reserve",
+                                               options.journal_bytes / kRestartReserveDivisor));
   std::unique_ptr<FragmentStore> store(new FragmentStore(runtime, disk, disk_index, options,
                                                          std::move(key_value_store), directory,
                                                          std::move(damage_handler)));
@@ -51,20 +74,22 @@ Result<void> FragmentStore::recover(NodeId node_id) {
     directory_.add_entry(key, disk_index_);
     return true;
   }));
-  std::set<FragmentKey> synced_files;
-  QFS_ASSIGN_OR_RETURN(journal_,
-                       Journal::open(runtime_, disk_, "storage/journal", options_.journal_bytes,
-                                     [&](const JournalRecord& record) {
-                                       return replay_record(record, synced_files);
-                                     }));
+  ReplayState state;
+  QFS_ASSIGN_OR_RETURN(
+      journal_,
+      Journal::open(runtime_, disk_, "storage/journal", options_.journal_bytes,
+                    [&](const JournalRecord& record) { return replay_record(record, state); }));
   QFS_ASSIGN_OR_RETURN(const DiskUsage usage, disk_.get_usage());
   space_.set_file_system_free_bytes(usage.available_bytes, 0);
   if (!dirty_fragments_.empty()) request_checkpoint();
+  for (const auto& [key, blocks] : state.unreadable_blocks) {
+    unreadable_fragments_.insert(key);
+    tasks_.spawn(report_if_still_unreadable(cache_.get_or_insert(key), blocks));
+  }
   return {};
 }
 
-Result<void> FragmentStore::replay_record(const JournalRecord& record,
-                                          std::set<FragmentKey>& synced_files) {
+Result<void> FragmentStore::replay_record(const JournalRecord& record, ReplayState& state) {
   if (record.follows_gap) {
     QFS_LOG_WARNING("disk {}: journal is corrupt before record {}; its shards will be rebuilt",
                     disk_index_, record.sequence);
@@ -83,8 +108,7 @@ Result<void> FragmentStore::replay_record(const JournalRecord& record,
     fragment->load_stored_ranges(std::move(ranges));
   }
   const Range range{header.begin, header.end};
-  if (header.kind == RecordKind::kDirectWrite)
-    return replay_direct_write(fragment, range, synced_files);
+  if (header.kind == RecordKind::kDirectWrite) return replay_direct_write(fragment, range, state);
   if (header.kind == RecordKind::kDrop) {
     forget_blocks(fragment, range);
     return {};
@@ -106,18 +130,25 @@ Result<void> FragmentStore::replay_record(const JournalRecord& record,
 }
 
 Result<void> FragmentStore::replay_direct_write(const FragmentPointer& fragment, Range blocks,
-                                                std::set<FragmentKey>& synced_files) {
+                                                ReplayState& state) {
   if (fragment->get_file_blocks().contains(blocks)) return {};
   QFS_ASSIGN_OR_RETURN(const uint64_t file_end, get_fragment_file_end(disk_, fragment->get_key()));
   const RangeSet new_blocks =
       RangeSet(blocks).get_intersection({0, file_end}).get_difference(fragment->get_file_blocks());
   if (new_blocks.empty()) return {};
-  if (synced_files.insert(fragment->get_key()).second) {
+  if (state.synced_files.insert(fragment->get_key()).second) {
     QFS_RETURN_IF_ERROR(sync_fragment_file(disk_, fragment->get_key()));
   }
   RangeSet damaged_blocks;
-  FragmentFileReader reader(disk_, fragment->get_key(), CacheMode::kBypassPageCache);
-  QFS_RETURN_IF_ERROR(reader.read_blocks(new_blocks, [](Range, const char*) {}, damaged_blocks));
+  QFS_ASSIGN_OR_RETURN(RangeSet unreadable_blocks,
+                       verify_blocks(disk_, fragment->get_key(), new_blocks, damaged_blocks));
+  // They may have been acknowledged, so they are kept like any stored block whose read has failed.
+  if (!unreadable_blocks.empty())
+    state.unreadable_blocks[fragment->get_key()].add(unreadable_blocks);
+  if (state.unreadable_blocks.size() > kMaxUnreadableCount) {
+    return make_error(ErrorCode::kIoError, "more than {} fragments are unreadable",
+                      kMaxUnreadableCount);
+  }
   const RangeSet intact_blocks = new_blocks.get_difference(damaged_blocks);
   if (intact_blocks.empty()) return {};
   space_.record_growth(intact_blocks.get_difference(fragment->get_ranges()).get_total_length(),

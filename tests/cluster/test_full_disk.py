@@ -11,6 +11,7 @@ import pytest
 
 from administration import read_file, write_file
 from disk_support import mount_tmpfs
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import run_quorumfs, wait_until
 
 
@@ -58,20 +59,32 @@ def test_nodes_restart_on_full_file_systems(cluster_on_small_disks):
         for disk in disks:
             fill_file_system(disk)
 
-    stop_and_fill_disks()
-    cluster.start()
-    assert cluster.run_command("get", "--quiet", "/file", "-").stdout == contents
+    for _ in range(3):
+        stop_and_fill_disks()
+        cluster.start()
+        assert cluster.run_command("get", "--quiet", "/file", "-").stdout == contents
 
-    # The reserves are used up now.
-    stop_and_fill_disks()
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="opening RocksDB needs free space")
+def test_nodes_restart_on_full_file_systems_without_their_reserves(cluster_on_small_disks):
+    cluster, disks = cluster_on_small_disks
+    contents = write_file(cluster, "/file")
+    cluster.stop()
+    for disk in disks:
+        # As if another program had written just after a start deleted them.
+        for path in disk.glob("*/reserve"):
+            path.unlink()
+        fill_file_system(disk)
     result = run_quorumfs("cluster", "up", cluster.directory, check=False)
-    assert "exited with status 1;" in result.stderr and "No space left on device" in result.stderr
+    assert result.returncode == 0 or (
+        "exited with status 1;" in result.stderr and "No space left on device" in result.stderr)
 
     cluster.stop()
     for disk in disks:
         (disk / "filler").unlink()
     cluster.start()
-    assert cluster.run_command("get", "--quiet", "/file", "-").stdout == contents
+    assert read_file(cluster, "/file") == contents
+    check_known_issue(result.returncode == 0, result.stderr)
 
 
 def test_disks_survive_checkpoints_on_full_file_systems(cluster_on_small_disks):

@@ -429,7 +429,7 @@ TEST(SnapshotLimitTest, NodeServesOpenSnapshotsOfAllItsGroupsAndReleasesThem) {
 
 TEST(RestartReserveTest, StartOnFullDiskReleasesReserve) {
   ReplicationOptions options = ReplicatedCluster::make_small_options();
-  options.restart_reserve_bytes = 64 << 10;
+  options.restart_reserve_bytes = 128 << 10;
   ReplicatedCluster cluster(1, 1, options);
   SimulatedDisk& disk = cluster.get_host(1).get_disk();
   cluster.crash_node(1);
@@ -437,6 +437,7 @@ TEST(RestartReserveTest, StartOnFullDiskReleasesReserve) {
   disk.set_capacity(usage.capacity_bytes - usage.available_bytes);
   ASSERT_TRUE(is_ok(cluster.start_node(1)));
   EXPECT_GE(get_value(disk.get_usage()).available_bytes, 60 << 10);
+  EXPECT_EQ(get_value(get_value(disk.open_file("replication/reserve", {}))->get_size()), 64 << 10);
   cluster.insert_keys(5);
   EXPECT_TRUE(cluster.wait_until_converged());
 }
