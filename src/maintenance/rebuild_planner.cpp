@@ -33,7 +33,7 @@ std::vector<proto::SegmentUpdate> RebuildPlanner::plan_rebuilds(const proto::Seg
     health.move_target.reset();
   }
   const bool can_rewrite =
-      health.blocked_shard_index && !record.is_retained() && has_enough_nodes_for_rewrite();
+      health.blocked_shard_index && !record.is_retained() && has_enough_nodes_for_rewrite(health);
   const Check check{record,
                     assessment,
                     segment_id,
@@ -56,7 +56,7 @@ std::vector<proto::SegmentUpdate> RebuildPlanner::plan_rebuilds(const proto::Seg
 
   std::vector<proto::SegmentUpdate> updates;
   // Earlier relocations have used up the other nodes. A new segment can use them again.
-  if (health.blocked_shard_index && !record.is_retained() && has_enough_nodes_for_rewrite()) {
+  if (health.blocked_shard_index && !record.is_retained() && has_enough_nodes_for_rewrite(health)) {
     epochs_.request_closure(segment_id);
     if (!record.needs_rewrite()) {
       updates.emplace_back(make_segment_update(segment_id)).mutable_request_rewrite();
@@ -277,9 +277,17 @@ void RebuildPlanner::submit_job(const Check& check, proto::FragmentLocation targ
                          .payable_time = fragment.payable_time});
 }
 
-bool RebuildPlanner::has_enough_nodes_for_rewrite() const {
+bool RebuildPlanner::has_enough_nodes_for_rewrite(const SegmentHealth& health) const {
+  // Such a node would block the new segment too. Other slow nodes only delay the copy.
+  NodeIdSet stalled_nodes;
+  for (const auto& [shard_index, fragment] : health.incomplete_fragments) {
+    if ((!fragment.is_payable || shard_index == health.blocked_shard_index) &&
+        prober_.is_node_slow(fragment.node_id)) {
+      stalled_nodes.insert(fragment.node_id);
+    }
+  }
   return std::ranges::count_if(context_.view.get_map()->nodes(), [&](const auto& node) {
-           return can_receive_fragment(node) && !prober_.is_node_slow(node.node_id());
+           return can_receive_fragment(node) && !stalled_nodes.contains(node.node_id());
          }) >= kShardCount;
 }
 

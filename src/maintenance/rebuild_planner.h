@@ -52,7 +52,7 @@ class RebuildPlanner {
                                       const IncompleteFragment& incomplete) const;
   void submit_job(const Check& check, proto::FragmentLocation target, RangeSet ranges,
                   const IncompleteFragment& fragment);
-  bool has_enough_nodes_for_rewrite() const;
+  bool has_enough_nodes_for_rewrite(const SegmentHealth& health) const;
 
   TimePoint convert_to_time_point(int64_t wall_time_ns) const;
   int64_t convert_to_wall_time_ns(TimePoint time) const;

@@ -34,8 +34,8 @@ bool is_complete(const SegmentAssessment& assessment) {
          std::ranges::all_of(assessment.missing_ranges, &RangeSet::empty);
 }
 
-// True if a seal only retires locations whose successors are complete. A fragment without a target
-// can then move to one of those nodes.
+// True if a seal only retires locations whose successors are complete. A drain then does not wait
+// for other fragments, and a fragment without a target can move to one of those nodes.
 bool can_retire_locations(const proto::SegmentRecord& record, const SegmentAssessment& assessment) {
   const proto::SegmentLayout& layout = record.layout();
   return (record.is_sealed() || record.is_retained()) && layout.locations_size() > kShardCount &&
@@ -399,8 +399,7 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   current = context_.table.find_segment(segment_id);
   health.is_redundancy_known = !current || current->damage_stamp() == record->damage_stamp();
   waits_.record_check(segment_id, wait_generation, assessment);
-  if (is_closed && (is_complete(assessment) ||
-                    (health.blocked_shard_index && can_retire_locations(*record, assessment)))) {
+  if (is_closed && (is_complete(assessment) || can_retire_locations(*record, assessment))) {
     co_await seal_segment(*record, assessment);
     current = context_.table.find_segment(segment_id);
     health.is_sealed = current && current->is_sealed();

@@ -322,6 +322,42 @@ TEST_F(BackfillTest, DrainedNodeHoldsNoFragmentOfSealedOrOpenSegments) {
   EXPECT_EQ(get_inspection("open").get_lowest_shard_count(), kShardCount);
 }
 
+TEST_F(BackfillTest, DrainDoesNotWaitForAnotherNodeThatIsDown) {
+  start_cluster(16);
+  write_sealed_file("file");
+  const std::vector<int> nodes = get_shard_nodes("file");
+  crash_nodes({nodes[0]});
+  start_drain(nodes[1]);
+  ASSERT_TRUE(wait_until([&] { return count_fragments(nodes[1]) == 0; },
+                         options_.node.controller.dead_timeout / 2));
+  crash_nodes({nodes[1]});
+  EXPECT_EQ(get_inspection("file").get_lowest_shard_count(), kShardCount - 1);
+  EXPECT_EQ(get_status().lowest_shard_count(), kShardCount - 1);
+
+  crash_nodes(
+      {get_leader_index(get_segment_owner(get_inspection("file").extents[0].segment_id()))});
+  simulator_.run_for(options_.node.controller.dead_timeout + 1min);
+  EXPECT_EQ(get_inspection("file").get_lowest_shard_count(), kShardCount);
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_F(BackfillTest, SlowNodeDoesNotPreventTheRewriteOfABlockedSegment) {
+  start_cluster(15);
+  append_to_file("file", 2'000'000);
+  const std::vector<int> nodes = get_shard_nodes("file");
+  crash_nodes({nodes[0], nodes[1]});
+  append_to_file("file", 2'000'000);
+  simulator_.run_for(3min);
+  const int replaced_node = get_shard_nodes("file")[0] != nodes[0] ? nodes[0] : nodes[1];
+  ASSERT_EQ(get_inspection("file").get_lowest_shard_count(), kShardCount - 1);
+  cluster_->get_host(nodes[2]).get_disk().set_injected_delay(300ms);
+  simulator_.run_for(30s);
+  start_nodes({replaced_node});
+  EXPECT_TRUE(wait_until(
+      [&] { return get_inspection("file").get_lowest_shard_count() == kShardCount; }, 7min));
+  EXPECT_TRUE(are_files_intact());
+}
+
 TEST_F(BackfillTest, SegmentWithoutAnAllowedTargetIsRewritten) {
   options_.node.maintenance.commit_grace_period = 5s;
   start_cluster(15);
