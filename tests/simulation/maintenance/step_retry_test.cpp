@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/simulator.h"
+#include "support/known_issue.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -25,6 +26,20 @@ TEST(StepRetryTest, ProgressExtendsTheTimeout) { EXPECT_TRUE(is_ok(run_progressi
 
 TEST(StepRetryTest, StepThatAlwaysProgressesAndFailsEnds) {
   EXPECT_TRUE(is_error(run_progressing_step(20), ErrorCode::kOverloaded));
+}
+
+TEST(StepRetryTest, LongStepOutlastsTwoLeaderChanges) {
+  Simulator simulator(1);
+  SimulatedHost& host = simulator.get_host("administrator");
+  int attempt_count = 0;
+  const auto attempt_step = [&]() -> Task<Result<void>> {
+    co_await host.sleep_for(1min);
+    if (++attempt_count > 2) co_return Result<void>();
+    co_return make_error(ErrorCode::kUnavailable, "the leader changed during the step");
+  };
+  const Result<void> result = simulator.run_task(host, retry_step(attempt_step, [] { return 0; }));
+  check_known_issue(result.has_value(), "repeated leader changes fail `gc run`",
+                    is_ok(result).message());
 }
 
 }  // namespace
