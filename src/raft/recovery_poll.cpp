@@ -1,6 +1,11 @@
 #include "raft/recovery_poll.h"
 
 namespace quorumfs::raft {
+namespace {
+// Any term from T + 1 on can be fenced. Without a random one, voters that start twice from the same
+// disks create different entries at equal log positions, and an intact replica sees no conflict.
+constexpr uint64_t kFencedTermRange = 1 << 16;
+}  // namespace
 
 RecoveryPoll::RecoveryPoll(Context& context, uint64_t first_sequence, uint64_t fenced_term)
     : context_(context),
@@ -91,7 +96,7 @@ std::optional<RecoveryPoll::Bounds> RecoveryPoll::advance() {
   while (is_phase_complete()) {
     if (fenced_term_ != 0) return Bounds{fenced_term_, get_highest_voter_position()};
     // Like any message, each response has raised this replica's term to the sender's.
-    fenced_term_ = context_.state.get_term() + 1;
+    fenced_term_ = context_.state.get_term() + 1 + sequence_ % kFencedTermRange;
     context_.state.set_vote(fenced_term_, 0);
     phase_start_time_ = context_.now;
     start_phase();

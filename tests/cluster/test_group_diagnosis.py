@@ -70,3 +70,32 @@ def test_status_reports_changes_lost_to_three_rolled_back_voters(start_cluster, 
             shutil.rmtree(get_directory(index))
         with run_nodes(cluster, intact):
             wait_until(lambda: is_healthy(cluster))
+
+
+def test_status_reports_changes_lost_between_two_starts_from_the_same_disks(
+        start_cluster, tmp_path):
+    cluster, voters = start_cluster_and_list_voters(start_cluster)
+    rolled_back, intact = voters[:7], voters[7:]
+    directories = {index: cluster.directory / f"node.{index}/replication" for index in rolled_back}
+    cluster.kill_nodes(voters)
+    for index, directory in directories.items():
+        shutil.copytree(directory, tmp_path / str(index))
+    cluster.start()
+    for name in ["first", "second"]:
+        cluster.run_command("mkdir", f"/{name}")
+        cluster.run_command("backfill", "wait", "--timeout", 120)
+    cluster.kill_nodes(voters)
+    for index, directory in directories.items():
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / str(index), directory)
+    with run_nodes(cluster, rolled_back):
+        wait_until(lambda: cluster.get_report("status")["partitions"][0]["leader"])
+        for index in range(8):
+            cluster.run_command("mkdir", f"/{index}")
+        with run_nodes(cluster, intact):
+            wait_for_problem(cluster, "partition 0 has lost committed changes")
+    # Either side may have stopped. The documented steps keep the state of the majority.
+    for index in intact:
+        shutil.rmtree(cluster.directory / f"node.{index}/replication")
+    cluster.start()
+    assert cluster.run_command("ls", "/").stdout.split() == [str(index) for index in range(8)]

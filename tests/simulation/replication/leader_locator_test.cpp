@@ -25,6 +25,13 @@ TEST(LeaderLocatorTest, LeaderIsFoundAfterAllVotersWereRolledBackToAnEarlierTerm
   for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
     old_contents[node_id] = cluster.get_host(node_id).get_disk().copy_durable_contents();
   }
+  // Together, these cold starts skip more terms than the one after the rollback.
+  for (int i = 0; i < 10; ++i) {
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) cluster.crash_node(node_id);
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id)
+      get_value(cluster.start_node(node_id));
+    ASSERT_TRUE(cluster.wait_until_converged());
+  }
   for (int i = 0; i < 20; ++i) {
     SimulatedHost& leader_host = cluster.get_host(cluster.find_leader());
     leader_host.set_paused(true);

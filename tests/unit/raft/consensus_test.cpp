@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs::raft {
@@ -171,6 +172,16 @@ TEST_F(ConflictTest, OfferOfSnapshotWithoutCommittedEntryStopsReplica) {
   expect_conflict(append);
 }
 
+TEST_F(ConflictTest, OtherEntryOfTheSameTermStopsReplica) {
+  // The leader has resumed from an old snapshot of its memory, together with a quorum.
+  Message append = make_message(proto::RAFT_APPEND, 2, {1, 1});
+  encode_entry({.term = 2, .data = Buffer::copy_from("other")}, *append.mutable_entries());
+  consensus_.handle_message(2, append);
+  check_known_issue(consensus_.get_conflict_index() == 2,
+                    "entries are compared only by their terms; conflict_index",
+                    consensus_.get_conflict_index());
+}
+
 class RestartTest : public ConsensusTest {
  protected:
   RestartTest() : ConsensusTest(StartMode::kRestart) {}
@@ -187,38 +198,51 @@ TEST_F(RestartTest, ReplicaVotesOnlyAboveFencedTermAndPolledPosition) {
   const Message first_poll = expire_timer();
   answer_poll(first_poll, 5, {5, 8});
   const Message second_poll = persist_and_take_message();
-  EXPECT_EQ(second_poll.term(), 6);
-  EXPECT_TRUE(exchange(2, make_message(proto::RAFT_VOTE, 6, {5, 9})).is_rejected());
-  answer_poll(second_poll, 6, {5, 9});
+  const uint64_t fenced_term = second_poll.term();
+  EXPECT_GT(fenced_term, 5);
+  EXPECT_TRUE(exchange(2, make_message(proto::RAFT_VOTE, fenced_term, {5, 9})).is_rejected());
+  answer_poll(second_poll, fenced_term, {5, 9});
   consensus_.advance();
   ASSERT_FALSE(consensus_.is_recovering());
-  EXPECT_TRUE(exchange(2, make_message(proto::RAFT_VOTE, 6, {5, 9})).is_rejected());
-  EXPECT_TRUE(exchange(2, make_message(proto::RAFT_VOTE, 7, {5, 8})).is_rejected());
-  EXPECT_FALSE(exchange(2, make_message(proto::RAFT_VOTE, 7, {5, 9})).is_rejected());
+  EXPECT_TRUE(exchange(2, make_message(proto::RAFT_VOTE, fenced_term, {5, 9})).is_rejected());
+  EXPECT_TRUE(exchange(2, make_message(proto::RAFT_VOTE, fenced_term + 1, {5, 8})).is_rejected());
+  EXPECT_FALSE(exchange(2, make_message(proto::RAFT_VOTE, fenced_term + 1, {5, 9})).is_rejected());
+}
+
+TEST_F(RestartTest, TwoStartsFromTheSameStateFenceDifferentTerms) {
+  answer_poll(expire_timer(), 5, {5, 8});
+  const uint64_t first_term = persist_and_take_message().term();
+  std::destroy_at(&consensus_);
+  std::construct_at(&consensus_, 1, Options(), make_state(), StartMode::kRestart, /*seed=*/2, now_);
+  answer_poll(expire_timer(), 5, {5, 8});
+  EXPECT_NE(persist_and_take_message().term(), first_term);
 }
 
 TEST_F(RestartTest, PositionOfResponderThatIsNoVoterIsNotRequired) {
   answer_poll(expire_timer(), 5, {5, 8});
   const Message poll = persist_and_take_message();
+  const uint64_t fenced_term = poll.term();
   consensus_.handle_message(
-      4, make_message(proto::RAFT_RECOVERY_POLL_RESPONSE, 6, {5, 9}, poll.sequence()));
-  answer_poll(poll, 6, {5, 8});
+      4, make_message(proto::RAFT_RECOVERY_POLL_RESPONSE, fenced_term, {5, 9}, poll.sequence()));
+  answer_poll(poll, fenced_term, {5, 8});
   consensus_.advance();
-  EXPECT_FALSE(exchange(2, make_message(proto::RAFT_VOTE, 7, {5, 8})).is_rejected());
+  EXPECT_FALSE(exchange(2, make_message(proto::RAFT_VOTE, fenced_term + 1, {5, 8})).is_rejected());
 }
 
 TEST_F(RestartTest, PositionOfVoterThatLacksItsPromotionIsNotRequired) {
   answer_poll(expire_timer(), 5, {5, 8});
   const Message poll = persist_and_take_message();
-  answer_poll(poll, 6, {5, 8});
-  Message response = make_message(proto::RAFT_RECOVERY_POLL_RESPONSE, 6, {5, 10}, poll.sequence());
+  const uint64_t fenced_term = poll.term();
+  answer_poll(poll, fenced_term, {5, 8});
+  Message response =
+      make_message(proto::RAFT_RECOVERY_POLL_RESPONSE, fenced_term, {5, 10}, poll.sequence());
   *response.add_memberships() = consensus_.get_log().get_membership();
   consensus_.handle_message(4, response);
   set_log_position(response, {5, 9});
   *response.mutable_memberships(0) = assign_role(response.memberships(0), 3, MemberRole::kLearner);
   consensus_.handle_message(3, response);
   consensus_.advance();
-  EXPECT_FALSE(exchange(2, make_message(proto::RAFT_VOTE, 7, {5, 8})).is_rejected());
+  EXPECT_FALSE(exchange(2, make_message(proto::RAFT_VOTE, fenced_term + 1, {5, 8})).is_rejected());
 }
 
 }  // namespace
