@@ -116,8 +116,10 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
   std::vector<ReferenceQuery> queries;
   for (const auto& request : requests) {
     const auto record = context_.table.find_segment(request.segment_id);
-    if (!record || !has_closed_epoch(*record) ||
-        (record->is_retained() && is_kept_for_backup(monitor_, *record, map->backup_retention()))) {
+    if (!record || !has_closed_epoch(*record)) continue;
+    // A recovery of another partition can return references to a retained segment.
+    if (record->is_retained() && has_valid_referring_partitions(*record, map->rollback_epoch()) &&
+        is_kept_for_backup(monitor_, *record, map->backup_retention())) {
       continue;
     }
     queries.push_back(make_reference_query(*record, *map));

@@ -6,6 +6,7 @@
 #include "metadata/segment_methods.h"
 #include "metadata/segment_service.h"
 #include "simulation/maintenance/maintenance_fixture.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -90,11 +91,11 @@ class MarkingTest : public MaintenanceFixture {
   }
 
   // Leaves the state of a rollback that has returned a removed file of kOther.
-  SegmentId write_segment_with_obsolete_partitions() {
+  SegmentId write_segment_with_obsolete_partitions(bool is_retained = false) {
     const SegmentId segment_id = write_marked_segment(kOwner, {{"returned", kOther}});
     const proto::SegmentRecord record = find_record(segment_id).value();
     proto::SegmentUpdate update = make_segment_update(segment_id);
-    update.mutable_record_usage()->set_live_bytes(record.live_bytes());
+    update.mutable_record_usage()->set_live_bytes(is_retained ? 0 : record.live_bytes());
     auto& partitions = *update.mutable_record_usage()->mutable_referring_partitions();
     partitions.set_watermark(record.referring_partitions().watermark());
     partitions.add_partition_ids(kOwner);
@@ -232,6 +233,56 @@ TEST_F(MarkingWithoutCompactionTest, ReferenceThatARestoreReturnsSurvivesALeader
   simulator_.run_for(10s);
   ASSERT_EQ(leader_view.get_map()->rollback_epoch(), 0);
   EXPECT_TRUE(are_files_intact());
+}
+
+// A rollback has returned a file whose segment is retained for backup 1.
+class ReturnedFileBackupTest : public MarkingWithoutCompactionTest {
+ protected:
+  void SetUp() override {
+    MarkingWithoutCompactionTest::SetUp();
+    retain_backup(1, 5min);
+    segment_id_ = write_segment_with_obsolete_partitions(/*is_retained=*/true);
+    request_mark(segment_id_);
+    // Advances the retention clock.
+    simulator_.run_for(10s);
+  }
+
+  void retain_backup(uint64_t backup_id, Duration duration) {
+    proto::RetainDataRequest request;
+    request.set_backup_id(backup_id);
+    request.set_duration_seconds(duration / 1s);
+    call_group(kControllerGroupId, kRetainData, request);
+  }
+
+  void back_up_and_remove_file() {
+    retain_backup(2, 5min);
+    remove_file("returned");
+    // A removed file keeps its references for some seconds.
+    simulator_.run_for(15s);
+  }
+
+  bool is_segment_kept_by_second_backup() {
+    retain_backup(1, 0s);
+    return !wait_for_deletion(segment_id_);
+  }
+
+  SegmentId segment_id_ = 0;
+};
+
+TEST_F(ReturnedFileBackupTest, BackupAfterTheNextMarkKeepsItsData) {
+  announce_rollback();
+  simulator_.run_for(20s);
+  back_up_and_remove_file();
+  EXPECT_TRUE(is_segment_kept_by_second_backup());
+  retain_backup(2, 0s);
+  EXPECT_TRUE(wait_for_deletion(segment_id_));
+}
+
+TEST_F(ReturnedFileBackupTest, BackupBeforeTheNextMarkKeepsItsData) {
+  back_up_and_remove_file();
+  announce_rollback();
+  check_known_issue(is_segment_kept_by_second_backup(), "no mark has seen the file; segment_id",
+                    segment_id_);
 }
 
 }  // namespace
