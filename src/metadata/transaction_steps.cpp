@@ -94,6 +94,12 @@ Result<void> prepare_step(PartitionTables& tables, const proto::MutationRequest&
     step.mutable_attributes()->set_parent_id(inode->attributes().parent_id());
     return {};
   }
+  // A recovery can lose an inode whose entry is in another partition. The commands of 0.4.0 lack
+  // the flag, and fail.
+  if (step.kind() == Step::DROP_LINK && inode == nullptr && request.limits_last_branches()) {
+    step.mutable_attributes()->set_inode_id(step.inode_id());
+    return {};
+  }
   if (step.kind() != Step::DROP_LINK || !tables.write_leases.has_blocked_lease(step.inode_id())) {
     QFS_RETURN_IF_ERROR(tables.write_leases.check_not_leased(step.inode_id()));
   }
@@ -183,7 +189,7 @@ void commit_open(PartitionTables& tables, proto::InodeRecord& inode,
 void commit_step(PartitionTables& tables, const proto::Transaction& transaction, Step& step) {
   if (step.kind() == Step::LOCK_DIRECTORY_MOVES) return;
   proto::InodeRecord* inode = tables.inodes.find_inode_for_update(step.inode_id());
-  // The locks keep the inode alive, so only a failed disk makes it absent.
+  // The locks keep the inode alive, so only a failed disk or a dangling entry makes it absent.
   if (inode == nullptr) return;
   proto::InodeAttributes& attributes = *inode->mutable_attributes();
   const proto::MutationRequest& request = transaction.request();
