@@ -10,20 +10,30 @@ namespace {
 constexpr Duration kMinSaveInterval = 1s;
 constexpr Duration kRetryDelay = 30s;
 
+// Errors: kUnsupportedVersion.
+Result<void> install_stored_map(Disk& disk, ClusterView& view) {
+  proto::ClusterMapUpdate update;
+  Result<void> result = read_record_file(disk, kMapPath, *update.mutable_map());
+  if (has_error(result, ErrorCode::kUnsupportedVersion)) return result;
+  if (result) result = apply_map_update(view, std::move(update));
+  if (!result && !has_error(result, ErrorCode::kNotFound)) {
+    QFS_LOG_WARNING("fetching the cluster map from the seeds: {}", format_error(result.error()));
+  }
+  return {};
+}
+
 }  // namespace
 
 MapCache::MapCache(Runtime& runtime, Disk& disk, ClusterView& view)
     : runtime_(runtime), disk_(disk), view_(view), scope_(runtime) {}
 
-Result<void> MapCache::load_map() {
-  proto::ClusterMapUpdate update;
-  Result<void> result = read_record_file(disk_, kMapPath, *update.mutable_map());
-  if (has_error(result, ErrorCode::kUnsupportedVersion)) return result;
-  if (result) result = apply_map_update(view_, std::move(update));
-  if (!result && !has_error(result, ErrorCode::kNotFound)) {
-    QFS_LOG_WARNING("fetching the cluster map from the seeds: {}", format_error(result.error()));
-  }
+Result<void> MapCache::load_map(const std::vector<Disk*>& disks) {
+  QFS_RETURN_IF_ERROR(install_stored_map(disk_, view_));
   saved_version_ = view_.get_map()->version();
+  // Another disk may have been the first one in an earlier run.
+  for (Disk* disk : disks) {
+    if (disk != &disk_) QFS_RETURN_IF_ERROR(install_stored_map(*disk, view_));
+  }
   scope_.spawn(save_new_versions());
   return {};
 }

@@ -14,9 +14,9 @@ class MapCache {
  public:
   MapCache(Runtime& runtime, Disk& disk, ClusterView& view);
 
-  // Installs the stored map in the view, and from then on stores new versions in the background.
-  // A damaged file is ignored. Blocks. Errors: kUnsupportedVersion.
-  Result<void> load_map();
+  // Installs the newest map of `disks` in the view, and from then on stores new versions in the
+  // background. A damaged file is ignored. Blocks. Errors: kUnsupportedVersion.
+  Result<void> load_map(const std::vector<Disk*>& disks);
   // Returns once the view's present map is durable.
   Task<Result<void>> save_map();
 

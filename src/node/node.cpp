@@ -47,7 +47,7 @@ Node::Node(NodeEnvironment environment, NodeOptions options, NodeIdentity identi
 Node::~Node() { rpc_server_.stop(); }
 
 Task<Result<void>> Node::start_roles() {
-  QFS_CO_RETURN_IF_ERROR(map_cache_.load_map());
+  QFS_CO_RETURN_IF_ERROR(map_cache_.load_map(identity_.disks));
   had_fragments_without_map_ =
       view_.get_map()->version() == 0 && may_hold_fragments(environment_.disks);
   if (options_.has_storage_role) {
