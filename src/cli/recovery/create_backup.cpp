@@ -105,10 +105,10 @@ class BackupCreation {
                           id, min_map_version);
       }
       std::ranges::shuffle(replicas, cluster_.loop.get_random_engine());
-      snapshots_[id].source = std::ranges::min(replicas, {}, [&](const ReachableReplica& replica) {
-                                return std::pair(observations.at(replica.peer.node_id).is_slow,
-                                                 replica.status.role() != "follower");
-                              }).peer;
+      snapshots_[id].source =
+          std::ranges::min(replicas, {}, [&](const ReachableReplica& replica) {
+            return std::pair(replica.is_slow, replica.status.role() != "follower");
+          }).peer;
     }
     return {};
   }

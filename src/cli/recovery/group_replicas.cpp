@@ -76,9 +76,12 @@ std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, G
     const auto found = observations.find(node_id);
     const std::optional<Peer> peer = view.find_peer(node_id);
     if (found == observations.end() || !found->second.status || !peer) continue;
+    // The store of a full disk accepts no write, which snapshots and imports wait for.
+    const bool is_slow =
+        found->second.is_slow || found->second.status->node().is_metadata_space_low();
     for (const proto::ReplicaStatus& status : found->second.status->replicas()) {
       if (status.group_id() == group_id && status.role() != "stopped") {
-        replicas.push_back({*peer, status, found->second.is_slow});
+        replicas.push_back({*peer, status, is_slow});
       }
     }
   }
