@@ -1,5 +1,6 @@
 // An empty replica copies a snapshot of many pages while the group is busy.
 #include "replicated_cluster.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -75,6 +76,18 @@ TEST_F(CatchUpTest, CopyRestartsFromTheNewLeaderAfterItsSourceIsLost) {
   cluster_.simulator.run_for(12s);
   load_.cancel_all();
   EXPECT_TRUE(cluster_.wait_until_converged(1s));
+}
+
+TEST_F(CatchUpTest, CopyResumesAfterARestartOfItsReceiver) {
+  cluster_.crash_node(node_id_);
+  get_value(cluster_.start_node(node_id_));
+  const double bytes_at_restart = get_received_bytes();
+  cluster_.simulator.run_for(12s);
+  load_.cancel_all();
+  ASSERT_TRUE(cluster_.wait_until_converged(1s));
+  const double copied_bytes = get_received_bytes() - bytes_at_restart;
+  check_known_issue(copied_bytes < kSnapshotBytes * 0.6,
+                    "the copy starts from its first page; bytes after the restart", copied_bytes);
 }
 
 }  // namespace
