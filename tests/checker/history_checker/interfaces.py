@@ -150,17 +150,14 @@ class MountFile:
 class WritebackFile(MountFile):
     """Each write includes the fsync that acknowledges it."""
 
-    _MAX_ALWAYS_BUFFERED_BYTES = 1 << 20
     _has_failed_sync = False
 
     def _call_write(self, write: Callable[..., int], data: bytes, *arguments: int) -> None:
-        may_time_out_itself = not self._has_failed_sync and (
-            write in _ASYNCHRONOUS_WRITES or len(data) > self._MAX_ALWAYS_BUFFERED_BYTES
-        )
         try:
             super()._call_write(write, data, *arguments)
         except TimeoutError as error:
-            if may_time_out_itself:
+            # No write is buffered while another thread of the recorder holds a lock.
+            if not self._has_failed_sync:
                 raise
             raise OSError(errno.EIO, f"not buffered, after an earlier write's {error}") from error
         try:
