@@ -13,6 +13,11 @@ constexpr double kBytesPerSecond = 64 << 20;
 // do not queue, so at the usual floor they would delay a leader's commits and heartbeats.
 constexpr double kBacklogBytesPerSecond = 1 << 20;
 constexpr Duration kBacklogPeriod = 500ms;
+// That rate applies for at most kBacklogLimitDuration in each kBacklogLimitInterval. This covers a
+// failover, and a lasting backlog leaves background work most of its floor.
+constexpr Duration kBacklogLimitDuration = 30s;
+constexpr Duration kBacklogLimitInterval = 2min;
+constexpr Duration kMaxBacklogDelay = 1s;
 constexpr Duration kBurstDuration = 300ms;
 constexpr double kMaxBurstBytes = 64 << 20;
 // By BackgroundClass. A scrub of a large disk never ends, so it gets little even when it runs
@@ -52,8 +57,12 @@ Task<bool> BackgroundPacer::acquire_bytes(BackgroundClass work_class, uint64_t b
   }
   const double share = kClassWeights[class_index] / std::max(busy_weight, 1.0);
   const double delay_factor = urgency > 0 ? kFullUrgency - urgency : 1;
+  const double weighted_bytes = static_cast<double>(byte_count) * delay_factor / share;
+  // Work whose length was chosen before a backlog must not block its class long after that backlog.
+  const double max_seconds =
+      std::max(weighted_bytes / kMinBytesPerSecond / disk_count_, to_seconds(kMaxBacklogDelay));
   const TimePoint start_time = state.seconds.reserve_tokens(
-      now, static_cast<double>(byte_count) * get_seconds_per_byte() * delay_factor / share);
+      now, std::min(weighted_bytes * get_seconds_per_byte(), max_seconds));
   delay_seconds_counter_.Increment(to_seconds(start_time - now));
   if (start_time > now) co_await runtime_.sleep_until(start_time);
   co_return true;
@@ -82,7 +91,8 @@ double BackgroundPacer::get_seconds_per_byte() {
   update_concurrency(now);
   if (concurrency_ > 0 &&
       now < runtime_.get_request_queue().get_last_long_backlog_time() + kBacklogPeriod) {
-    return 1 / kBacklogBytesPerSecond;
+    if (now >= backlog_limit_start_time_ + kBacklogLimitInterval) backlog_limit_start_time_ = now;
+    if (now < backlog_limit_start_time_ + kBacklogLimitDuration) return 1 / kBacklogBytesPerSecond;
   }
   return std::min(concurrency_ / kBytesPerSecond, 1 / kMinBytesPerSecond) / disk_count_;
 }

@@ -54,6 +54,7 @@ class BackgroundPacer {
   Duration window_write_time_{0};
   // The mean number of client writes in progress per disk, in the previous window.
   double concurrency_ = 0;
+  TimePoint backlog_limit_start_time_ = TimePoint::min();
   std::array<ClassState, 4> classes_;
 };
 

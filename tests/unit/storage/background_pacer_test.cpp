@@ -64,6 +64,28 @@ TEST_F(BackgroundPacerTest, BacklogOfRequestsLowersTheFloorOnlyWhileClientsWrite
   EXPECT_GT(measure_rate(kFullUrgency), 100);
 }
 
+TEST_F(BackgroundPacerTest, LastingBacklogLeavesThreeQuartersOfTheFloor) {
+  TaskScope requests(host_);
+  requests.spawn(occupy_queue(host_, host_.get_request_queue(), {}, 1ms));
+  set_writer_count(kSaturatedWriterCount);
+  constexpr int kSampleCount = 12;
+  double mean_rate = 0;
+  for (int i = 0; i < kSampleCount; ++i) mean_rate += measure_rate() / kSampleCount;
+  EXPECT_GT(mean_rate * (1 << 20), 0.75 * BackgroundPacer::kMinBytesPerSecond);
+}
+
+TEST_F(BackgroundPacerTest, LargePieceInAShortBacklogIsChargedAtTheFloor) {
+  TaskScope requests(host_);
+  requests.spawn(occupy_queue(host_, host_.get_request_queue(), {}, 1ms));
+  set_writer_count(1);
+  ASSERT_TRUE(
+      simulator_.run_task(host_, pacer_.acquire_bytes(BackgroundClass::kBackfill, 16 << 20)));
+  requests.cancel_all();
+  EXPECT_TRUE(
+      simulator_.run_task(host_, pacer_.acquire_bytes(BackgroundClass::kBackfill, 1, /*urgency=*/0,
+                                                      simulator_.get_time() + 2100ms)));
+}
+
 TEST_F(BackgroundPacerTest, RateFallsWithClientConcurrencyToAFloorAndRecovers) {
   EXPECT_NEAR(measure_rate(), 1000, 1);
   set_writer_count(1);
