@@ -255,8 +255,9 @@ void ShardSender::finish_shard(StripeTransfer& transfer, int shard_index, Result
   bool has_new_median = false;
   if (result) {
     transfer.durable_shards.set(shard_index);
+    transfer.max_latency = context_.runtime.get_time() - transfer.start_time;
     if (transfer.durable_shards.count() == 1)
-      first_shard_latency_.record_sample(context_.runtime.get_time() - transfer.start_time);
+      first_shard_latency_.record_sample(transfer.max_latency);
     has_new_median = transfer.durable_shards.count() == kShardCount / 2;
   } else {
     transfer.failed_shards.set(shard_index);

@@ -32,6 +32,8 @@ struct StripeTransfer {
   FenceTokens tokens;
   // The latency of the seventh durable shard, with which the later ones are compared.
   std::optional<Duration> median_latency;
+  // Of the shard that became durable last. It is a lower bound of a median that is still unknown.
+  Duration max_latency{0};
   std::optional<Error> last_error;
 
   // Notified while the quorum is impaired, and at the outcome. One per unreleased stripe.

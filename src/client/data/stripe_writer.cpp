@@ -29,8 +29,9 @@ proto::Extent make_extent(const StripeCopy& copy, uint32_t stripe_length) {
 // A node that still answers earlier shards, or is not much later than its peers or its own previous
 // shard, is only busy.
 ShardSet StripeWriter::find_silent_members(const StripeTransfer& transfer) const {
-  const Duration timeout = std::max(kMinUnreachableTimeout,
-                                    kSilenceLatencyFactor * transfer.median_latency.value_or(0s));
+  const Duration timeout =
+      std::max(kMinUnreachableTimeout,
+               kSilenceLatencyFactor * transfer.median_latency.value_or(transfer.max_latency));
   const auto is_silent = [&](const NodeHealth& node) {
     const TimePoint last_response_time =
         node.last_response_times[static_cast<int>(transfer.write_class.lane)];

@@ -33,5 +33,17 @@ TEST(StorageOverloadTest, ExcessWritesAreRefusedAndTheOthersSucceed) {
             0.5 * kCapacity * 10);
 }
 
+// kUnavailable would open the client's circuit breaker.
+TEST(StorageOverloadTest, NodesThatAreAboutAsLateAsTheFirstTwoAreNotUnavailable) {
+  for (const auto& [first_delay, expected_code] :
+       {std::pair{800ms, ErrorCode::kOverloaded}, std::pair{1ms, ErrorCode::kUnavailable}}) {
+    FakeCluster cluster(kShardCount);
+    cluster.warm_up();
+    for (int i = 0; i < kShardCount; ++i)
+      cluster.nodes[i]->disk_delay = i < 2 ? first_delay : 1200ms;
+    EXPECT_TRUE(is_error(cluster.write_data("data"), expected_code));
+  }
+}
+
 }  // namespace
 }  // namespace quorumfs
