@@ -268,10 +268,8 @@ Task<void> WriteLease::run_commits() {
   co_await release_started_.wait();
   // The release repeats the extents of a renewal in flight.
   renewals.cancel_all();
-  // The releases of closed files must not delay those that decide a write.
-  const auto& method = is_unused_ && !needs_final_size_ ? kCommitLeasedWrites : kReleaseWriteLease;
   while (!has_ended_) {
-    co_await send_release(method, runtime_.get_time() + kCommitTimeout);
+    co_await send_release(kReleaseWriteLease, runtime_.get_time() + kCommitTimeout);
     if (!has_ended_) co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
   }
 }
@@ -289,7 +287,6 @@ Task<void> WriteLease::run_renewals() {
   while (is_active()) {
     const TimePoint now = runtime_.get_time();
     if ((claim_ && claim_->expired()) || now - last_write_time_ >= kWriteLeaseTimeout) {
-      is_unused_ = true;
       request_release();
     }
     const bool is_due = is_active() && is_renewal_due();

@@ -173,8 +173,6 @@ class WriteLease {
   bool is_release_deferred_ = false;
   Event release_started_;
   bool needs_final_size_ = false;
-  // The file is closed or idle.
-  bool is_unused_ = false;
   TimePoint next_forwarding_time_;
   bool has_ended_ = false;
   bool has_final_size_ = false;

@@ -6,7 +6,7 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kTimeSlice = 1ms;
-constexpr int kYieldingDivisor = 8;
+constexpr Duration kYieldingTimeSlice = kTimeSlice / 8;
 // A longer excess is probably time in which the process did not run.
 constexpr Duration kMaxDeficit = 8 * kTimeSlice;
 // Of a class with weight 1.
@@ -68,20 +68,12 @@ AdmissionQueue::TurnAwaiter AdmissionQueue::wait_for_turn(FlowKey flow, Deadline
   return {*this, flow, deadline};
 }
 
-// Most of the work that a request causes runs outside its slice, so a fixed slice would leave this
-// queue only a few percent of a busy leader.
-Duration AdmissionQueue::compute_time_slice(TimePoint now) const {
-  if (preferred_queue_ == nullptr) return kTimeSlice;
-  const Duration wait_duration = now - std::max(slice_end_time_, backlog_start_time_);
-  return std::clamp(wait_duration / kYieldingDivisor,
-                    preferred_queue_->classes_.empty() ? kTimeSlice : kTimeSlice / kYieldingDivisor,
-                    kMaxDeficit);
-}
-
 void AdmissionQueue::run_time_slice() {
   TimePoint now = runtime_.get_time();
   if (now - backlog_start_time_ >= kLongBacklog) last_long_backlog_time_ = now;
-  const TimePoint end_time = now + compute_time_slice(now) - std::exchange(deficit_, 0s);
+  const bool is_yielding = preferred_queue_ != nullptr && !preferred_queue_->classes_.empty();
+  const TimePoint end_time =
+      now + (is_yielding ? kYieldingTimeSlice : kTimeSlice) - std::exchange(deficit_, 0s);
   // A timer runs in the next iteration at the earliest, after the loop has polled for input.
   runtime_.schedule_at(slice_callback_, now);
   for (; now < end_time; now = runtime_.get_time()) {
@@ -89,7 +81,6 @@ void AdmissionQueue::run_time_slice() {
     if (item == nullptr) return slice_callback_.cancel();
     runtime_.run_work_item(*item);
   }
-  slice_end_time_ = now;
   deficit_ = std::min(now - end_time, kMaxDeficit);
 }
 

@@ -21,7 +21,7 @@ class AdmissionQueue {
     int class_weight = 1;
   };
 
-  // While work waits in `preferred_queue`, a slice is an eighth of the rest of its iteration.
+  // The slices are an eighth as long while work waits in `preferred_queue`.
   explicit AdmissionQueue(Runtime& runtime, const AdmissionQueue* preferred_queue = nullptr)
       : runtime_(runtime), preferred_queue_(preferred_queue) {}
 
@@ -54,7 +54,6 @@ class AdmissionQueue {
   };
 
   WorkItem* pop_item();
-  Duration compute_time_slice(TimePoint now) const;
   void run_time_slice();
 
   Runtime& runtime_;
@@ -64,7 +63,6 @@ class AdmissionQueue {
   uint64_t virtual_time_ = 0;
   // The time by which earlier slices were exceeded. It shortens the following ones.
   Duration deficit_{0};
-  TimePoint slice_end_time_;
   TimePoint backlog_start_time_ = kNoDeadline;
   TimePoint last_long_backlog_time_ = TimePoint::min();
   Callback slice_callback_{[this] { run_time_slice(); }};

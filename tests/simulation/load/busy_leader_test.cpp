@@ -70,28 +70,5 @@ TEST_F(BusyLeaderTest, SmallShardDoesNotWaitForTheTurnsOfAllStreams) {
   EXPECT_TRUE(is_ok(call_leader(kWriteShard, 200ms, Lane::kSmallData)));
 }
 
-TEST_F(BusyLeaderTest, ShardsGetTheirShareBesideWorkThatRunsOutsideTheQueue) {
-  const auto serve_requests = [&]() -> Task<void> {
-    while (true) {
-      co_await host.get_request_queue().wait_for_turn({}, kNoDeadline);
-      host.consume_processor_time(1ms);
-      co_await host.yield();
-      host.consume_processor_time(15ms);
-    }
-  };
-  Duration shard_duration{0};
-  const auto serve_shards = [&]() -> Task<void> {
-    for (;; shard_duration += 4ms) {
-      co_await host.get_input_queue().wait_for_turn({}, kNoDeadline);
-      host.consume_processor_time(4ms);
-    }
-  };
-  TaskScope tasks(host);
-  for (int i = 0; i < 10; ++i) tasks.spawn(serve_requests());
-  tasks.spawn(serve_shards());
-  simulator.run_for(9s);
-  EXPECT_NEAR(to_seconds(shard_duration), 1, 0.1);
-}
-
 }  // namespace
 }  // namespace quorumfs

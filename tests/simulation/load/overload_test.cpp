@@ -48,15 +48,12 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     const LoadSummary overload = load.run_for(4s);
     expect_definite_answers(overload);
     EXPECT_GT(overload.error_count, 0) << overload;
-    expect_promise(overload.writes_per_second > 0.9 * GetParam().sustained_rate,
-                   "an overload lowers the goodput", overload, {kSlowSharedProcessors});
-    EXPECT_GT(overload.writes_per_second, 0.5 * GetParam().sustained_rate) << overload;
+    EXPECT_GT(overload.writes_per_second, 0.9 * GetParam().sustained_rate) << overload;
 
     start_night(0.5, 4s);
     expect_definite_answers(load.run_for(2s));
     const LoadSummary recovery = load.run_for(3s);
-    expect_promise(recovery.error_count == 0, "refusals outlast an overload", recovery,
-                   {kSlowMetadataProcessors, kSlowSharedProcessors});
+    EXPECT_EQ(recovery.error_count, 0) << recovery;
   }
 
   // Fails a leader and a storage node, 3 s into an overload.
@@ -80,7 +77,7 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
     if (GetParam().hardware.use_write_leases) {
       expect_promise(summary.unknown_outcome_count == 0,
                      "a failover in an overload leaves leased writes unknown", summary,
-                     {kSlowSharedProcessors, kSlowMetadataProcessorsWithLeases});
+                     {kSlowSharedProcessors});
       EXPECT_LE(summary.max_duration, 2) << summary;
     } else {
       expect_definite_answers(summary);
@@ -124,10 +121,7 @@ TEST_P(BottleneckTest, SustainedRateIsNearTheCapacity) {
 TEST_P(BottleneckTest, StepOfNewClientsToNinetyPercentFailsNoWrite) {
   start_night(0.9, 6s);
   const LoadSummary summary = load.run_for(8s);
-  expect_promise(
-      summary.error_count == 0, "a step to 90% of the capacity fails writes", summary,
-      {kSlowStorageProcessors, kSlowMetadataProcessors, kSlowLinks, kSlowSharedProcessors});
-  expect_definite_answers(summary);
+  EXPECT_EQ(summary.error_count, 0) << summary;
   EXPECT_GT(summary.writes_per_second, 0.5 * GetParam().sustained_rate) << summary;
 }
 
@@ -147,7 +141,7 @@ TEST_P(BottleneckTest, OnlyTheExcessIsRefusedAndOnlyAfterOneSecond) {
   const LoadSummary summary = load.run_for(7s);
   expect_definite_answers(summary);
   expect_promise(summary.min_refusal_duration >= 1, "an overload opens circuit breakers", summary,
-                 {kSlowDisks, kSlowSharedProcessors});
+                 {kSlowSharedProcessors});
   const LoadSummary light_summary = load.summarize_writes(light_client, start_time);
   expect_promise(light_summary.error_count == 0, "an overload fails a light client", light_summary,
                  {kSlowDisks, kSlowLinks, kSlowSharedProcessors});
