@@ -2,6 +2,7 @@
 #include "client/overload_retry.h"
 #include "client_fixture.h"
 #include "replication/methods.h"
+#include "support/known_issue.h"
 #include "support/open_loop_load.h"
 
 namespace quorumfs {
@@ -17,6 +18,12 @@ Task<Result<void>> write_and_count_early_error(Client& client, FileHandle file, 
   const Result<void> result = co_await write_record(client, file);
   count += !result && client.get_runtime().get_time() < start_time + 1s;
   co_return result;
+}
+
+void check_window_wait_count(SimulatedHost& host, int max_count) {
+  const double wait_count = host.get_metrics().get_values().at("client_congestion_waits_total");
+  check_known_issue(wait_count <= max_count, "writes wait for the window without an overload",
+                    wait_count);
 }
 
 // A partition that commits about 100 writes per second, and storage nodes without a limit.
@@ -164,6 +171,57 @@ TEST_F(ClientOverloadTest, LateQueryOfAnOverloadedWriteLeavesTheCircuitBreakerCl
 
   simulator.unblock_all_links();
   EXPECT_TRUE(is_ok(append_text(*client, "b")));
+}
+
+TEST_F(ClientOverloadTest, OneSlowLeaderOfTwoDelaysFewWrites) {
+  const std::array files{file, create_file_in_other_partition()};
+  // Lets the leaders move to distinct nodes.
+  simulator.run_for(20s);
+  for (const int index : cluster.get_leader_indexes()) {
+    const auto replica = cluster.find_node(index)->find_group_host()->find_replica(0);
+    if (replica->is_leader()) cluster.get_host(index).set_network_delay(20ms);
+  }
+  int write_count = 0;
+  SimulatedHost& host = simulator.get_host("first");
+  OpenLoopLoad load(host, [&] { return write_record(*first, files[++write_count % 2]); });
+  EXPECT_EQ(load.run_for(500, 6s).get_error_count(), 0);
+  check_window_wait_count(host, (write_count / 100) - 1);
+}
+
+TEST_F(ClientOverloadTest, WriteOfManyStripesIsNotMistakenForOverload) {
+  for (int i = kMetadataNodeCount; i < cluster.get_node_count(); ++i) {
+    cluster.get_host(i).get_inbound_link().set_limits(
+        {.bytes_per_second = 5.0 * get_shard_length(kMaxStripeLength)});
+  }
+  const std::string text(4 * kMaxStripeLength, 'a');
+  for (int i = 0; i < 4; ++i) EXPECT_TRUE(is_ok(append_text(*first, text)));
+  check_window_wait_count(simulator.get_host("first"), 0);
+}
+
+TEST_F(ClientOverloadTest, SmallWriteSucceedsAfterAWriteThatIsTooLargeForTheLink) {
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  simulator.get_host("first").get_outbound_link().set_limits({.bytes_per_second = 10e6 / 8});
+  ASSERT_FALSE(append_text(*first, std::string(4 << 20, 'b')));
+  const Result<WriteResult> result = append_text(*first, "c");
+  check_known_issue(result.has_value(), "a large write on a slow link fails later writes",
+                    is_ok(result).message());
+}
+
+TEST_F(ClientOverloadTest, OnlyAMutationNearItsDeadlineIsRepeatedWithPriority) {
+  const auto count_repetitions = [&](const auto& run_mutation) {
+    constexpr char kCounter[] = "rpc_requests_total{method=\"repeat_mutation\"}";
+    simulator.run_for(20s);
+    EXPECT_TRUE(is_ok(run(*second, write_record(*second, file))));
+    const double initial_count = cluster.sum_metric(kCounter);
+    const std::vector<int> leader_indexes = cluster.get_leader_indexes();
+    for (const int index : leader_indexes) cluster.get_host(index).set_paused(true);
+    run_mutation();
+    for (const int index : leader_indexes) cluster.get_host(index).set_paused(false);
+    return cluster.sum_metric(kCounter) - initial_count;
+  };
+  EXPECT_EQ(count_repetitions([&] { create_file("other"); }), 0);
+  EXPECT_GT(
+      count_repetitions([&] { EXPECT_TRUE(is_ok(run(*second, write_record(*second, file)))); }), 0);
 }
 
 TEST_F(ClientOverloadTest, RetriedAppendsApplyOnce) {

@@ -235,9 +235,12 @@ TEST_F(ReadLeaseTest, NewLeaderDelaysOnlyWritesToLeasedFiles) {
       cluster.find_node(leader_index)->find_group_host()->hand_over_leaderships(kNoDeadline)));
   get_value(run(*second, second->write_file(unread_file, 0, Buffer::copy_from("x"))));
   EXPECT_LT(elapsed, kUndelayedDuration);
+  const int new_leader_index = find_root_leader();
   get_value(append_text(*second, "+new"));
   // The new leader may pass the partition on, to balance its leaderships.
-  EXPECT_LT(elapsed, 2 * kFileLeaseDuration);
+  EXPECT_LT(elapsed,
+            kFileLeaseDuration +
+                (find_root_leader() == new_leader_index ? kUndelayedDuration : kFileLeaseDuration));
   EXPECT_EQ(read_text(*first), "old+new");
 }
 

@@ -139,7 +139,6 @@ TEST_F(ClientWriteTest, FileGoneTakesPrecedenceOverRefusalsOfStorage) {
 }
 
 TEST_F(ClientWriteTest, ClientThatLosesOnlyTheLeadersGetsADefiniteResult) {
-  first = cluster.connect_client("first", {.use_write_leases = false});
   for (const bool loses_requests : {false, true}) {
     ASSERT_TRUE(is_ok(append_text(*first, "a")));
     for (const int index : cluster.get_leader_indexes()) {

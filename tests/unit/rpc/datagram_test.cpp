@@ -153,6 +153,12 @@ TEST_F(SimulatedDatagramTest, CallsSucceedUnderLossDuplicationAndReordering) {
   EXPECT_GT(handled_count, 5000);
 }
 
+// Most of these calls use the connection, which never becomes idle after the first fallback.
+TEST_F(SimulatedDatagramTest, ContinuouslyOverlappingCallsSucceedUnderLoss) {
+  network_options = {.latency = 20ms, .loss_probability = 0.05, .duplication_probability = 0.1};
+  EXPECT_LT(run_calls(5000, 10ms), 2s);
+}
+
 TEST_F(SimulatedDatagramTest, LostDatagramIsRetransmittedWhileLaterOnesAreAnswered) {
   simulator.block_link("client", "server");
   simulator.schedule_event(simulator.get_time() + 5ms, [this] { simulator.unblock_all_links(); });
