@@ -154,6 +154,12 @@ void RaftReplica::advance() {
   }
   const bool has_leader_connection = check_leader_connection(consensus_, environment_.batcher);
   consensus_.advance();
+  if (consensus_.get_leader() == nullptr) {
+    commit_time_estimator_ = {};
+  } else {
+    commit_time_estimator_.record_indexes(
+        consensus_.get_commit_index(), consensus_.get_log().get_last_index(), runtime_.get_time());
+  }
   write_journal();
   send_messages();
   const uint64_t read_id = consensus_.get_confirmed_read().read_id;

@@ -4,6 +4,7 @@
 
 #include "raft/consensus.h"
 #include "replication/buffered_group_store.h"
+#include "replication/commit_time_estimator.h"
 #include "replication/group_host.h"
 #include "replication/message_batcher.h"
 
@@ -50,6 +51,9 @@ class RaftReplica final : public Replica {
   StateMachine& get_state_machine() override { return *state_machine_; }
   Task<Result<std::string>> propose(std::string command, Deadline deadline,
                                     Priority priority) override;
+  TimePoint estimate_commit_time() const override {
+    return commit_time_estimator_.estimate_commit_time(runtime_.get_time());
+  }
   Task<Result<void>> wait_for_read_barrier(Deadline deadline) override;
   bool is_leader() const override { return leadership_term_ != 0; }
   NodeId get_leader_id() const override { return consensus_.get_leader_id(); }
@@ -166,6 +170,7 @@ class RaftReplica final : public Replica {
   uint64_t announced_read_id_ = 0;
   // Ordered by position.
   IntrusiveList<PendingProposal> pending_proposals_;
+  CommitTimeEstimator commit_time_estimator_;
   TimePoint pause_end_time_;
   Semaphore proposal_slots_{environment_.options.max_pending_proposals};
   Semaphore background_slots_;

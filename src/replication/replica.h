@@ -36,6 +36,10 @@ class Replica {
   virtual Task<Result<std::string>> propose(std::string command, Deadline deadline,
                                             Priority priority = Priority::kForeground) = 0;
 
+  // Returns when a command that this leader appended now would be committed, if the group is slow.
+  // Otherwise returns the present time.
+  virtual TimePoint estimate_commit_time() const = 0;
+
   // Returns once the store contains every command that was committed before the call, on a leader
   // or a follower. Concurrent calls share one round of messages.
   // Errors: kUnavailable.

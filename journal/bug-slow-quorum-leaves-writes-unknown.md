@@ -1,0 +1,21 @@
+# Writes are unknown while five voters need over 1 s per sync (reduced, open)
+
+**Found by** a model that fixed [the circuit breaker](bug-circuit-breaker-stays-open.md).
+
+**Symptom.** With syncs of 1.15 s on five followers, four clients had 26 acknowledged, 54 refused and 11 unknown writes in 30 s.
+
+**Cause.** A follower syncs one batch at a time. An entry that arrives during a sync needs up to 2.3 s, and once it is appended only a quorum can decide it.
+
+**Fix.** The leader measures how long its commit index takes to advance. After two rounds of over 0.5 s, it refuses a commit that would miss its deadline, before it appends it.
+The same run then had 33 acknowledged, 41 refused and 3 unknown writes. All three were sent during the first slow sync.
+
+The first version left 1 of 40 simulated writes unknown in some runs. Wrong guess: the syncs of a second partition. In fact two entries of one sync were committed 4 ms apart,
+and that short round ended the prediction. Such rounds are now ignored, and 32 runs with different start times had no unknown write. The run above had the first version.
+
+**Cost.** When the disks recover, commits can be delayed or refused for 1 s after the last slow round, unless another entry shows the recovery first.
+
+**What remains.** Nothing predicts the first slow rounds. By reading, a leader does not see other partitions' syncs on its followers either.
+A write that needs two such syncs cannot succeed within 2 s.
+
+**Tests.** `WriteBehindARunningSyncIsRefusedInsteadOfUnknown` (7 of 40 unknown without the fix) and `CommitTimeEstimatorTest`.
+`test_writes_succeed_while_a_majority_of_voters_needs_over_a_second_to_sync` is expected to fail.

@@ -1,0 +1,58 @@
+// A partition whose quorum needs more than half of a write's timeout for each sync.
+#include "client_fixture.h"
+
+namespace quorumfs {
+namespace {
+
+class SlowCommitTest : public ClientFixture {
+ protected:
+  SlowCommitTest() {
+    // A leased append has no commit.
+    first = cluster.connect_client("first", {.use_write_leases = false});
+    second = cluster.connect_client("second", {.use_write_leases = false});
+    simulator.run_for(5s);
+    get_value(append_text(*first, "a"));
+    get_value(append_text(*second, "a"));
+  }
+
+  void set_follower_disk_delay(Duration delay) {
+    const std::vector<int> leader_indexes = cluster.get_leader_indexes();
+    for (int index = 0; index < kMetadataNodeCount; ++index) {
+      const bool is_leader = std::ranges::count(leader_indexes, index) > 0;
+      cluster.get_host(index).get_disk().set_injected_delay(is_leader ? 0s : delay);
+    }
+  }
+
+  // The append of `second` starts 200 ms after that of `first`.
+  void run_overlapping_appends() {
+    std::optional<Result<WriteResult>> first_result;
+    TaskScope tasks(first->get_runtime());
+    tasks.spawn(detail::store_result(first->write_file(file, kAppendOffset, Buffer::copy_from("b")),
+                                     first_result));
+    simulator.run_for(200ms);
+    results.push_back(append_text(*second, "b"));
+    ASSERT_TRUE(simulator.run_until([&] { return first_result.has_value(); }, 2s));
+    results.push_back(first_result.value());
+  }
+
+  std::vector<Result<WriteResult>> results;
+};
+
+TEST_F(SlowCommitTest, WriteBehindARunningSyncIsRefusedInsteadOfUnknown) {
+  set_follower_disk_delay(1150ms);
+  // The leader measures these two rounds.
+  create_file("other1");
+  create_file("other2");
+  for (int i = 0; i < 20; ++i) run_overlapping_appends();
+  size_t success_count = 0;
+  for (const Result<WriteResult>& result : results) {
+    success_count += result.has_value();
+    EXPECT_FALSE(has_error(result, ErrorCode::kOutcomeUnknown));
+  }
+  EXPECT_GE(success_count, 10);
+  set_follower_disk_delay(0s);
+  EXPECT_EQ(read_text(*first), "aa" + std::string(success_count, 'b'));
+}
+
+}  // namespace
+}  // namespace quorumfs
