@@ -15,9 +15,9 @@ Temporary logs showed each unanswered call's attempts, each sample of a write wi
 | The failed leader's queue, for up to half of the timeout. That left as little as 450 ms | A commit is refused when 0.8 s remain | Late commits are refused more often |
 | The election: saturated voters wait 300 to 450 ms | 60 to 90 ms once the leader's connections have closed. A pause or power loss closes none | |
 | The new leader refused repetitions and aborts after half of their timeout, and they queued again | They wait until their deadline | |
-| Repeated creations and the releases of closed files had the same weight as those | They have their usual weights | |
-| Backfill, from 4 s after the failure. A saturated leader stores few shards, so its pacer saw an idle node. Rebuilds then blocked its loop for 200 to 480 simulated ms, and it lost its term | A backlog of requests limits background work to 1 MiB/s | Backfill to such a node is slower until it becomes urgent |
-| The twelfth shard. Shards had an eighth of the requests' slice, but most of a commit's work runs outside that. A segment with three leaders had no quorum | An eighth of the elapsed time; datagrams pass the streams | Fewer commits per leader with shared roles |
+| Repeated creations had the same weight as those | They have their usual weight | |
+| Backfill, from 4 s after the failure. A saturated leader stores few shards, so its pacer saw an idle node. Rebuilds then blocked its loop for 200 to 480 simulated ms, and it lost its term | A backlog of requests limits background work to 1 MiB/s | Slower backfill, [for at most 30 s in 2 min](bug-backlog-delays-backfill.md) |
+| The twelfth shard. Shards had an eighth of the requests' slice, but most of a commit's work runs outside that. A segment with three leaders had no quorum | Datagrams pass the streams. A larger share for shards was [undone](#regressions-of-these-fixes) | Large shards wait longer |
 | A write held its partition's permit while it waited for storage. That counted as the partition's latency, and shrank the window to this one write | The latency counts from the commit | |
 
 Simulated failovers with shared roles, seeds 1 to 4, killed and paused, with and without write leases. The changes are cumulative:
@@ -32,14 +32,36 @@ Simulated failovers with shared roles, seeds 1 to 4, killed and paused, with and
 
 So the first two steps alone gained nothing here. They stay because they shorten waits that the traces showed; the last build was not run without them.
 
+## Regressions of these fixes
+
+Three leased cases newly failed on the default seed, and their assertions were first turned into known issues. A model's review rejected that. The assertions are restored.
+
+**Goodput, and one late refusal, with shared roles.** Temporary switches undid one change at a time. These are writes/s at four times the sustained rate, with write leases; the limit is 1,350.
+
+| Undone | Seed 2 | 3 | 4 | 5 |
+|---|---|---|---|---|
+| Nothing | 1,484 | 1,404 | 1,401 | 1,101 |
+| All but the short election | 1,454 | 1,498 | 1,220 | 1,621 |
+| **The shards' share: an eighth of the elapsed time** | 1,889 | 1,697 | 1,753 | 2,002 |
+| The datagrams' turns | 1,442 | 1,667 | 1,344 | 1,528 |
+| The partition's permit | 1,432 | 1,328 | 1,297 | 1,192 |
+| The lower weight of unused leases' releases | 1,484 | 1,404 | 1,401 | 1,101 |
+
+The share is removed with its test. Without leases, the default seed's goodput rose from 1,370 to 1,986. Of 12 failovers with shared roles on seeds 1 to 3, 11 pass.
+The cost is the twelfth, a killed leader with leases on the default seed: 11 unknown writes and 4.5 s of starvation, where the share had none and 2.6 s.
+With the share, 2 such runs on other seeds had unknown writes too, so it had not ended them.
+
+The lower weight changed no run at all, because the workload closes its files explicitly. It had no test, and is removed too.
+
+**Early refusals with slow disks** were an older bug that the changed timing exposed. A node counts as silent only if it is five times as late as its stripe's median.
+With fewer than seven answers that median counted as 0, so a stripe with two late answers gave `unavailable` and opened the circuit breaker. The latest answer now replaces an unknown median.
+
 ## What remains
 
 - **Real clusters were not measured on an idle host.** Three runs of `overload_kill_2` on 12 shared cores, at load averages of 35 to 170, failed: with 101 and 241 unknown outcomes before, and 186 after the third step.
   The generator itself stalled for up to 1.3 s, which also explains writes over 2 s: their timers expire after 1.9 s.
 - **Write leases with slow leaders.** A late append has only 0.9 s for its release, and the simulated new leader takes 100 to 180 ms per iteration and accepts one connection in each.
   No commit was shown to have caused this, although an earlier build had passed 24 runs and a later one failed 5 of 26. The probes of relays, which are that new, were about a third of such a leader's requests; removing them did not help.
-- **Goodput with shared roles** fell below 90% of the sustained rate in 1 of 7 runs before (88%), and in 2 of 14 after (70 and 73%, both with write leases).
-  Those two seeds had passed, so this is probably a cost of the shards' share or of the datagrams' turns. It was not isolated.
 - **3,000 clients** get no goodput from a capacity of 1,500 writes/s, because a timeout and the longest pause take 2 s together. A longer pause was not tried.
 
 With all fixes, on the same 12 shared cores at load averages of 60 to 200, one run each, without the final verification:
@@ -53,8 +75,7 @@ With all fixes, on the same 12 shared cores at load averages of 60 to 200, one r
 
 ## Seeds and the commit weight
 
-Any change of the code shifts the simulations' random stream, and so acts like another seed. An expectation is a known issue only on the hardware where it has failed, and keeps its limit.
-Seeds 5 to 7, in 189 runs, broke these:
+Any change of the code shifts the simulations' random stream, and so acts like another seed. Seeds 5 to 7, in 189 runs, broke these:
 
 | Expectation | Runs |
 |---|---|
@@ -65,10 +86,11 @@ Seeds 5 to 7, in 189 runs, broke these:
 | No unknown outcome in a failover | 2 of about 54, both with write leases, shared roles and a paused leader |
 | No starvation in a failover | None |
 
-Since these fixes, the default seed with write leases also misses the goodput and has one late refusal with shared roles, and has early refusals with slow disks.
+Those runs had the larger share for shards, and were not all repeated without it.
 
 **The commit weight 8 is no better than 4 or 16.** With write leases and slow leaders, on seeds 1 to 6, the weights 4, 8 and 16 left one write unknown in 1, 2 and 1 of 12 runs.
 All four runs had seed 4. The earlier difference was therefore probably that of the seeds.
 
-**Tests.** `BusyLeaderTest`, `OnlyALeaderWithClosedConnectionsIsReplacedBeforeTheLongTimeout`, `BacklogOfRequestsLowersTheFloorOnlyWhileClientsWrite`, `TimeoutsAheadOfTheTargetDelayNoLaterWrite`
+**Tests.** `BusyLeaderTest`, `OnlyALeaderWithClosedConnectionsIsReplacedBeforeTheLongTimeout`, `BacklogOfRequestsLowersTheFloorOnlyWhileClientsWrite`, `TimeoutsAheadOfTheTargetDelayNoLaterWrite`,
+`NodesThatAreAboutAsLateAsTheFirstTwoAreNotUnavailable`, `OnlyAMutationNearItsDeadlineIsRepeatedWithPriority`
 and `AbortsOfARunningCommitAddNoLogEntries`. `test_overload_run.py`, `FailoverTest`, `BottleneckTest` and `GoodputOf3000ClientsStaysAtTheCapacity` show what remains.

@@ -6,7 +6,10 @@
 
 **Cause.** The circuit breaker's probe waits for TCP's next retransmission, or for a connection attempt of growing length. A write waits only 150 ms for the probe.
 
-**Not fixed.** Two changes were considered and not built. Letting a refused write reopen silent connections cannot tell an outage from an overload, in which it would
+**Failed attempt.** Every connection attempt got 200 ms instead of a growing time. The outages of 4.2, 8 and 9 s then had no refusal, but those of 2.5 and 3.3 s still had 3, up to 0.6 s after the end.
+Their connections were probably still open and in TCP's backoff. The change was dropped, because no client with a round trip above 200 ms could connect, which a full link can cause.
+
+Two other changes were considered and not built. Letting a refused write reopen silent connections cannot tell an outage from an overload, in which it would
 add handshakes to nodes that are already late. Letting the write wait longer gives up the immediate refusals during an outage.
 
 **Test.** `OutageRecoveryTest`, which is reported as skipped while it fails.
