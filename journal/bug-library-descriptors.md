@@ -13,7 +13,10 @@ A client kept up to four sockets per node for a minute after their last use, wit
 ## Fix
 
 A client of the library closes its least recently used sockets beyond half of the soft `RLIMIT_NOFILE`. Sockets with a call or an open segment stay.
-A reader that cycles through more nodes than that pays for new handshakes. Each `FileSystem` of a process has its own share, and 600 nodes were not run.
+A reader that cycles through more nodes than that pays for new handshakes. 600 nodes were not run.
+
+At first each `FileSystem` had its own half, and the reads of a second one failed. The limit now applies to their sum. A client closes only its own sockets,
+so beside an idle one that has used up the limit, it reconnects for most requests until those sockets expire, after at most 90 s.
 
 ## Rejected or failed
 

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <atomic>
 #include <tuple>
 
 #include "io/task_scope.h"
@@ -22,6 +23,9 @@ constexpr Duration kReconnectDelay = 50ms;
 // Replaces it if another node has answered, because each such attempt costs that node a handshake.
 constexpr Duration kWrongNodeReconnectDelay = 500ms;
 constexpr Duration kIdleTimeout = 60s;
+
+// The sockets of this process's clients that have a socket limit.
+std::atomic<size_t> process_socket_count = 0;
 
 }  // namespace
 
@@ -221,6 +225,7 @@ struct RpcClient::State {
 
   State(Runtime& owner_runtime, Network& owner_network)
       : runtime(owner_runtime), network(owner_network) {}
+  ~State() { process_socket_count -= published_socket_count; }
 
   void close_idle_channels() {
     for (Channels& channels : lanes) {
@@ -228,6 +233,7 @@ struct RpcClient::State {
         return entry.second.use_count() == 1 && entry.second->is_idle(runtime.get_time());
       });
     }
+    publish_socket_count();
     runtime.schedule_at(idle_timer, runtime.get_time() + kIdleTimeout / 2);
   }
 
@@ -238,8 +244,16 @@ struct RpcClient::State {
     return socket_count;
   }
 
+  // Returns the new `process_socket_count`, or 0 without a limit.
+  size_t publish_socket_count() {
+    if (socket_limit == SIZE_MAX) return 0;
+    const size_t socket_count = count_sockets();
+    return process_socket_count +=
+           socket_count - std::exchange(published_socket_count, socket_count);
+  }
+
   void close_excess_channels() {
-    while (count_sockets() > socket_limit) {
+    while (publish_socket_count() > socket_limit) {
       Channels* oldest_lane = nullptr;
       Channels::iterator oldest;
       for (Channels& channels : lanes) {
@@ -260,6 +274,7 @@ struct RpcClient::State {
   Runtime& runtime;
   Network& network;
   size_t socket_limit = SIZE_MAX;
+  size_t published_socket_count = 0;
   NotificationHandlers notification_handlers;
   // Indexed by Lane.
   std::array<Channels, kLaneCount> lanes;
@@ -330,7 +345,7 @@ std::shared_ptr<RpcClient::Channel> RpcClient::get_channel(const Peer& peer, Lan
                                         peer, lane, lane == state_->datagram_lane);
   }
   channels.emplace(key, channel);
-  if (state_->count_sockets() > state_->socket_limit) runtime_.schedule(state_->limit_check);
+  if (state_->publish_socket_count() > state_->socket_limit) runtime_.schedule(state_->limit_check);
   return channel;
 }
 

@@ -30,7 +30,7 @@ class RpcClient {
   // Calls on `lane` whose method allows it then travel as datagrams where possible (see
   // DatagramChannel), and may be executed repeatedly and in any order. Call it before using `lane`.
   void enable_datagrams(Lane lane);
-  // Beyond this many sockets, the least recently used ones without a call or a hold are closed.
+  // Closes unused sockets, oldest first, while all clients with a limit have more than this in sum.
   void set_socket_limit(size_t socket_limit);
 
   // Sends the request when the task starts, without retries. The arguments need not outlive the

@@ -227,3 +227,15 @@ for _ in range(5):
     os.open(os.devnull, os.O_RDONLY)
 """
     run_python_program(cluster, program)
+
+    program = """
+import os, resource, quorumfs
+resource.setrlimit(resource.RLIMIT_NOFILE, (200, 200))
+clients = [quorumfs.FileSystem() for _ in range(3)]
+for client in clients:
+    for name in client.listdir():
+        assert len(client.open(name, "rb").read()) == int(name.split("-")[1])
+for _ in range(5):
+    os.open(os.devnull, os.O_RDONLY)
+"""
+    run_python_program(cluster, program)
