@@ -9,7 +9,6 @@ the file by its own copy, which fences its writers. `cp` refuses all three.
 
 **Fix.** Both commands compare the source with the destination and, for a directory, with its ancestors. That costs `put` one path resolution per ancestor.
 An inode on a mount is recognized by its number and access time. Those are equal for the roots of all clusters, so a root must also have the same change time.
-A copy of the root is therefore not refused if an entry of the root changes at that moment, or a mount still shows the time before such a change.
-Neither is the copy of a local directory that contains the mount point.
+That misses a root whose entries are changing, and a local directory that contains the mount point. So, like `cp`, a copy also reports its destination when it meets it in the source, and skips it.
 
 **Test.** `tests/cluster/test_copies_into_source.py`.

@@ -1,5 +1,7 @@
 """`put` and `get` refuse a destination that is their source, or inside it, on a mount."""
 
+import subprocess
+
 import pytest
 
 
@@ -35,3 +37,19 @@ def test_root_is_copied_only_to_another_cluster(shared_cluster, shared_directori
     shared_cluster.run_command("put", "-r", cluster.mounts[0], f"/{directory.name}/second")
     for name in ("first", "second"):
         assert (directory / name / "frame").read_text() == "data"
+
+
+def test_put_skips_its_destination_below_a_mount_point_in_the_source(
+        shared_cluster, shared_directories, tmp_path):
+    directory = shared_directories[0]
+    (directory / "frame").write_text("data")
+    (tmp_path / "mount").mkdir()
+    if subprocess.run(["mount", "--bind", directory, tmp_path / "mount"]).returncode != 0:
+        pytest.skip("bind mounts are not permitted")
+    try:
+        result = shared_cluster.run_command("put", "-r", tmp_path, f"/{directory.name}/copy",
+                                            check=False, timeout=30)
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path / "mount"], check=True)
+    assert result.returncode == 1 and "is the destination of this copy" in result.stderr
+    assert sorted(path.name for path in (directory / "copy").rglob("*")) == ["frame", "mount"]

@@ -1,5 +1,6 @@
 #include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
+#include "cli/files/mounted_inode.h"
 
 namespace quorumfs {
 namespace {
@@ -130,6 +131,15 @@ Task<Result<InodeId>> ClusterDestination::create_directory(DestinationEntry entr
     co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", entry.path);
   }
   co_return directory->handle.inode_id;
+}
+
+Task<Result<bool>> ClusterDestination::is_same_directory(SourceEntry source, std::string path,
+                                                         InodeId directory_id) {
+  if (source.attributes.handle.inode_id != directory_id) co_return false;
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes directory,
+      add_path_to_error(path, co_await client_.get_attributes({directory_id, 0})));
+  co_return is_mounted_inode(source.path, directory);
 }
 
 Task<Result<void>> ClusterDestination::finish_directory(std::string path, InodeId directory_id,

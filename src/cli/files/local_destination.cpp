@@ -199,6 +199,11 @@ Task<Result<InodeId>> LocalDestination::create_directory(DestinationEntry entry,
   co_return 0;
 }
 
+Task<Result<bool>> LocalDestination::is_same_directory(SourceEntry source, std::string path,
+                                                       InodeId directory_id) {
+  co_return co_await pool_.run_call([=] { return is_mounted_inode(path, source.attributes); });
+}
+
 Task<Result<void>> LocalDestination::finish_directory(std::string path, InodeId directory_id,
                                                       CopiedMetadata metadata) {
   co_return co_await pool_.run_call([&] { return apply_metadata(path, metadata); });

@@ -50,6 +50,8 @@ class LocalDestination final : public TreeDestination {
   Task<Result<void>> store_hard_link(DestinationEntry entry, std::string target_path,
                                      InodeId target_id) override;
   Task<Result<InodeId>> create_directory(DestinationEntry entry, CopiedMetadata metadata) override;
+  Task<Result<bool>> is_same_directory(SourceEntry source, std::string path,
+                                       InodeId directory_id) override;
   Task<Result<void>> finish_directory(std::string path, InodeId directory_id,
                                       CopiedMetadata metadata) override;
 

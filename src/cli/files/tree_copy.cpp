@@ -121,6 +121,7 @@ Task<Result<void>> TreeCopy::copy_entry(SourceEntry source, DestinationEntry des
 
 Task<Result<void>> TreeCopy::copy_children(SourceEntry source, std::string path,
                                            InodeId directory_id) {
+  if (!destination_root_) destination_root_ = {.path = path, .directory_id = directory_id};
   co_return co_await operation_.visit_entries(
       source_.open_directory(source), [&](const DirectoryEntry& entry) {
         return copy_child(join_path(source.path, entry.name), entry,
@@ -133,6 +134,15 @@ Task<Result<void>> TreeCopy::copy_child(std::string source_path, DirectoryEntry 
   SourceEntry source{.path = std::move(source_path)};
   QFS_CO_ASSIGN_OR_RETURN(source.attributes,
                           co_await source_.get_attributes(source.path, std::move(entry)));
+  if (source.attributes.is_directory()) {
+    QFS_CO_ASSIGN_OR_RETURN(const bool is_destination,
+                            co_await destination_.is_same_directory(
+                                source, destination_root_->path, destination_root_->directory_id));
+    if (is_destination) {
+      co_return make_error(ErrorCode::kInvalidArgument, "{} is the destination of this copy",
+                           source.path);
+    }
+  }
   co_return co_await copy_entry(std::move(source), std::move(destination));
 }
 

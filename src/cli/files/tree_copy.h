@@ -87,6 +87,9 @@ class TreeDestination {
   // Accepts an existing directory.
   virtual Task<Result<InodeId>> create_directory(DestinationEntry entry,
                                                  CopiedMetadata metadata) = 0;
+  // Returns whether `source` is that directory, with one of them on a mount.
+  virtual Task<Result<bool>> is_same_directory(SourceEntry source, std::string path,
+                                               InodeId directory_id) = 0;
   // Sets the metadata, once the entries no longer change the modification time.
   virtual Task<Result<void>> finish_directory(std::string path, InodeId directory_id,
                                               CopiedMetadata metadata) = 0;
@@ -120,6 +123,8 @@ class TreeCopy {
   TreeDestination& destination_;
   TreeOperation& operation_;
   const bool preserves_metadata_;
+  // The topmost directory of the destination, whose own id is in `directory_id`.
+  std::optional<DestinationEntry> destination_root_;
   // Bounds the bytes of all chunks in progress.
   Semaphore memory_limit_;
   std::map<FileHandle, std::shared_ptr<LinkTarget>> link_targets_;
