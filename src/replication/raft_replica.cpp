@@ -47,6 +47,10 @@ bool check_leader_connection(raft::Consensus& consensus, const MessageBatcher& b
   return false;
 }
 
+bool is_write_buffer_full(const BufferedGroupStore& store, const ReplicationOptions& options) {
+  return store.get_buffered_bytes() >= kWriteBufferLimitFactor * options.write_buffer_bytes;
+}
+
 }  // namespace
 
 RaftReplica::RaftReplica(ReplicaEnvironment& environment, StoredReplica stored,
@@ -149,7 +153,11 @@ void RaftReplica::advance() {
   consensus_.set_saturated(runtime_.get_time() < backlog_time + kSaturationPeriod);
   consensus_.set_acknowledgements_paused(consensus_.get_commit_index() - applied_index_ >
                                          kMaxApplyBacklog);
-  if (is_stalled()) {
+  // The store accepts no write while its file system is full, although the journal does.
+  const bool is_apply_stalled =
+      is_write_buffer_full(store_, environment_.options) &&
+      runtime_.get_time() - last_apply_time_ >= environment_.options.election_timeout;
+  if (is_stalled() || is_apply_stalled) {
     consensus_.demote_until(runtime_.get_time() + environment_.options.demotion_period);
   }
   const bool has_leader_connection = check_leader_connection(consensus_, environment_.batcher);
@@ -221,13 +229,14 @@ uint64_t RaftReplica::get_apply_limit() const {
 void RaftReplica::apply_entries() {
   const uint64_t write_buffer_bytes = environment_.options.write_buffer_bytes;
   const uint64_t last_index = get_apply_limit();
+  const bool was_paused = is_write_buffer_full(store_, environment_.options);
   while (applied_index_ < last_index && !is_stopped() &&
-         store_.get_buffered_bytes() < kWriteBufferLimitFactor * write_buffer_bytes) {
+         !is_write_buffer_full(store_, environment_.options)) {
     apply_entry(applied_index_ + 1);
     ++applied_index_;
   }
   if (is_stopped()) return;
-  last_apply_time_ = runtime_.get_time();
+  if (!was_paused) last_apply_time_ = runtime_.get_time();
   read_progressed_.notify_all();
   if (applied_index_ == last_index && last_index < consensus_.get_commit_index()) {
     runtime_.schedule_at(apply_callback_, last_apply_time_);

@@ -1,0 +1,21 @@
+# One full file system stopped a partition, backups and restores
+
+## Symptom
+
+Found by a model testing the operator's procedures. After another program had filled a leader's file system, its partition failed
+all writes for at least 8 minutes, while `status` was healthy. With 64 partitions, one such voter failed every backup and kept a
+restore suspended.
+
+## Cause
+
+The journal is preallocated, so the leader went on committing. Its store accepted no write, so applying paused at the limit of the
+write buffer before the journal was full, and nothing demoted it. Backups and restores avoided only nodes that answered slowly.
+
+## Fix
+
+A replica is demoted once applying has paused for an election timeout. Sources of backups and targets of restores are chosen among
+nodes whose metadata disk is not nearly full, if there are any.
+
+## Test
+
+`test_changes_and_backups_continue_beside_a_full_leader`.
