@@ -22,9 +22,9 @@ Python aborted in 20 of 20 exits with a daemon thread in a call. A C++ program c
   Neither can be caught, so the library checks for 4 MiB of free memory before each handshake step, datagram key and new thread. It therefore fails up to 4 MiB earlier.
 - The network threads of a failed session kept running during OpenSSL's cleanup at exit. The exit handler now suspends them: 0 of 48 exits crashed, instead of 12.
 
-Reads and writes of 16 MiB, and connections, ran with 0 to 200 MiB left below `RLIMIT_AS` or `RLIMIT_DATA`. Of 880 runs, 18 crashed without the last two changes, and 9 with only the checks.
+Reads and writes of 16 MiB, and connections, ran with 0 to 200 MiB left below `RLIMIT_AS` or `RLIMIT_DATA`. Of 880 runs, 18 crashed without the last two changes, 9 with only the checks, and 2 with both.
 
-**Still open:** the checks reserve nothing, so another thread can take the memory first. Each of two such series had one abort for a new thread's local storage.
+**Still open:** the checks reserve nothing, so another thread can take the memory first. Both remaining crashes were aborts for a new thread's local storage.
 
 ## Rejected or failed
 
