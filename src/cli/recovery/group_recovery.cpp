@@ -124,21 +124,33 @@ std::vector<NodeId> choose_controller_members(const proto::ClusterMap& map,
       }
     }
   }
-  std::ranges::sort(member_ids, {}, [&](NodeId id) { return observations.at(id).is_slow; });
+  std::ranges::sort(member_ids, {},
+                    [&](NodeId id) { return is_slow_replica_host(observations.at(id)); });
   return member_ids;
 }
 
 Task<Result<void>> install_map(ClusterConnection& cluster, const proto::ClusterMap& map,
                                const NodeObservations& observations) {
   const proto::ClusterMapUpdate update = create_map_update(map, 0);
-  std::vector<Task<Result<proto::Empty>>> calls;
+  const auto send_map = [&](const proto::NodeRecord& node) -> Task<Result<void>> {
+    const Result<proto::Empty> result =
+        co_await cluster.rpc_client.call({node.address(), node.node_id()}, kInstallMap, update,
+                                         cluster.get_deadline(kRecoveryRequestTimeout));
+    // Such a node uses the map without having stored it. Only the founding member must store it.
+    if ((has_error(result, ErrorCode::kNoSpace) || has_error(result, ErrorCode::kIoError)) &&
+        node.node_id() != map.groups().rbegin()->member_ids(0)) {
+      fmt::print(stderr, "{} cannot store the cluster map: {}\n", node.name(),
+                 result.error().message);
+      co_return {};
+    }
+    co_return result.map([](const auto&) {});
+  };
+  std::vector<Task<Result<void>>> calls;
   for (const proto::NodeRecord& node : map.nodes()) {
     const auto found = observations.find(node.node_id());
-    if (found == observations.end() || !found->second.status) continue;
-    calls.push_back(cluster.rpc_client.call({node.address(), node.node_id()}, kInstallMap, update,
-                                            cluster.get_deadline(kRecoveryRequestTimeout)));
+    if (found != observations.end() && found->second.status) calls.push_back(send_map(node));
   }
-  return run_all_to_completion(std::move(calls));
+  co_return co_await run_all_to_completion(std::move(calls));
 }
 
 }  // namespace

@@ -69,6 +69,11 @@ std::string get_node_name(const ClusterView& view, NodeId node_id) {
   return node == nullptr ? format_id(node_id) : node->name();
 }
 
+bool is_slow_replica_host(const NodeObservation& observation) {
+  return observation.is_slow ||
+         (observation.status && observation.status->node().is_metadata_space_low());
+}
+
 std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, GroupId group_id,
                                                       const NodeObservations& observations) {
   std::vector<ReachableReplica> replicas;
@@ -76,12 +81,9 @@ std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, G
     const auto found = observations.find(node_id);
     const std::optional<Peer> peer = view.find_peer(node_id);
     if (found == observations.end() || !found->second.status || !peer) continue;
-    // The store of a full disk accepts no write, which snapshots and imports wait for.
-    const bool is_slow =
-        found->second.is_slow || found->second.status->node().is_metadata_space_low();
     for (const proto::ReplicaStatus& status : found->second.status->replicas()) {
       if (status.group_id() == group_id && status.role() != "stopped") {
-        replicas.push_back({*peer, status, is_slow});
+        replicas.push_back({*peer, status, is_slow_replica_host(found->second)});
       }
     }
   }

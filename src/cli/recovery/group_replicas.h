@@ -26,6 +26,9 @@ struct ReachableReplica {
 // Returns the id of a node that the map lacks.
 std::string get_node_name(const ClusterView& view, NodeId node_id);
 
+// Also true if its metadata disk is nearly full, because snapshots and imports wait for space.
+bool is_slow_replica_host(const NodeObservation& observation);
+
 // Returns the working replicas of the group's members, by descending log position, and a slow one
 // after its equals.
 std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, GroupId group_id,
