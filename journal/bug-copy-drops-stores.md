@@ -6,11 +6,13 @@
 
 **Cause.** After the reply, `__fuse_copy_file_range` truncates the range's pages, rounded outwards, whether or not they are dirty. Its comment names this loss.
 
-**Fix.** If the target may have a writable mapping and the range is not aligned, the mount answers `EXDEV`. The kernel then copies with ordinary writes, which [keep such stores](bug-store-undoes-own-write.md).
+**Fix.** If the range starts or ends within a page that the kernel has read while the file had a writer, the mount answers `EXDEV`. The kernel then copies with ordinary writes, which [keep such stores](bug-store-undoes-own-write.md).
 That copy may read through the page cache, which the mount otherwise refuses; refusing it would fail fsx and any program without a fallback. The check is repeated after the commit.
 
 **Cost.** Such a copy is committed in parts of 64 KiB, and its source has the [limits of a mapping](../docs/design/file-watches.md#limits).
+The first version did this for every unaligned copy into a mapped file, and a model that tested it saw 40 of 40 copies torn. The remaining case is a known issue: a torn copy needs a concurrent user of its bytes, and loses none.
 
-**What remains,** by reading: the file's first page fault and store fall between the reply and the caller's next run.
+**What remains,** by reading: that page's first fault and store fall between the reply and the caller's next run.
 
 **Test.** `test_copy_keeps_the_stores_to_the_rest_of_its_page` in `tests/cluster/test_mappings_beside_calls.py`.
+One case of `test_copy_into_a_mapped_file_is_not_torn` is expected to fail.

@@ -18,6 +18,7 @@ The kernel's own copy stores the same bytes, so its loss no longer matters.
 |---|---|
 | The request belongs to an earlier asynchronous read, so the inspected call can return during the copy | Nothing is copied for a process with a queue of AIO or io_uring. The first test failed for this reason: another test had created a ring in its process |
 | Another thread's `execve` kills the caller and takes its id | The mount writes through `/proc/ID/mem`, opened before any reply. `process_vm_writev` would reach the new program |
+| Another thread stores to the buffer, so the comparison always fails | The copy ends after 100 attempts. It first gave `EIO` then, as a model testing the fix found |
 
 **Cost.** While the mount has a mapped file with a writer, each of its reads starts a thread and reads the caller's `maps`. On an overloaded machine, the median read of 4 KiB then took 5 to 13 ms instead of 0.5 ms.
 

@@ -24,7 +24,7 @@ So the mount can neither correct nor refuse the call.
 The notification is sent when the command is applied, so a change whose writer has given up is notified too.
 
 Three cycles of waits had to be avoided. An update does not wait for the mount's buffered writes, whose commits may be waiting for the other mount's update. Dropping pages writes the dirty ones,
-so a mount that writes pages acknowledges at once and updates later. And an append that is notified gets no write lease, which the update would have to recall from the waiting writer.
+so a mount that writes pages acknowledges before its update has ended. And an append that is notified gets no write lease, which the update would have to recall from the waiting writer.
 
 A model that tested the first version found two more cycles. A creation for reading waited 2 s for an update that needed its own reply; that reply now carries the new attributes.
 And the kernel ignores sizes during a truncation or an extending `fallocate` or copy, so two such calls waited for each other until the timeout. The mount now acknowledges after 20 ms, and finishes the update after its call.
@@ -52,8 +52,14 @@ The cost is that delay for files that a library has open, which never registers,
 
 The first wait cannot be part of the update loop: two mounts with writes in progress would each wait for the other's acknowledgement.
 
+## After a page write
+
+Once a page write had overlapped an update, the file's updates were 5 s apart, so that two mounts with dirty pages would not keep flushing each other. That interval is removed.
+Two mounts that each stored to 16 MiB of one file then took 12 s instead of 6 to 10 s, in two runs each on a loaded machine.
+
 ## Still open
 
+- A change of the size makes `fuse_change_attributes` write the dirty pages, so a mount acknowledges while it writes them. Storing the size before that write, and waiting if the change is no page write, were not tried.
 - A paused or cut-off mount's kernel still answers, so a write could only be exact by missing its deadline.
 - A leader whose machine fails closes no connection, and a file has no claim in its first 2 s. Renewals every 100 ms and a log entry per open would cover them, and were not tried.
 - Of two concurrent resizing calls, one returns first. The other's kernel then has `FUSE_I_SIZE_UNSTABLE` set, with which `fuse_change_attributes` and `fuse_read_update_size` store nothing (6.12.124).

@@ -6,11 +6,20 @@
 
 **Cause.** `fuse_direct_io` drops the page before the write. A fault then read the old contents, the store made the page dirty, and the kernel wrote all of it.
 
-**Fix.** `PageAccessQueue` runs overlapping direct writes and requests of the page cache in their order of arrival. That is not enough, because the fault's request can arrive first.
-So a page write also omits the bytes that direct writes have replaced since the page was read. The kernel drops that page again before the write returns, so a later store to those bytes follows a new read.
+**Fix.** A page write omits the bytes that direct writes have replaced since the start of the page's read. The kernel drops that page again before the write returns, so a later store to those bytes follows a new read.
+`PageAccessQueue` also runs overlapping page writes and direct writes in their order of arrival.
 
-**Cost.** A page fault waits for the overlapping writes in progress.
+A model that tested the first version found two faults:
 
-**What remains.** Older kernels do not drop the page after the write, and omitting bytes would lose later stores there. So it is done only on 6.12.124 and later 6.12 releases, and from 7.0. The others get only the ordering, and none of them was tested.
+| Fault | Cause | Correction |
+|---|---|---|
+| Appends of two mounts took up to 5 s beside a read-only mapping | Page reads waited for direct writes too. They hold the page's lock, and the write waited for an update that drops the page | They no longer wait |
+| After a process was killed in a write of 4 MiB, later stores were discarded | The first request marked the whole call, but the kernel never dropped the pages of the others | Each request marks its own range |
 
-**Test.** `test_stores_keep_the_writes_of_their_mount_to_the_same_page` in `tests/cluster/test_mappings_beside_calls.py`.
+**Cost.** A page write waits for the overlapping writes in progress.
+
+**What remains.** Older kernels do not drop the page after the write, and omitting bytes would lose later stores there. So it is done only on 6.12.124 and later 6.12 releases, and from 7.0. The others keep the bug. Only 7.3 was tested.
+By reading, a page that is written between the commit of a large write and the request for that page can still undo it.
+
+**Tests.** `test_stores_keep_the_writes_of_their_mount_to_the_same_page` and `test_store_after_a_killed_large_write_is_stored` in `tests/cluster/test_mappings_beside_calls.py`,
+and `test_page_faults_do_not_wait_for_the_appends_of_two_mounts` in `test_file_watches.py`.

@@ -8,6 +8,8 @@
 
 **Fix.** After a lookup's timeout, only lookups of that name are refused at once. Any other request first fetches the directory's attributes, and proceeds if that takes under 0.5 s. Otherwise the rest of the queue is refused as before.
 
-**Cost.** In an outage, a queue ends 0.5 s later. Queued lookups of different unavailable names in an available directory can time out one by one.
+**Cost.** In an outage, a queue ends 0.5 s later. A model testing the fix showed that queued lookups of 5 different unavailable names timed out one by one, in 50 s.
+Such a lookup now gets 1 s, so they take 14 s. Before, all were refused after 10 s, and so was a healthy creation behind them.
 
 **Test.** `test_timeout_of_one_name_fails_no_other_call_in_its_directory` in `tests/cluster/test_lease_recovery.py`.
+`test_queued_calls_on_unavailable_entries_meet_the_deadline` in `test_queued_lookups.py` requires that shorter wait, and is expected to miss the deadline.

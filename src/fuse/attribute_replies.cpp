@@ -8,6 +8,8 @@ namespace {
 // Tools size their buffers by st_blksize. A write of this size is never split by the kernel.
 constexpr blksize_t kPreferredIoBytes = 512 << 10;
 constexpr uint64_t kStatBlockBytes = 512;
+// A cached entry count can change later than the times, which tar takes for a concurrent change.
+constexpr uint64_t kDirectorySizeBytes = 4096;
 constexpr Duration kRecentLookupLifetime = 10ms;
 // How long a caller may take to run after its reply.
 constexpr Duration kMaxSchedulingDelay = 10s;
@@ -40,7 +42,7 @@ struct stat to_stat(const FileAttributes& attributes) {
   status.st_uid = attributes.uid;
   status.st_gid = attributes.gid;
   status.st_rdev = attributes.device_number;
-  status.st_size = attributes.size;
+  status.st_size = attributes.is_directory() ? kDirectorySizeBytes : attributes.size;
   status.st_blksize = kPreferredIoBytes;
   status.st_blocks = (attributes.allocated_bytes + kStatBlockBytes - 1) / kStatBlockBytes;
   status.st_atim = to_timespec(attributes.atime_ns);

@@ -70,9 +70,7 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
     // The kernel would give EEXIST. It now repeats both lookups.
     co_return make_error(ErrorCode::kFileGone, "the inode was renamed during a rename");
   }
-  // A second kernel inode of a FIFO or socket would not connect to the first.
-  const bool may_be_rename = (call.number == SystemCall::kUnknown || call.is_running_io_uring()) &&
-                             !S_ISFIFO(attributes.mode) && !S_ISSOCK(attributes.mode);
+  const bool may_be_rename = call.number == SystemCall::kUnknown || call.is_running_io_uring();
   co_return rename_flags || may_be_rename ? selector.select_new_node(lookup)
                                           : selector.select_node(lookup);
 }

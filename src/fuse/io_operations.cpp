@@ -30,8 +30,6 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
                                    off_t offset, fuse_file_info file) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
-  const Range range{static_cast<uint64_t>(offset), offset + length};
-  std::optional<PageAccessQueue::Access> access;
   // Only a read into the page cache has no lock owner. Some kernels serve sendfile(2) and splice(2)
   // from there, without another request. EINVAL makes programs fall back to read(2).
   if (file.lock_owner == 0) {
@@ -44,8 +42,9 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     if (!is_kernel_copy && call.is_caching_without_mapping(node->handle.inode_id)) {
       co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
     }
-    access.emplace(node->page_accesses, PageAccessQueue::Kind::kPageCache, range);
-    co_await access->wait_for_conflicts();
+    if (node->writer_count > 0) {
+      node->page_accesses.record_page_read({static_cast<uint64_t>(offset), offset + length});
+    }
   } else if (std::exchange(context.open_files.at(file.fh).last_read_offset, offset) == offset) {
     // io_uring with offset -1 reads the same bytes again and again.
     const SystemCall call =
@@ -55,7 +54,6 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
   if (file.lock_owner == 0) {
-    node->page_accesses.record_page_read(range);
     node->shared_pages.record_contents(offset, length, node->writer_count > 0 ? data : Buffer());
     // The kernel takes a short read for the end of the file.
     if (data.size() < length) node->kernel_attributes.add_possible_size(offset + data.size());
@@ -127,19 +125,6 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
       co_return Failure(std::move(result.error()));
     }
   }
-}
-
-// `range` has the kernel's offsets, also for an append.
-Task<Result<void>> write_between_page_accesses(KernelRequest& request, MountNode& node,
-                                               WriteArguments write, Range range) {
-  const PageAccessQueue::Access access(node.page_accesses, PageAccessQueue::Kind::kDirectWrite,
-                                       range);
-  co_await access.wait_for_conflicts();
-  const Result<void> result = co_await request.run_attempts<write_atomically>(std::move(write));
-  if (result && request.get_context().writable_mapping_node_ids.contains(node.node_id)) {
-    node.page_accesses.record_direct_write(range);
-  }
-  co_return result;
 }
 
 // Returns the data of `first` and of the queued requests that continue it, which join `group`.
@@ -270,8 +255,17 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
       co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
     }
   }
-  const Result<void> result = co_await write_between_page_accesses(
-      request, *node, std::move(write), {split.written_offset, end_offset});
+  std::optional<PageAccessQueue::Access> access(std::in_place, node->page_accesses,
+                                                PageAccessQueue::Kind::kDirectWrite,
+                                                Range{split.written_offset, end_offset});
+  co_await access->wait_for_conflicts();
+  const Result<void> result = co_await request.run_attempts<write_atomically>(std::move(write));
+  if (result) {
+    // A caller that is killed does not send the later requests of its call.
+    node->page_accesses.record_direct_write(
+        {transfer.offset, call_data ? transfer.get_end_offset() : end_offset});
+  }
+  access.reset();
   // A failed synchronous call has no further parts, so a write at its end offset is a new call.
   if (!is_overwrite && last_append)
     last_append->allows_next_part = result || call.is_synchronous_write();
@@ -349,6 +343,9 @@ KernelRequest::Handler reply_to_write(KernelRequest& request, const WriteArgumen
 KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments write,
                                        int file_flags) {
   QFS_CO_ASSIGN_OR_RETURN(const size_t length, co_await write_request(request, write, file_flags));
+  // An earlier request of the call can have committed this one.
+  MountNode& node = *request.get_context().open_files.at(write.open_handle).node;
+  node.page_accesses.record_direct_write({write.offset, write.offset + length});
   co_return co_await reply_to_write(request, write, length);
 }
 
@@ -359,7 +356,7 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   request.set_write_origin(context.open_files.at(write.open_handle).origin);
   const std::shared_ptr<void> page_write =
       context.open_file_updater.record_page_write(node->handle);
-  const PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageCache,
+  const PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageWrite,
                                        {write.offset, write.offset + write.data.size()});
   co_await access.wait_for_conflicts();
   co_await wait_for_buffered_writes(*node);
@@ -403,9 +400,9 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t lengt
 bool delegate_copy_to_kernel(KernelRequest& request, uint64_t source_handle,
                              const WriteArguments& write) {
   MountContext& context = request.get_context();
-  const fuse_ino_t node_id = context.open_files.at(write.open_handle).node->node_id;
-  const bool is_aligned = (write.offset | write.data.size()) % getpagesize() == 0;
-  if (write.data.empty() || is_aligned || !context.writable_mapping_node_ids.contains(node_id)) {
+  const PageAccessQueue& pages = context.open_files.at(write.open_handle).node->page_accesses;
+  if (write.data.empty() || (!pages.divides_read_page(write.offset) &&
+                             !pages.divides_read_page(write.offset + write.data.size()))) {
     return false;
   }
   context.open_files.at(source_handle).is_kernel_copy_source = true;

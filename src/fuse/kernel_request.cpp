@@ -16,6 +16,7 @@ constexpr Duration kUninterruptedPollInterval = 1s;
 // A failure after this long is a timeout. Writes fail sooner, and have their own circuit breakers.
 constexpr Duration kMinTimeoutDuration = 3s;
 constexpr Duration kDirectoryProbeTimeout = 500ms;
+constexpr Duration kQueuedLookupTimeout = 1s;
 
 // Returns whether the kernel may hold an inode's lock during the request.
 bool may_hold_inode_lock(uint32_t opcode) {
@@ -59,6 +60,10 @@ bool is_cluster_failure(const Error& error) {
   return std::ranges::count(std::array{EIO, ETIMEDOUT, EPROTO}, get_errno(error.code)) > 0;
 }
 
+bool is_answered(const std::optional<Result<FileAttributes>>& result) {
+  return result && (*result || !is_cluster_failure(result->error()));
+}
+
 }  // namespace
 
 KernelRequest::KernelRequest(fuse_req_t raw_request)
@@ -72,8 +77,8 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
       belongs_to_caller_(belongs_to_caller(context_.session.get_request_header())),
       scope_(runtime_) {
   if (opcode_ == FUSE_LOOKUP) {
-    entry_.emplace(node_id_,
-                   reinterpret_cast<const char*>(&context_.session.get_request_header() + 1));
+    name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1);
+    entry_.emplace(node_id_, name_);
   }
   link_.request = this;
   context_.pending_requests.push_back(link_);
@@ -169,11 +174,16 @@ bool KernelRequest::follows_timeout() const {
 void KernelRequest::record_timeout() {
   const TimePoint now = runtime_.get_time();
   if (now - start_time_ < kMinTimeoutDuration || !may_hold_inode_lock(opcode_)) return;
+  open_breaker(entry_);
+}
+
+void KernelRequest::open_breaker(std::optional<EntryKey> entry) {
+  const TimePoint now = runtime_.get_time();
   absl::erase_if(context_.recent_timeouts,
                  [now](const auto& entry) { return !entry.second.breaker.is_open(now); });
   MountContext::Timeout& timeout = context_.recent_timeouts[node_id_];
   timeout.thread_id = caller_.pid;
-  timeout.entry = entry_;
+  timeout.entry = entry;
   timeout.breaker.record_failure(now);
 }
 
@@ -181,15 +191,20 @@ KernelRequest::Handler KernelRequest::run_if_directory_is_available(Handler hand
   const auto attributes = co_await run_with_deadline(
       context_.client.get_attributes(context_.nodes.get_node(node_id_)->handle),
       start_time_ + kDirectoryProbeTimeout);
-  if (attributes && (*attributes || !is_cluster_failure(attributes->error())))
-    co_return co_await handler;
-  MountContext::Timeout& timeout = context_.recent_timeouts[node_id_];
-  timeout.thread_id = caller_.pid;
-  timeout.entry.reset();
-  timeout.breaker.record_failure(runtime_.get_time());
-  co_return make_error(
-      ErrorCode::kUnavailable,
-      "a lookup in the directory has just timed out, and its partition does not answer");
+  if (!is_answered(attributes)) {
+    open_breaker(std::nullopt);
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "a lookup in the directory has just timed out, and its partition does not answer");
+  }
+  if (!entry_) co_return co_await handler;
+  // The entry can be in the same unavailable partition as the failed one.
+  const auto found = co_await run_with_deadline(
+      context_.client.look_up_entry(context_.nodes.get_inode_id(node_id_), name_),
+      runtime_.get_time() + kQueuedLookupTimeout);
+  if (is_answered(found)) co_return co_await handler;
+  open_breaker(entry_);
+  co_return make_error(ErrorCode::kUnavailable, "a second lookup in the directory has timed out");
 }
 
 Task<void> KernelRequest::run_handler(Handler handler) {

@@ -80,6 +80,7 @@ class KernelRequest final : private WorkItem {
   static void handle_interrupt(fuse_req_t raw_request, void* request);
   bool follows_timeout() const;
   void record_timeout();
+  void open_breaker(std::optional<EntryKey> entry);
   Handler run_if_directory_is_available(Handler handler);
   Task<void> run_handler(Handler handler);
   void run() override;
@@ -93,7 +94,8 @@ class KernelRequest final : private WorkItem {
   const uint32_t opcode_;
   const fuse_ino_t node_id_;
   const bool belongs_to_caller_;
-  // Present in a lookup.
+  // Of a lookup.
+  std::string name_;
   std::optional<EntryKey> entry_;
   std::optional<RequestOrigin> write_origin_;
   uint64_t end_offset_ = 0;

@@ -6,6 +6,7 @@
 namespace quorumfs {
 namespace {
 
+// A page that differs this often is being changed by another thread.
 constexpr int kMaxCopyAttemptCount = 100;
 
 // Data for an address of the caller, within one page.
@@ -41,13 +42,13 @@ Result<void> copy_and_verify_page(const Descriptor& memory, const PageCopy& copy
   for (int attempt = 0; attempt < kMaxCopyAttemptCount; ++attempt) {
     if (pwrite(memory.get_number(), copy.data.data(), copy.data.size(), copy.address) < 0 ||
         pread(memory.get_number(), stored.data(), stored.size(), copy.address) < 0) {
-      break;
+      return make_error(ErrorCode::kUnavailable,
+                        "the page of a read's buffer at address={:#x} cannot be faulted in",
+                        copy.address);
     }
-    if (stored == copy.data) return {};
+    if (stored == copy.data) break;
   }
-  return make_error(ErrorCode::kUnavailable,
-                    "the shared mapping at address={:#x} did not keep the data of a read",
-                    copy.address);
+  return {};
 }
 
 Result<void> copy_to_call_buffers(const SystemCall& call, const TransferRequest& read,

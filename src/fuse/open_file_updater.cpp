@@ -7,10 +7,6 @@
 namespace quorumfs {
 namespace {
 
-// An update writes the dirty pages, which another mount with dirty pages would answer with its own
-// update. So once a page write overlaps an update, updates are this far apart, and no writer waits
-// for them.
-constexpr Duration kMappedUpdateInterval = 5s;
 constexpr Duration kResizePollInterval = 20ms;
 constexpr Duration kRetryDelay = 200ms;
 
@@ -23,19 +19,12 @@ bool has_pending_resize(MountContext& context, InodeId inode_id, uint64_t min_en
 }  // namespace
 
 struct OpenFileUpdater::FileState {
-  void defer_overlapping_update(TimePoint now) {
-    if (page_write.expired() || applied_count == change_count) return;
-    deferral_end_time = now + kMappedUpdateInterval;
-    progressed.notify_all();
-  }
-
   // As of the last update. The kernel's pages include `attributes.version`.
   FileAttributes attributes;
   bool is_open = true;
   // run_updates() is running while these differ.
   uint64_t change_count = 0;
   uint64_t applied_count = 0;
-  TimePoint deferral_end_time;
   // Alive while a page write is in progress.
   std::weak_ptr<void> page_write;
   WaitQueue progressed;
@@ -79,14 +68,15 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
                                     std::shared_ptr<const uint64_t> change_count,
                                     uint64_t end_offset) {
     const auto may_acknowledge = [&] {
-      return file->applied_count >= *change_count || !file->is_open ||
-             context.get_time() < file->deferral_end_time;
+      return file->applied_count >= *change_count || !file->is_open;
     };
     while (!co_await file->progressed.wait_until(may_acknowledge,
                                                  context.get_time() + kResizePollInterval)) {
       // The kernel ignores the update until that request ends, which may wait for the other mount.
       // So one of the two must not wait: the one whose request extends the file at least as far.
       if (has_pending_resize(context, file->attributes.handle.inode_id, end_offset)) co_return;
+      // The update writes the dirty pages, and that write may wait for the other mount too.
+      if (!file->page_write.expired()) co_return;
     }
   }
 
@@ -156,14 +146,12 @@ std::shared_ptr<void> OpenFileUpdater::record_page_write(FileHandle handle) {
   FileState& file = watch->second.lock()->get_file();
   std::shared_ptr<void> page_write = file.page_write.lock();
   if (!page_write) file.page_write = page_write = std::make_shared<bool>();
-  file.defer_overlapping_update(context_.get_time());
   return page_write;
 }
 
 void OpenFileUpdater::record_change(const std::shared_ptr<FileState>& file) {
   if (file->change_count == file->applied_count) tasks_.spawn(run_updates(file));
   ++file->change_count;
-  file->defer_overlapping_update(context_.get_time());
 }
 
 // A write that was committed before a truncation raises the kernel's size whenever its caller next
@@ -181,9 +169,6 @@ Task<void> OpenFileUpdater::record_change_after_writes(std::shared_ptr<FileState
 Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
   Runtime& runtime = context_.client.get_runtime();
   while (file->applied_count < file->change_count) {
-    if (runtime.get_time() < file->deferral_end_time) {
-      co_await runtime.sleep_until(file->deferral_end_time);
-    }
     if (!file->is_open || context_.is_stopping) co_return;
     const uint64_t change_count = file->change_count;
     if (is_transient_failure(co_await update_kernel(*file))) {

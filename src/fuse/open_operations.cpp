@@ -192,7 +192,7 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   if (is_writable(file.flags)) {
     if (--open_file.node->writer_count == 0) {
       open_file.node->shared_pages.record_contents(0, UINT64_MAX);
-      open_file.node->page_accesses.clear_stale_ranges();
+      open_file.node->page_accesses.clear_ranges();
       context.writable_mapping_node_ids.erase(open_file.node->node_id);
     }
     context.last_mutation_time = context.get_time();

@@ -44,13 +44,21 @@ Task<void> PageAccessQueue::Access::wait_for_conflicts() const {
 
 void PageAccessQueue::record_page_read(Range range) {
   const uint64_t page_mask = getpagesize() - 1;
-  stale_ranges_.remove({range.begin & ~page_mask, (range.end + page_mask) & ~page_mask});
+  const Range pages{range.begin & ~page_mask, (range.end + page_mask) & ~page_mask};
+  stale_ranges_.remove(pages);
+  read_pages_.add(pages);
+}
+
+bool PageAccessQueue::divides_read_page(uint64_t offset) const {
+  return offset % getpagesize() != 0 && read_pages_.contains({offset, offset + 1});
 }
 
 void PageAccessQueue::record_direct_write(Range range) {
   // Otherwise the page can outlast the write, and hold later stores to `range`.
   static const bool is_page_dropped = has_invalidation_after_writes();
-  if (is_page_dropped) stale_ranges_.add(range);
+  if (is_page_dropped) {
+    for (const Range& part : read_pages_.get_intersection(range)) stale_ranges_.add(part);
+  }
 }
 
 RangeSet PageAccessQueue::remove_stale_ranges(const std::vector<Range>& ranges) const {

@@ -13,9 +13,10 @@ namespace quorumfs {
 // between the two can lack the write, and a store makes the kernel write all of that page.
 class PageAccessQueue {
  public:
-  enum class Kind { kPageCache, kDirectWrite };
+  enum class Kind { kPageWrite, kDirectWrite };
 
-  // A read or write of the page cache, or a direct write, for as long as it exists.
+  // A write, for as long as it exists. A page read must not wait for one: it holds the lock of its
+  // page, and the write can wait for an update that drops that page.
   class Access {
    public:
     Access(PageAccessQueue& queue, Kind kind, Range range);
@@ -32,16 +33,21 @@ class PageAccessQueue {
     const std::list<const Access*>::iterator position_;
   };
 
+  // Call it before the data is fetched.
   void record_page_read(Range range);
+  // Only for requests whose successful reply follows, because the kernel drops only their pages.
   void record_direct_write(Range range);
   // Call it when the file can no longer have dirty pages.
-  void clear_stale_ranges() { stale_ranges_ = {}; }
+  void clear_ranges() { read_pages_ = stale_ranges_ = {}; }
+  // Returns whether `offset` is within a page that the kernel has read, and not at its start.
+  bool divides_read_page(uint64_t offset) const;
   // Returns the parts of `ranges` that no direct write has replaced since their page was read.
   RangeSet remove_stale_ranges(const std::vector<Range>& ranges) const;
 
  private:
   std::list<const Access*> accesses_;
   WaitQueue access_ended_;
+  RangeSet read_pages_;
   RangeSet stale_ranges_;
 };
 

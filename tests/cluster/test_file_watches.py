@@ -19,7 +19,7 @@ from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from library_support import run_python_program
 from local_cluster import has_active_thread, wait_until
-from mount_support import open_descriptor, run_as_user
+from mount_support import join_processes, open_descriptor, run_as_user, start_process
 from mount_variants import mount_directory, repeat_in_background
 from test_monitoring import list_metrics_addresses
 
@@ -272,7 +272,22 @@ def test_mounts_with_dirty_pages_do_not_wait_for_each_other(shared_directories):
     assert paths[0].read_bytes() == b"\1" + bytes(2 * mmap.PAGESIZE - 2) + b"\2"
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a page write defers updates for 5 s")
+def test_page_faults_do_not_wait_for_the_appends_of_two_mounts(shared_directories):
+    def append_beside_faults(directory):
+        with open(directory / "file", "a+b", 0) as file, ThreadPoolExecutor(1) as executor, \
+                mmap.mmap(file.fileno(), 1, prot=mmap.PROT_READ) as mapping:
+            for _ in range(5):
+                start_time, append = time.monotonic(), executor.submit(file.write, b"x")
+                while not append.done():
+                    assert mapping[:] == b"x"
+                    time.sleep(0.0001)
+                # A cycle of waits would last for metadata.watch_timeout_ms.
+                assert append.result() == 1 and time.monotonic() - start_time < 19
+
+    (shared_directories[0] / "file").write_bytes(b"x")
+    join_processes(*[start_process(append_beside_faults, path) for path in shared_directories])
+
+
 def test_size_is_current_after_a_page_write(shared_directories):
     local, remote = (directory / "file" for directory in shared_directories)
     remote.write_bytes(b"old")
@@ -282,9 +297,21 @@ def test_size_is_current_after_a_page_write(shared_directories):
         os.truncate(remote, 5)
         mapping.flush()
         os.truncate(remote, 10)
+        assert count_readable_bytes(descriptor) == 10
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="no writer waits for a page write")
+def test_size_is_current_during_a_page_write(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    size = 16 << 20
+    remote.touch()
+    os.truncate(remote, size)
+    with open_descriptor(local, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        mapping[:] = b"x" * size
+        os.truncate(remote, size + 1)
         first_size = count_readable_bytes(descriptor)
-        wait_until(lambda: count_readable_bytes(descriptor) == 10)
-    check_known_issue(first_size == 10, "the kernel had the old size")
+        wait_until(lambda: count_readable_bytes(descriptor) == size + 1)
+    check_known_issue(first_size == size + 1, "the kernel had the old size")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="switching users needs root")

@@ -11,8 +11,9 @@ import time
 import pytest
 
 from history_checker import system_calls
-from mount_support import open_descriptor
-from mount_variants import repeat_in_background
+from known_issue import check_known_issue
+from mount_support import FORK_CONTEXT, open_descriptor, start_process
+from mount_variants import mark_known_race, repeat_in_background
 from test_page_writes import map_file, pytestmark  # noqa: F401
 
 requires_invalidation_after_writes = pytest.mark.skipif(
@@ -120,3 +121,50 @@ def test_copy_keeps_the_stores_to_the_rest_of_its_page(shared_directories):
                 mapping[offset] = 1
                 time.sleep(0.001)
     assert (shared_directories[1] / "target").read_bytes() == b"\1" * 200 + b"c" * 100
+
+
+def test_store_after_a_killed_large_write_is_stored(shared_directories):
+    path, size, offset = shared_directories[0] / "file", 4 << 20, 3 << 20
+    data = bytes(size)
+
+    def write_data(is_writing):
+        is_writing.value = True
+        os.pwrite(descriptor, data, 0)
+
+    path.write_bytes(data)
+    with map_file(path) as (descriptor, mapping):
+        for value in range(1, 7):
+            is_writing = FORK_CONTEXT.RawValue("b")
+            writer = start_process(write_data, is_writing)
+            kill_time = time.monotonic() + 60
+            while time.monotonic() < kill_time:
+                assert mapping[offset] < value
+                if is_writing.value:
+                    kill_time = min(kill_time, time.monotonic() + 0.008)
+            writer.kill()
+            writer.join(60)
+            # This waits for the outcome of a cancelled write.
+            os.pread(descriptor, 1, 0)
+            mapping[offset] = value
+            mapping.flush()
+            assert os.pread(descriptor, 1, offset) == bytes([value])
+
+
+@pytest.mark.parametrize("mapped_offset", [
+    0, mark_known_race(32 << 20, "the kernel copies by writes of 64 KiB"),
+])
+def test_copy_into_a_mapped_file_is_not_torn(shared_directories, mapped_offset):
+    path, offset, length = shared_directories[0] / "file", (32 << 20) + 1, 500_000
+    path.touch()
+    os.truncate(path, offset + length)
+
+    def copy_new_data():
+        os.pwrite(descriptor, random.randbytes(1) * length, 16 << 20)
+        assert os.copy_file_range(descriptor, descriptor, length, 16 << 20, offset) == length
+
+    with map_file(path) as (descriptor, mapping):
+        mapping.madvise(mmap.MADV_RANDOM)
+        assert mapping[mapped_offset] == 0
+        with repeat_in_background(copy_new_data):
+            torn_count = sum(len(set(os.pread(descriptor, length, offset))) > 1 for _ in range(30))
+    check_known_issue(torn_count == 0, f"{torn_count} reads saw a part of a copy")

@@ -150,3 +150,10 @@ def test_lstat_of_a_replaced_symlink_succeeds_in_a_pid_namespace(
     with mount_directory(shared_cluster, shared_directories[0], "pid_namespace") as directory, \
             repeat_in_background(replace_symlink, 2):
         assert all((directory / "current").lstat().st_size == 6 for _ in range(300))
+
+
+def test_directory_size_does_not_change_after_the_last_creation(shared_directories):
+    for index in range(3):
+        (shared_directories[0] / str(index)).touch()
+    # The second mount has not cached the directory.
+    assert shared_directories[0].stat().st_size == shared_directories[1].stat().st_size

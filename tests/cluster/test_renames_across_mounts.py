@@ -4,6 +4,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ import pytest
 
 from known_issue import KnownIssue, check_known_issue
 from mount_support import open_descriptor
-from mount_variants import mark_known_race, mount_directory, repeat_in_background
+from mount_variants import mount_directory, repeat_in_background
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 AT_FDCWD = -100
@@ -89,11 +90,29 @@ def test_one_of_two_renames_of_a_hard_link_to_an_earlier_name_succeeds(directori
     check_competing_renames(directories, create_under_target_name, os.rename)
 
 
-@pytest.mark.parametrize("directories", [
-    mark_known_race("pid_namespace", "a second kernel inode would not connect to the first"),
-], indirect=True)
+@pytest.mark.parametrize("directories", ["pid_namespace"], indirect=True)
 def test_one_of_two_renames_of_a_fifo_succeeds(directories):
     check_competing_renames(directories, os.mkfifo, os.rename)
+
+
+def test_renamed_fifo_and_socket_reach_their_earlier_descriptors(directories):
+    local, remote = directories
+    os.mkfifo(local / "old/fifo")
+    # The path of a socket has at most 107 bytes.
+    with open_descriptor(local, os.O_PATH) as directory, \
+            open_descriptor(local / "old/fifo", os.O_RDONLY | os.O_NONBLOCK) as reader, \
+            socket.socket(socket.AF_UNIX) as server, socket.socket(socket.AF_UNIX) as client:
+        server.bind(f"/proc/self/fd/{directory}/old/socket")
+        server.listen()
+        for name in ("fifo", "socket"):
+            (remote / "old" / name).rename(remote / "new" / name)
+        with open_descriptor(local / "new/fifo", os.O_WRONLY | os.O_NONBLOCK) as writer:
+            os.write(writer, b"data")
+        assert os.read(reader, 10) == b"data"
+        address = f"/proc/self/fd/{directory}/new/socket"
+        if (result := client.connect_ex(address)) == errno.ESTALE:
+            result = client.connect_ex(address)
+        assert result == 0
 
 
 @pytest.mark.parametrize("directories", ["rw"], indirect=True)
