@@ -43,8 +43,11 @@ void File::write(uint64_t offset, std::string_view data) const {
 }
 
 uint64_t File::append(std::string_view data) const {
-  if (data.empty()) return get_status().size;
-  return write_data(*session_, {inode_, generation_}, kAppendOffset, data);
+  if (!data.empty()) return write_data(*session_, {inode_, generation_}, kAppendOffset, data);
+  const FileStatus status = get_status();
+  if (status.link_count > 0) return status.size;
+  detail::throw_error(
+      {ErrorCode::kFileGone, fmt::format("inode_id={} was deleted or recreated", inode_)});
 }
 
 size_t File::read(uint64_t offset, char* destination, size_t length) const {

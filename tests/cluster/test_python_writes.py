@@ -97,6 +97,15 @@ def test_empty_append_returns_the_size(shared_cluster, path):
         assert [file.append(data) for data in (b"first", b"", b"second")] == [0, 5, 5]
 
 
+@pytest.mark.parametrize("method_name", ["unlink", "recreate"])
+def test_empty_append_to_a_deleted_file_is_fenced(shared_cluster, path, method_name):
+    with quorumfs.FileSystem(shared_cluster.config_path).open(path, "ab") as file:
+        file.append(b"first")
+        getattr(quorumfs.FileSystem(shared_cluster.config_path), method_name)(path)
+        with pytest.raises(quorumfs.FileGoneError):
+            file.append(b"")
+
+
 def test_buffered_writer_does_not_repeat_an_append_with_an_unknown_outcome(start_cluster):
     cluster = start_cluster_with_metadata_nodes(start_cluster, dead_timeout_ms=3_600_000)
     client = quorumfs.FileSystem(cluster.config_path)
