@@ -6,6 +6,8 @@ namespace quorumfs {
 namespace {
 
 constexpr uint64_t kMaxPieceLength = 1 << 20;
+// Decodes a whole step of the scheduler at once.
+constexpr uint64_t kUrgentPieceLength = 2 << 20;
 // A copy occupies the event loops of its source and its target for one piece at a time, which
 // delays their Raft replicas. See journal/rebalancing.md.
 constexpr uint64_t kMaxCopiedPieceLength = 256 << 10;
@@ -34,6 +36,20 @@ uint64_t scale_repair_rate(uint64_t bytes_per_second, size_t disk_count) {
   return std::max(bytes_per_second, bytes_per_second / kDataShardCount * disk_count);
 }
 
+// A fragment gets one piece per latency of its disk, so urgent backfill needs longer pieces as
+// well as a higher rate.
+uint64_t choose_piece_length(uint64_t burst_bytes, uint64_t source_count,
+                             RebuildPriority priority) {
+  const uint64_t max_length = source_count == 1 ? kMaxCopiedPieceLength : kMaxPieceLength;
+  const uint64_t length = std::min(max_length, burst_bytes / source_count);
+  const bool is_urgent = priority.work_class == BackgroundClass::kBackfill && priority.urgency > 0;
+  if (!is_urgent) return length;
+  if (priority.urgency >= kFullUrgency) return source_count == 1 ? max_length : kUrgentPieceLength;
+  return static_cast<uint64_t>(
+      std::min(static_cast<double>(max_length),
+               static_cast<double>(length) / (kFullUrgency - priority.urgency)));
+}
+
 }  // namespace
 
 Rebuilder::MemoryLimits::MemoryLimits()
@@ -59,8 +75,7 @@ Task<Result<void>> Rebuilder::rebuild_fragment(FragmentKey key, RangeSet ranges,
   const Deadline start_deadline = deadline - (deadline - runtime_.get_time()) / 2;
   const uint64_t source_count = sources.get_required_source_count();
   const uint64_t piece_length =
-      std::min(source_count == 1 ? kMaxCopiedPieceLength : kMaxPieceLength,
-               pacer_.get_burst_bytes() / source_count);
+      choose_piece_length(pacer_.get_burst_bytes(), source_count, priority);
   Result<void> first_result;
   for (const RangeSet& piece :
        split_ranges(ranges.get_difference(present_ranges), piece_length, kMaxRangesPerPiece)) {

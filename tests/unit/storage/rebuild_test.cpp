@@ -1,8 +1,11 @@
 #include <gmock/gmock.h>
 
+#include "io/task_scope.h"
+#include "storage/background_pacer.h"
 #include "storage/fragment_fetch.h"
 #include "storage_cluster.h"
 #include "support/fragment_faults.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -66,6 +69,51 @@ class RebuildTest : public testing::Test, public StorageCluster {
 
   StorageClient& target = get_client(kTargetNodeIndex);
 };
+
+class SlowTargetRebuildTest : public RebuildTest {
+ protected:
+  // Backfill has full urgency for the last 6 of its 10 minutes.
+  static constexpr double kUrgentSeconds = 360;
+
+  // Extrapolates from one step to a fragment of a full segment, beside 20 concurrent client writes.
+  double estimate_fragment_seconds(Duration disk_delay) {
+    constexpr Range kStep{0, 2 << 20};
+    constexpr double kFragmentBytes = double{1 << 30} / kDataShardCount;
+    write_to_sources(kStep);
+    get_host(kTargetNodeIndex).get_disk().set_injected_delay(disk_delay);
+    uint64_t next_offset = 0;
+    const auto append_bytes = [&]() -> Task<void> {
+      while (true) {
+        const uint64_t offset = next_offset++;
+        std::ignore = co_await target.write(kKey, {offset, offset + 1});
+      }
+    };
+    TaskScope writers(client_host);
+    const auto start_writers = [&]() -> Task<void> {
+      for (int i = 0; i < 20; ++i) writers.spawn(append_bytes());
+      co_await client_host.sleep_for(4 * disk_delay);
+    };
+    run(start_writers());
+    proto::RebuildFragmentRequest request = make_request(2, RangeSet(kStep));
+    request.set_urgency(kFullUrgency);
+    const TimePoint start_time = simulator.get_time();
+    target.timeout = 10min;
+    EXPECT_TRUE(is_ok(rebuild(request)));
+    const double step_seconds = to_seconds(simulator.get_time() - start_time);
+    EXPECT_TRUE(is_ok(verify_target(2, RangeSet(kStep))));
+    return step_seconds * kFragmentBytes / kStep.get_length();
+  }
+};
+
+TEST_F(SlowTargetRebuildTest, FragmentIsRebuiltInTimeWithADiskDelayOfTwoSeconds) {
+  EXPECT_LT(estimate_fragment_seconds(2s), kUrgentSeconds);
+}
+
+TEST_F(SlowTargetRebuildTest, FragmentIsRebuiltInTimeWithADiskDelayOfEightSeconds) {
+  const double seconds = estimate_fragment_seconds(8s);
+  check_known_issue(seconds < kUrgentSeconds, "backfill stores one piece per disk operation",
+                    seconds);
+}
 
 TEST_F(RebuildTest, DataAndParityShardsAreDecodedDurablyFromTenSources) {
   write_to_sources({0, 1'500'000});
