@@ -26,6 +26,19 @@ directory that no longer is one is not formatted.
 Cost: with three or more such nodes, a file with an unsettled write lease waits for the disks, or for 5 minutes after
 their replacement.
 
+## What acts on "I do not have it"
+
+An unmounted, unopened, hung or failed disk gives a partial answer or none. A rolled-back disk cannot be recognized, and is one of the tolerated losses.
+
+| Consumer | With a partial answer | Test |
+|---|---|---|
+| Lease recovery | Waits for the disk or its dead timeout | `AbsentDiskLeaseTest` |
+| Sealing | Covers all referenced ranges, and never shrinks | `SealCoversReferencedRangesThatNoNodeLists` |
+| Relocation, drains, rebalancing | Delete a source only through a seal | `DrainKeepsTheSourcesOfAnUnsealedBackupWhileDisksAreAbsent`, `RandomAbsentDiskTest` |
+| Adoption after a restore or recovery | [Confirms nothing](bug-adoption-trusts-partial-listing.md) | `test_drain_after_restore.py` |
+| Sweeps | Delete only listed fragments, on proof from the table. A lost record is given up only if fewer than ten fragments can exist | None with an absent disk |
+| Health reports | Count the shards as missing | `SealedRangesOfABackupDoNotShrink`, `RandomAbsentDiskTest` |
+
 ## Rejected and failed attempts
 
 Reporting such fragments as unanswered would have been simpler, but an unanswered fragment is not rebuilt in place, and
