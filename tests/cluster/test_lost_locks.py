@@ -147,6 +147,17 @@ def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
         os.unlink(first / "temporary")
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a mount knows only its own locks")
+def test_former_holder_changes_no_file_through_another_mount(cluster):
+    first, second = cluster.mounts
+    with open_descriptor(first / "lock", os.O_RDWR | os.O_CREAT) as lock:
+        assert try_flock(lock)
+        take_over_lock(cluster)
+        with contextlib.suppress(OSError):
+            (second / "data").write_bytes(b"old")
+    check_known_issue((second / "data").read_bytes() == b"new", "the former holder wrote")
+
+
 def test_deletion_of_a_write_only_lock_file_fences_nobody(shared_directories):
     first, second = shared_directories
     with open_descriptor(first / "lock", os.O_WRONLY | os.O_CREAT) as lock:

@@ -44,6 +44,7 @@ def test_mount_survives_a_thread_limit(start_cluster):
             open_descriptor(cluster.mounts[0] / "file", os.O_RDWR) as descriptor:
         os.write(descriptor, bytes(8 << 20))
         fcntl.flock(descriptor, fcntl.LOCK_EX)
+    cluster.stop()
     log = cluster.read_log(0, "client")
     has_crashed = "fatal system error" in log or "terminate called" in log
     if has_crashed:
