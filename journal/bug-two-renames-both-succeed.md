@@ -15,7 +15,9 @@ whether it is for the source or the target.
 **Cost.** One read of `/proc` when a known inode appears under another name.
 
 **FIFOs and sockets** of uninspectable callers were first left out, because a second kernel inode would not connect to the first. Their open sends no OPEN, but its permission check sends a GETATTR, which now gets `ESTALE` on an alias.
-The kernel repeats an open. It does not repeat a `connect`, so the first one after another mount's rename fails.
+The kernel repeats an open.
+
+**Still open** for sockets. The kernel does not repeat a `connect`, so with aliases a model testing the fix got `ESTALE` after every `link` of a socket, which is how ssh creates its control socket. That part was removed again.
 
 **Hard links.** Threads outside the PID namespace cannot be told apart, and another id for every change of name would make concurrent opens of two links fail with `ESTALE`. So a file with several links first got one only under a name
 that it had not had on this mount, and two renames back to an earlier name still both succeeded. The mount now also looks up the previous name, and gives another id if that is gone. That costs one lookup per change of name.

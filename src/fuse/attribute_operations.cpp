@@ -65,9 +65,9 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
                                          bool follows_lookup) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
-  // The alias of a FIFO or socket would not connect to its first kernel inode. An open or connect
-  // sends only this request, and the next lookup gives the node's id.
-  if (node_id != node->node_id && (S_ISFIFO(node->mode) || S_ISSOCK(node->mode))) {
+  // The alias of a FIFO would not connect to its first kernel inode. An open sends only this
+  // request, and its repetition gets the node's id.
+  if (node_id != node->node_id && S_ISFIFO(node->mode)) {
     co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
   }
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,

@@ -70,7 +70,9 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
     // The kernel would give EEXIST. It now repeats both lookups.
     co_return make_error(ErrorCode::kFileGone, "the inode was renamed during a rename");
   }
-  const bool may_be_rename = call.number == SystemCall::kUnknown || call.is_running_io_uring();
+  // connect(2) would fail on an alias, and the kernel does not repeat it.
+  const bool may_be_rename = (call.number == SystemCall::kUnknown || call.is_running_io_uring()) &&
+                             !S_ISSOCK(attributes.mode);
   co_return rename_flags || may_be_rename ? selector.select_new_node(lookup)
                                           : selector.select_node(lookup);
 }

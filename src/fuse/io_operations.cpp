@@ -18,6 +18,9 @@ namespace {
 // copy_file_range(2) may copy less than was asked for.
 constexpr size_t kMaxCopyBytes = 8 << 20;
 constexpr Duration kSizeUpdateTimeout = 1s;
+// The caller of a split write counts as killed if it sends no request for this long.
+constexpr Duration kNextRequestTimeout = 2s;
+constexpr Duration kNextRequestPollInterval = 1ms;
 
 Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle, uint64_t offset,
                                     uint64_t length) {
@@ -323,6 +326,7 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
     if (!context.session.is_receiving()) {
       co_return make_error(ErrorCode::kOutcomeUnknown, "the mount stopped during a split write");
     }
+    split.reply_time = context.get_time();
     context.open_files.at(write.open_handle).split_writes[thread_id] = split;
   }
   co_return write.data.size();
@@ -349,6 +353,20 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
   co_return co_await reply_to_write(request, write, length);
 }
 
+// Returns whether a split write has committed bytes in `range` whose request is still to come.
+bool has_pending_request(const MountContext& context, const MountNode& node, Range range) {
+  for (const auto& [open_handle, file] : context.open_files) {
+    if (file.node.get() != &node) continue;
+    for (const auto& [thread_id, split] : file.split_writes) {
+      if (std::max(split.next_offset, range.begin) < std::min(split.written_offset, range.end) &&
+          context.get_time() < split.reply_time + kNextRequestTimeout) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 // The kernel writes the pages of a shared mapping through any handle of the file.
 KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write) {
   MountContext& context = request.get_context();
@@ -356,9 +374,13 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   request.set_write_origin(context.open_files.at(write.open_handle).origin);
   const std::shared_ptr<void> page_write =
       context.open_file_updater.record_page_write(node->handle);
+  const Range pages{write.offset, write.offset + write.data.size()};
   const PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageWrite,
-                                       {write.offset, write.offset + write.data.size()});
+                                       pages);
   co_await access.wait_for_conflicts();
+  while (has_pending_request(context, *node, pages)) {
+    co_await context.client.get_runtime().sleep_for(kNextRequestPollInterval);
+  }
   co_await wait_for_buffered_writes(*node);
   const RangeSet ranges = node->page_accesses.remove_stale_ranges(
       node->shared_pages.list_ranges_to_write(write.offset, write.data));

@@ -32,6 +32,7 @@ struct OpenFile {
     uint64_t end_offset = 0;
     uint64_t next_offset = 0;
     uint64_t written_offset = 0;
+    TimePoint reply_time;
   };
 
   std::shared_ptr<MountNode> node;

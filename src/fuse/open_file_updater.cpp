@@ -7,6 +7,10 @@
 namespace quorumfs {
 namespace {
 
+// An update writes the dirty pages, which another mount with dirty pages would answer with its own
+// update. So once a page write overlaps an update, those for overwrites are this far apart, and no
+// writer waits for them.
+constexpr Duration kMappedUpdateInterval = 5s;
 constexpr Duration kResizePollInterval = 20ms;
 constexpr Duration kRetryDelay = 200ms;
 
@@ -19,12 +23,21 @@ bool has_pending_resize(MountContext& context, InodeId inode_id, uint64_t min_en
 }  // namespace
 
 struct OpenFileUpdater::FileState {
+  void defer_overlapping_update(TimePoint now) {
+    if (page_write.expired() || applied_count == change_count) return;
+    deferral_end_time = now + kMappedUpdateInterval;
+    progressed.notify_all();
+  }
+
   // As of the last update. The kernel's pages include `attributes.version`.
   FileAttributes attributes;
   bool is_open = true;
   // run_updates() is running while these differ.
   uint64_t change_count = 0;
   uint64_t applied_count = 0;
+  // The last notified change that was not an overwrite within the size.
+  uint64_t undeferrable_count = 0;
+  TimePoint deferral_end_time;
   // Alive while a page write is in progress.
   std::weak_ptr<void> page_write;
   WaitQueue progressed;
@@ -46,17 +59,21 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
   Task<void> handle_registration(const proto::WatchedFileState& state) override {
     if (state.has_write_lease() || state.version() != file_->attributes.version ||
         state.ctime_ns() != file_->attributes.ctime_ns) {
-      updater_.record_change(file_);
+      // A timeout during a page write causes a registration, which must not end the deferral.
+      updater_.record_change(file_, true);
     }
     return wait_for_update(updater_.context_, file_,
                            std::make_shared<uint64_t>(file_->change_count), 0);
   }
 
   Task<void> handle_change(const proto::WatchNotification& notification) override {
-    updater_.record_change(file_);
+    const std::shared_ptr<MountNode> node =
+        updater_.context_.nodes.find_node(file_->attributes.handle);
+    const uint64_t size =
+        node ? std::min(file_->attributes.size, node->kernel_attributes.get_expected_size()) : 0;
+    updater_.record_change(file_, notification.end_offset() <= size);
     const auto change_count = std::make_shared<uint64_t>(file_->change_count);
-    if (const auto node = updater_.context_.nodes.find_node(file_->attributes.handle);
-        notification.is_truncation() && node && node->writer_count > 0) {
+    if (notification.is_truncation() && node && node->writer_count > 0) {
       *change_count = UINT64_MAX;
       updater_.tasks_.spawn(updater_.record_change_after_writes(file_, node, change_count));
     }
@@ -68,7 +85,9 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
                                     std::shared_ptr<const uint64_t> change_count,
                                     uint64_t end_offset) {
     const auto may_acknowledge = [&] {
-      return file->applied_count >= *change_count || !file->is_open;
+      return file->applied_count >= *change_count || !file->is_open ||
+             (file->applied_count >= file->undeferrable_count &&
+              context.get_time() < file->deferral_end_time && *change_count != UINT64_MAX);
     };
     while (!co_await file->progressed.wait_until(may_acknowledge,
                                                  context.get_time() + kResizePollInterval)) {
@@ -132,7 +151,9 @@ Task<void> OpenFileUpdater::update_after_append(const MountNode& node, uint64_t 
   const std::shared_ptr<Watch> watch = found->second.lock();
   if (watch->get_file().attributes.version >= version) co_return;
   TaskScope scope(context_.client.get_runtime());
-  scope.spawn(watch->handle_change({}));
+  proto::WatchNotification notification;
+  notification.set_end_offset(UINT64_MAX);
+  scope.spawn(watch->handle_change(notification));
   co_await scope.join(deadline);
 }
 
@@ -146,12 +167,16 @@ std::shared_ptr<void> OpenFileUpdater::record_page_write(FileHandle handle) {
   FileState& file = watch->second.lock()->get_file();
   std::shared_ptr<void> page_write = file.page_write.lock();
   if (!page_write) file.page_write = page_write = std::make_shared<bool>();
+  file.defer_overlapping_update(context_.get_time());
   return page_write;
 }
 
-void OpenFileUpdater::record_change(const std::shared_ptr<FileState>& file) {
+void OpenFileUpdater::record_change(const std::shared_ptr<FileState>& file, bool is_deferrable) {
   if (file->change_count == file->applied_count) tasks_.spawn(run_updates(file));
   ++file->change_count;
+  if (!is_deferrable) file->undeferrable_count = file->change_count;
+  file->defer_overlapping_update(context_.get_time());
+  file->progressed.notify_all();
 }
 
 // A write that was committed before a truncation raises the kernel's size whenever its caller next
@@ -169,6 +194,12 @@ Task<void> OpenFileUpdater::record_change_after_writes(std::shared_ptr<FileState
 Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
   Runtime& runtime = context_.client.get_runtime();
   while (file->applied_count < file->change_count) {
+    co_await file->progressed.wait_until(
+        [&] {
+          return file->applied_count < file->undeferrable_count ||
+                 runtime.get_time() >= file->deferral_end_time;
+        },
+        file->deferral_end_time);
     if (!file->is_open || context_.is_stopping) co_return;
     const uint64_t change_count = file->change_count;
     if (is_transient_failure(co_await update_kernel(*file))) {

@@ -39,7 +39,7 @@ class OpenFileUpdater {
   struct FileState;
   class Watch;
 
-  void record_change(const std::shared_ptr<FileState>& file);
+  void record_change(const std::shared_ptr<FileState>& file, bool is_deferrable = false);
   // Sets `change_count` to the number of that change.
   Task<void> record_change_after_writes(std::shared_ptr<FileState> file,
                                         std::shared_ptr<MountNode> node,

@@ -113,11 +113,13 @@ def test_size_is_current_after_an_open_during_an_append(shared_directories):
             local, remote = (directory / str(index) for directory in shared_directories)
             with open(local, "ab", 0) as appender:
                 remote.write_bytes(b"r")
+                start_time = time.monotonic()
                 append = executor.submit(appender.write, bytes(4_000_000))
                 time.sleep(index * 0.001)
                 with open_descriptor(local, os.O_RDONLY) as reader:
                     size = append.result(60) + 1
                     # An append of over 1 s does not wait for the update.
+                    assert count_readable_bytes(reader) == size or time.monotonic() > start_time + 1
                     wait_until(lambda: count_readable_bytes(reader) == size)
 
 
@@ -392,9 +394,10 @@ def test_concurrent_appends_beside_a_slow_reader_meet_the_deadline(open_file_in_
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a new leader has no watches")
-def test_size_is_current_after_a_leader_failure(open_file_in_private_cluster):
+@pytest.mark.parametrize("fault", ["kill_nodes", "pause_nodes"])
+def test_size_is_current_after_a_leader_failure(open_file_in_private_cluster, fault):
     cluster, reader, writer = open_file_in_private_cluster
-    cluster.pause_nodes(cluster.get_leader_indexes()[:1])
+    getattr(cluster, fault)(cluster.get_leader_indexes()[:1])
     write_until_acknowledged(writer, b"data")
     first_size = count_readable_bytes(reader)
     wait_until(lambda: count_readable_bytes(reader) == 4)

@@ -168,3 +168,18 @@ def test_copy_into_a_mapped_file_is_not_torn(shared_directories, mapped_offset):
         with repeat_in_background(copy_new_data):
             torn_count = sum(len(set(os.pread(descriptor, length, offset))) > 1 for _ in range(30))
     check_known_issue(torn_count == 0, f"{torn_count} reads saw a part of a copy")
+
+
+@requires_invalidation_after_writes
+def test_store_keeps_the_end_of_a_large_write(shared_directories):
+    def store_and_unmap():
+        with mmap.mmap(descriptor, 0) as mapping:
+            mapping[length] = 1
+
+    length = 3_000_000
+    with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        os.ftruncate(descriptor, length + 1)
+        with repeat_in_background(store_and_unmap):
+            for value in range(1, 9):
+                assert os.pwrite(descriptor, bytes([value]) * length, 0) == length
+                assert os.pread(descriptor, 1, length - 1) == bytes([value])

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import socket
+import stat
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,7 @@ import pytest
 
 from known_issue import KnownIssue, check_known_issue
 from mount_support import open_descriptor
-from mount_variants import mount_directory, repeat_in_background
+from mount_variants import mark_known_race, mount_directory, repeat_in_background
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 AT_FDCWD = -100
@@ -95,6 +96,13 @@ def test_one_of_two_renames_of_a_fifo_succeeds(directories):
     check_competing_renames(directories, os.mkfifo, os.rename)
 
 
+@pytest.mark.parametrize("directories", [
+    mark_known_race("pid_namespace", "a second kernel inode would not connect to the first"),
+], indirect=True)
+def test_one_of_two_renames_of_a_socket_succeeds(directories):
+    check_competing_renames(directories, lambda path: os.mknod(path, stat.S_IFSOCK), os.rename)
+
+
 def test_renamed_fifo_and_socket_reach_their_earlier_descriptors(directories):
     local, remote = directories
     os.mkfifo(local / "old/fifo")
@@ -109,10 +117,7 @@ def test_renamed_fifo_and_socket_reach_their_earlier_descriptors(directories):
         with open_descriptor(local / "new/fifo", os.O_WRONLY | os.O_NONBLOCK) as writer:
             os.write(writer, b"data")
         assert os.read(reader, 10) == b"data"
-        address = f"/proc/self/fd/{directory}/new/socket"
-        if (result := client.connect_ex(address)) == errno.ESTALE:
-            result = client.connect_ex(address)
-        assert result == 0
+        client.connect(f"/proc/self/fd/{directory}/new/socket")
 
 
 @pytest.mark.parametrize("directories", ["rw"], indirect=True)
