@@ -58,6 +58,7 @@ def test_changes_and_backups_continue_beside_a_full_leader(start_cluster, tmp_pa
         # The first checkpoint fails, and the write buffer then reaches its limit.
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(lambda _: create_long_symlink(client, directory), range(2700)))
+        wait_until(lambda: "replication/store/" in cluster.read_log(0))
         cluster.run_command("admin", "backup", tmp_path / "backup")
         (disk / "filler").unlink()
 

@@ -15,7 +15,7 @@ def test_tenth_voter_does_not_count_as_redundancy(start_cluster):
     assert not {lost_index, *voter_indexes} & set(controller_indexes)
 
     def is_logged(text):
-        return any(text in cluster.read_log(index) for index in voter_indexes)
+        return any(text in cluster.read_log(index) for index in range(cluster.node_count))
 
     cluster.kill_nodes([lost_index])
     wait_until(lambda: find_node(cluster, f"node.{lost_index}")["state"] == "down")

@@ -117,8 +117,19 @@ def test_version_1_backup_is_refused_once_its_data_is_reclaimed(cluster, tmp_pat
     convert_to_version_1(backup_path)
     assert "is intact" in cluster.run_command("admin", "restore", backup_path, check=False).stderr
 
-    cluster.run_command("admin", "restore", cluster.directory / "backup", "--allow-expired",
-                        "--yes")
+    def discard_backup():
+        cluster.run_command("admin", "restore", cluster.directory / "backup", "--allow-expired",
+                            "--yes")
+
+    # Until its fragments are deleted, the backup may be accepted, and must then stay readable.
+    discard_backup()
+    result = cluster.run_command("admin", "restore", backup_path, "--yes", check=False)
+    if result.returncode == 0:
+        cluster.run_command("gc", "run")
+        assert cluster.run_command("get", "/file", "-").stdout == "data"
+        discard_backup()
+    else:
+        assert "were reclaimed" in result.stderr
     wait_until(lambda: try_reclaim_data(cluster, backup_path))
     result = cluster.run_command("admin", "restore", backup_path, "--yes", check=False)
     assert result.returncode == 1 and "were reclaimed" in result.stderr
