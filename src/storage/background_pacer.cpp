@@ -12,7 +12,8 @@ constexpr double kBytesPerSecond = 64 << 20;
 // Per node, for kBacklogPeriod after a long backlog of requests. The responses to background work
 // do not queue, so at the usual floor they would delay a leader's commits and heartbeats.
 constexpr double kBacklogBytesPerSecond = 1 << 20;
-constexpr Duration kBacklogPeriod = 500ms;
+// A saturated leader's queue can drain for seconds, and rebuilds start 4 s after a node's failure.
+constexpr Duration kBacklogPeriod = 5s;
 // That rate applies for at most kBacklogLimitDuration in each kBacklogLimitInterval. This covers a
 // failover, and a lasting backlog leaves background work most of its floor.
 constexpr Duration kBacklogLimitDuration = 30s;

@@ -64,6 +64,17 @@ TEST_F(BackgroundPacerTest, BacklogOfRequestsLowersTheFloorOnlyWhileClientsWrite
   EXPECT_GT(measure_rate(kFullUrgency), 100);
 }
 
+TEST_F(BackgroundPacerTest, PiecesStayShortForFiveSecondsAfterABacklog) {
+  TaskScope requests(host_);
+  requests.spawn(occupy_queue(host_, host_.get_request_queue(), {}, 1ms));
+  set_writer_count(1);
+  requests.cancel_all();
+  simulator_.run_for(4500ms);
+  EXPECT_LT(pacer_.get_burst_bytes(), 512 << 10);
+  simulator_.run_for(1s);
+  EXPECT_GT(pacer_.get_burst_bytes(), 8 << 20);
+}
+
 TEST_F(BackgroundPacerTest, LastingBacklogLeavesThreeQuartersOfTheFloor) {
   TaskScope requests(host_);
   requests.spawn(occupy_queue(host_, host_.get_request_queue(), {}, 1ms));
