@@ -47,14 +47,33 @@ Three leased cases newly failed on the default seed, and their assertions were f
 | The partition's permit | 1,432 | 1,328 | 1,297 | 1,192 |
 | The lower weight of unused leases' releases | 1,484 | 1,404 | 1,401 | 1,101 |
 
-The share is removed with its test. Without leases, the default seed's goodput rose from 1,370 to 1,986. Of 12 failovers with shared roles on seeds 1 to 3, 11 pass.
-The cost is the twelfth, a killed leader with leases on the default seed: 11 unknown writes and 4.5 s of starvation, where the share had none and 2.6 s.
-With the share, 2 such runs on other seeds had unknown writes too, so it had not ended them.
+The share is removed with its test. Without leases, the default seed's goodput rose from 1,370 to 1,986.
+That alone made killed leaders worse. A trace showed why: the new leader's queue drained for 0.5 s, which ended the limit on backfill. It then received 2 MB of sources, stalled and lost its term.
+The limit now lasts for 5 s after a backlog, which is longer than the 4 s until rebuilds start. These are runs with write leases and shared roles, of 14 seeds each:
+
+| Shards' share | Limit after a backlog | Killed leader: unknown writes, starvation | Paused leader |
+|---|---|---|---|
+| An eighth of the time | 0.5 s | 0, 0 | 6, 1 |
+| Removed | 0.5 s | 4, 3 | Not run |
+| Removed | 2 s | 3, 1 | Not run |
+| **Removed** | **5 s** | 1, 1 | 0, 1 |
+| A sixteenth | 5 s | 0, 2; and one seed missed the goodput | Not run |
+
+Wrong guess: that clients waited for connections to the new leader. Connecting to all voters during a search left 2 of 5 runs with unknown writes, against 3.
+
+**Refusals at 90% of the capacity** then appeared with slow storage processors. The datagrams' turns delayed streams on every node, and streams carry small shards too.
+Those turns now apply only after a backlog of requests. On 8 seeds, failing runs fell from 1 to 0, and the mean p99 from 0.54 to 0.46 s.
+Without leases, 2 of 14 failovers with shared roles starve a client, for 4.0 and 4.4 s, against 1 before. Both have the default seed. The table above precedes this change.
 
 The lower weight changed no run at all, because the workload closes its files explicitly. It had no test, and is removed too.
 
 **Early refusals with slow disks** were an older bug that the changed timing exposed. A node counts as silent only if it is five times as late as its stripe's median.
 With fewer than seven answers that median counted as 0, so a stripe with two late answers gave `unavailable` and opened the circuit breaker. The latest answer now replaces an unknown median.
+
+## Lost terms
+
+Leaders that lose their terms in a real overload are no regression. 18 nodes on 6 cores got 12,000 writes/s from 256 clients for 10 s, on a host with load averages of 120 to 210.
+In 8 alternating runs each, 0.4.0 had 7 new terms in 3 runs, and this version 8 in 3 runs. They had 337 unknown writes in 2 runs, and 15 in 3 runs. Half of the runs of 0.4.0 used write leases.
 
 ## What remains
 
@@ -92,5 +111,5 @@ Those runs had the larger share for shards, and were not all repeated without it
 All four runs had seed 4. The earlier difference was therefore probably that of the seeds.
 
 **Tests.** `BusyLeaderTest`, `OnlyALeaderWithClosedConnectionsIsReplacedBeforeTheLongTimeout`, `BacklogOfRequestsLowersTheFloorOnlyWhileClientsWrite`, `TimeoutsAheadOfTheTargetDelayNoLaterWrite`,
-`NodesThatAreAboutAsLateAsTheFirstTwoAreNotUnavailable`, `OnlyAMutationNearItsDeadlineIsRepeatedWithPriority`
+`NodesThatAreAboutAsLateAsTheFirstTwoAreNotUnavailable`, `PiecesStayShortForFiveSecondsAfterABacklog`, `OnlyAMutationNearItsDeadlineIsRepeatedWithPriority`
 and `AbortsOfARunningCommitAddNoLogEntries`. `test_overload_run.py`, `FailoverTest`, `BottleneckTest` and `GoodputOf3000ClientsStaysAtTheCapacity` show what remains.

@@ -7,8 +7,11 @@ namespace {
 
 // Further requests are dropped.
 constexpr size_t kMaxQueuedBytes = 64 << 20;
-// A turn costs far less than that of a stream, so small shards do not wait behind the large ones.
+// A busy leader has little time for shards, so small ones must not wait behind large ones there.
+// On other nodes this weight would only delay the streams, which carry small shards too.
 constexpr AdmissionQueue::FlowKey kDeliveryFlow{.class_id = 2, .class_weight = 8};
+// kDeliveryFlow applies for this long after a long backlog of requests.
+constexpr Duration kBacklogPeriod = 5s;
 
 size_t get_memory_cost(const Frame& frame) {
   return sizeof frame + frame.message.size() + frame.payload.size();
@@ -30,7 +33,11 @@ void DatagramListener::handle_datagram(std::string_view bytes, const ReturnPath&
     queued_bytes_ += get_memory_cost(frame);
     PeerQueue& queue = peer_queues_.try_emplace(return_path, *this, return_path).first->second;
     queue.requests.push_back(std::move(frame));
-    runtime_.get_input_queue().schedule_item(queue, kDeliveryFlow);
+    const bool has_backlog =
+        runtime_.get_time() <
+        runtime_.get_request_queue().get_last_long_backlog_time() + kBacklogPeriod;
+    runtime_.get_input_queue().schedule_item(
+        queue, has_backlog ? kDeliveryFlow : AdmissionQueue::FlowKey{});
   });
 }
 

@@ -66,6 +66,9 @@ TEST_F(BusyLeaderTest, RequestsThatDecideAWriteAreServedAfterHalfOfTheirTimeout)
 }
 
 TEST_F(BusyLeaderTest, SmallShardDoesNotWaitForTheTurnsOfAllStreams) {
+  occupy_request_queue();
+  simulator.run_for(2 * AdmissionQueue::kLongBacklog);
+  work.cancel_all();
   for (int i = 0; i < 200; ++i) work.spawn(occupy_queue(host, host.get_input_queue(), {}, 10ms));
   EXPECT_TRUE(is_ok(call_leader(kWriteShard, 200ms, Lane::kSmallData)));
 }
