@@ -12,10 +12,12 @@ The same run then had 33 acknowledged, 41 refused and 3 unknown writes. All thre
 The first version left 1 of 40 simulated writes unknown in some runs. Wrong guess: the syncs of a second partition. In fact two entries of one sync were committed 4 ms apart,
 and that short round ended the prediction. Such rounds are now ignored, and 32 runs with different start times had no unknown write. The run above had the first version.
 
+A model testing this fix found that it starved hard mounts: with syncs of 2 s beside other mutations, every attempt was refused. A commit now says that its client waits for the settlement, and is then always appended.
+
 **Cost.** When the disks recover, commits can be delayed or refused for 1 s after the last slow round, unless another entry shows the recovery first.
 
 **What remains.** Nothing predicts the first slow rounds. By reading, a leader does not see other partitions' syncs on its followers either.
 A write that needs two such syncs cannot succeed within 2 s.
 
-**Tests.** `WriteBehindARunningSyncIsRefusedInsteadOfUnknown` (7 of 40 unknown without the fix) and `CommitTimeEstimatorTest`.
+**Tests.** `WriteBehindARunningSyncIsRefusedInsteadOfUnknown` (7 of 40 unknown without the fix), `WriteThatWaitsForItsSettlementIsNotRefused` and `CommitTimeEstimatorTest`.
 `test_writes_succeed_while_a_majority_of_voters_needs_over_a_second_to_sync` is expected to fail.

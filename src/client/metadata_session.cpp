@@ -126,6 +126,7 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
   // A lock that was granted long ago may have expired, so its caller requests it again instead.
   const bool should_wait = waits_for_settlement_ && !request.has_set_file_lock();
   const auto& method = request.has_commit_write() ? kCommit : kMutate;
+  request.set_waits_for_settlement(should_wait && request.has_commit_write());
   options.repetition_method_id = kRepeatMutation.id;
   Result<proto::MutationResponse> result =
       co_await group_client_.call(partition_id, method, std::move(request), deadline, options);

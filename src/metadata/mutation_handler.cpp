@@ -111,11 +111,13 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_commit_once(
     co_return result;
   }
   // Once its entry is appended, only a quorum can make the outcome of a write definite.
-  if (request.has_commit_write() && replica.estimate_commit_time() > deadline) {
+  if (request.has_commit_write() && !request.waits_for_settlement() &&
+      replica.estimate_commit_time() > deadline) {
     co_return make_error(ErrorCode::kOverloaded,
                          "partition {} would commit the write {} ms after its deadline",
                          replica.get_group_id(), (replica.estimate_commit_time() - deadline) / 1ms);
   }
+  request.clear_waits_for_settlement();
   co_return co_await propose_mutation(replica, partition, std::move(request), deadline);
 }
 

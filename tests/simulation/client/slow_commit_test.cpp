@@ -54,5 +54,14 @@ TEST_F(SlowCommitTest, WriteBehindARunningSyncIsRefusedInsteadOfUnknown) {
   EXPECT_EQ(read_text(*first), "aa" + std::string(success_count, 'b'));
 }
 
+TEST_F(SlowCommitTest, WriteThatWaitsForItsSettlementIsNotRefused) {
+  const auto client = cluster.connect_client("third", {.waits_for_settlement = true});
+  get_value(append_text(*client, "b"));
+  set_follower_disk_delay(2s);
+  create_file("other1");
+  create_file("other2");
+  EXPECT_TRUE(is_ok(append_text(*client, "c")));
+}
+
 }  // namespace
 }  // namespace quorumfs
