@@ -15,7 +15,7 @@ whether it is for the source or the target.
 **Cost.** One read of `/proc` when a known inode appears under another name.
 
 **FIFOs and sockets** of uninspectable callers were first left out, because a second kernel inode would not connect to the first. Their open sends no OPEN, but its permission check sends a GETATTR, which now gets `ESTALE` on an alias.
-The kernel repeats an open.
+The kernel repeats an open, but not `lchmod`, `inotify_add_watch` or the `fstat` of an `O_PATH` descriptor, which fail once.
 
 **Still open** for sockets. The kernel does not repeat a `connect`, so with aliases a model testing the fix got `ESTALE` after every `link` of a socket, which is how ssh creates its control socket. That part was removed again.
 

@@ -18,8 +18,9 @@ namespace {
 // copy_file_range(2) may copy less than was asked for.
 constexpr size_t kMaxCopyBytes = 8 << 20;
 constexpr Duration kSizeUpdateTimeout = 1s;
-// The caller of a split write counts as killed if it sends no request for this long.
-constexpr Duration kNextRequestTimeout = 2s;
+// The caller of a split write counts as killed after this many polls. A pause of this process would
+// end a timeout.
+constexpr int kMaxNextRequestPollCount = 2000;
 constexpr Duration kNextRequestPollInterval = 1ms;
 
 Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle, uint64_t offset,
@@ -264,6 +265,7 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   co_await access->wait_for_conflicts();
   const Result<void> result = co_await request.run_attempts<write_atomically>(std::move(write));
   if (result) {
+    node->page_accesses.record_commit({split.written_offset, end_offset});
     // A caller that is killed does not send the later requests of its call.
     node->page_accesses.record_direct_write(
         {transfer.offset, call_data ? transfer.get_end_offset() : end_offset});
@@ -326,7 +328,7 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
     if (!context.session.is_receiving()) {
       co_return make_error(ErrorCode::kOutcomeUnknown, "the mount stopped during a split write");
     }
-    split.reply_time = context.get_time();
+    split.poll_count = 0;
     context.open_files.at(write.open_handle).split_writes[thread_id] = split;
   }
   co_return write.data.size();
@@ -354,12 +356,16 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
 }
 
 // Returns whether a split write has committed bytes in `range` whose request is still to come.
-bool has_pending_request(const MountContext& context, const MountNode& node, Range range) {
-  for (const auto& [open_handle, file] : context.open_files) {
+bool poll_pending_request(MountContext& context, const MountNode& node, Range range) {
+  for (auto& [open_handle, file] : context.open_files) {
     if (file.node.get() != &node) continue;
-    for (const auto& [thread_id, split] : file.split_writes) {
+    for (auto& [thread_id, split] : file.split_writes) {
       if (std::max(split.next_offset, range.begin) < std::min(split.written_offset, range.end) &&
-          context.get_time() < split.reply_time + kNextRequestTimeout) {
+          split.poll_count < kMaxNextRequestPollCount) {
+        if (context.get_time() >= split.poll_time + kNextRequestPollInterval) {
+          split.poll_time = context.get_time();
+          ++split.poll_count;
+        }
         return true;
       }
     }
@@ -378,7 +384,7 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   const PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageWrite,
                                        pages);
   co_await access.wait_for_conflicts();
-  while (has_pending_request(context, *node, pages)) {
+  while (poll_pending_request(context, *node, pages)) {
     co_await context.client.get_runtime().sleep_for(kNextRequestPollInterval);
   }
   co_await wait_for_buffered_writes(*node);
@@ -450,9 +456,17 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
       .may_be_buffered = false};
   if (delegate_copy_to_kernel(request, source.fh, write)) co_return Result<void>{};
   request.set_end_offset(write.offset + write.data.size());
+  const std::shared_ptr<MountNode> node = request.get_context().open_files.at(target.fh).node;
+  const Range range{write.offset, write.offset + write.data.size()};
+  std::optional<PageAccessQueue::Access> access(std::in_place, node->page_accesses,
+                                                PageAccessQueue::Kind::kDirectWrite, range);
+  co_await access->wait_for_conflicts();
   QFS_CO_RETURN_IF_ERROR(co_await write_atomically(request, write));
   // The target's first page fault can have come meanwhile.
   if (delegate_copy_to_kernel(request, source.fh, write)) co_return Result<void>{};
+  node->page_accesses.record_commit(range);
+  node->page_accesses.record_direct_write(range);
+  access.reset();
   co_return co_await reply_to_write(request, write, write.data.size());
 }
 

@@ -32,7 +32,9 @@ struct OpenFile {
     uint64_t end_offset = 0;
     uint64_t next_offset = 0;
     uint64_t written_offset = 0;
-    TimePoint reply_time;
+    // How often page writes have polled for the next request, and when last.
+    int poll_count = 0;
+    TimePoint poll_time;
   };
 
   std::shared_ptr<MountNode> node;

@@ -46,6 +46,7 @@ void PageAccessQueue::record_page_read(Range range) {
   const uint64_t page_mask = getpagesize() - 1;
   const Range pages{range.begin & ~page_mask, (range.end + page_mask) & ~page_mask};
   stale_ranges_.remove(pages);
+  replaced_ranges_.remove(pages);
   read_pages_.add(pages);
 }
 
@@ -56,9 +57,8 @@ bool PageAccessQueue::divides_read_page(uint64_t offset) const {
 void PageAccessQueue::record_direct_write(Range range) {
   // Otherwise the page can outlast the write, and hold later stores to `range`.
   static const bool is_page_dropped = has_invalidation_after_writes();
-  if (is_page_dropped) {
-    for (const Range& part : read_pages_.get_intersection(range)) stale_ranges_.add(part);
-  }
+  if (is_page_dropped) stale_ranges_.add(replaced_ranges_.get_intersection(range));
+  replaced_ranges_.remove(range);
 }
 
 RangeSet PageAccessQueue::remove_stale_ranges(const std::vector<Range>& ranges) const {

@@ -35,10 +35,11 @@ class PageAccessQueue {
 
   // Call it before the data is fetched.
   void record_page_read(Range range);
+  void record_commit(Range range) { replaced_ranges_.add(read_pages_.get_intersection(range)); }
   // Only for requests whose successful reply follows, because the kernel drops only their pages.
   void record_direct_write(Range range);
   // Call it when the file can no longer have dirty pages.
-  void clear_ranges() { read_pages_ = stale_ranges_ = {}; }
+  void clear_ranges() { read_pages_ = replaced_ranges_ = stale_ranges_ = {}; }
   // Returns whether `offset` is within a page that the kernel has read, and not at its start.
   bool divides_read_page(uint64_t offset) const;
   // Returns the parts of `ranges` that no direct write has replaced since their page was read.
@@ -48,6 +49,8 @@ class PageAccessQueue {
   std::list<const Access*> accesses_;
   WaitQueue access_ended_;
   RangeSet read_pages_;
+  // Committed after the read of their page. They become stale with the reply to their request.
+  RangeSet replaced_ranges_;
   RangeSet stale_ranges_;
 };
 

@@ -316,6 +316,20 @@ def test_size_is_current_during_a_page_write(shared_directories):
     check_known_issue(first_size == size + 1, "the kernel had the old size")
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a page write defers updates for 5 s")
+def test_bytes_are_current_after_a_page_write(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    remote.write_bytes(b"..")
+    with open(local, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping, \
+            open_descriptor(remote, os.O_WRONLY) as writer:
+        mapping[:1] = b"a"
+        os.pwrite(writer, b"b", 1)
+        mapping.flush()
+        assert mapping[:1] == b"a"
+        os.pwrite(writer, b"c", 1)
+        check_known_issue(mapping[1:] == b"c", "the mapping had an old byte")
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="switching users needs root")
 def test_new_owner_changes_the_mode_through_a_readable_descriptor(shared_directories):
     with open_descriptor(shared_directories[0] / "file", os.O_RDONLY | os.O_CREAT) as descriptor:

@@ -1,5 +1,6 @@
 """Files with a write lease while storage nodes are down."""
 
+import errno
 import subprocess
 import sys
 import time
@@ -86,7 +87,8 @@ def test_timeout_of_one_name_fails_no_other_call_in_its_directory(cluster):
             start_time = time.monotonic()
             error = executor.submit((mount_point / "other").mkdir).exception(60)
             # The mount may refuse the call if the directory has not answered for 0.5 s.
-            assert error is None or time.monotonic() - start_time >= 0.5
+            assert error is None or (time.monotonic() - start_time >= 0.5
+                                     and error.errno == errno.EIO)
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False,

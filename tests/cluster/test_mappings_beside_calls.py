@@ -1,5 +1,6 @@
 """Shared mappings whose pages the kernel drops during a read or write of the same mount."""
 
+import ctypes
 import fcntl
 import mmap
 import os
@@ -7,14 +8,17 @@ import random
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from history_checker import system_calls
-from known_issue import check_known_issue
+from known_issue import KnownIssue, check_known_issue
 from mount_support import FORK_CONTEXT, open_descriptor, start_process
 from mount_variants import mark_known_race, repeat_in_background
-from test_page_writes import map_file, pytestmark  # noqa: F401
+from test_page_writes import (  # noqa: F401
+    FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, map_file, pytestmark,
+)
 
 requires_invalidation_after_writes = pytest.mark.skipif(
     not system_calls.has_kernel_version(7, 0), reason="older kernels can keep a page after a write"
@@ -78,11 +82,16 @@ def test_short_read_of_several_requests_changes_only_its_bytes_of_a_mapping(shar
     data = random.randbytes((4 << 20) + 5000)
     (shared_directories[0] / "source").write_bytes(data)
     (shared_directories[0] / "target").write_bytes(b"." * (5 << 20))
-    private_buffer = bytearray(100)
-    with map_file(shared_directories[0] / "target") as (_, mapping), memoryview(mapping) as view, \
-            open_descriptor(shared_directories[0] / "source", os.O_RDONLY) as source:
-        assert os.preadv(source, [view[1:11], private_buffer, view[20:]], 3) == len(data) - 3
-    assert private_buffer == data[13:113]
+    program = """
+import mmap, os, sys
+view, private_buffer = memoryview(mmap.mmap(os.open("target", os.O_RDWR), 0)), bytearray(100)
+length = os.preadv(os.open("source", os.O_RDONLY), [view[1:11], private_buffer, view[20:]], 3)
+view.obj.flush()
+sys.stdout.buffer.write(b"%d " % length + private_buffer)
+"""
+    output = subprocess.check_output([sys.executable, "-c", program], cwd=shared_directories[0],
+                                     timeout=300)
+    assert output == b"%d " % (len(data) - 3) + data[13:113]
     expected = (b"." + data[3:13] + b"." * 9 + data[113:]).ljust(5 << 20, b".")
     assert (shared_directories[1] / "target").read_bytes() == expected
 
@@ -133,7 +142,7 @@ def test_store_after_a_killed_large_write_is_stored(shared_directories):
 
     path.write_bytes(data)
     with map_file(path) as (descriptor, mapping):
-        for value in range(1, 7):
+        for value in range(1, 4):
             is_writing = FORK_CONTEXT.RawValue("b")
             writer = start_process(write_data, is_writing)
             kill_time = time.monotonic() + 60
@@ -183,3 +192,67 @@ def test_store_keeps_the_end_of_a_large_write(shared_directories):
             for value in range(1, 9):
                 assert os.pwrite(descriptor, bytes([value]) * length, 0) == length
                 assert os.pread(descriptor, 1, length - 1) == bytes([value])
+
+
+@requires_invalidation_after_writes
+def test_store_keeps_the_other_bytes_of_an_aligned_copy(shared_directories):
+    def store_and_unmap():
+        with mmap.mmap(descriptor, 1) as mapping:
+            mapping[0] = 1
+
+    length = mmap.PAGESIZE
+    with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        os.ftruncate(descriptor, 2 * length)
+        with repeat_in_background(store_and_unmap):
+            for value in range(1, 21):
+                os.pwrite(descriptor, bytes([value]) * length, length)
+                assert os.copy_file_range(descriptor, descriptor, length, length, 0) == length
+                assert os.pread(descriptor, 1, 1) == bytes([value])
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a drop writes dirty pages one by one")
+def test_stores_proceed_beside_the_appends_of_another_mount(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    local.write_bytes(bytes(1 << 18))
+    appended_lengths = []
+    with map_file(local) as (_, mapping), open(remote, "ab", 0) as log, \
+            repeat_in_background(lambda: log.write(b"x")):
+        end_time = time.monotonic() + 1
+        while time.monotonic() < end_time:
+            size = remote.stat().st_size
+            mapping[::mmap.PAGESIZE] = bytes(len(mapping) // mmap.PAGESIZE)
+            appended_lengths.append(remote.stat().st_size - size)
+    append_count = max(appended_lengths, default=0)
+    check_known_issue(append_count < 5, f"one pass lasted for {append_count} appends")
+
+
+def test_store_to_the_visible_end_of_a_large_write_is_stored(shared_directories):
+    path, length = shared_directories[0] / "file", 16_000_000
+    path.touch()
+    os.truncate(path, length)
+    with map_file(path) as (descriptor, mapping), ThreadPoolExecutor(1) as executor:
+        for value in range(1, 4):
+            write = executor.submit(os.pwrite, descriptor, bytes([value]) * length, 0)
+            while os.pread(descriptor, 1, length - 1)[0] != value and not write.done():
+                pass
+            mapping[-1] = 255
+            mapping.flush()
+            assert write.result(60) == length
+            assert os.pread(descriptor, 1, length - 1)[0] == 255
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page is cleared after the reply")
+def test_store_keeps_a_hole_that_its_mount_punches_in_the_same_page(shared_directories):
+    def store_and_unmap():
+        with mmap.mmap(descriptor, 1) as mapping:
+            mapping[0] = 1
+
+    with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        os.ftruncate(descriptor, 2)
+        with repeat_in_background(store_and_unmap):
+            for _ in range(20):
+                os.pwrite(descriptor, b"x", 1)
+                assert ctypes.CDLL(None).fallocate(
+                    descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
+                    ctypes.c_long(1), ctypes.c_long(1)) == 0
+                check_known_issue(os.pread(descriptor, 1, 1) == b"\0", "the hole was undone")

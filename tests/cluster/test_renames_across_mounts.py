@@ -103,6 +103,17 @@ def test_one_of_two_renames_of_a_socket_succeeds(directories):
     check_competing_renames(directories, lambda path: os.mknod(path, stat.S_IFSOCK), os.rename)
 
 
+@pytest.mark.parametrize("directories", [
+    mark_known_race("pid_namespace", "the descriptor names the FIFO's alias"),
+], indirect=True)
+def test_path_descriptor_of_a_renamed_fifo_has_attributes(directories):
+    local, remote = directories
+    os.mkfifo(local / "old/fifo")
+    (remote / "old/fifo").rename(remote / "new/fifo")
+    with open_descriptor(local / "new/fifo", os.O_PATH) as descriptor:
+        check_known_issue(os.path.exists(descriptor), "fstat failed")
+
+
 def test_renamed_fifo_and_socket_reach_their_earlier_descriptors(directories):
     local, remote = directories
     os.mkfifo(local / "old/fifo")
