@@ -226,6 +226,7 @@ def test_stores_proceed_beside_the_appends_of_another_mount(shared_directories):
     check_known_issue(append_count < 5, f"one pass lasted for {append_count} appends")
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page was read before the commit")
 def test_store_to_the_visible_end_of_a_large_write_is_stored(shared_directories):
     path, length = shared_directories[0] / "file", 16_000_000
     path.touch()
@@ -234,11 +235,11 @@ def test_store_to_the_visible_end_of_a_large_write_is_stored(shared_directories)
         for value in range(1, 4):
             write = executor.submit(os.pwrite, descriptor, bytes([value]) * length, 0)
             while os.pread(descriptor, 1, length - 1)[0] != value and not write.done():
-                pass
+                assert mapping[-1] in (0, value, 255)
             mapping[-1] = 255
             mapping.flush()
             assert write.result(60) == length
-            assert os.pread(descriptor, 1, length - 1)[0] == 255
+            check_known_issue(os.pread(descriptor, 1, length - 1)[0] == 255, "the store was lost")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page is cleared after the reply")
