@@ -9,7 +9,7 @@ It rebuilt 0.1 to 1 MB/s for over 3 minutes. After 688 s it had 804 of about 895
 Repair, compaction and the scrub usually have no urgency, and were slowed without an end. A piece whose length had been chosen before a backlog of 50 ms also blocked its class for 10 s.
 
 **Fix.** That rate applies for at most 30 s in 2 minutes, which covers a failover. One piece delays the next by at most 1 s, or by its time at the usual floor.
-The same run then ended after 392 s, for 846 MB. These are single, concurrent runs on a host with a load average near 200. The rate then applied for 0.5 s after a backlog, and now does for 5 s, within the same 30 s.
+The same run then ended after 392 s, for 846 MB. These are single, concurrent runs on a host with a load average near 200. The rate then applied for 0.5 s after a backlog, and now does for 5 s, within the same 30 s. With that, a run on a less busy host ended after 251 s.
 
 **Cost.** In an overload of over 30 s, background work competes with a leader's commits again, as in 0.4.0.
 

@@ -18,6 +18,7 @@ A model testing this fix found that it starved hard mounts: with syncs of 2 s be
 
 **What remains.** Nothing predicts the first slow rounds. By reading, a leader does not see other partitions' syncs on its followers either.
 A write that needs two such syncs cannot succeed within 2 s.
+With write leases and syncs of 2 s, a hard mount's append waits until the fault ends, as it did before this fix. The probable cause is the fixed timeout of 2 s for a lease's release. No fix was tried.
 
 **Tests.** `WriteBehindARunningSyncIsRefusedInsteadOfUnknown` (7 of 40 unknown without the fix), `WriteThatWaitsForItsSettlementIsNotRefused` and `CommitTimeEstimatorTest`.
-`test_writes_succeed_while_a_majority_of_voters_needs_over_a_second_to_sync` is expected to fail.
+`test_writes_succeed_while_a_majority_of_voters_needs_over_a_second_to_sync` and `WriteLeaseEndsWhileEachSyncTakesOverTwoSeconds` are expected to fail.
