@@ -22,8 +22,9 @@ OPEN_LOG_LINES = [b"open line %d\n" % index for index in range(20)]
 MOVED_NAMES = [f"moved{index:02}" for index in range(32)]
 
 
-def describe_tree(root):
-    """Return the attributes and the content hash of everything below root, by relative path."""
+def describe_tree(cluster):
+    """Return the attributes and the content hash of every file, by relative path."""
+    root = cluster.mounts[0]
     entries = {}
     for path in root.rglob("*"):
         if path.is_relative_to(root / "interrupted"):
@@ -33,7 +34,10 @@ def describe_tree(root):
             name: getattr(status, f"st_{name}")
             for name in ["ino", "mode", "nlink", "uid", "gid", "size", "mtime_ns"]
         }
-        if stat.S_ISLNK(status.st_mode):
+        if stat.S_ISDIR(status.st_mode):
+            # A mount does not show the stored entry count.
+            entry["size"] = cluster.get_report("stat", f"/{path.relative_to(root)}")["size"]
+        elif stat.S_ISLNK(status.st_mode):
             entry["target"] = os.readlink(path)
         elif stat.S_ISREG(status.st_mode):
             entry["sha256"] = hashlib.sha256(path.read_bytes()).hexdigest()
@@ -110,7 +114,7 @@ def create_archive(cluster, output_path):
     # A new mount has no cached directory times.
     cluster.kill_mount(0)
     cluster.start()
-    manifest = json.dumps(describe_tree(cluster.mounts[0]), indent=1, sort_keys=True)
+    manifest = json.dumps(describe_tree(cluster), indent=1, sort_keys=True)
     (cluster.directory / "manifest.json").write_text(manifest)
     kill_during_changes(cluster)
     write_archive(cluster, ["backup", "manifest.json"], output_path)

@@ -42,7 +42,7 @@ def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster):
     expected_entries = json.loads((cluster.directory / "manifest.json").read_text())
     cluster.start()
     (mount,) = cluster.mounts
-    assert describe_tree(mount) == expected_entries
+    assert describe_tree(cluster) == expected_entries
     cluster.run_command("fsck")
     backup_path = cluster.directory / "backup"
     result = cluster.run_command("admin", "restore", backup_path, "--allow-expired", check=False)
@@ -53,13 +53,13 @@ def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster):
     cluster.start()
     cluster.kill_nodes(range(4))
     cluster.get_leader_indexes()
-    assert describe_tree(mount) == expected_entries
+    assert describe_tree(cluster) == expected_entries
 
     cluster.start()
     write_files(mount / "new")
     cluster.run_command("gc", "run")
     cluster.run_command("fsck")
-    assert describe_tree(mount).items() >= expected_entries.items()
+    assert describe_tree(cluster).items() >= expected_entries.items()
 
 
 @pytest.mark.parametrize("cluster", ARCHIVE_NAMES[1:], indirect=True)
@@ -84,7 +84,7 @@ def test_stored_backup_is_restored(cluster):
     cluster.kill_mount(0)
     cluster.start()
     expected_entries = json.loads((cluster.directory / "manifest.json").read_text())
-    assert describe_tree(cluster.mounts[0]) == expected_entries
+    assert describe_tree(cluster) == expected_entries
 
 
 def write_version_1_header(backup_path, encoded_fields):
