@@ -2,6 +2,7 @@
 
 #include "common/key_encoding.h"
 #include "common/stripe_geometry.h"
+#include "metadata/segment_keys.h"
 #include "metadata/segment_layout.h"
 
 namespace quorumfs {
@@ -9,8 +10,8 @@ namespace quorumfs {
 namespace {
 
 // Keys are a tag and big-endian integers.
+using keys::kSegmentTag;
 constexpr char kHeaderTag = 'h';     // -> SegmentTableHeader
-constexpr char kSegmentTag = 's';    // segment id -> SegmentRecord
 constexpr char kNodeTag = 'n';       // node id -> StorageNodeRecord
 constexpr char kFragmentTag = 'f';   // node id, segment id -> empty
 constexpr char kPendingTag = 'p';    // segment id -> empty

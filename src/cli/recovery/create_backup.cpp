@@ -3,6 +3,7 @@
 #include "cli/recovery/group_replicas.h"
 #include "cluster/backup_retention.h"
 #include "controller/methods.h"
+#include "maintenance/operations/backup_reference_check.h"
 #include "maintenance/operations/lease_settlement.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/keys.h"
@@ -72,6 +73,7 @@ class BackupCreation {
     QFS_CO_RETURN_IF_ERROR(co_await retain_data(retention_seconds, /*follows_snapshots=*/true));
     // A snapshot expires when it is not read, so all are read at the same time.
     QFS_CO_RETURN_IF_ERROR(co_await run_step(&BackupCreation::copy_snapshot));
+    QFS_CO_RETURN_IF_ERROR(reference_check_.check_references());
     QFS_CO_ASSIGN_OR_RETURN(const proto::DeletionConstraints constraints,
                             co_await query_partition(cluster_.group_client, kControllerGroupId,
                                                      kGetDeletionConstraints));
@@ -161,6 +163,7 @@ class BackupCreation {
         co_return make_error(ErrorCode::kProtocolError,
                              "page_index={} of partition {} is malformed", page_index, id);
       }
+      reference_check_.add_page(list);
       page.mutable_records()->Swap(list.mutable_records());
       page.set_is_last(response.next_key().empty());
       page.set_last_index(response.metadata().last_index());
@@ -194,6 +197,7 @@ class BackupCreation {
   ClusterConnection& cluster_;
   BackupWriter& writer_;
   std::vector<Snapshot> snapshots_;
+  BackupReferenceCheck reference_check_;
   Deadline pause_deadline_;
   const uint64_t backup_id_ = cluster_.loop.get_random() | 1;
   bool has_retention_ = false;

@@ -2,11 +2,12 @@
 #include <gmock/gmock.h>
 
 #include "controller/methods.h"
+#include "maintenance/operations/backup_reference_check.h"
 #include "metadata/methods.h"
 #include "metadata/segment_methods.h"
 #include "metadata/segment_service.h"
+#include "replication/methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
-#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -261,6 +262,23 @@ class ReturnedFileBackupTest : public MarkingWithoutCompactionTest {
     simulator_.run_for(15s);
   }
 
+  Result<void> check_backup_references() {
+    BackupReferenceCheck check;
+    for (const PartitionId id : {kOwner, kOther}) {
+      proto::ReadSnapshotRequest request;
+      request.set_group_id(id);
+      const proto::ReadSnapshotResponse response =
+          get_value(run_as_administrator(administrator_->get_rpc_client().call(
+              get_view().find_peer(get_node_id(get_leader_index(id))).value(), kReadSnapshot,
+              request, simulator_.get_time() + 5s)));
+      EXPECT_TRUE(response.next_key().empty());
+      proto::KeyValueRecordList page;
+      EXPECT_TRUE(page.ParseFromString(response.encoded_records()));
+      check.add_page(page);
+    }
+    return check.check_references();
+  }
+
   bool is_segment_kept_by_second_backup() {
     retain_backup(1, 0s);
     return !wait_for_deletion(segment_id_);
@@ -278,11 +296,14 @@ TEST_F(ReturnedFileBackupTest, BackupAfterTheNextMarkKeepsItsData) {
   EXPECT_TRUE(wait_for_deletion(segment_id_));
 }
 
-TEST_F(ReturnedFileBackupTest, BackupBeforeTheNextMarkKeepsItsData) {
-  back_up_and_remove_file();
+TEST_F(ReturnedFileBackupTest, BackupIsRefusedUntilTheNextMark) {
+  EXPECT_TRUE(has_error(check_backup_references(), ErrorCode::kConflict));
   announce_rollback();
-  check_known_issue(is_segment_kept_by_second_backup(), "no mark has seen the file; segment_id",
-                    segment_id_);
+  simulator_.run_for(20s);
+  EXPECT_TRUE(is_ok(check_backup_references()));
+  back_up_and_remove_file();
+  ASSERT_TRUE(wait_until([&] { return find_record(segment_id_).value().is_retained(); }, 1min));
+  EXPECT_TRUE(is_ok(check_backup_references()));
 }
 
 }  // namespace

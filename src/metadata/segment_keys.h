@@ -1,0 +1,8 @@
+// The keys of the segment table that are also read from snapshots.
+#pragma once
+
+namespace quorumfs::keys {
+
+inline constexpr char kSegmentTag = 's';  // segment id -> SegmentRecord
+
+}  // namespace quorumfs::keys
