@@ -8,6 +8,7 @@
 #include "metadata/queue_timeouts.h"
 #include "metadata/read_handlers.h"
 #include "metadata/read_lease_service.h"
+#include "metadata/repair_methods.h"
 #include "metadata/request_validation.h"
 #include "metadata/transaction_methods.h"
 #include "metadata/write_lease_service.h"
@@ -119,6 +120,28 @@ Task<Result<proto::SwapExtentsResponse>> handle_swap_extents(ServiceContext& con
       replica, std::move(command), request_context.deadline, Priority::kBackground);
 }
 
+Task<Result<proto::MutationResponse>> handle_add_missing_link(ServiceContext& context,
+                                                              Replica& replica,
+                                                              Partition& partition,
+                                                              proto::MutationRequest request,
+                                                              RequestContext request_context) {
+  const proto::LinkInode& link = request.link_inode();
+  if (link.inode_id() == 0 || link.directory_id() != link.inode_id() || !link.name().empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "expected a link_inode without a name whose directory_id is its inode_id");
+  }
+  QFS_CO_RETURN_IF_ERROR(validate_partition(link.inode_id(), replica.get_group_id()));
+  QFS_CO_RETURN_IF_ERROR(
+      co_await prepare_leases_for_mutation(context, partition, request, request_context));
+  proto::PartitionCommand command;
+  *command.mutable_mutation() = std::move(request);
+  command.mutable_mutation()->set_skips_lease_wait(true);
+  co_await recall_read_leases(context, partition, command, request_context.deadline);
+  command.set_time_ns(context.runtime.get_wall_time_ns());
+  co_return co_await propose_command<proto::MutationResponse>(replica, std::move(command),
+                                                              request_context.deadline);
+}
+
 // A renewal needs neither a log entry nor a read barrier.
 Task<Result<proto::UpdateClaimsResponse>> handle_update_claims(ServiceContext& context,
                                                                Replica& replica,
@@ -193,6 +216,8 @@ void MetadataService::register_with(GroupHost& group_host) {
   group_host.register_handler<Partition>(kRaiseCommitWatermark, &handle_raise_commit_watermark);
   group_host.register_handler<Partition>(kSwapExtents,
                                          std::bind_front(&handle_swap_extents, std::ref(context)));
+  group_host.register_handler<Partition>(
+      kAddMissingLink, std::bind_front(&handle_add_missing_link, std::ref(context)));
   group_host.register_handler<Partition>(kUpdateClaims,
                                          std::bind_front(&handle_update_claims, std::ref(context)));
   group_host.register_handler<Partition>(kClearHints, &handle_clear_hints);

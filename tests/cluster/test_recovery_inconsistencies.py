@@ -51,12 +51,61 @@ def test_entries_of_lost_inodes_can_be_removed(cluster):
     assert cluster.run_command("ls", "/").stdout.split() == ["replaced"]
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a recovery corrects no link count")
 def test_file_of_a_half_undone_rename_survives_the_removal_of_its_old_name(cluster):
     create_directory_in_partition_1(cluster, "/shot")
-    contents = write_file(cluster, "/shot/frame", 5000)
-    lose_changes_of_partition_1(cluster, lambda: cluster.run_command("mv", "/shot/frame", "/frame"))
-    assert read_file(cluster, "/frame") == contents
-    cluster.run_command("rm", "-f", "/shot/frame")
-    check_known_issue(cluster.run_command("stat", "/frame", check=False).returncode == 0,
-                      "the removal of /shot/frame has deleted /frame")
+    contents = {"local": write_file(cluster, "/shot/local", 5000),
+                "remote": write_file(cluster, "/remote", 5000)}
+    # Its inode stays in partition 0.
+    cluster.run_command("mv", "/remote", "/shot/remote")
+
+    def rename_files():
+        for name in contents:
+            cluster.run_command("mv", f"/shot/{name}", f"/{name}")
+
+    lose_changes_of_partition_1(cluster, rename_files)
+    for name in contents:
+        cluster.run_command("rm", f"/shot/{name}")
+        assert read_file(cluster, f"/{name}") == contents[name]
+    cluster.run_command("fsck")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a recovery gives no orphan a name")
+def test_file_keeps_a_name_if_a_recovery_undoes_its_new_name(cluster):
+    create_directory_in_partition_1(cluster, "/shot")
+    write_file(cluster, "/frame", 5000)
+    lose_changes_of_partition_1(cluster, lambda: cluster.run_command("mv", "/frame", "/shot/frame"))
+    listings = [cluster.run_command("ls", path).stdout.split() for path in ["/", "/shot"]]
+    check_known_issue(any("frame" in names for names in listings), "the file has neither name")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a recovery removes no surplus name")
+def test_directory_of_a_half_undone_rename_has_one_name(cluster):
+    create_directory_in_partition_1(cluster, "/shot")
+    cluster.run_command("mkdir", "/shot/take")
+    lose_changes_of_partition_1(cluster, lambda: cluster.run_command("mv", "/shot/take", "/take"))
+    listings = [cluster.run_command("ls", path).stdout.split() for path in ["/", "/shot"]]
+    check_known_issue(sum("take" in names for names in listings) == 1, f"listings={listings}")
+
+
+def test_backup_of_a_returned_file_is_refused_until_a_reclamation(start_cluster, tmp_path):
+    # Only `gc run` marks segments.
+    cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2],
+                            settings={"maintenance.reclamation": False})
+    create_directory_in_partition_1(cluster, "/shot")
+
+    def try_write_segment_of_partition_0():
+        write_file(cluster, "/shot/frame", 5000)
+        return cluster.get_report("inspect", "/shot/frame")["segments"][0]["owner_partition"] == 0
+
+    def remove_file():
+        cluster.run_command("rm", "/shot/frame")
+        cluster.run_command("gc", "run")
+
+    wait_until(try_write_segment_of_partition_0)
+    cluster.run_command("admin", "backup", tmp_path / "first")
+    lose_changes_of_partition_1(cluster, remove_file)
+    result = cluster.run_command("admin", "backup", tmp_path / "second", check=False)
+    assert result.returncode != 0 and "gc run" in result.stderr, result.stderr
+    assert not (tmp_path / "second").exists()
+    cluster.run_command("gc", "run")
+    cluster.run_command("admin", "backup", tmp_path / "second")

@@ -1,6 +1,7 @@
 #include <absl/strings/numbers.h>
 
 #include "cli/recovery/group_recovery.h"
+#include "cli/recovery/link_count_repair.h"
 #include "cluster/map_records.h"
 
 namespace quorumfs {
@@ -42,6 +43,13 @@ class AdminRecoverCommand final : public ClusterCommand {
     } else {
       QFS_CO_RETURN_IF_ERROR(
           co_await recover_partition(cluster, group_id, discards_unresponsive_members_));
+      // This fails for all but the last of several partitions that need a recovery.
+      if (const Result<void> repaired = co_await repair_link_counts(cluster, group_id); !repaired) {
+        fmt::print(stderr,
+                   "The link counts are not corrected: {}. Recover any other partition without a "
+                   "leader, and run `quorumfs fsck` before files are removed.\n",
+                   repaired.error().message);
+      }
     }
     fmt::print("Recovered {}.\n", get_group_name(group_id));
     co_return {};

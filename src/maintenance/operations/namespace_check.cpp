@@ -54,6 +54,15 @@ void NamespaceCheck::report_problems(ConsistencyReport& report) const {
   }
 }
 
+std::map<InodeId, uint32_t> NamespaceCheck::count_missing_links() const {
+  std::map<InodeId, uint32_t> missing_counts;
+  for (const auto& [inode_id, state] : inodes_) {
+    const uint32_t link_count = state.inode ? state.inode->link_count : 0;
+    if (state.entry_count > link_count) missing_counts[inode_id] = state.entry_count - link_count;
+  }
+  return missing_counts;
+}
+
 std::string NamespaceCheck::get_path(InodeId inode_id) const {
   std::string path;
   std::set<InodeId> visited;

@@ -20,6 +20,8 @@ class NamespaceCheck {
   // is in `kept_inodes`.
   void merge_inodes(NamespaceCheck other, const std::set<InodeId>& kept_inodes);
   void report_problems(ConsistencyReport& report) const;
+  // Returns by how many entries each inode exceeds its link count. An absent inode has no links.
+  std::map<InodeId, uint32_t> count_missing_links() const;
 
   // Returns the path, with C escapes, of an inode that has not been forgotten.
   std::string get_path(InodeId inode_id) const;

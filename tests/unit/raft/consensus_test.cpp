@@ -161,6 +161,20 @@ TEST_F(ConflictTest, SnapshotOfALaterLeaderStopsReplica) {
   expect_conflict(append);
 }
 
+TEST_F(ConflictTest, SnapshotAfterMoreThan256TermsStopsReplica) {
+  Log leader_log({1, 1}, Membership());
+  const uint64_t last_term = 3 + Log::kMaxTermStartCount;
+  for (uint64_t term = 3; term <= last_term; ++term) leader_log.append({.term = term});
+  Message append = make_message(proto::RAFT_APPEND, last_term, leader_log.get_last_position());
+  append.set_offers_snapshot(true);
+  append.set_term_start_index(leader_log.get_last_index());
+  *append.mutable_term_starts() = leader_log.get_term_starts(leader_log.get_last_index());
+  consensus_.handle_message(3, append);
+  check_known_issue(consensus_.get_conflict_index() == 2,
+                    "the leader no longer has the start of term 3; conflict_index",
+                    consensus_.get_conflict_index());
+}
+
 TEST_F(ConflictTest, HeartbeatAfterReplacedEntryStopsReplica) {
   expect_conflict(make_message(proto::RAFT_APPEND, 3, {3, 2}));
 }
