@@ -14,10 +14,13 @@ counted as unreferenced since before the new backup.
 
 A retained segment is marked again after a rollback. Cost: one mark of each per reclamation interval, until the next epoch.
 
-Still open: a backup and a second deletion that both precede that mark. The documented `gc run` after a recovery excludes it.
+A backup and a second deletion could still both precede that mark. A backup holds the references and the segment records of one instant, so
+it now fails if it refers to a segment that is recorded as unreferenced, and names `gc run`. Cost: that refusal, and the segment ids in the command's memory.
+
 Restarting the retention of all such segments was rejected, because a rollback also revives records whose fragments are deleted.
 They would count as lost backup data, and block `backfill wait` and drains.
 
 ## Tests
 
-`ReturnedFileBackupTest.BackupAfterTheNextMarkKeepsItsData`. `BackupBeforeTheNextMarkKeepsItsData` is expected to fail.
+`ReturnedFileBackupTest.BackupAfterTheNextMarkKeepsItsData`. `BackupIsRefusedUntilTheNextMark` and
+`test_backup_of_a_returned_file_is_refused_until_a_reclamation` replace `BackupBeforeTheNextMarkKeepsItsData`, which requested the retention without creating a backup.

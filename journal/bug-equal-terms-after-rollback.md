@@ -29,5 +29,5 @@ would show that. A loss is also missed if it is more than 256 terms old.
 
 `RestartTest.TwoStartsFromTheSameStateFenceDifferentTerms`. Without the fix,
 `test_status_reports_changes_lost_between_two_starts_from_the_same_disks` failed in 2 of 11 runs.
-`ConflictTest.OtherEntryOfTheSameTermStopsReplica` is expected to fail. The other tests of `RestartTest` now use the fenced term
+`ConflictTest.OtherEntryOfTheSameTermStopsReplica` and `SnapshotAfterMoreThan256TermsStopsReplica` are expected to fail. The other tests of `RestartTest` now use the fenced term
 instead of its former value.

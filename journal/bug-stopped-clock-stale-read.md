@@ -45,5 +45,6 @@ in three alternating runs of 2 s with 14 nodes, at a load average of about 300. 
 | Mount, every 30 ms | 3.37, 4.46, 4.41 | 5.63, 5.02, 4.79 |
 
 **Still open.** A mount's kernel keeps a directory for 20 ms by its own ticks. A client and its reference node on two virtual machines that are paused together are not detected.
+That case has no test: simulated hosts share one monotonic clock, and with real processes the result depends on how soon the resumed node answers.
 
 **Tests.** `tests/cluster/test_stopped_clock.py` and `ReferenceClockTest`. `LeasedPathResolvesWithoutRequestsUntilTheLeaseEnds` asserted an answer without any request, and now sets `use_file_read_leases`.
