@@ -5,6 +5,7 @@
 #include "metadata/queue_timeouts.h"
 #include "rpc/rpc_client.h"
 #include "storage/methods.h"
+#include "support/known_issue.h"
 #include "support/queue_load.h"
 #include "support/result_assertions.h"
 
@@ -71,6 +72,12 @@ TEST_F(BusyLeaderTest, SmallShardDoesNotWaitForTheTurnsOfAllStreams) {
   work.cancel_all();
   for (int i = 0; i < 200; ++i) work.spawn(occupy_queue(host, host.get_input_queue(), {}, 10ms));
   EXPECT_TRUE(is_ok(call_leader(kWriteShard, 200ms, Lane::kSmallData)));
+}
+
+TEST_F(BusyLeaderTest, SmallShardDoesNotWaitForStreamsWithoutABacklogOfRequests) {
+  for (int i = 0; i < 200; ++i) work.spawn(occupy_queue(host, host.get_input_queue(), {}, 10ms));
+  check_known_issue(call_leader(kWriteShard, 200ms, Lane::kSmallData).has_value(),
+                    "datagrams have priority only after a backlog of requests", "no response");
 }
 
 }  // namespace
