@@ -24,11 +24,8 @@ Models that tested the first versions found these faults:
 
 **What remains.** Older kernels do not drop the page after the write, and omitting bytes would lose later stores there. So it is done only on 6.12.124 and later 6.12 releases, and from 7.0. The others keep the bug. Only 7.3 was tested.
 
-The fix loses a store to the write's own bytes that is made before the write returns, if its page was read before the commit. That is a wrong order if a read has already shown the write.
-Telling such a store from the old contents needs a copy of each page. The fix was kept, because the old loss needed no overlap. `test_store_to_the_visible_end_of_a_large_write_is_stored` is expected to fail.
-
-A store still undoes a hole that is punched in its page, in 63 of 100 calls. `fuse_file_fallocate` clears a partial page after the reply and keeps it, so no page read would end the omission.
-Omitting the hole from just the page writes that arrive before the reply would cover most cases, and was not tried. `test_store_keeps_a_hole_that_its_mount_punches_in_the_same_page` is expected to fail.
+The fix caused [the loss of a store to an unfinished write](bug-store-to-unfinished-write.md). It was kept, because the old loss needed no overlap.
+It did not cover [hole punches](bug-store-undoes-hole-punch.md).
 
 **Tests.** `test_stores_keep_the_writes_of_their_mount_to_the_same_page`, `test_store_keeps_the_end_of_a_large_write` and `test_store_after_a_killed_large_write_is_stored` in `tests/cluster/test_mappings_beside_calls.py`,
 and `test_page_faults_do_not_wait_for_the_appends_of_two_mounts` in `test_file_watches.py`.

@@ -18,6 +18,7 @@ namespace {
 // copy_file_range(2) may copy less than was asked for.
 constexpr size_t kMaxCopyBytes = 8 << 20;
 constexpr Duration kSizeUpdateTimeout = 1s;
+constexpr Duration kCommitReplyTimeout = 500ms;
 // The caller of a split write counts as killed after this many polls. A pause of this process would
 // end a timeout.
 constexpr int kMaxNextRequestPollCount = 2000;
@@ -38,7 +39,8 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   // from there, without another request. EINVAL makes programs fall back to read(2).
   if (file.lock_owner == 0) {
     node->may_have_cached_pages = true;
-    if (node->writer_count > 0) context.writable_mapping_node_ids.insert(node->node_id);
+    const bool is_first_page_read =
+        node->writer_count > 0 && context.writable_mapping_node_ids.insert(node->node_id).second;
     const SystemCall call =
         co_await context.caller_inspector.read_system_call(request.get_caller().pid);
     const bool is_kernel_copy =
@@ -46,9 +48,13 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     if (!is_kernel_copy && call.is_caching_without_mapping(node->handle.inode_id)) {
       co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
     }
-    if (node->writer_count > 0) {
-      node->page_accesses.record_page_read({static_cast<uint64_t>(offset), offset + length});
+    const Range pages{static_cast<uint64_t>(offset), offset + length};
+    if (is_first_page_read) {
+      // Earlier reads did not wait for write_calls, and can have returned an unrecorded commit.
+      PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageWrite, pages);
+      co_await access.wait_for_conflicts(context.get_time() + kCommitReplyTimeout);
     }
+    if (node->writer_count > 0) node->page_accesses.record_page_read(pages);
   } else if (std::exchange(context.open_files.at(file.fh).last_read_offset, offset) == offset) {
     // io_uring with offset -1 reads the same bytes again and again.
     const SystemCall call =
@@ -62,6 +68,10 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     // The kernel takes a short read for the end of the file.
     if (data.size() < length) node->kernel_attributes.add_possible_size(offset + data.size());
   } else if (!context.writable_mapping_node_ids.empty() && !data.empty()) {
+    if (context.writable_mapping_node_ids.contains(node_id)) {
+      const Range range{static_cast<uint64_t>(offset), offset + data.size()};
+      co_await node->write_calls.wait_for_calls(context.caller_inspector, range);
+    }
     const TransferRequest read{node->handle.inode_id, static_cast<uint64_t>(offset), file.flags,
                                data};
     QFS_CO_RETURN_IF_ERROR(
@@ -259,6 +269,9 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
       co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
     }
   }
+  if (is_overwrite && call.is_synchronous_write()) {
+    node->write_calls.record_call(call, {split.start_offset, end_offset});
+  }
   std::optional<PageAccessQueue::Access> access(std::in_place, node->page_accesses,
                                                 PageAccessQueue::Kind::kDirectWrite,
                                                 Range{split.written_offset, end_offset});
@@ -381,15 +394,15 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   const std::shared_ptr<void> page_write =
       context.open_file_updater.record_page_write(node->handle);
   const Range pages{write.offset, write.offset + write.data.size()};
-  const PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageWrite,
-                                       pages);
+  PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageWrite, pages);
   co_await access.wait_for_conflicts();
   while (poll_pending_request(context, *node, pages)) {
     co_await context.client.get_runtime().sleep_for(kNextRequestPollInterval);
   }
   co_await wait_for_buffered_writes(*node);
-  const RangeSet ranges = node->page_accesses.remove_stale_ranges(
+  RangeSet ranges = node->page_accesses.remove_stale_ranges(
       node->shared_pages.list_ranges_to_write(write.offset, write.data));
+  ranges.remove(access.get_superseded_ranges());
   Result<void> result;
   for (const Range& range : ranges) {
     const Buffer data = write.data.get_slice(range.begin - write.offset, range.end - range.begin);
@@ -421,6 +434,14 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t lengt
       .may_be_buffered = (file->flags & (O_DSYNC | O_DIRECT)) == 0};
   if (file->writepage) return dispatch_request<write_pages>(request, std::move(write));
   dispatch_request<write_or_append>(request, std::move(write), file->flags);
+}
+
+// Records the request's call, if it is `call_number`.
+Task<void> record_write_call(KernelRequest& request, MountNode& node, long call_number,
+                             Range range) {
+  const SystemCall call =
+      co_await request.get_context().caller_inspector.read_system_call(request.get_caller().pid);
+  if (call.number == call_number) node.write_calls.record_call(call, range);
 }
 
 // After the reply to a copy, the kernel discards the stores to the rest of its first and last page.
@@ -458,6 +479,7 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
   request.set_end_offset(write.offset + write.data.size());
   const std::shared_ptr<MountNode> node = request.get_context().open_files.at(target.fh).node;
   const Range range{write.offset, write.offset + write.data.size()};
+  co_await record_write_call(request, *node, SYS_copy_file_range, range);
   std::optional<PageAccessQueue::Access> access(std::in_place, node->page_accesses,
                                                 PageAccessQueue::Kind::kDirectWrite, range);
   co_await access->wait_for_conflicts();
@@ -488,6 +510,13 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   }
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  std::optional<PageAccessQueue::Access> access;
+  if ((flags & kClearingFlags) != 0) {
+    const Range range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)};
+    co_await record_write_call(request, *node, SYS_fallocate, range);
+    access.emplace(node->page_accesses, PageAccessQueue::Kind::kDirectWrite, range);
+    co_await access->wait_for_conflicts();
+  }
   co_await wait_for_buffered_writes(*node);
   request.set_end_offset(offset + length);
   QFS_CO_RETURN_IF_ERROR(co_await context.client.allocate_range(
@@ -496,7 +525,12 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
        .clears_range = (flags & kClearingFlags) != 0,
        .clears_set_id_bits = request.get_caller().uid != 0}));
   // The kernel clears the range in its pages too.
-  if ((flags & kClearingFlags) != 0) node->shared_pages.clear_range(offset, length);
+  if (access) {
+    node->shared_pages.clear_range(offset, length);
+    // A partial page stays cached, so no page read would end a stale range.
+    access->supersede_waiting_page_writes();
+    access.reset();
+  }
   if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {
     co_await context.attribute_refresher.record_write(*node, offset + length);
   }

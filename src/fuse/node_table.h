@@ -13,6 +13,7 @@
 #include "fuse/shared_pages.h"
 #include "fuse/truncation_filter.h"
 #include "fuse/write_buffer.h"
+#include "fuse/write_call_tracker.h"
 #include "fuse/write_sequencer.h"
 
 namespace quorumfs {
@@ -104,6 +105,7 @@ struct MountNode {
   bool may_have_cached_entry = false;
   SharedPages shared_pages;
   PageAccessQueue page_accesses;
+  WriteCallTracker write_calls;
   // Present while the file is open for buffered writes.
   std::weak_ptr<WriteBuffer> write_buffer;
   // Empty while the file is not open.

@@ -32,14 +32,20 @@ PageAccessQueue::Access::~Access() {
   queue_.access_ended_.notify_all();
 }
 
-Task<void> PageAccessQueue::Access::wait_for_conflicts() const {
+Task<void> PageAccessQueue::Access::wait_for_conflicts(Deadline deadline) const {
   const auto is_conflict = [this](const Access* other) {
     return other->kind_ != kind_ && other->range_.begin < range_.end &&
            range_.begin < other->range_.end;
   };
   while (std::any_of(queue_.accesses_.begin(), position_, is_conflict)) {
-    co_await queue_.access_ended_.wait();
+    if (!co_await queue_.access_ended_.wait(deadline)) break;
   }
+}
+
+void PageAccessQueue::Access::supersede_waiting_page_writes() const {
+  std::for_each(position_, queue_.accesses_.end(), [this](Access* other) {
+    if (other->kind_ == Kind::kPageWrite) other->superseded_ranges_.add(range_);
+  });
 }
 
 void PageAccessQueue::record_page_read(Range range) {

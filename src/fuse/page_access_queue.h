@@ -15,8 +15,8 @@ class PageAccessQueue {
  public:
   enum class Kind { kPageWrite, kDirectWrite };
 
-  // A write, for as long as it exists. A page read must not wait for one: it holds the lock of its
-  // page, and the write can wait for an update that drops that page.
+  // A write, for as long as it exists. A page read must not wait for one without a deadline: it
+  // holds the lock of its page, and the write can wait for an update that drops that page.
   class Access {
    public:
     Access(PageAccessQueue& queue, Kind kind, Range range);
@@ -24,13 +24,17 @@ class PageAccessQueue {
     ~Access();
 
     // Waits for the earlier accesses of the other kind that overlap this one.
-    Task<void> wait_for_conflicts() const;
+    Task<void> wait_for_conflicts(Deadline deadline = kNoDeadline) const;
+    // Makes the page writes that now wait for this direct write omit its range.
+    void supersede_waiting_page_writes() const;
+    const RangeSet& get_superseded_ranges() const { return superseded_ranges_; }
 
    private:
     PageAccessQueue& queue_;
     const Kind kind_;
     const Range range_;
-    const std::list<const Access*>::iterator position_;
+    const std::list<Access*>::iterator position_;
+    RangeSet superseded_ranges_;
   };
 
   // Call it before the data is fetched.
@@ -46,7 +50,7 @@ class PageAccessQueue {
   RangeSet remove_stale_ranges(const std::vector<Range>& ranges) const;
 
  private:
-  std::list<const Access*> accesses_;
+  std::list<Access*> accesses_;
   WaitQueue access_ended_;
   RangeSet read_pages_;
   // Committed after the read of their page. They become stale with the reply to their request.

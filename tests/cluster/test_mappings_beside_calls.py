@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import random
+import signal
 import subprocess
 import sys
 import time
@@ -14,11 +15,13 @@ import pytest
 
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
-from mount_support import FORK_CONTEXT, open_descriptor, start_process
+from mount_support import FORK_CONTEXT, add_mount, open_descriptor, start_process
 from mount_variants import mark_known_race, repeat_in_background
 from test_page_writes import (  # noqa: F401
     FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, map_file, pytestmark,
 )
+
+SYNC_FILE_RANGE_WRITE = 2
 
 requires_invalidation_after_writes = pytest.mark.skipif(
     not system_calls.has_kernel_version(7, 0), reason="older kernels can keep a page after a write"
@@ -226,20 +229,71 @@ def test_stores_proceed_beside_the_appends_of_another_mount(shared_directories):
     check_known_issue(append_count < 5, f"one pass lasted for {append_count} appends")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page was read before the commit")
-def test_store_to_the_visible_end_of_a_large_write_is_stored(shared_directories):
-    path, length = shared_directories[0] / "file", 16_000_000
+def count_lost_stores(path, reader_path, write_count):
+    """Store to the last byte of each write as soon as a read of `reader_path` returns it."""
+    length, lost_count = 16_000_000, 0
     path.touch()
     os.truncate(path, length)
-    with map_file(path) as (descriptor, mapping), ThreadPoolExecutor(1) as executor:
-        for value in range(1, 4):
+    with map_file(path) as (descriptor, mapping), ThreadPoolExecutor(1) as executor, \
+            open_descriptor(reader_path, os.O_RDONLY) as reader:
+        assert mapping[0] == 0
+        for value in range(1, write_count + 1):
             write = executor.submit(os.pwrite, descriptor, bytes([value]) * length, 0)
-            while os.pread(descriptor, 1, length - 1)[0] != value and not write.done():
-                assert mapping[-1] in (0, value, 255)
+            read_time = time.monotonic()
+            while os.pread(reader, 1, length - 1)[0] != value and not write.done():
+                assert mapping[-1] in (*range(value + 1), 255)
+                read_time = time.monotonic()
+            # The read's shortest timeout is that for the inspection of the writer.
+            has_timed_out = time.monotonic() - read_time >= 0.8
             mapping[-1] = 255
             mapping.flush()
             assert write.result(60) == length
-            check_known_issue(os.pread(descriptor, 1, length - 1)[0] == 255, "the store was lost")
+            lost_count += os.pread(descriptor, 1, length - 1)[0] != 255 and not has_timed_out
+    return lost_count
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page was read before the commit")
+def test_store_to_a_write_that_another_mount_has_read_is_stored(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    check_known_issue(count_lost_stores(local, remote, 3) == 0, "a store was lost")
+
+
+@requires_invalidation_after_writes
+def test_store_to_the_visible_end_of_a_large_write_is_stored(shared_directories):
+    path = shared_directories[0] / "file"
+    assert count_lost_stores(path, path, 3) == 0
+
+
+def punch_second_byte(descriptor):
+    assert ctypes.CDLL(None).fallocate(descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
+                                       ctypes.c_long(1), ctypes.c_long(1)) == 0
+
+
+def test_page_write_during_a_hole_punch_keeps_the_hole(start_cluster):
+    cluster = start_cluster(node_count=14, settings={
+        "metadata.watch_timeout_ms": 20_000, "client.operation_timeout_ms": 30_000,
+    })
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"abc")
+    with add_mount(cluster) as (mount_point, watcher_pid), open(mount_point / "file", "rb"), \
+            map_file(path) as (descriptor, mapping), ThreadPoolExecutor(1) as executor:
+        assert mapping[:] == b"abc"
+        # The response to the punch waits for the paused mount.
+        os.kill(watcher_pid, signal.SIGSTOP)
+        try:
+            punch = executor.submit(punch_second_byte, descriptor)
+            # The sleep makes the calls overlap. The other order has the same expected contents.
+            time.sleep(0.3)
+            mapping[:1] = b"x"
+            assert ctypes.CDLL(None).sync_file_range(
+                descriptor, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE) == 0
+            # The mount receives this request after the page write.
+            os.statvfs(cluster.mounts[0])
+        finally:
+            os.kill(watcher_pid, signal.SIGCONT)
+        punch.result(60)
+        mapping.flush()
+        assert os.pread(descriptor, 3, 0) == b"x\0c"
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page is cleared after the reply")
@@ -251,9 +305,7 @@ def test_store_keeps_a_hole_that_its_mount_punches_in_the_same_page(shared_direc
     with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
         os.ftruncate(descriptor, 2)
         with repeat_in_background(store_and_unmap):
-            for _ in range(20):
+            for _ in range(100):
                 os.pwrite(descriptor, b"x", 1)
-                assert ctypes.CDLL(None).fallocate(
-                    descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
-                    ctypes.c_long(1), ctypes.c_long(1)) == 0
+                punch_second_byte(descriptor)
                 check_known_issue(os.pread(descriptor, 1, 1) == b"\0", "the hole was undone")
