@@ -57,6 +57,7 @@ The first wait cannot be part of the update loop: two mounts with writes in prog
 Once a page write had overlapped an update, the file's updates were 5 s apart, so that two mounts with dirty pages would not keep flushing each other.
 Removing that interval failed: three mounts that each stored to 4 MiB of one file needed 38 s for 52 passes instead of 1.7 s for 200, because each drop writes the pages that are dirty again one by one.
 It now applies to overwrites within the size, so a change of the size is no longer deferred. Exempting registrations too brought the stall back. Single stalls of 7 to 8 s occurred before and after this change.
+With eight such clusters on 8 cores, 21 of 38 runs still stalled for 11 to 35 s.
 Beside another mount's constant appends, one pass over 1 MiB of a mapping now takes over 6 s instead of milliseconds. That was kept, because the old size gave `SIGBUS` and short copies.
 
 ## Still open
