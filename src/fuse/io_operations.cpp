@@ -419,6 +419,9 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
     co_return Failure(result.error());
   }
   node->shared_pages.record_page_write(write.offset, write.data);
+  for (const Range& hole : access.get_superseded_ranges()) {
+    node->shared_pages.clear_range(hole.begin, hole.end - hole.begin);
+  }
   fuse_reply_write(request.get_raw_request(), write.data.size());
   co_return Result<void>{};
 }

@@ -269,7 +269,8 @@ def punch_second_byte(descriptor):
                                        ctypes.c_long(1), ctypes.c_long(1)) == 0
 
 
-def test_page_write_during_a_hole_punch_keeps_the_hole(start_cluster):
+@pytest.mark.parametrize("is_locked", [False, True])
+def test_page_write_during_a_hole_punch_keeps_the_hole(start_cluster, is_locked):
     cluster = start_cluster(node_count=14, settings={
         "metadata.watch_timeout_ms": 20_000, "client.operation_timeout_ms": 30_000,
     })
@@ -277,6 +278,8 @@ def test_page_write_during_a_hole_punch_keeps_the_hole(start_cluster):
     path.write_bytes(b"abc")
     with add_mount(cluster) as (mount_point, watcher_pid), open(mount_point / "file", "rb"), \
             map_file(path) as (descriptor, mapping), ThreadPoolExecutor(1) as executor:
+        if is_locked:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
         assert mapping[:] == b"abc"
         # The response to the punch waits for the paused mount.
         os.kill(watcher_pid, signal.SIGSTOP)
@@ -294,6 +297,9 @@ def test_page_write_during_a_hole_punch_keeps_the_hole(start_cluster):
         punch.result(60)
         mapping.flush()
         assert os.pread(descriptor, 3, 0) == b"x\0c"
+        mapping[1:2] = b"b"
+        mapping.flush()
+        assert os.pread(descriptor, 3, 0) == b"xbc"
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page is cleared after the reply")
