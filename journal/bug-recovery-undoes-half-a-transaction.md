@@ -26,7 +26,7 @@ Cost: one to three scans, whose duration was not measured on a large cluster. Wh
 
 | Still open | Why |
 |---|---|
-| A removal before the correction, or after the command was interrupted or has warned | The partition accepts changes once it has 5 voters. Refusing removals until the correction needs replicated state in all partitions; not built |
+| A removal before the correction, which a failed or interrupted command leaves to its repetition | The partition accepts changes once it has 5 voters. Refusing removals until the correction needs replicated state in all partitions; not built |
 | A file without a name | A hard link in a directory for orphans would leave two links and one name. Lowering a count after a scan of a running cluster could delete a file; not built |
 | A directory with two names | Its link count does not count names, and no mutation removes only an entry |
 

@@ -142,6 +142,20 @@ Task<Result<proto::MutationResponse>> handle_add_missing_link(ServiceContext& co
                                                               request_context.deadline);
 }
 
+Task<Result<proto::BranchHeader>> handle_get_branch_watermark(Replica&, Partition& partition,
+                                                              proto::Empty, RequestContext) {
+  proto::BranchHeader header;
+  header.set_branch_id(partition.get_tables().header.next_transaction_id());
+  uint64_t lowest_active_id = header.branch_id();
+  for (const auto& [transaction_id, record] : partition.get_coordinator().get_records()) {
+    for (const proto::Branch& branch : record.branches()) {
+      lowest_active_id = std::min(lowest_active_id, branch.branch_id());
+    }
+  }
+  header.set_lowest_active_branch_id(lowest_active_id);
+  co_return header;
+}
+
 // A renewal needs neither a log entry nor a read barrier.
 Task<Result<proto::UpdateClaimsResponse>> handle_update_claims(ServiceContext& context,
                                                                Replica& replica,
@@ -218,6 +232,7 @@ void MetadataService::register_with(GroupHost& group_host) {
                                          std::bind_front(&handle_swap_extents, std::ref(context)));
   group_host.register_handler<Partition>(
       kAddMissingLink, std::bind_front(&handle_add_missing_link, std::ref(context)));
+  group_host.register_read_handler<Partition>(kGetBranchWatermark, &handle_get_branch_watermark);
   group_host.register_handler<Partition>(kUpdateClaims,
                                          std::bind_front(&handle_update_claims, std::ref(context)));
   group_host.register_handler<Partition>(kClearHints, &handle_clear_hints);

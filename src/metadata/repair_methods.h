@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/methods.h"
+#include "proto/partition.pb.h"
 
 namespace quorumfs {
 
@@ -10,5 +11,10 @@ namespace quorumfs {
 // Errors: kNotFound (the inode is deleted), kNotPermitted (it is a directory), kConflict (repeat).
 inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kAddMissingLink{
     {427, "add_missing_link", Access::kNode}, Routing::kLeader};
+
+// Returns the coordinator's next id as branch_id. All of its branches below lowest_active_branch_id
+// are complete, at every participant.
+inline constexpr GroupMethod<proto::Empty, proto::BranchHeader> kGetBranchWatermark{
+    {428, "get_branch_watermark", Access::kNode}, Routing::kAnyReplica};
 
 }  // namespace quorumfs

@@ -1,12 +1,40 @@
 """`admin recover` from lagging members undoes one partition's half of a transaction."""
 
+import contextlib
+import os
+import select
+import subprocess
+import sys
+
 import pytest
 
 from administration import read_file, write_file
 from known_issue import KnownIssue, check_known_issue
-from local_cluster import wait_until
+from local_cluster import BUILD_DIRECTORY, wait_until
 from test_group_diagnosis import run_nodes
 from test_recovery_faults import list_member_indexes
+
+RENAME_PROGRAM = """
+import random, sys, threading, time, quorumfs
+client = quorumfs.FileSystem(sys.argv[1])
+
+def rename_repeatedly(index):
+    paths = [f"/shot/link{index}", f"/link{index}"]
+    while True:
+        try:
+            client.rename(*paths)
+        except OSError:
+            pass
+        paths.reverse()
+        # Without jitter, batching keeps all renames in the same phase.
+        time.sleep(random.random() * 0.01)
+
+for index in range(32):
+    threading.Thread(target=rename_repeatedly, args=[index], daemon=True).start()
+time.sleep(0.5)
+print(flush=True)
+time.sleep(120)
+"""
 
 
 @pytest.fixture
@@ -67,6 +95,80 @@ def test_file_of_a_half_undone_rename_survives_the_removal_of_its_old_name(clust
         cluster.run_command("rm", f"/shot/{name}")
         assert read_file(cluster, f"/{name}") == contents[name]
     cluster.run_command("fsck")
+
+
+@contextlib.contextmanager
+def run_renames(cluster):
+    for index in range(32):
+        write_file(cluster, f"/shot/link{index}", 1)
+    environment = os.environ | {"PYTHONPATH": str(BUILD_DIRECTORY / "python")}
+    with subprocess.Popen([sys.executable, "-c", RENAME_PROGRAM, cluster.config_path],
+                          env=environment, stdout=subprocess.PIPE) as process:
+        try:
+            assert select.select([process.stdout], [], [], 60)[0] and process.stdout.readline()
+            yield
+        finally:
+            process.kill()
+
+
+def recover_group(cluster, group):
+    def try_recover_group():
+        result = cluster.run_command("admin", "recover", group, "--yes", check=False)
+        print(f"admin recover {group}: {result.stderr}")
+        return result.returncode == 0
+
+    wait_until(try_recover_group)
+
+
+def test_recovery_releases_the_locks_of_interrupted_renames(cluster):
+    create_directory_in_partition_1(cluster, "/shot")
+    contents = write_file(cluster, "/shot/frame", 5000)
+    member_indexes = list_member_indexes(cluster.get_report("status")["partitions"][1])
+    cluster.run_command("backfill", "wait")
+    # Stopping only followers keeps the renames running until the second loss.
+    leader_indexes = cluster.get_leader_indexes()
+    member_indexes.sort(key=lambda index: index in leader_indexes)
+    with run_renames(cluster):
+        cluster.kill_nodes(member_indexes[:4])
+        cluster.run_command("mv", "/shot/frame", "/frame")
+        cluster.kill_nodes(member_indexes[4:])
+    with run_nodes(cluster, member_indexes[:4]):
+        recover_group(cluster, 1)
+        for path in ["/", "/shot"]:
+            assert "frame" in cluster.run_command("ls", path).stdout.split()
+        cluster.run_command("rm", "/shot/frame")
+    cluster.start()
+    assert read_file(cluster, "/frame") == contents
+
+
+def test_read_only_recovery_fails_and_its_repetition_corrects_link_counts(cluster):
+    create_directory_in_partition_1(cluster, "/shot")
+    write_file(cluster, "/shot/frame", 5000)
+    cluster.run_command("backfill", "wait")
+    members = [list_member_indexes(group) for group in cluster.get_report("status")["partitions"]]
+    cluster.kill_nodes(members[1][:2])
+    # The 5 remaining members of partition 0 all store the rename.
+    cluster.kill_nodes(members[0][5:])
+    for path in ["/", "/shot"]:
+        wait_until(lambda: cluster.run_command("ls", path, check=False).returncode == 0)
+    cluster.run_command("mv", "/shot/frame", "/frame")
+    cluster.kill_nodes(set(range(27)) - {*members[0][:2], *members[0][5:], *members[1][:2]})
+
+    def try_recover_partition_1():
+        result = cluster.run_command("admin", "recover", 1, "--yes", check=False)
+        return result if "link counts are not corrected" in result.stderr else None
+
+    with run_nodes(cluster, members[1][:2]):
+        for group in ["controller", 0]:
+            recover_group(cluster, group)
+        result = wait_until(try_recover_partition_1)
+        assert result.returncode == 1, result.stderr
+        with run_nodes(cluster, members[0][2:5] + members[1][2:5]):
+            # Partition 1 has the inode, so no command succeeds before it is writable.
+            for group in [1, 0]:
+                recover_group(cluster, group)
+            cluster.run_command("rm", "/shot/frame")
+            assert cluster.get_report("stat", "/frame")["size"] == 5000
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a recovery gives no orphan a name")

@@ -2,6 +2,7 @@
 
 #include "cli/recovery/group_recovery.h"
 #include "cli/recovery/link_count_repair.h"
+#include "cli/recovery/recovery_survey.h"
 #include "cluster/map_records.h"
 
 namespace quorumfs {
@@ -41,18 +42,36 @@ class AdminRecoverCommand final : public ClusterCommand {
     if (group_id == kControllerGroupId) {
       QFS_CO_RETURN_IF_ERROR(co_await recover_controller(cluster, new_node_address_));
     } else {
-      QFS_CO_RETURN_IF_ERROR(
-          co_await recover_partition(cluster, group_id, discards_unresponsive_members_));
-      // This fails for all but the last of several partitions that need a recovery.
-      if (const Result<void> repaired = co_await repair_link_counts(cluster, group_id); !repaired) {
+      const Result<void> recovered =
+          co_await recover_partition(cluster, group_id, discards_unresponsive_members_);
+      // An earlier command may have recovered the partition without correcting the link counts.
+      if (has_error(recovered, ErrorCode::kBusy) &&
+          cluster.view.find_group(group_id)->lineage() != 0) {
+        fmt::print(stderr, "Checking only the link counts, because {}.\n",
+                   recovered.error().message);
+        co_return co_await finish_recovery(cluster, group_id);
+      }
+      if (!recovered) co_return recovered;
+      if (const auto other_id = co_await find_unrecovered_partition(cluster, group_id)) {
         fmt::print(stderr,
-                   "The link counts are not corrected: {}. Recover any other partition without a "
-                   "leader, and run `quorumfs fsck` before files are removed.\n",
-                   repaired.error().message);
+                   "Partition {} has no leader either. Its recovery corrects the link counts; if "
+                   "its members return instead, repeat this command.\n",
+                   *other_id);
+      } else {
+        QFS_CO_RETURN_IF_ERROR(co_await finish_recovery(cluster, group_id));
       }
     }
     fmt::print("Recovered {}.\n", get_group_name(group_id));
     co_return {};
+  }
+
+  static Task<Result<void>> finish_recovery(ClusterConnection& cluster, PartitionId partition_id) {
+    const Result<void> repaired = co_await repair_link_counts(cluster);
+    if (repaired) co_return {};
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the link counts are not corrected: {}. Keep jobs stopped, and repeat "
+                         "`quorumfs admin recover {} --yes` once all partitions are writable",
+                         repaired.error().message, partition_id);
   }
 
   std::string group_text_;

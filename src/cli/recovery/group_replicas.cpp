@@ -43,7 +43,8 @@ Task<Result<bool>> promote_replica(ClusterConnection& cluster, GroupId group_id,
   }
 }
 
-// Returns those of `partition_ids` that have too few voters to accept changes.
+}  // namespace
+
 Task<Result<std::set<PartitionId>>> list_read_only_partitions(ClusterConnection& cluster,
                                                               std::set<PartitionId> partition_ids) {
   std::set<PartitionId> read_only_ids;
@@ -61,8 +62,6 @@ Task<Result<std::set<PartitionId>>> list_read_only_partitions(ClusterConnection&
   QFS_CO_RETURN_IF_ERROR(get_first_error(errors));
   co_return read_only_ids;
 }
-
-}  // namespace
 
 std::string get_node_name(const ClusterView& view, NodeId node_id) {
   const proto::NodeRecord* node = view.find_node(node_id);

@@ -39,6 +39,10 @@ std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, G
 // voters.
 Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id);
 
+// Returns those of `partition_ids` that have too few voters to accept changes.
+Task<Result<std::set<PartitionId>>> list_read_only_partitions(ClusterConnection& cluster,
+                                                              std::set<PartitionId> partition_ids);
+
 // Has the controller replace the members that are down, and waits until these restored or recovered
 // partitions accept changes and have adopted the fragment locations of the storage nodes that are
 // up. If the cluster has too few metadata nodes for that, it prints a warning and succeeds.

@@ -1,5 +1,9 @@
 #include "cli/recovery/link_count_repair.h"
 
+#include <sys/stat.h>
+
+#include "cli/recovery/group_replicas.h"
+#include "cli/recovery/orphaned_branches.h"
 #include "maintenance/operations/partition_check.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/repair_methods.h"
@@ -13,29 +17,8 @@ using LinkCountsByInode = std::map<InodeId, uint32_t>;
 constexpr int kScanCount = 3;
 constexpr Duration kScanDelay = 500ms;
 constexpr int kScanAttemptCount = 3;
-// With this many members down, a partition elects a leader even after a restart.
-constexpr int kToleratedDownCount = 2;
-constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kLinkTimeout = 15s;
 constexpr Duration kRetryDelay = 20ms;
-
-// Avoids a scan while other partitions still await their recovery.
-Task<Result<void>> check_partitions_available(ClusterConnection& cluster,
-                                              PartitionId recovered_id) {
-  const auto probe_partition = [&](PartitionId id) -> Task<Result<void>> {
-    const auto down_count =
-        std::ranges::count_if(cluster.view.find_group(id)->member_ids(), [&](NodeId node_id) {
-          const proto::NodeRecord* node = cluster.view.find_node(node_id);
-          return node == nullptr || node->state() != proto::NODE_STATE_UP;
-        });
-    if (id == recovered_id || down_count <= kToleratedDownCount) co_return {};
-    QFS_CO_RETURN_IF_ERROR(co_await cluster.group_client.call(
-        id, kGetPartitionStatistics, {}, cluster.get_deadline(kProbeTimeout),
-        {.is_read_only = true, .is_long_running = true}));
-    co_return {};
-  };
-  co_return co_await run_for_all_partitions(cluster.view, probe_partition);
-}
 
 Task<Result<LinkCountsByInode>> attempt_scan(ClusterConnection& cluster) {
   NamespaceCheck names;
@@ -87,10 +70,30 @@ Task<Result<void>> add_missing_link(ClusterConnection& cluster, InodeId inode_id
   }
 }
 
+// Succeeds if add_missing_link() would change nothing, because the inode is lost or a directory.
+Task<Result<void>> check_read_only_inode(ClusterConnection& cluster, InodeId inode_id) {
+  const PartitionId partition_id = get_inode_partition(inode_id);
+  proto::ScanInodesRequest request;
+  request.set_start_inode_id(inode_id);
+  request.set_limit(1);
+  QFS_CO_ASSIGN_OR_RETURN(
+      const proto::ScanInodesResponse page,
+      co_await query_partition(cluster.group_client, partition_id, kScanInodes, request));
+  if (page.inodes().empty() || page.inodes(0).inode_id() != inode_id ||
+      S_ISDIR(page.inodes(0).mode())) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::kUnavailable, "partition {} is read-only", partition_id);
+}
+
 }  // namespace
 
-Task<Result<void>> repair_link_counts(ClusterConnection& cluster, PartitionId recovered_id) {
-  QFS_CO_RETURN_IF_ERROR(co_await check_partitions_available(cluster, recovered_id));
+Task<Result<void>> repair_link_counts(ClusterConnection& cluster) {
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::set<PartitionId> read_only_ids,
+      co_await list_read_only_partitions(cluster, list_all_partitions(*cluster.view.get_map())));
+  // The locks of orphaned branches block the scan.
+  if (read_only_ids.empty()) QFS_CO_RETURN_IF_ERROR(co_await abort_orphaned_branches(cluster));
   QFS_CO_ASSIGN_OR_RETURN(LinkCountsByInode missing_counts, co_await scan_missing_links(cluster));
   for (int scan_index = 1; scan_index < kScanCount && !missing_counts.empty(); ++scan_index) {
     co_await cluster.loop.sleep_for(kScanDelay);
@@ -100,9 +103,16 @@ Task<Result<void>> repair_link_counts(ClusterConnection& cluster, PartitionId re
   }
   Result<void> outcome;
   for (const auto& [inode_id, count] : missing_counts) {
-    for (uint32_t link_index = 0; link_index < count; ++link_index) {
-      Result<void> result = co_await add_missing_link(cluster, inode_id, link_index);
-      if (outcome) outcome = std::move(result);
+    if (read_only_ids.contains(get_inode_partition(inode_id))) {
+      if (outcome) outcome = co_await check_read_only_inode(cluster, inode_id);
+      continue;
+    }
+    // In descending order, a repeated command uses only the indexes that have not succeeded.
+    for (uint32_t remaining_count = count; remaining_count > 0; --remaining_count) {
+      Result<void> result = co_await add_missing_link(cluster, inode_id, remaining_count - 1);
+      if (result) continue;
+      outcome = std::move(result);
+      break;
     }
   }
   co_return outcome;

@@ -6,9 +6,9 @@
 
 namespace quorumfs {
 
-// Scans all partitions, and raises the link count of each file to its number of names. It changes
-// no directory and lowers no count. `recovered_id` is known to have a leader.
-// Errors: kUnavailable if a partition does not answer.
-Task<Result<void>> repair_link_counts(ClusterConnection& cluster, PartitionId recovered_id);
+// Aborts orphaned branches, scans all partitions, and raises the link count of each file to its
+// number of names. It changes no entry and lowers no count, and can be repeated.
+// Errors: kUnavailable if a partition does not answer, or is read-only and needs a correction.
+Task<Result<void>> repair_link_counts(ClusterConnection& cluster);
 
 }  // namespace quorumfs

@@ -1,6 +1,8 @@
 #include "cli/recovery/recovery_survey.h"
 
 #include "cluster/map_records.h"
+#include "maintenance/partition_calls.h"
+#include "metadata/methods.h"
 #include "raft/membership.h"
 
 namespace quorumfs {
@@ -8,6 +10,7 @@ namespace {
 
 // Longer than the default time until the map has a stopped node as down.
 constexpr Duration kUpMemberTimeout = 10s;
+constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kRetryDelay = 200ms;
 
 proto::NodeState get_node_state(const ClusterView& view, NodeId node_id) {
@@ -92,6 +95,29 @@ Task<RecoverySurvey> survey_partition(ClusterConnection& cluster, PartitionId pa
       co_return survey;
     co_await cluster.loop.sleep_for(kRetryDelay);
   }
+}
+
+Task<std::optional<PartitionId>> find_unrecovered_partition(ClusterConnection& cluster,
+                                                            PartitionId recovered_id) {
+  const auto probe_partition = [&](PartitionId id) -> Task<Result<void>> {
+    if (id == recovered_id) co_return {};
+    QFS_CO_RETURN_IF_ERROR(co_await cluster.group_client.call(
+        id, kGetPartitionStatistics, {}, cluster.get_deadline(kProbeTimeout),
+        {.is_read_only = true, .is_long_running = true}));
+    co_return {};
+  };
+  PartitionErrors errors;
+  co_await run_for_partitions(list_all_partitions(*cluster.view.get_map()), errors,
+                              probe_partition);
+  if (errors.empty()) co_return std::nullopt;
+  const NodeObservations observations = co_await survey_nodes(cluster);
+  for (const auto& [id, error] : errors) {
+    if (check_majority_is_lost(*cluster.view.find_group(id),
+                               list_reachable_replicas(cluster.view, id, observations))) {
+      co_return id;
+    }
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace quorumfs

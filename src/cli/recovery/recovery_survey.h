@@ -28,4 +28,8 @@ struct RecoverySurvey {
 // Asks the partition's members for their status, and waits some seconds for those that matter.
 Task<RecoverySurvey> survey_partition(ClusterConnection& cluster, PartitionId partition_id);
 
+// Returns a partition other than `recovered_id` that does not answer and cannot elect a leader.
+Task<std::optional<PartitionId>> find_unrecovered_partition(ClusterConnection& cluster,
+                                                            PartitionId recovered_id);
+
 }  // namespace quorumfs
