@@ -14,6 +14,10 @@ The page write omitted the hole, but put the hole's old bytes into the mount's c
 
 The copy keeps the hole. No store was lost in 300. It has no cost.
 
+## Rejected or failed
+
+The first version cleared the whole hole, also in the copies of pages that the page write did not cover. A model testing it lost later stores to those pages. No test of the project covers that case.
+
 ## Test
 
 `test_page_write_during_a_hole_punch_keeps_the_hole` in `tests/cluster/test_mappings_beside_calls.py`.

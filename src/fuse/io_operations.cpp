@@ -419,7 +419,7 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
     co_return Failure(result.error());
   }
   node->shared_pages.record_page_write(write.offset, write.data);
-  for (const Range& hole : access.get_superseded_ranges()) {
+  for (const Range& hole : access.get_superseded_ranges().get_intersection(pages)) {
     node->shared_pages.clear_range(hole.begin, hole.end - hole.begin);
   }
   fuse_reply_write(request.get_raw_request(), write.data.size());
