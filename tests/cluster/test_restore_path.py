@@ -81,6 +81,30 @@ def test_file_that_was_being_renamed_is_restored_once(start_cluster, tmp_path):
         assert sorted(path.name for path in cluster.mounts[0].glob(f"{index}/*/*")) == names
 
 
+def test_file_that_was_being_linked_is_restored_as_one_inode(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14)
+    tree = cluster.mounts[0] / "tree"
+    for index in range(16):
+        (tree / f"source.{index}").mkdir(parents=True)
+        (tree / f"source.{index}/file").touch()
+        (tree / f"link.{index}").mkdir()
+
+    def link_file(index, stop):
+        while not stop.is_set():
+            os.link(tree / f"source.{index}/file", tree / f"link.{index}/file")
+            os.unlink(tree / f"link.{index}/file")
+
+    with run_in_threads(link_file, range(16)):
+        for index in range(12):
+            cluster.run_command("admin", "backup", tmp_path / str(index))
+    for index in range(12):
+        cluster.run_command("admin", "restore-path", tmp_path / str(index), "/tree", f"/{index}")
+    links = list(cluster.mounts[0].glob("*/link.*/file"))
+    assert links
+    for link in links:
+        assert link.samefile(link.parent.with_stem("source") / "file")
+
+
 def test_failed_restore_does_not_create_the_new_path(start_cluster, tmp_path):
     cluster = start_cluster(node_count=14, mount_count=0)
     files = write_tree(cluster, "/tree", 1)

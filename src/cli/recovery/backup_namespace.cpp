@@ -11,6 +11,23 @@ namespace {
 // Enough for the entries, inodes, extents and extended attributes of a few directories.
 constexpr size_t kCachedPageCount = 16;
 
+void increment_link_count(GroupStore& store, InodeId inode_id) {
+  const keys::FixedKey key(keys::kInodeTag, inode_id);
+  proto::InodeRecord inode;
+  if (!store.get_record(key, inode)) return;
+  inode.mutable_attributes()->set_link_count(inode.attributes().link_count() + 1);
+  store.put_record(key, inode);
+}
+
+void apply_entry_change(GroupStore& store, const proto::TransactionStep& step) {
+  const std::string key = keys::make_entry_key(step.inode_id(), step.name());
+  if (step.has_new_entry()) {
+    store.put_record(key, step.new_entry());
+  } else {
+    store.erase(key);
+  }
+}
+
 }  // namespace
 
 // Changes stay in memory.
@@ -115,7 +132,8 @@ Result<void> BackupNamespace::index_pages() {
   }
 }
 
-// Otherwise a file that was being renamed between partitions could have both names, or neither.
+// Otherwise a file that was being renamed between partitions could have both names, or neither, and
+// one that was being linked could have more names than links.
 void BackupNamespace::finish_decided_transactions(PartitionId coordinator_id) {
   std::vector<proto::CoordinatorRecord> records;
   stores_[coordinator_id]->scan(keys::get_tag_begin(keys::kCoordinatorTag),
@@ -128,7 +146,8 @@ void BackupNamespace::finish_decided_transactions(PartitionId coordinator_id) {
   for (const proto::CoordinatorRecord& record : records) {
     if (record.state() != proto::CoordinatorRecord::COMMITTING) continue;
     for (const proto::TransactionStep& step : record.transaction().steps()) {
-      if (!step.changes_entry()) continue;
+      const bool adds_link = step.kind() == proto::TransactionStep::ADD_LINK;
+      if (!step.changes_entry() && !adds_link) continue;
       PartitionStore& store = *stores_.at(step.partition_id());
       bool is_finished = record.are_local_steps_finished();
       if (proto::BranchRecord branch; step.branch_id() != 0) {
@@ -136,11 +155,10 @@ void BackupNamespace::finish_decided_transactions(PartitionId coordinator_id) {
         is_finished = !store.get_record(branch_key, branch) || branch.is_finished();
       }
       if (is_finished) continue;
-      const std::string key = keys::make_entry_key(step.inode_id(), step.name());
-      if (step.has_new_entry()) {
-        store.put_record(key, step.new_entry());
+      if (adds_link) {
+        increment_link_count(store, step.inode_id());
       } else {
-        store.erase(key);
+        apply_entry_change(store, step);
       }
     }
   }

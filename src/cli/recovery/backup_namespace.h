@@ -20,8 +20,8 @@ class BackupNamespace {
   const proto::BackupHeader& get_header() const { return reader_.get_header(); }
 
   // Returns the Result of `query(tables)` for the partition of `inode_id`, unless a read of the
-  // file has failed. The entries include the changes of transactions that were decided but had not
-  // finished.
+  // file has failed. The tables include the entries and new links of transactions that were decided
+  // but had not finished.
   template <typename Query>
   auto query_partition(InodeId inode_id, Query query) {
     auto result = query(*tables_.at(get_inode_partition(inode_id)));
