@@ -77,7 +77,9 @@ In 8 alternating runs each, 0.4.0 had 7 new terms in 3 runs, and this version 8 
 
 ## What remains
 
-- **Real clusters were not measured on an idle host.** Three runs of `overload_kill_2` on 12 shared cores, at load averages of 35 to 170, failed: with 101 and 241 unknown outcomes before, and 186 after the third step.
+- **Nodes that lose a fifth of their processor time.** On 16 cores that ran nothing else, `db81cf3` passed all 12 runs of the four scenarios, but only 6 of 12 with `--steal-percent 20`.
+  Five runs starved 1 to 3 clients for 4.0 to 5.9 s. Two runs of `overload_pause_2` had 746 and 11 unknown outcomes. No further fix was tried.
+- **A saturated host.** Three runs of `overload_kill_2` on 12 shared cores, at load averages of 35 to 170, failed: with 101 and 241 unknown outcomes before, and 186 after the third step.
   The generator itself stalled for up to 1.3 s, which also explains writes over 2 s: their timers expire after 1.9 s.
 - **Write leases with slow leaders.** A late append has only 0.9 s for its release, and the simulated new leader takes 100 to 180 ms per iteration and accepts one connection in each.
   No commit was shown to have caused this, although an earlier build had passed 24 runs and a later one failed 5 of 26. The probes of relays, which are that new, were about a third of such a leader's requests; removing them did not help.
