@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 
 #include <array>
@@ -210,8 +211,10 @@ void EventLoop::arm_timer() {
   state_->timer_due_time = state_->wakeup_time;
   const Duration due_time = state_->wakeup_time.time_since_epoch();
   const itimerspec setting{.it_value = {due_time / 1s, (due_time % 1s).count()}};
-  QFS_CHECK(::timerfd_settime(state_->timer.get_number(), TFD_TIMER_ABSTIME, &setting, nullptr) ==
-            0);
+  // libfaketime's wrapper subtracts its wall clock offset from `due_time`, which can then be
+  // invalid.
+  QFS_CHECK(::syscall(SYS_timerfd_settime, state_->timer.get_number(), TFD_TIMER_ABSTIME, &setting,
+                      nullptr) == 0);
 }
 
 void EventLoop::request_wakeup(TimePoint due_time) {

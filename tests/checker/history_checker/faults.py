@@ -304,12 +304,7 @@ class FaultInjector:
             self._cluster.run_command("admin", "drain", name, "--cancel")
 
     def _jump_clocks(self) -> None:
-        """Moves wall clocks forward, by less than the retention of replaced files, and back.
-
-        libfaketime also subtracts the offset from absolute CLOCK_MONOTONIC times in
-        timerfd_settime(). A negative offset would delay every timer of the process, and a positive
-        one makes its event loop spin, so offsets are positive and end with the scenario.
-        """
+        """Moves wall clocks forward, by less than the retention of replaced files, and back."""
         names = [f"node.{node}" for node in self._choose_nodes(len(self._nodes) // 2)]
         names += [f"mount.{client}" for client in self._clients]
         with self._record_fault("clock_jump", []):
