@@ -34,8 +34,7 @@ std::optional<std::string> diagnose_new_lineage(const ClusterView& view,
     return std::nullopt;
   return fmt::format(
       "{} is read-only after a restore or recovery: it has {} voters, and accepts changes with {}. "
-      "That takes "
-      "as many running metadata nodes; `quorumfs backfill wait` replaces the members that are down",
+      "That takes as many running metadata nodes",
       get_group_name(group_id), leader->status.membership().voter_ids_size(),
       kMinWritableVoterCount);
 }

@@ -6,6 +6,7 @@
 #include "cluster/map_records.h"
 #include "controller/replica_placement.h"
 #include "io/task_scope.h"
+#include "replication/lineage.h"
 #include "replication/methods.h"
 
 namespace quorumfs {
@@ -67,6 +68,7 @@ class ReplicaMover {
             get_deadline());
         if (result) planned_inputs = inputs;
       }
+      if (!blocked_group_ids_.empty()) co_await replace_down_members(options);
       const auto& groups = controller_.get_map().groups();
       for (int index = 0; index < groups.size(); ++index) {
         if (has_replica_move(groups[index]) ||
@@ -84,6 +86,20 @@ class ReplicaMover {
  private:
   Deadline get_deadline() const { return runtime_.get_time() + kRequestTimeout; }
 
+  // After a failure, the next step of each group reports it as blocked again.
+  Task<void> replace_down_members(ControllerOptions options) {
+    const std::set<GroupId> group_ids = std::exchange(blocked_group_ids_, {});
+    std::ignore = co_await controller_.change_map(
+        [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
+          for (auto& group :
+               plan_down_node_replacements(map, options, controller_.get_unreachable_node_ids())) {
+            if (group_ids.contains(group.group_id())) *change.add_groups() = std::move(group);
+          }
+          return {};
+        },
+        get_deadline());
+  }
+
   void start_step(int group_index) {
     if (is_group_suspended(controller_.get_map(), group_index)) return;
     if (busy_indexes_.insert(group_index).second) scope_.spawn(run_step(group_index));
@@ -97,12 +113,15 @@ class ReplicaMover {
     request.set_removed_node_id(group.leaving_node_id());
     const Result<proto::ReplaceVoterResponse> response = co_await group_client_.call(
         group.group_id(), kReplaceVoter, request, get_deadline(), {.is_long_running = true});
-    if (response && response->is_complete() && !response->membership().voter_ids().empty()) {
+    const int voter_count = response ? response->membership().voter_ids_size() : 0;
+    const bool needs_voters = voter_count > 0 && voter_count < kMinWritableVoterCount;
+    if (voter_count > 0 && response->is_complete()) {
       const std::optional<proto::GroupRecord> updated =
           has_replica_move(group)
               ? complete_replica_move(group)
               : plan_correction(controller_.get_map(), group, response->membership());
-      if (!updated) audited_lineages_[group_index] = group.lineage();
+      if (!updated && needs_voters) blocked_group_ids_.insert(group.group_id());
+      if (!updated && !needs_voters) audited_lineages_[group_index] = group.lineage();
       // After a failure the next step repeats the request.
       std::ignore = co_await controller_.change_map(
           [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
@@ -113,6 +132,10 @@ class ReplicaMover {
             return {};
           },
           get_deadline());
+    } else if (needs_voters) {
+      const auto* node = find_node_record(controller_.get_map(), group.joining_node_id());
+      if (node != nullptr && node->state() == proto::NODE_STATE_DOWN)
+        blocked_group_ids_.insert(group.group_id());
     }
     busy_indexes_.erase(group_index);
   }
@@ -123,6 +146,8 @@ class ReplicaMover {
   std::set<int> busy_indexes_;
   // By group index. A new lineage needs its voters at once, even if its command was interrupted.
   std::map<int, uint64_t> audited_lineages_;
+  // Groups below kMinWritableVoterCount that gain no voter until a down member is replaced.
+  std::set<GroupId> blocked_group_ids_;
   TaskScope scope_;
 };
 

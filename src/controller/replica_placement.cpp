@@ -261,6 +261,15 @@ std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
   return changes;
 }
 
+std::vector<proto::GroupRecord> plan_down_node_replacements(
+    proto::ClusterMap map, const ControllerOptions& options,
+    const std::set<NodeId>& unreachable_node_ids) {
+  for (proto::NodeRecord& node : *map.mutable_nodes()) {
+    if (node.state() == proto::NODE_STATE_DOWN) node.set_state(proto::NODE_STATE_DEAD);
+  }
+  return plan_replica_moves(map, options, unreachable_node_ids);
+}
+
 bool has_replica_move(const proto::GroupRecord& group) {
   return group.joining_node_id() != 0 || group.leaving_node_id() != 0;
 }

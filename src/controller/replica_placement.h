@@ -28,6 +28,10 @@ Result<proto::ClusterMap> create_initial_map(uint64_t cluster_id,
 std::vector<proto::GroupRecord> plan_replica_moves(
     const proto::ClusterMap& map, const ControllerOptions& options,
     const std::set<NodeId>& unreachable_node_ids = {});
+// Like plan_replica_moves(), but treats the nodes that are down as dead.
+std::vector<proto::GroupRecord> plan_down_node_replacements(
+    proto::ClusterMap map, const ControllerOptions& options,
+    const std::set<NodeId>& unreachable_node_ids);
 
 bool has_replica_move(const proto::GroupRecord& group);
 // Returns `group` as it is once its move has completed.
