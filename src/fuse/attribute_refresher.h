@@ -45,6 +45,8 @@ class AttributeRefresher {
   // Waits until the thread that held the lock of the kernel's inode at `reply_time` has released
   // it.
   Task<void> wait_for_inode_lock(std::shared_ptr<MountNode> node, TimePoint reply_time);
+  // Advances MountNode::inode_lock_time soon after the current holder has released that lock.
+  void request_inode_lock(const std::shared_ptr<MountNode>& node) { find_or_start_barrier(node); }
   // Records a request whose caller holds that lock.
   void record_inode_lock(MountNode& node);
 

@@ -386,6 +386,12 @@ bool poll_pending_request(MountContext& context, const MountNode& node, Range ra
   return false;
 }
 
+void record_page_write_error(MountContext& context, const MountNode& node, const Error& error) {
+  for (auto& [open_handle, file] : context.open_files) {
+    if (file.node.get() == &node) file.page_write_error = error;
+  }
+}
+
 // The kernel writes the pages of a shared mapping through any handle of the file.
 KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write) {
   MountContext& context = request.get_context();
@@ -399,10 +405,13 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   while (poll_pending_request(context, *node, pages)) {
     co_await context.client.get_runtime().sleep_for(kNextRequestPollInterval);
   }
+  RangeSet holes = co_await node->hole_tracker.find_uncleared_ranges(context.caller_inspector,
+                                                                     pages, node->inode_lock_time);
+  holes.add(access.get_superseded_ranges().get_intersection(pages));
   co_await wait_for_buffered_writes(*node);
   RangeSet ranges = node->page_accesses.remove_stale_ranges(
       node->shared_pages.list_ranges_to_write(write.offset, write.data));
-  ranges.remove(access.get_superseded_ranges());
+  ranges.remove(holes);
   Result<void> result;
   for (const Range& range : ranges) {
     const Buffer data = write.data.get_slice(range.begin - write.offset, range.end - range.begin);
@@ -413,13 +422,11 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   }
   if (!result) {
     node->shared_pages.record_contents(write.offset, write.data.size());
-    for (auto& [open_handle, file] : context.open_files) {
-      if (file.node == node) file.page_write_error = result.error();
-    }
+    record_page_write_error(context, *node, result.error());
     co_return Failure(result.error());
   }
   node->shared_pages.record_page_write(write.offset, write.data);
-  for (const Range& hole : access.get_superseded_ranges().get_intersection(pages)) {
+  for (const Range& hole : holes) {
     node->shared_pages.clear_range(hole.begin, hole.end - hole.begin);
   }
   fuse_reply_write(request.get_raw_request(), write.data.size());
@@ -439,12 +446,13 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t lengt
   dispatch_request<write_or_append>(request, std::move(write), file->flags);
 }
 
-// Records the request's call, if it is `call_number`.
-Task<void> record_write_call(KernelRequest& request, MountNode& node, long call_number,
-                             Range range) {
+// Returns the request's call, and records it if it is `call_number`.
+Task<SystemCall> record_write_call(KernelRequest& request, MountNode& node, long call_number,
+                                   Range range) {
   const SystemCall call =
       co_await request.get_context().caller_inspector.read_system_call(request.get_caller().pid);
   if (call.number == call_number) node.write_calls.record_call(call, range);
+  co_return call;
 }
 
 // After the reply to a copy, the kernel discards the stores to the rest of its first and last page.
@@ -514,19 +522,23 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   std::optional<PageAccessQueue::Access> access;
+  const Range range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)};
+  SystemCall call;
   if ((flags & kClearingFlags) != 0) {
-    const Range range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)};
-    co_await record_write_call(request, *node, SYS_fallocate, range);
+    call = co_await record_write_call(request, *node, SYS_fallocate, range);
     access.emplace(node->page_accesses, PageAccessQueue::Kind::kDirectWrite, range);
     co_await access->wait_for_conflicts();
   }
   co_await wait_for_buffered_writes(*node);
   request.set_end_offset(offset + length);
-  QFS_CO_RETURN_IF_ERROR(co_await context.client.allocate_range(
-      node->handle, offset, length,
-      {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
-       .clears_range = (flags & kClearingFlags) != 0,
-       .clears_set_id_bits = request.get_caller().uid != 0}));
+  const bool may_have_omitted_stores = node->hole_tracker.remove_hole(call);
+  const auto result =
+      co_await context.client.allocate_range(node->handle, offset, length,
+                                             {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
+                                              .clears_range = (flags & kClearingFlags) != 0,
+                                              .clears_set_id_bits = request.get_caller().uid != 0});
+  if (!result && may_have_omitted_stores) record_page_write_error(context, *node, result.error());
+  QFS_CO_RETURN_IF_ERROR(result);
   // The kernel clears the range in its pages too.
   if (access) {
     node->shared_pages.clear_range(offset, length);
@@ -536,6 +548,11 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   }
   if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {
     co_await context.attribute_refresher.record_write(*node, offset + length);
+  }
+  if (call.number == SYS_fallocate && node->page_accesses.has_read_pages(range)) {
+    node->hole_tracker.record_hole(call, range, context.get_time());
+    // /proc still shows the call of a thread that is stopped during its return.
+    context.attribute_refresher.request_inode_lock(node);
   }
   co_return request.reply_success();
 }

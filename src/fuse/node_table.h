@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "client/file_types.h"
+#include "fuse/hole_tracker.h"
 #include "fuse/kernel_attributes.h"
 #include "fuse/page_access_queue.h"
 #include "fuse/shared_pages.h"
@@ -106,6 +107,7 @@ struct MountNode {
   SharedPages shared_pages;
   PageAccessQueue page_accesses;
   WriteCallTracker write_calls;
+  HoleTracker hole_tracker;
   // Present while the file is open for buffered writes.
   std::weak_ptr<WriteBuffer> write_buffer;
   // Empty while the file is not open.

@@ -44,6 +44,7 @@ class PageAccessQueue {
   void record_direct_write(Range range);
   // Call it when the file can no longer have dirty pages.
   void clear_ranges() { read_pages_ = replaced_ranges_ = stale_ranges_ = {}; }
+  bool has_read_pages(Range range) const { return !read_pages_.get_intersection(range).empty(); }
   // Returns whether `offset` is within a page that the kernel has read, and not at its start.
   bool divides_read_page(uint64_t offset) const;
   // Returns the parts of `ranges` that no direct write has replaced since their page was read.

@@ -1,5 +1,6 @@
 """Shared mappings whose pages the kernel drops during a read or write of the same mount."""
 
+import contextlib
 import ctypes
 import fcntl
 import mmap
@@ -135,6 +136,39 @@ def test_copy_keeps_the_stores_to_the_rest_of_its_page(shared_directories):
     assert (shared_directories[1] / "target").read_bytes() == b"\1" * 200 + b"c" * 100
 
 
+def count_first_stores_lost_beside_copies(directory, round_count):
+    """Make the first store to a page at a random time during a copy to the rest of that page."""
+    (directory / "source").write_bytes(b"c")
+    lost_count, copy_seconds = 0, 0
+
+    def measure_copy(target):
+        start_time = time.monotonic()
+        assert os.copy_file_range(source, target, 1, 0, 1) == 1
+        return time.monotonic() - start_time
+
+    with open_descriptor(directory / "source", os.O_RDONLY) as source, \
+            ThreadPoolExecutor(1) as executor:
+        for index in range(round_count):
+            path = directory / f"target{index}"
+            path.write_bytes(bytes(2))
+            with map_file(path) as (target, mapping):
+                address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+                copy = executor.submit(measure_copy, target)
+                time.sleep(random.uniform(0, copy_seconds))
+                # Unlike an assignment, this releases the interpreter's lock during the page fault.
+                ctypes.memset(address, 1, 1)
+                copy_seconds = copy.result(60)
+                mapping.flush()
+                lost_count += os.pread(target, 2, 0) != b"\1c"
+    return lost_count
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel drops the dirty page")
+def test_copy_keeps_the_first_store_to_the_rest_of_its_page(shared_directories):
+    lost_count = count_first_stores_lost_beside_copies(shared_directories[0], 100)
+    check_known_issue(lost_count == 0, f"{lost_count} stores were lost")
+
+
 def test_store_after_a_killed_large_write_is_stored(shared_directories):
     path, size, offset = shared_directories[0] / "file", 4 << 20, 3 << 20
     data = bytes(size)
@@ -145,7 +179,7 @@ def test_store_after_a_killed_large_write_is_stored(shared_directories):
 
     path.write_bytes(data)
     with map_file(path) as (descriptor, mapping):
-        for value in range(1, 4):
+        for value in range(1, 7):
             is_writing = FORK_CONTEXT.RawValue("b")
             writer = start_process(write_data, is_writing)
             kill_time = time.monotonic() + 60
@@ -264,37 +298,57 @@ def test_store_to_the_visible_end_of_a_large_write_is_stored(shared_directories)
     assert count_lost_stores(path, path, 3) == 0
 
 
-def punch_second_byte(descriptor):
-    assert ctypes.CDLL(None).fallocate(descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
-                                       ctypes.c_long(1), ctypes.c_long(1)) == 0
+def clear_range(descriptor, offset, length, mode=FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE):
+    if ctypes.CDLL(None, use_errno=True).fallocate(
+            descriptor, mode, ctypes.c_long(offset), ctypes.c_long(length)) != 0:
+        raise OSError(ctypes.get_errno(), f"fallocate with {offset=} and {length=} failed")
 
 
-@pytest.mark.parametrize("is_locked", [False, True])
-def test_page_write_during_a_hole_punch_keeps_the_hole(start_cluster, is_locked):
+def start_page_writes(descriptor):
+    assert ctypes.CDLL(None).sync_file_range(
+        descriptor, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE) == 0
+    # The mount receives this request after the page writes.
+    os.statvfs(descriptor)
+
+
+@contextlib.contextmanager
+def map_watched_file(start_cluster, data):
+    """Yield a descriptor and a mapping of a file, and another mount's descriptor and pid."""
     cluster = start_cluster(node_count=14, settings={
         "metadata.watch_timeout_ms": 20_000, "client.operation_timeout_ms": 30_000,
     })
     path = cluster.mounts[0] / "file"
-    path.write_bytes(b"abc")
-    with add_mount(cluster) as (mount_point, watcher_pid), open(mount_point / "file", "rb"), \
-            map_file(path) as (descriptor, mapping), ThreadPoolExecutor(1) as executor:
-        if is_locked:
-            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
-        assert mapping[:] == b"abc"
-        # The response to the punch waits for the paused mount.
+    path.write_bytes(data)
+    with add_mount(cluster) as (mount_point, watcher_pid), \
+            open_descriptor(mount_point / "file", os.O_RDONLY) as reader, \
+            map_file(path) as (descriptor, mapping):
+        yield descriptor, mapping, reader, watcher_pid
+
+
+@contextlib.contextmanager
+def delay_hole_punch(descriptor, offset, length, watcher_pid):
+    """Run the block during a punch whose response waits for the paused mount `watcher_pid`."""
+    with ThreadPoolExecutor(1) as executor:
         os.kill(watcher_pid, signal.SIGSTOP)
         try:
-            punch = executor.submit(punch_second_byte, descriptor)
+            punch = executor.submit(clear_range, descriptor, offset, length)
             # The sleep makes the calls overlap. The other order has the same expected contents.
             time.sleep(0.3)
-            mapping[:1] = b"x"
-            assert ctypes.CDLL(None).sync_file_range(
-                descriptor, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE) == 0
-            # The mount receives this request after the page write.
-            os.statvfs(cluster.mounts[0])
+            yield
         finally:
             os.kill(watcher_pid, signal.SIGCONT)
         punch.result(60)
+
+
+@pytest.mark.parametrize("is_locked", [False, True])
+def test_page_write_during_a_hole_punch_keeps_the_hole(start_cluster, is_locked):
+    with map_watched_file(start_cluster, b"abc") as (descriptor, mapping, _, watcher_pid):
+        if is_locked:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
+        assert mapping[:] == b"abc"
+        with delay_hole_punch(descriptor, 1, 1, watcher_pid):
+            mapping[:1] = b"x"
+            start_page_writes(descriptor)
         mapping.flush()
         assert os.pread(descriptor, 3, 0) == b"x\0c"
         mapping[1:2] = b"b"
@@ -302,7 +356,31 @@ def test_page_write_during_a_hole_punch_keeps_the_hole(start_cluster, is_locked)
         assert os.pread(descriptor, 3, 0) == b"xbc"
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page is cleared after the reply")
+def test_page_write_during_a_hole_punch_keeps_later_stores_to_another_page(start_cluster):
+    page_size, lock_count = mmap.PAGESIZE, 100
+    data = b"a" * 2 * page_size
+    with map_watched_file(start_cluster, data) as (descriptor, mapping, reader, watcher_pid):
+        for offset in (*range(0, 2 * lock_count, 2), page_size):
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
+        mapping.madvise(mmap.MADV_RANDOM)
+        assert mapping[:1] == b"a"
+        with delay_hole_punch(descriptor, page_size - 1, 2, watcher_pid):
+            # Each locked byte is a commit, so this page write ends after that of the second page.
+            mapping[:2 * lock_count:2] = b"x" * lock_count
+            start_page_writes(descriptor)
+            os.kill(watcher_pid, signal.SIGCONT)
+            deadline = time.monotonic() + 60
+            while os.pread(reader, 1, 0) != b"x":
+                assert time.monotonic() < deadline
+            mapping[page_size] = 1
+            start_page_writes(descriptor)
+        mapping.flush()
+        mapping[page_size] = 0
+        mapping.flush()
+        assert os.pread(descriptor, 3, page_size - 1) == b"\0\0a"
+
+
+@requires_invalidation_after_writes
 def test_store_keeps_a_hole_that_its_mount_punches_in_the_same_page(shared_directories):
     def store_and_unmap():
         with mmap.mmap(descriptor, 1) as mapping:
@@ -313,5 +391,5 @@ def test_store_keeps_a_hole_that_its_mount_punches_in_the_same_page(shared_direc
         with repeat_in_background(store_and_unmap):
             for _ in range(100):
                 os.pwrite(descriptor, b"x", 1)
-                punch_second_byte(descriptor)
-                check_known_issue(os.pread(descriptor, 1, 1) == b"\0", "the hole was undone")
+                clear_range(descriptor, 1, 1)
+                assert os.pread(descriptor, 1, 1) == b"\0"
