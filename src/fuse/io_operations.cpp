@@ -41,6 +41,8 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     node->may_have_cached_pages = true;
     const bool is_first_page_read =
         node->writer_count > 0 && context.writable_mapping_node_ids.insert(node->node_id).second;
+    const Range pages{static_cast<uint64_t>(offset), offset + length};
+    if (node->writer_count > 0) node->page_accesses.record_page_request(pages);
     const SystemCall call =
         co_await context.caller_inspector.read_system_call(request.get_caller().pid);
     const bool is_kernel_copy =
@@ -48,7 +50,6 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     if (!is_kernel_copy && call.is_caching_without_mapping(node->handle.inode_id)) {
       co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
     }
-    const Range pages{static_cast<uint64_t>(offset), offset + length};
     if (is_first_page_read) {
       // Earlier reads did not wait for write_calls, and can have returned an unrecorded commit.
       PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageWrite, pages);

@@ -19,6 +19,11 @@ bool has_invalidation_after_writes() {
   return is_at_least("7.0") || (is_at_least("6.12.124") && !is_at_least("6.13"));
 }
 
+Range align_to_pages(Range range) {
+  const uint64_t page_mask = getpagesize() - 1;
+  return {range.begin & ~page_mask, (range.end + page_mask) & ~page_mask};
+}
+
 }  // namespace
 
 PageAccessQueue::Access::Access(PageAccessQueue& queue, Kind kind, Range range)
@@ -48,9 +53,10 @@ void PageAccessQueue::Access::supersede_waiting_page_writes() const {
   });
 }
 
+void PageAccessQueue::record_page_request(Range range) { read_pages_.add(align_to_pages(range)); }
+
 void PageAccessQueue::record_page_read(Range range) {
-  const uint64_t page_mask = getpagesize() - 1;
-  const Range pages{range.begin & ~page_mask, (range.end + page_mask) & ~page_mask};
+  const Range pages = align_to_pages(range);
   stale_ranges_.remove(pages);
   replaced_ranges_.remove(pages);
   read_pages_.add(pages);

@@ -37,6 +37,8 @@ class PageAccessQueue {
     RangeSet superseded_ranges_;
   };
 
+  // Call it before any wait: the kernel has the pages from the time of its request.
+  void record_page_request(Range range);
   // Call it before the data is fetched.
   void record_page_read(Range range);
   void record_commit(Range range) { replaced_ranges_.add(read_pages_.get_intersection(range)); }

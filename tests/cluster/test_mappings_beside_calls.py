@@ -326,18 +326,30 @@ def map_watched_file(start_cluster, data):
 
 
 @contextlib.contextmanager
-def delay_hole_punch(descriptor, offset, length, watcher_pid):
-    """Run the block during a punch whose response waits for the paused mount `watcher_pid`."""
+def delay_change(watcher_pid, change, *arguments):
+    """Run the block during change(*arguments), which waits for the paused mount `watcher_pid`."""
     with ThreadPoolExecutor(1) as executor:
         os.kill(watcher_pid, signal.SIGSTOP)
         try:
-            punch = executor.submit(clear_range, descriptor, offset, length)
+            call = executor.submit(change, *arguments)
             # The sleep makes the calls overlap. The other order has the same expected contents.
             time.sleep(0.3)
             yield
         finally:
             os.kill(watcher_pid, signal.SIGCONT)
-        punch.result(60)
+        call.result(60)
+
+
+@requires_invalidation_after_writes
+def test_first_store_to_a_page_during_the_commit_of_a_copy_is_stored(start_cluster):
+    with map_watched_file(start_cluster, b"abc") as (descriptor, mapping, _, watcher_pid):
+        with delay_change(watcher_pid, os.copy_file_range, descriptor, descriptor, 1, 2, 1):
+            process = start_process(mapping.write, b"x")
+            # Shorter than the 0.5 s for which the first page read waits for the commit.
+            time.sleep(0.2)
+        join_processes(process)
+        mapping.flush()
+        assert os.pread(descriptor, 3, 0) == b"xcc"
 
 
 @pytest.mark.parametrize("is_locked", [False, True])
@@ -346,7 +358,7 @@ def test_page_write_during_a_hole_punch_keeps_the_hole(start_cluster, is_locked)
         if is_locked:
             fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
         assert mapping[:] == b"abc"
-        with delay_hole_punch(descriptor, 1, 1, watcher_pid):
+        with delay_change(watcher_pid, clear_range, descriptor, 1, 1):
             mapping[:1] = b"x"
             start_page_writes(descriptor)
         mapping.flush()
@@ -364,7 +376,7 @@ def test_page_write_during_a_hole_punch_keeps_later_stores_to_another_page(start
             fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
         mapping.madvise(mmap.MADV_RANDOM)
         assert mapping[:1] == b"a"
-        with delay_hole_punch(descriptor, page_size - 1, 2, watcher_pid):
+        with delay_change(watcher_pid, clear_range, descriptor, page_size - 1, 2):
             # Each locked byte is a commit, so this page write ends after that of the second page.
             mapping[:2 * lock_count:2] = b"x" * lock_count
             start_page_writes(descriptor)
