@@ -35,6 +35,7 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
                                    off_t offset, fuse_file_info file) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  std::optional<PageAccessQueue::Access> page_read;
   // Only a read into the page cache has no lock owner. Some kernels serve sendfile(2) and splice(2)
   // from there, without another request. EINVAL makes programs fall back to read(2).
   if (file.lock_owner == 0) {
@@ -56,6 +57,7 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
       co_await access.wait_for_conflicts(context.get_time() + kCommitReplyTimeout);
     }
     if (node->writer_count > 0) node->page_accesses.record_page_read(pages);
+    page_read.emplace(node->page_accesses, PageAccessQueue::Kind::kPageRead, pages);
   } else if (std::exchange(context.open_files.at(file.fh).last_read_offset, offset) == offset) {
     // io_uring with offset -1 reads the same bytes again and again.
     const SystemCall call =
@@ -64,8 +66,12 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     QFS_CO_RETURN_IF_ERROR(co_await check_read_offset(context.caller_inspector, call, read));
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
-  if (file.lock_owner == 0) {
+  if (page_read) {
     node->shared_pages.record_contents(offset, length, node->writer_count > 0 ? data : Buffer());
+    // The kernel clears these as soon as the reply unlocks the pages.
+    for (const Range& hole : page_read->get_superseded_ranges()) {
+      node->shared_pages.clear_range(hole.begin, hole.get_length());
+    }
     // The kernel takes a short read for the end of the file.
     if (data.size() < length) node->kernel_attributes.add_possible_size(offset + data.size());
   } else if (!context.writable_mapping_node_ids.empty() && !data.empty()) {
@@ -408,7 +414,7 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   }
   RangeSet holes = co_await node->hole_tracker.find_uncleared_ranges(context.caller_inspector,
                                                                      pages, node->inode_lock_time);
-  holes.add(access.get_superseded_ranges().get_intersection(pages));
+  holes.add(access.get_superseded_ranges());
   co_await wait_for_buffered_writes(*node);
   RangeSet ranges = node->page_accesses.remove_stale_ranges(
       node->shared_pages.list_ranges_to_write(write.offset, write.data));
@@ -544,7 +550,7 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   if (access) {
     node->shared_pages.clear_range(offset, length);
     // A partial page stays cached, so no page read would end a stale range.
-    access->supersede_waiting_page_writes();
+    access->supersede_page_accesses();
     access.reset();
   }
   if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {

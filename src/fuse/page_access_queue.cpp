@@ -39,18 +39,18 @@ PageAccessQueue::Access::~Access() {
 
 Task<void> PageAccessQueue::Access::wait_for_conflicts(Deadline deadline) const {
   const auto is_conflict = [this](const Access* other) {
-    return other->kind_ != kind_ && other->range_.begin < range_.end &&
-           range_.begin < other->range_.end;
+    return other->kind_ != kind_ && other->kind_ != Kind::kPageRead &&
+           other->range_.begin < range_.end && range_.begin < other->range_.end;
   };
   while (std::any_of(queue_.accesses_.begin(), position_, is_conflict)) {
     if (!co_await queue_.access_ended_.wait(deadline)) break;
   }
 }
 
-void PageAccessQueue::Access::supersede_waiting_page_writes() const {
-  std::for_each(position_, queue_.accesses_.end(), [this](Access* other) {
-    if (other->kind_ == Kind::kPageWrite) other->superseded_ranges_.add(range_);
-  });
+void PageAccessQueue::Access::supersede_page_accesses() const {
+  for (Access* other : queue_.accesses_) {
+    other->superseded_ranges_.add(RangeSet(range_).get_intersection(other->range_));
+  }
 }
 
 void PageAccessQueue::record_page_request(Range range) { read_pages_.add(align_to_pages(range)); }

@@ -13,9 +13,9 @@ namespace quorumfs {
 // between the two can lack the write, and a store makes the kernel write all of that page.
 class PageAccessQueue {
  public:
-  enum class Kind { kPageWrite, kDirectWrite };
+  enum class Kind { kPageRead, kPageWrite, kDirectWrite };
 
-  // A write, for as long as it exists. A page read must not wait for one without a deadline: it
+  // An access in progress. A page read must not wait for a write without a deadline: it
   // holds the lock of its page, and the write can wait for an update that drops that page.
   class Access {
    public:
@@ -23,10 +23,10 @@ class PageAccessQueue {
     Access(const Access&) = delete;
     ~Access();
 
-    // Waits for the earlier accesses of the other kind that overlap this one.
+    // Waits for the earlier writes of the other kind that overlap this one.
     Task<void> wait_for_conflicts(Deadline deadline = kNoDeadline) const;
-    // Makes the page writes that now wait for this direct write omit its range.
-    void supersede_waiting_page_writes() const;
+    // Marks this direct write's range in the page reads in progress and the waiting page writes.
+    void supersede_page_accesses() const;
     const RangeSet& get_superseded_ranges() const { return superseded_ranges_; }
 
    private:

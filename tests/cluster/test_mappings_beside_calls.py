@@ -16,7 +16,7 @@ import pytest
 
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
-from mount_support import FORK_CONTEXT, add_mount, open_descriptor, start_process
+from mount_support import FORK_CONTEXT, add_mount, join_processes, open_descriptor, start_process
 from mount_variants import mark_known_race, repeat_in_background
 from test_page_writes import (  # noqa: F401
     FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, map_file, pytestmark,
@@ -405,3 +405,20 @@ def test_store_keeps_a_hole_that_its_mount_punches_in_the_same_page(shared_direc
                 os.pwrite(descriptor, b"x", 1)
                 clear_range(descriptor, 1, 1)
                 assert os.pread(descriptor, 1, 1) == b"\0"
+
+
+@requires_invalidation_after_writes
+def test_store_refills_a_locked_record_that_was_punched_during_its_page_read(shared_directories):
+    path = shared_directories[0] / "file"
+    # Many extents make the page read slower than the punch.
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+        for offset in range(0, 1 << 16, 512):
+            os.pwrite(descriptor, b"a" * 500, offset)
+    with map_file(path) as (descriptor, mapping):
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
+        with repeat_in_background(lambda: mapping[0]):
+            for _ in range(200):
+                os.pwrite(descriptor, b"x", 1)
+                clear_range(descriptor, 1, 1)
+                mapping[1:2] = b"x"
+                assert os.pread(descriptor, 1, 1) == b"x"
