@@ -12,7 +12,12 @@ That copy may read through the page cache, which the mount otherwise refuses; re
 **Cost.** Such a copy is committed in parts of 64 KiB, and its source has the [limits of a mapping](../docs/design/file-watches.md#limits).
 The first version did this for every unaligned copy into a mapped file, and a model that tested it saw 40 of 40 copies torn. The remaining case is a known issue: a torn copy needs a concurrent user of its bytes, and loses none.
 
-**What remains,** by reading: that page's first fault and store fall between the reply and the caller's next run.
+**Second fix.** A fuzzer still lost stores. A file's first page read [waits for the commits in progress](bug-store-to-unfinished-write.md), and was recorded only afterwards, so the check after the commit missed it.
+A page now counts from the arrival of its read. Of 2,000 first stores at random times during a copy, 798 were lost before and 30 afterwards. It has no cost.
+
+**What remains.** The page's first read arrives between that check and the kernel's truncation. Delaying its reply does not help: the truncation waits for the page's lock, and then races with the store.
+`fuse_file_mmap` sends no request, so the mount cannot know of the mapping earlier. Leaving every unaligned copy to the kernel would prevent the loss, but tears copies of files that are not mapped.
 
 **Test.** `test_copy_keeps_the_stores_to_the_rest_of_its_page` in `tests/cluster/test_mappings_beside_calls.py`.
-One case of `test_copy_into_a_mapped_file_is_not_torn` is expected to fail.
+`test_first_store_to_a_page_during_the_commit_of_a_copy_is_stored` covers the second fix.
+`test_copy_keeps_the_first_store_to_the_rest_of_its_page` and one case of `test_copy_into_a_mapped_file_is_not_torn` are expected to fail.

@@ -16,8 +16,10 @@ The copy keeps the hole. No store was lost in 300. It has no cost.
 
 ## Rejected or failed
 
-The first version cleared the whole hole, also in the copies of pages that the page write did not cover. A model testing it lost later stores to those pages. No test of the project covers that case.
+The first version cleared the whole hole, also in the copies of pages that the page write did not cover. A model testing it lost later stores to those pages.
+
+A fuzzer then found a second cause, in 1 of 36 files. A page read that overlapped the punch put the old bytes into the copy, although the kernel clears its page once the read unlocks it. Such a read now clears the copy too. None of 116 files failed afterwards.
 
 ## Test
 
-`test_page_write_during_a_hole_punch_keeps_the_hole` in `tests/cluster/test_mappings_beside_calls.py`.
+`test_page_write_during_a_hole_punch_keeps_the_hole`, `test_page_write_during_a_hole_punch_keeps_later_stores_to_another_page` and `test_store_refills_a_locked_record_that_was_punched_during_its_page_read` in `tests/cluster/test_mappings_beside_calls.py`.

@@ -17,7 +17,7 @@ import pytest
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from mount_support import FORK_CONTEXT, add_mount, join_processes, open_descriptor, start_process
-from mount_variants import mark_known_race, repeat_in_background
+from mount_variants import mark_known_race, mount_directory, repeat_in_background
 from test_page_writes import (  # noqa: F401
     FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, map_file, pytestmark,
 )
@@ -392,19 +392,32 @@ def test_page_write_during_a_hole_punch_keeps_later_stores_to_another_page(start
         assert os.pread(descriptor, 3, page_size - 1) == b"\0\0a"
 
 
-@requires_invalidation_after_writes
-def test_store_keeps_a_hole_that_its_mount_punches_in_the_same_page(shared_directories):
+def count_undone_holes(directory):
     def store_and_unmap():
         with mmap.mmap(descriptor, 1) as mapping:
             mapping[0] = 1
 
-    with open_descriptor(shared_directories[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+    undone_count = 0
+    with open_descriptor(directory / "file", os.O_RDWR | os.O_CREAT) as descriptor:
         os.ftruncate(descriptor, 2)
         with repeat_in_background(store_and_unmap):
             for _ in range(100):
                 os.pwrite(descriptor, b"x", 1)
                 clear_range(descriptor, 1, 1)
-                assert os.pread(descriptor, 1, 1) == b"\0"
+                undone_count += os.pread(descriptor, 1, 1) != b"\0"
+    return undone_count
+
+
+@requires_invalidation_after_writes
+def test_store_keeps_a_hole_that_its_mount_punches_in_the_same_page(shared_directories):
+    assert count_undone_holes(shared_directories[0]) == 0
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page is cleared after the reply")
+def test_store_keeps_the_hole_of_an_uninspectable_caller(shared_cluster, shared_directories):
+    with mount_directory(shared_cluster, shared_directories[0], "pid_namespace") as directory:
+        undone_count = count_undone_holes(directory)
+    check_known_issue(undone_count == 0, f"{undone_count} holes were undone")
 
 
 @requires_invalidation_after_writes
