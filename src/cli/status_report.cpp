@@ -9,6 +9,7 @@
 #include "cli/recovery/recovery_survey.h"
 #include "cluster/capacity.h"
 #include "cluster/map_records.h"
+#include "cluster/namespace_repair_state.h"
 #include "cluster/placement.h"
 #include "common/stripe_geometry.h"
 #include "maintenance/operations/maintenance_summary.h"
@@ -179,7 +180,8 @@ bool are_partitions_writable(const ClusterView& view, const NodeObservations& ob
         is_awaiting_voters(id, leader->status.lineage(), leader->status.membership()))
       return false;
   }
-  return !view.get_map()->are_partitions_suspended();
+  return !view.get_map()->are_partitions_suspended() &&
+         !is_repair_pending(view.get_map()->namespace_repair());
 }
 
 // Each of them makes writes fail.
@@ -316,6 +318,14 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
       {"partitions", partitions}};
   if (!space_problems.empty()) report["capacity"]["writable_bytes"] = 0U;
   report["problems"] = list_problems(report);
+  if (is_repair_pending(map->namespace_repair())) {
+    report["problems"].insert(
+        report["problems"].begin(),
+        fmt::format("removals, renames and hard links are refused until a recovery has corrected "
+                    "the link counts. Unless it is running, repeat `quorumfs admin recover {} "
+                    "--yes` once every partition has a leader and {} voters",
+                    map->namespace_repair().partition_id(), kMinWritableVoterCount));
+  }
   for (const std::string& problem : space_problems) report["problems"].push_back(problem);
   if (const ClusterSpace space = estimate_cluster_space(*map);
       space.writable_bytes < space.capacity_bytes / 100 * kLowSpacePercent) {

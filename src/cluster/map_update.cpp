@@ -17,6 +17,7 @@ proto::ClusterMap copy_header_fields(const proto::ClusterMap& source) {
   if (source.has_suspension_owner()) *map.mutable_suspension_owner() = source.suspension_owner();
   map.set_rollback_epoch(source.rollback_epoch());
   *map.mutable_banned_node_ids() = source.banned_node_ids();
+  if (source.has_namespace_repair()) *map.mutable_namespace_repair() = source.namespace_repair();
   return map;
 }
 

@@ -1,6 +1,7 @@
 #include "controller/controller.h"
 
 #include "cluster/map_records.h"
+#include "cluster/namespace_repair_state.h"
 #include "common/key_encoding.h"
 #include "common/log.h"
 
@@ -66,6 +67,9 @@ bool Controller::apply_change(proto::MapChange& change) {
   if (change.has_are_partitions_suspended()) {
     map_.set_are_partitions_suspended(change.are_partitions_suspended());
     map_.set_allocated_suspension_owner(change.release_suspension_owner());
+  }
+  if (change.has_namespace_repair()) {
+    merge_repair_state(*map_.mutable_namespace_repair(), change.namespace_repair());
   }
   for (proto::NodeRecord& node : *change.mutable_nodes()) {
     node.set_modified_version(map_.version());

@@ -221,6 +221,9 @@ void ControllerService::register_with(GroupHost& group_host, CloneDetector& clon
   group_host.register_handler<Controller>(
       kSuspendPartitions,
       std::bind_front(&handle_rollback_request<proto::SuspendPartitionsRequest>, &plan_suspension));
+  group_host.register_handler<Controller>(
+      kUpdateNamespaceRepair,
+      std::bind_front(&handle_rollback_request<proto::NamespaceRepairState>, &plan_repair_update));
   group_host.register_handler<Controller>(kGetClusterUsage, &handle_get_cluster_usage);
   group_host.add_leader_task([this, &group_host](Replica& replica) -> Task<void> {
     auto* controller = dynamic_cast<Controller*>(&replica.get_state_machine());

@@ -38,9 +38,9 @@ inline constexpr GroupMethod<proto::RetainDataRequest, proto::MapVersionResponse
 // Linearizable.
 inline constexpr GroupMethod<proto::Empty, proto::DeletionConstraints> kGetDeletionConstraints{
     {607, "get_deletion_constraints", Access::kNode}, Routing::kAnyReplica};
-// Starts an epoch that no segment has, makes it ClusterMap.rollback_epoch, and assigns the
-// partition a new lineage. Errors: kConflict if its record has changed; kNotPermitted during a
-// restore; kInvalidArgument.
+// Starts an epoch that no segment has, makes it ClusterMap.rollback_epoch, assigns the
+// partition a new lineage, and makes a namespace repair pending.
+// Errors: kConflict if its record has changed; kNotPermitted during a restore; kInvalidArgument.
 inline constexpr GroupMethod<proto::AnnounceRecoveryRequest, proto::MapVersionResponse>
     kAnnounceRecovery{{608, "announce_recovery", Access::kNode}, Routing::kLeader};
 // Sets ClusterMap.are_partitions_suspended. Suspending starts a rollback_epoch too, and naming a
@@ -48,5 +48,9 @@ inline constexpr GroupMethod<proto::AnnounceRecoveryRequest, proto::MapVersionRe
 // Errors: kConflict if another restore owns the suspension, or a cancellation follows a switch.
 inline constexpr GroupMethod<proto::SuspendPartitionsRequest, proto::MapVersionResponse>
     kSuspendPartitions{{606, "suspend_partitions", Access::kNode}, Routing::kLeader};
+// Starts or completes a repair in ClusterMap.namespace_repair.
+// Errors: kConflict if the map has a higher repair_id; kNotPermitted during a restore.
+inline constexpr GroupMethod<proto::NamespaceRepairState, proto::MapVersionResponse>
+    kUpdateNamespaceRepair{{613, "update_namespace_repair", Access::kNode}, Routing::kLeader};
 
 }  // namespace quorumfs

@@ -18,6 +18,11 @@ void plan_new_lineage(const proto::ClusterMap& map, PartitionId partition_id,
   group.set_lineage(make_lineage(map.version() + 1));
 }
 
+// Not below any id that a command has derived from `map` or an earlier version.
+uint64_t get_superseding_repair_id(const proto::ClusterMap& map) {
+  return make_lineage(map.version() + 1, UINT64_MAX);
+}
+
 }  // namespace
 
 Result<void> plan_recovery(const proto::ClusterMap& map,
@@ -42,6 +47,8 @@ Result<void> plan_recovery(const proto::ClusterMap& map,
   plan_rollback(map, change);
   plan_new_lineage(map, partition_id, change);
   plan_retention_for_recovery(map, change);
+  change.mutable_namespace_repair()->set_repair_id(get_superseding_repair_id(map));
+  change.mutable_namespace_repair()->set_partition_id(partition_id);
   return {};
 }
 
@@ -68,7 +75,25 @@ Result<void> plan_suspension(const proto::ClusterMap& map,
   if (request.restored_map_version() != 0) {
     plan_restoration(map, request.restored_backup_id(), request.restored_map_version(), change);
     for (PartitionId id = 0; id < map.partition_count(); ++id) plan_new_lineage(map, id, change);
+    // The restore replaces the state that a repair has scanned, or would scan.
+    change.mutable_namespace_repair()->set_repair_id(get_superseding_repair_id(map));
+    change.mutable_namespace_repair()->set_completed_repair_id(get_superseding_repair_id(map));
   }
+  return {};
+}
+
+Result<void> plan_repair_update(const proto::ClusterMap& map,
+                                const proto::NamespaceRepairState& request,
+                                proto::MapChange& change) {
+  if (map.are_partitions_suspended()) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "a restore is running, or was interrupted and must be repeated");
+  }
+  if (request.repair_id() < map.namespace_repair().repair_id()) {
+    return make_error(ErrorCode::kConflict, "a later command has superseded repair_id={:x}",
+                      request.repair_id());
+  }
+  *change.mutable_namespace_repair() = request;
   return {};
 }
 

@@ -15,4 +15,9 @@ Result<void> plan_suspension(const proto::ClusterMap& map,
                              const proto::SuspendPartitionsRequest& request,
                              proto::MapChange& change);
 
+// See kUpdateNamespaceRepair.
+Result<void> plan_repair_update(const proto::ClusterMap& map,
+                                const proto::NamespaceRepairState& request,
+                                proto::MapChange& change);
+
 }  // namespace quorumfs

@@ -120,26 +120,26 @@ Task<Result<proto::SwapExtentsResponse>> handle_swap_extents(ServiceContext& con
       replica, std::move(command), request_context.deadline, Priority::kBackground);
 }
 
-Task<Result<proto::MutationResponse>> handle_add_missing_link(ServiceContext& context,
-                                                              Replica& replica,
-                                                              Partition& partition,
-                                                              proto::MutationRequest request,
-                                                              RequestContext request_context) {
-  const proto::LinkInode& link = request.link_inode();
-  if (link.inode_id() == 0 || link.directory_id() != link.inode_id() || !link.name().empty()) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "expected a link_inode without a name whose directory_id is its inode_id");
-  }
-  QFS_CO_RETURN_IF_ERROR(validate_partition(link.inode_id(), replica.get_group_id()));
-  QFS_CO_RETURN_IF_ERROR(
-      co_await prepare_leases_for_mutation(context, partition, request, request_context));
+Task<Result<proto::CorrectNamespaceResponse>> handle_correct_namespace(
+    ServiceContext& context, Replica& replica, Partition& partition,
+    proto::CorrectNamespaceRequest request, RequestContext request_context) {
   proto::PartitionCommand command;
-  *command.mutable_mutation() = std::move(request);
-  command.mutable_mutation()->set_skips_lease_wait(true);
+  *command.mutable_correct_namespace() = std::move(request);
   co_await recall_read_leases(context, partition, command, request_context.deadline);
   command.set_time_ns(context.runtime.get_wall_time_ns());
-  co_return co_await propose_command<proto::MutationResponse>(replica, std::move(command),
-                                                              request_context.deadline);
+  *command.mutable_namespace_repair() = context.cluster_view.get_map()->namespace_repair();
+  co_return co_await propose_command<proto::CorrectNamespaceResponse>(replica, std::move(command),
+                                                                      request_context.deadline);
+}
+
+Task<Result<proto::NamespaceStatus>> handle_get_namespace_status(Replica&, Partition& partition,
+                                                                 proto::Empty, RequestContext) {
+  const PartitionTables& tables = partition.get_tables();
+  proto::NamespaceStatus status;
+  status.set_inode_id_limit(make_inode_id(tables.partition_id, tables.header.next_inode_counter()));
+  status.set_has_unfinished_transactions(!partition.get_coordinator().get_records().empty() ||
+                                         !tables.key_locks.is_empty());
+  co_return status;
 }
 
 Task<Result<proto::BranchHeader>> handle_get_branch_watermark(Replica&, Partition& partition,
@@ -231,7 +231,8 @@ void MetadataService::register_with(GroupHost& group_host) {
   group_host.register_handler<Partition>(kSwapExtents,
                                          std::bind_front(&handle_swap_extents, std::ref(context)));
   group_host.register_handler<Partition>(
-      kAddMissingLink, std::bind_front(&handle_add_missing_link, std::ref(context)));
+      kCorrectNamespace, std::bind_front(&handle_correct_namespace, std::ref(context)));
+  group_host.register_read_handler<Partition>(kGetNamespaceStatus, &handle_get_namespace_status);
   group_host.register_read_handler<Partition>(kGetBranchWatermark, &handle_get_branch_watermark);
   group_host.register_handler<Partition>(kUpdateClaims,
                                          std::bind_front(&handle_update_claims, std::ref(context)));

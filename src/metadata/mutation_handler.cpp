@@ -9,6 +9,7 @@
 #include "metadata/methods.h"
 #include "metadata/partition_leader.h"
 #include "metadata/read_lease_service.h"
+#include "metadata/repair_operations.h"
 #include "metadata/request_validation.h"
 
 namespace quorumfs {
@@ -70,6 +71,13 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
   if (Result<void> alive = refuse_dead_commit(partition, request); !alive) {
     file_gone_counter_.Increment();
     co_return Failure(std::move(alive.error()));
+  }
+  if (const Result<void> allowed = check_repair_allows_mutation(
+          context_.cluster_view.get_map()->namespace_repair(), request);
+      !allowed) {
+    // This saves a log entry for each attempt. A mutation that has started gets its result.
+    const auto stored_result = partition.get_tables().sessions.find_result(request.session());
+    if (stored_result && !stored_result->has_value()) co_return Failure(allowed.error());
   }
   if (request.has_set_file_lock()) {
     PartitionLeader* leader = context_.find_leader(partition_id);
@@ -174,6 +182,9 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
         adds_records(mutation) &&
         (lacks_metadata_space(map, partition_id) ||
          (mutation.has_create_inode() && lacks_metadata_space(map, command.inode_partition_id()))));
+    if (map.has_namespace_repair() && changes_existing_names(mutation)) {
+      *command.mutable_namespace_repair() = map.namespace_repair();
+    }
     std::string encoded_command = encode_partition_command(command);
     Result<std::string> applied =
         co_await (is_throttled ? propose_removal(replica, std::move(encoded_command), deadline)

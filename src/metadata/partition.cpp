@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/namespace_repair_state.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/inode_operations.h"
 #include "metadata/methods.h"
 #include "metadata/reclamation_operations.h"
+#include "metadata/repair_operations.h"
 #include "metadata/retention_operations.h"
 #include "metadata/write_lease_operations.h"
 
@@ -104,6 +106,9 @@ const proto::Transaction* Partition::find_continued_transaction(const Command& c
 
 std::string Partition::apply_partition_command(const Command& command) {
   PartitionTables& tables = state_->tables;
+  if (command.has_namespace_repair()) {
+    merge_repair_state(*tables.header.mutable_namespace_repair(), command.namespace_repair());
+  }
   switch (command.command_case()) {
     case Command::kMutation:
       return apply_mutation(command);
@@ -158,6 +163,9 @@ std::string Partition::apply_partition_command(const Command& command) {
       return encode_empty_success();
     case Command::kSwapExtents:
       return encode_result(swap_extents(tables, command.swap_extents()));
+    case Command::kCorrectNamespace:
+      return encode_result(
+          correct_namespace(tables, command.correct_namespace(), command.time_ns()));
     case Command::kClearHints:
       clear_hints(tables, command.clear_hints());
       return encode_empty_success();
@@ -196,6 +204,12 @@ std::string Partition::apply_mutation(const Command& command) {
   if (!result.empty()) return result;
   if (command.lacks_space()) {
     return result = encode_failure({ErrorCode::kNoSpace, "the metadata disks are nearly full"});
+  }
+  if (const Result<void> allowed =
+          check_repair_allows_mutation(state_->tables.header.namespace_repair(), request);
+      !allowed) {
+    state_->tables.sessions.erase_result(request.session());
+    return encode_failure(allowed.error());
   }
   if (needs_transaction(request)) return begin_transaction(command);
   if (const Result<void> unleased = check_not_leased(state_->tables, request); !unleased) {

@@ -50,6 +50,7 @@ InodeIds predict_changed_inodes(const ReadLeaseGrantor& grantor, const Partition
                                 const proto::PartitionCommand& command) {
   if (command.has_mutation()) return predict_changed_inodes(grantor, command.mutation());
   if (command.has_swap_extents()) return {command.swap_extents().inode_id()};
+  if (command.has_correct_namespace()) return {command.correct_namespace().inode_id()};
   const proto::Transaction* transaction = partition.find_continued_transaction(command);
   if (transaction == nullptr) return {};
   const proto::AdvanceTransaction& advance = command.advance_transaction();

@@ -1,16 +1,25 @@
 // The methods with which `admin recover` corrects a partition.
 #pragma once
 
+#include <fmt/format.h>
+
 #include "metadata/methods.h"
 #include "proto/partition.pb.h"
 
 namespace quorumfs {
 
-// Increments the link count of a file without adding an entry. The request is a LinkInode without a
-// name, whose directory_id is its inode_id.
-// Errors: kNotFound (the inode is deleted), kNotPermitted (it is a directory), kConflict (repeat).
-inline constexpr GroupMethod<proto::MutationRequest, proto::MutationResponse> kAddMissingLink{
-    {427, "add_missing_link", Access::kNode}, Routing::kLeader};
+// Returns the name, in the root, of the directory for the inodes that a repair finds without a
+// path.
+inline std::string get_orphan_directory_name(uint64_t repair_id) {
+  return fmt::format("lost+found.{:x}", repair_id);
+}
+
+// Errors: kConflict if the request's repair is superseded or complete.
+inline constexpr GroupMethod<proto::CorrectNamespaceRequest, proto::CorrectNamespaceResponse>
+    kCorrectNamespace{{427, "correct_namespace", Access::kNode}, Routing::kLeader};
+
+inline constexpr GroupMethod<proto::Empty, proto::NamespaceStatus> kGetNamespaceStatus{
+    {429, "get_namespace_status", Access::kNode}, Routing::kAnyReplica};
 
 // Returns the coordinator's next id as branch_id. All of its branches below lowest_active_branch_id
 // are complete, at every participant.

@@ -105,11 +105,6 @@ NextStep plan_remove(const proto::Transaction& transaction) {
 
 NextStep plan_link(const proto::Transaction& transaction) {
   const proto::LinkInode& request = transaction.request().link_inode();
-  // Only kAddMissingLink accepts an empty name. Its entry exists already.
-  if (request.name().empty()) {
-    if (!transaction.steps().empty()) return std::nullopt;
-    return make_inode_step(Step::ADD_LINK, request.inode_id());
-  }
   if (transaction.steps().empty()) return make_entry_step(request.directory_id(), request.name());
   if (transaction.steps_size() > 1) return std::nullopt;
   QFS_RETURN_IF_ERROR(check_entry_absent(transaction.steps(0)));

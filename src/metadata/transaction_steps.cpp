@@ -153,19 +153,6 @@ int64_t get_entry_change_time(const proto::Transaction& transaction,
                                                                : transaction.time_ns();
 }
 
-void commit_entry(PartitionTables& tables, proto::InodeAttributes& directory, const Step& step,
-                  int64_t time_ns) {
-  if (step.has_old_entry()) add_to_entry_count(directory, step.old_entry(), -1);
-  if (step.has_new_entry()) {
-    add_to_entry_count(directory, step.new_entry(), 1);
-    tables.store.put_record(get_step_key(step), step.new_entry());
-  } else {
-    tables.store.erase(get_step_key(step));
-  }
-  directory.set_mtime_ns(time_ns);
-  directory.set_ctime_ns(time_ns);
-}
-
 void commit_open(PartitionTables& tables, proto::InodeRecord& inode,
                  const proto::Transaction& transaction) {
   const auto action = transaction.request().create_inode().existing_file_action();
@@ -264,6 +251,19 @@ void commit_steps(PartitionTables& tables, proto::Transaction& transaction) {
     commit_step(tables, transaction, step);
     tables.key_locks.unlock_key(get_step_key(step));
   }
+}
+
+void commit_entry(PartitionTables& tables, proto::InodeAttributes& directory, const Step& step,
+                  int64_t time_ns) {
+  if (step.has_old_entry()) add_to_entry_count(directory, step.old_entry(), -1);
+  if (step.has_new_entry()) {
+    add_to_entry_count(directory, step.new_entry(), 1);
+    tables.store.put_record(get_step_key(step), step.new_entry());
+  } else {
+    tables.store.erase(get_step_key(step));
+  }
+  directory.set_mtime_ns(time_ns);
+  directory.set_ctime_ns(time_ns);
 }
 
 void abort_steps(PartitionTables& tables, const StepList& steps) {

@@ -26,6 +26,10 @@ void lock_steps(PartitionTables& tables, const StepList& steps, LockOwner owner,
 void commit_steps(PartitionTables& tables, proto::Transaction& transaction);
 void abort_steps(PartitionTables& tables, const StepList& steps);
 
+// Replaces the `old_entry` of `step` with its `new_entry`, and updates `directory`.
+void commit_entry(PartitionTables& tables, proto::InodeAttributes& directory,
+                  const proto::TransactionStep& step, int64_t time_ns);
+
 inline std::string make_directory_move_lock_key() { return keys::get_tag_begin(keys::kHeaderTag); }
 
 // The key that a step on the inode locks.

@@ -74,8 +74,12 @@ def test_recovery_refuses_to_discard_a_paused_member(start_cluster):
         result = cluster.run_command("admin", "recover", 0, "--yes", check=False)
         assert result.returncode == 1 and "on node.22 do not answer" in result.stderr
 
-        result = cluster.run_command("admin", "recover", 0, "--yes", "--discard-unresponsive")
+        result = cluster.run_command("admin", "recover", 0, "--yes", "--discard-unresponsive",
+                                     check=False)
         assert "loses the acknowledged changes" in result.stderr
+        # The root has lost /tree, and 4 voters cannot store a name for its remaining directories.
+        assert result.returncode == 1 and "partition 0 is read-only" in result.stderr
+        assert cluster.run_command("ls", "/").stdout.split() == []
 
 
 def test_superseded_restore_fails_and_changes_nothing(start_cluster, tmp_path):

@@ -2,14 +2,18 @@
 
 import contextlib
 import os
+import random
 import select
+import stat
 import subprocess
 import sys
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from administration import read_file, write_file
-from known_issue import KnownIssue, check_known_issue
+from administration import read_file, run_in_threads, write_file
+from library_support import quorumfs
 from local_cluster import BUILD_DIRECTORY, wait_until
 from test_group_diagnosis import run_nodes
 from test_recovery_faults import list_member_indexes
@@ -43,22 +47,27 @@ def cluster(start_cluster):
     return start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
 
 
-def create_directory_in_partition_1(cluster, path):
+def create_directory_in_partition(cluster, path, partition_id):
     def try_create_directory():
         cluster.run_command("mkdir", path)
-        if cluster.get_report("stat", path)["inode"] % 4096 == 1:
+        if cluster.get_report("stat", path)["inode"] % 4096 == partition_id:
             return True
         cluster.run_command("rm", "-r", path)
 
     wait_until(try_create_directory)
 
 
-def lose_changes_of_partition_1(cluster, apply_changes):
+def create_directory_in_partition_1(cluster, path):
+    create_directory_in_partition(cluster, path, 1)
+
+
+def lose_changes_of_partition_1(cluster, apply_changes, prepare_recovery=lambda: None):
     member_indexes = list_member_indexes(cluster.get_report("status")["partitions"][1])
     cluster.run_command("backfill", "wait")
     cluster.kill_nodes(member_indexes[:4])
     apply_changes()
     cluster.kill_nodes(member_indexes[4:])
+    prepare_recovery()
     with run_nodes(cluster, member_indexes[:4]):
         wait_until(lambda: cluster.run_command(
             "admin", "recover", 1, "--yes", check=False).returncode == 0)
@@ -171,22 +180,137 @@ def test_read_only_recovery_fails_and_its_repetition_corrects_link_counts(cluste
             assert cluster.get_report("stat", "/frame")["size"] == 5000
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a recovery gives no orphan a name")
+def list_orphan_paths(cluster):
+    (name,) = set(cluster.run_command("ls", "/").stdout.split()) - {"shot"}
+    assert name.startswith("lost+found.")
+    return [f"/{name}/{entry}" for entry in cluster.run_command("ls", f"/{name}").stdout.split()]
+
+
 def test_file_keeps_a_name_if_a_recovery_undoes_its_new_name(cluster):
     create_directory_in_partition_1(cluster, "/shot")
-    write_file(cluster, "/frame", 5000)
+    contents = write_file(cluster, "/frame", 5000)
     lose_changes_of_partition_1(cluster, lambda: cluster.run_command("mv", "/frame", "/shot/frame"))
-    listings = [cluster.run_command("ls", path).stdout.split() for path in ["/", "/shot"]]
-    check_known_issue(any("frame" in names for names in listings), "the file has neither name")
+    (path,) = list_orphan_paths(cluster)
+    cluster.run_command("fsck")
+    client = quorumfs.FileSystem(cluster.config_path)
+    status = client.stat(os.path.dirname(path))
+    assert (status.uid, status.mode) == (0, stat.S_IFDIR | 0o700)
+    cluster.run_command("mv", path, "/shot/frame")
+    cluster.run_command("rm", "-r", os.path.dirname(path))
+    assert read_file(cluster, "/shot/frame") == contents
+    cluster.run_command("fsck")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a recovery removes no surplus name")
 def test_directory_of_a_half_undone_rename_has_one_name(cluster):
     create_directory_in_partition_1(cluster, "/shot")
     cluster.run_command("mkdir", "/shot/take")
+    contents = write_file(cluster, "/shot/take/frame", 5000)
     lose_changes_of_partition_1(cluster, lambda: cluster.run_command("mv", "/shot/take", "/take"))
-    listings = [cluster.run_command("ls", path).stdout.split() for path in ["/", "/shot"]]
-    check_known_issue(sum("take" in names for names in listings) == 1, f"listings={listings}")
+    (parent,) = (path for path in ["/", "/shot/"]
+                 if "take" in cluster.run_command("ls", path).stdout.split())
+    assert read_file(cluster, f"{parent}take/frame") == contents
+    cluster.run_command("fsck")
+
+
+def test_cycle_of_directories_gets_a_path(cluster):
+    create_directory_in_partition_1(cluster, "/outer")
+    create_directory_in_partition(cluster, "/outer/inner", 0)
+    contents = write_file(cluster, "/outer/inner/frame", 5000)
+
+    def swap_directories():
+        cluster.run_command("mv", "/outer/inner", "/inner")
+        cluster.run_command("mv", "/outer", "/inner/outer")
+        cluster.run_command("mv", "/inner", "/shot/inner")
+
+    create_directory_in_partition_1(cluster, "/shot")
+    lose_changes_of_partition_1(cluster, swap_directories)
+    cluster.run_command("fsck")
+    (path,) = list_orphan_paths(cluster)
+    if "inner" in cluster.run_command("ls", path).stdout.split():
+        path += "/inner"
+    assert read_file(cluster, f"{path}/frame") == contents
+
+
+def test_recovery_lowers_a_link_count_and_keeps_an_open_file_deleted(cluster):
+    create_directory_in_partition_1(cluster, "/shot")
+    for path in ["/linked", "/deleted"]:
+        write_file(cluster, path, 5000)
+    cluster.run_command("mv", "/deleted", "/shot/deleted")
+    client = quorumfs.FileSystem(cluster.config_path)
+    with client.open("/shot/deleted", "rb"):
+        def change_links():
+            client.link("/linked", "/shot/linked")
+            client.unlink("/shot/deleted")
+
+        lose_changes_of_partition_1(cluster, change_links)
+        cluster.run_command("fsck")
+        assert client.stat("/linked").link_count == 1
+        assert cluster.run_command("ls", "/shot").stdout.split() == []
+
+
+def test_link_counts_are_exact_after_repairs_beside_renames_and_creations(cluster):
+    create_directory_in_partition_1(cluster, "/shot")
+    client = quorumfs.FileSystem(cluster.config_path)
+    for index in range(32):
+        client.open(f"/shot/old{index}", "wb").close()
+
+    def rename_files():
+        for index in range(32):
+            client.rename(f"/shot/old{index}", f"/new{index}")
+
+    def change_names(index, stop):
+        paths = [f"/new{index}", f"/shot/new{index}"]
+        while not stop.wait(random.random() * 0.01):
+            with contextlib.suppress(OSError):
+                client.rename(*paths)
+                if index == 0:
+                    client.mkdir(f"{paths[0]}.{uuid.uuid4().hex}")
+            paths.reverse()
+
+    with contextlib.ExitStack() as stack:
+        def start_changes():
+            stack.enter_context(run_in_threads(change_names, range(32)))
+
+        lose_changes_of_partition_1(cluster, rename_files, prepare_recovery=start_changes)
+        for _ in range(5):
+            recover_group(cluster, 1)
+    cluster.run_command("fsck")
+    assert [client.stat(f"/shot/old{index}").link_count for index in range(32)] == [2] * 32
+    assert not any(name.startswith("lost+found") for name in client.listdir("/"))
+
+
+@pytest.mark.parametrize("resolution", ["repetition", "skip", "restore"])
+def test_removals_are_refused_while_the_repair_is_pending(cluster, tmp_path, resolution):
+    create_directory_in_partition_1(cluster, "/shot")
+    contents = write_file(cluster, "/shot/frame", 5000)
+    write_file(cluster, "/scratch", 1)
+    cluster.run_command("admin", "backup", tmp_path / "first")
+    other_indexes = list_member_indexes(cluster.get_report("status")["partitions"][0])
+    # The command leaves the repair to a recovery of partition 0, whose members return instead.
+    lose_changes_of_partition_1(cluster, lambda: cluster.run_command("mv", "/shot/frame", "/frame"),
+                                prepare_recovery=lambda: cluster.kill_nodes(other_indexes))
+    client = quorumfs.FileSystem(cluster.config_path)
+    with ThreadPoolExecutor(4) as executor:
+        backup = executor.submit(cluster.run_command, "admin", "backup", tmp_path / "second",
+                                 check=False)
+        removals = [executor.submit(client.unlink, "/shot/frame"),
+                    executor.submit(client.unlink, "/frame"),
+                    executor.submit(client.rename, "/scratch", "/frame")]
+        for removal in removals:
+            with pytest.raises(OSError, match="admin recover"):
+                removal.result()
+        assert "has not corrected the link counts" in backup.result().stderr
+        with client.open("/shot/log", "wb") as file:
+            file.write(b"record")
+    status = cluster.get_report("status")
+    assert not status["is_writable"] and "admin recover 1 --yes" in status["problems"][0]
+
+    cluster.run_command("admin", *{"repetition": ["recover", 1],
+                                   "skip": ["recover", 1, "--skip-repair"],
+                                   "restore": ["restore", tmp_path / "first"]}[resolution], "--yes")
+    cluster.run_command("rm", "/frame" if resolution == "repetition" else "/scratch")
+    assert read_file(cluster, "/shot/frame") == contents
+    assert bool(cluster.get_report("fsck", check=False)["problems"]) == (resolution == "skip")
 
 
 def test_backup_of_a_returned_file_is_refused_until_a_reclamation(start_cluster, tmp_path):

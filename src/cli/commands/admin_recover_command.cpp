@@ -14,6 +14,9 @@ class AdminRecoverCommand final : public ClusterCommand {
     app.add_flag("--yes", is_confirmed_, "Confirm that the missing members will never return");
     app.add_flag("--discard-unresponsive", discards_unresponsive_members_,
                  "For a partition: also discard members that may be running but do not answer");
+    app.add_flag("--skip-repair", skips_repair_,
+                 "For a partition: allow removals without correcting names and link counts. "
+                 "Removing one name can then delete a file that has another");
     app.add_option("--new-node", new_node_address_,
                    "For the controller: host:port of a metadata node that has not joined yet");
   }
@@ -47,15 +50,19 @@ class AdminRecoverCommand final : public ClusterCommand {
       // An earlier command may have recovered the partition without correcting the link counts.
       if (has_error(recovered, ErrorCode::kBusy) &&
           cluster.view.find_group(group_id)->lineage() != 0) {
+        if (skips_repair_) co_return co_await skip_link_count_repair(cluster);
         fmt::print(stderr, "Checking only the link counts, because {}.\n",
                    recovered.error().message);
         co_return co_await finish_recovery(cluster, group_id);
       }
       if (!recovered) co_return recovered;
-      if (const auto other_id = co_await find_unrecovered_partition(cluster, group_id)) {
+      if (skips_repair_) {
+        QFS_CO_RETURN_IF_ERROR(co_await skip_link_count_repair(cluster));
+      } else if (const auto other_id = co_await find_unrecovered_partition(cluster, group_id)) {
         fmt::print(stderr,
                    "Partition {} has no leader either. Its recovery corrects the link counts; if "
-                   "its members return instead, repeat this command.\n",
+                   "its members return instead, repeat this command. Until then, removals, renames "
+                   "and hard links are refused.\n",
                    *other_id);
       } else {
         QFS_CO_RETURN_IF_ERROR(co_await finish_recovery(cluster, group_id));
@@ -66,10 +73,11 @@ class AdminRecoverCommand final : public ClusterCommand {
   }
 
   static Task<Result<void>> finish_recovery(ClusterConnection& cluster, PartitionId partition_id) {
-    const Result<void> repaired = co_await repair_link_counts(cluster);
+    const Result<void> repaired = co_await repair_link_counts(cluster, partition_id);
     if (repaired) co_return {};
     co_return make_error(ErrorCode::kUnavailable,
-                         "the link counts are not corrected: {}. Keep jobs stopped, and repeat "
+                         "the link counts are not corrected: {}. Removals, renames and hard links "
+                         "may be refused until you repeat "
                          "`quorumfs admin recover {} --yes` once all partitions are writable",
                          repaired.error().message, partition_id);
   }
@@ -77,6 +85,7 @@ class AdminRecoverCommand final : public ClusterCommand {
   std::string group_text_;
   std::string new_node_address_;
   bool is_confirmed_ = false;
+  bool skips_repair_ = false;
   bool discards_unresponsive_members_ = false;
 };
 

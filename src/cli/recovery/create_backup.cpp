@@ -51,6 +51,9 @@ class BackupCreation {
     QFS_CO_ASSIGN_OR_RETURN(const proto::MapVersionResponse retained,
                             co_await retain_data(retention_seconds, /*follows_snapshots=*/false));
     has_retention_ = true;
+    const uint64_t completed_repair_id =
+        cluster_.view.get_map()->namespace_repair().completed_repair_id();
+    QFS_CO_RETURN_IF_ERROR(check_no_later_repair(completed_repair_id));
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_nodes(
         cluster_, kLeaderTimeout, [&](const NodeObservations& observations) {
           return choose_sources(observations, retained.map_version());
@@ -71,6 +74,7 @@ class BackupCreation {
     QFS_CO_RETURN_IF_ERROR(writer_.write_record(header));
     // New epochs may have started meanwhile, and the retention must cover their segments.
     QFS_CO_RETURN_IF_ERROR(co_await retain_data(retention_seconds, /*follows_snapshots=*/true));
+    QFS_CO_RETURN_IF_ERROR(check_no_later_repair(completed_repair_id));
     // A snapshot expires when it is not read, so all are read at the same time.
     QFS_CO_RETURN_IF_ERROR(co_await run_step(&BackupCreation::copy_snapshot));
     QFS_CO_RETURN_IF_ERROR(reference_check_.check_references());
@@ -79,6 +83,13 @@ class BackupCreation {
                                                      kGetDeletionConstraints));
     if (is_backup_retained(constraints.backup_retention(), backup_id_)) co_return writer_.finish();
     co_return make_error(ErrorCode::kConflict, "the retention ended while the snapshots were read");
+  }
+
+  // A restore would allow removals although the backup's link counts may be wrong.
+  Result<void> check_no_later_repair(uint64_t completed_repair_id) const {
+    if (cluster_.view.get_map()->namespace_repair().repair_id() == completed_repair_id) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "`quorumfs admin recover` has not corrected the link counts");
   }
 
   Task<Result<proto::MapVersionResponse>> retain_data(uint64_t retention_seconds,

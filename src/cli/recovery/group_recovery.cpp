@@ -2,10 +2,12 @@
 
 #include <fmt/ranges.h>
 
+#include "cli/recovery/link_count_repair.h"
 #include "cli/recovery/recovery_survey.h"
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
+#include "cluster/namespace_repair_state.h"
 #include "controller/controller.h"
 #include "controller/methods.h"
 #include "io/run_all_to_completion.h"
@@ -21,6 +23,7 @@ namespace {
 constexpr uint64_t kVersionMargin = 1'000'000;
 constexpr Epoch kEpochMargin = 100;
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kRepairStateTimeout = 2s;
 
 std::string format_node_names(const ClusterView& view, const std::vector<NodeId>& node_ids) {
   std::vector<std::string> names;
@@ -101,6 +104,10 @@ Task<Result<void>> start_new_lineage(ClusterConnection& cluster, PartitionId par
   fmt::print(stderr, "Continuing partition {} from {}. {}.\n", partition_id,
              get_node_name(cluster.view, replicas.front().peer.node_id),
              describe_missing_members(cluster.view, survey));
+  // The other partitions must refuse removals before an old name returns. One that has no leader
+  // or is read-only learns the state from the map.
+  std::ignore = co_await distribute_repair_state(
+      cluster, cluster.view.get_map()->namespace_repair(), kRepairStateTimeout, partition_id);
   proto::RecoverGroupRequest request;
   request.set_group_id(partition_id);
   request.set_first_command(encode_fence_command(announced.epoch()));
@@ -219,6 +226,10 @@ Task<Result<void>> recover_controller(ClusterConnection& cluster, std::string ne
   map.set_epoch(map.epoch() + kEpochMargin);
   // Those versions may have announced a rollback.
   map.set_rollback_epoch(map.epoch());
+  // They may also have started a repair, whose id the partitions have stored.
+  proto::NamespaceRepairState& repair = *map.mutable_namespace_repair();
+  if (!is_repair_pending(repair)) repair.set_completed_repair_id(make_lineage(map.version()));
+  repair.set_repair_id(make_lineage(map.version()));
   proto::GroupRecord group;
   group.set_group_id(kControllerGroupId);
   group.set_lineage(make_lineage(map.version(), cluster.loop.get_random()));

@@ -1,121 +1,219 @@
 #include "cli/recovery/link_count_repair.h"
 
+#include <absl/strings/escaping.h>
 #include <sys/stat.h>
 
+#include "cli/recovery/correction_plan.h"
 #include "cli/recovery/group_replicas.h"
 #include "cli/recovery/orphaned_branches.h"
+#include "controller/methods.h"
+#include "io/concurrent_loop.h"
 #include "maintenance/operations/partition_check.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/repair_methods.h"
+#include "replication/lineage.h"
 
 namespace quorumfs {
 namespace {
 
-using LinkCountsByInode = std::map<InodeId, uint32_t>;
-
-// One scan can see both names of a concurrent rename, so only what all scans find is corrected.
-constexpr int kScanCount = 3;
-constexpr Duration kScanDelay = 500ms;
 constexpr int kScanAttemptCount = 3;
-constexpr Duration kLinkTimeout = 15s;
-constexpr Duration kRetryDelay = 20ms;
+constexpr size_t kConcurrentCorrectionCount = 32;
 
-Task<Result<LinkCountsByInode>> attempt_scan(ClusterConnection& cluster) {
-  NamespaceCheck names;
-  const CheckSuspects suspects;
-  std::atomic<uint64_t> scanned_inode_count = 0;
-  const auto add_partition = [&](PartitionId id) -> Task<Result<void>> {
-    QFS_CO_ASSIGN_OR_RETURN(
-        PartitionFindings findings,
-        co_await check_partition(cluster.group_client, id, suspects, scanned_inode_count));
-    names.merge_inodes(std::move(findings.names), suspects.inode_ids);
-    co_return {};
-  };
-  QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(cluster.view, add_partition));
-  co_return names.count_missing_links();
+// The result is above the ids in the map, and differs from that of a concurrent command.
+uint64_t make_repair_id(ClusterConnection& cluster) {
+  return make_lineage(cluster.view.get_map()->version() + 1, cluster.loop.get_random());
 }
 
-Task<Result<LinkCountsByInode>> scan_missing_links(ClusterConnection& cluster) {
-  for (int attempt = 1;; ++attempt) {
-    Result<LinkCountsByInode> counts = co_await attempt_scan(cluster);
-    if (counts || attempt == kScanAttemptCount) co_return counts;
-  }
-}
+class NamespaceRepair {
+ public:
+  explicit NamespaceRepair(ClusterConnection& cluster) : cluster_(cluster) {}
 
-Task<Result<void>> add_missing_link(ClusterConnection& cluster, InodeId inode_id,
-                                    uint32_t link_index) {
-  proto::MutationRequest request;
-  request.mutable_link_inode()->set_inode_id(inode_id);
-  request.mutable_link_inode()->set_directory_id(inode_id);
-  // Concurrent commands derive the same session, so they add each link once.
-  proto::SessionHeader& session = *request.mutable_session();
-  session.set_client_id(inode_id);
-  session.set_epoch(cluster.view.get_map()->epoch());
-  session.set_lowest_unresolved_sequence(uint64_t{cluster.view.get_map()->rollback_epoch()} << 32);
-  session.set_sequence(session.lowest_unresolved_sequence() + link_index);
-  const Deadline deadline = cluster.get_deadline(kLinkTimeout);
-  while (true) {
-    const Result<proto::MutationResponse> response = co_await call_partition(
-        cluster.group_client, get_inode_partition(inode_id), kAddMissingLink, request);
-    if (response) {
-      fmt::print(stderr, "Raised the link count of inode {} to {}.\n", inode_id,
-                 response->attributes().link_count());
-      co_return {};
+  Task<Result<void>> run(PartitionId partition_id) {
+    QFS_CO_ASSIGN_OR_RETURN(std::set<PartitionId> read_only_ids,
+                            co_await list_read_only_partitions(
+                                cluster_, list_all_partitions(*cluster_.view.get_map())));
+    if (!read_only_ids.empty()) {
+      QFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(cluster_, read_only_ids));
+      QFS_CO_ASSIGN_OR_RETURN(read_only_ids,
+                              co_await list_read_only_partitions(cluster_, read_only_ids));
     }
-    // A lost inode or a directory, both of which `fsck` reports.
-    if (has_error(response, ErrorCode::kNotFound) || has_error(response, ErrorCode::kNotPermitted))
-      co_return {};
-    if (cluster.loop.get_time() >= deadline) co_return Failure(response.error());
-    co_await cluster.loop.sleep_for(kRetryDelay);
-  }
-}
-
-// Succeeds if add_missing_link() would change nothing, because the inode is lost or a directory.
-Task<Result<void>> check_read_only_inode(ClusterConnection& cluster, InodeId inode_id) {
-  const PartitionId partition_id = get_inode_partition(inode_id);
-  proto::ScanInodesRequest request;
-  request.set_start_inode_id(inode_id);
-  request.set_limit(1);
-  QFS_CO_ASSIGN_OR_RETURN(
-      const proto::ScanInodesResponse page,
-      co_await query_partition(cluster.group_client, partition_id, kScanInodes, request));
-  if (page.inodes().empty() || page.inodes(0).inode_id() != inode_id ||
-      S_ISDIR(page.inodes(0).mode())) {
+    state_.set_repair_id(make_repair_id(cluster_));
+    state_.set_partition_id(partition_id);
+    QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster_, kUpdateNamespaceRepair, state_));
+    if (read_only_ids.empty()) {
+      QFS_CO_RETURN_IF_ERROR(co_await correct_all_inodes());
+    } else {
+      QFS_CO_RETURN_IF_ERROR(co_await check_no_correction_needed(*read_only_ids.begin()));
+    }
+    state_.set_completed_repair_id(state_.repair_id());
+    QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster_, kUpdateNamespaceRepair, state_));
     co_return {};
   }
-  co_return make_error(ErrorCode::kUnavailable, "partition {} is read-only", partition_id);
-}
+
+ private:
+  Task<Result<void>> correct_all_inodes() {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await distribute_repair_state(cluster_, state_, kRecoveryRequestTimeout));
+    QFS_CO_RETURN_IF_ERROR(co_await fetch_statuses());
+    // This waits for every transaction that has started. Only creations start afterwards, so the
+    // names of the inodes below each inode_id_limit are constant during the scan.
+    QFS_CO_RETURN_IF_ERROR(co_await abort_orphaned_branches(cluster_));
+    QFS_CO_ASSIGN_OR_RETURN(const CorrectionPlan plan, co_await scan_and_plan_corrections());
+    auto next_correction = plan.begin();
+    co_return co_await run_until_error(plan.size(), kConcurrentCorrectionCount, [&](size_t) {
+      const auto& [inode_id, correction] = *next_correction++;
+      return apply_correction(inode_id, correction);
+    });
+  }
+
+  // A read-only partition can neither finish a transaction nor be corrected.
+  Task<Result<void>> check_no_correction_needed(PartitionId read_only_id) {
+    QFS_CO_RETURN_IF_ERROR(co_await fetch_statuses());
+    if (std::ranges::none_of(statuses_, &proto::NamespaceStatus::has_unfinished_transactions)) {
+      QFS_CO_ASSIGN_OR_RETURN(const CorrectionPlan plan, co_await scan_and_plan_corrections());
+      if (plan.empty()) co_return {};
+    }
+    co_return make_error(ErrorCode::kUnavailable, "partition {} is read-only", read_only_id);
+  }
+
+  Task<Result<void>> fetch_statuses() {
+    const auto fetch_status = [&](PartitionId id) -> Task<Result<void>> {
+      QFS_CO_ASSIGN_OR_RETURN(statuses_[id], co_await cluster_.group_client.call(
+                                                 id, kGetNamespaceStatus, {},
+                                                 cluster_.get_deadline(kRecoveryRequestTimeout),
+                                                 {.is_read_only = true}));
+      co_return {};
+    };
+    co_return co_await run_for_all_partitions(cluster_.view, fetch_status);
+  }
+
+  Task<Result<void>> scan_names() {
+    names_ = {};
+    const CheckSuspects suspects;
+    std::atomic<uint64_t> scanned_inode_count = 0;
+    const auto add_partition = [&](PartitionId id) -> Task<Result<void>> {
+      QFS_CO_ASSIGN_OR_RETURN(
+          PartitionFindings findings,
+          co_await check_partition(cluster_.group_client, id, suspects, scanned_inode_count));
+      names_.merge_inodes(std::move(findings.names), suspects.inode_ids);
+      co_return {};
+    };
+    co_return co_await run_for_all_partitions(cluster_.view, add_partition);
+  }
+
+  Task<Result<CorrectionPlan>> scan_and_plan_corrections() {
+    Result<void> scanned = co_await scan_names();
+    for (int attempt = 1; !scanned && attempt < kScanAttemptCount; ++attempt) {
+      scanned = co_await scan_names();
+    }
+    QFS_CO_RETURN_IF_ERROR(std::move(scanned));
+    CorrectionPlan plan = plan_corrections(names_.get_inodes());
+    std::erase_if(plan, [&](const auto& element) { return is_new_inode(element.first); });
+    for (const auto& [inode_id, state] : names_.get_inodes()) {
+      if (state.inode || is_new_inode(inode_id)) continue;
+      QFS_CO_RETURN_IF_ERROR(co_await plan_unmatched_entries(inode_id, state, plan));
+    }
+    co_return plan;
+  }
+
+  bool is_new_inode(InodeId inode_id) const {
+    return inode_id >= statuses_.at(get_inode_partition(inode_id)).inode_id_limit();
+  }
+
+  // The scan discards a file once it has found as many entries as links, so `state` has only the
+  // further ones. The entries of a lost inode stay, so that `fsck` reports the loss.
+  Task<Result<void>> plan_unmatched_entries(InodeId inode_id,
+                                            const NamespaceCheck::InodeState& state,
+                                            CorrectionPlan& plan) {
+    proto::ScanInodesRequest request;
+    request.set_start_inode_id(inode_id);
+    request.set_limit(1);
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::ScanInodesResponse page,
+        co_await query_partition(cluster_.group_client, get_inode_partition(inode_id), kScanInodes,
+                                 request));
+    if (page.inodes().empty() || page.inodes(0).inode_id() != inode_id) co_return {};
+    if (page.inodes(0).link_count() == 0) {
+      plan[inode_id].surplus_entries = state.list_entries();
+    } else {
+      plan[inode_id].link_count = page.inodes(0).link_count() + state.entry_count;
+    }
+    co_return {};
+  }
+
+  Task<Result<void>> apply_correction(InodeId inode_id, InodeCorrection correction) {
+    proto::CorrectNamespaceRequest request;
+    *request.mutable_state() = state_;
+    request.set_inode_id(inode_id);
+    for (const NamespaceCheck::EntryFields& entry : correction.surplus_entries) {
+      request.mutable_surplus_entry()->set_directory_id(entry.directory_id);
+      request.mutable_surplus_entry()->set_name(entry.name);
+      QFS_CO_RETURN_IF_ERROR(co_await send_correction(entry.directory_id, request));
+      fmt::print(stderr, "Removed the surplus name \"{}\" of inode {} from {}.\n",
+                 absl::CHexEscape(entry.name), inode_id, names_.get_path(entry.directory_id));
+    }
+    if (correction.is_orphan) {
+      request.set_orphan_file_type(correction.file_type);
+      QFS_CO_ASSIGN_OR_RETURN(const proto::CorrectNamespaceResponse response,
+                              co_await send_correction(kRootInodeId, request));
+      if (S_ISDIR(correction.file_type)) correction.parent_id = response.orphan_directory_id();
+      fmt::print(stderr, "Inode {0} had no path, and is now /{1}/{0}.\n", inode_id,
+                 get_orphan_directory_name(state_.repair_id()));
+    }
+    if (correction.parent_id != 0) {
+      request.set_parent_id(correction.parent_id);
+      QFS_CO_RETURN_IF_ERROR(co_await send_correction(inode_id, request));
+    }
+    if (correction.link_count != 0) {
+      request.set_link_count(correction.link_count);
+      QFS_CO_RETURN_IF_ERROR(co_await send_correction(inode_id, request));
+      fmt::print(stderr, "Set the link count of {} (inode {}) to {}.\n", names_.get_path(inode_id),
+                 inode_id, correction.link_count);
+    }
+    co_return {};
+  }
+
+  Task<Result<proto::CorrectNamespaceResponse>> send_correction(
+      InodeId routing_inode_id, const proto::CorrectNamespaceRequest& request) {
+    return cluster_.group_client.call(get_inode_partition(routing_inode_id), kCorrectNamespace,
+                                      request, cluster_.get_deadline(kRecoveryRequestTimeout),
+                                      {.is_long_running = true});
+  }
+
+  ClusterConnection& cluster_;
+  proto::NamespaceRepairState state_;
+  // By partition.
+  std::vector<proto::NamespaceStatus> statuses_{cluster_.view.get_map()->partition_count()};
+  NamespaceCheck names_;
+};
 
 }  // namespace
 
-Task<Result<void>> repair_link_counts(ClusterConnection& cluster) {
-  QFS_CO_ASSIGN_OR_RETURN(
-      const std::set<PartitionId> read_only_ids,
-      co_await list_read_only_partitions(cluster, list_all_partitions(*cluster.view.get_map())));
-  // The locks of orphaned branches block the scan.
-  if (read_only_ids.empty()) QFS_CO_RETURN_IF_ERROR(co_await abort_orphaned_branches(cluster));
-  QFS_CO_ASSIGN_OR_RETURN(LinkCountsByInode missing_counts, co_await scan_missing_links(cluster));
-  for (int scan_index = 1; scan_index < kScanCount && !missing_counts.empty(); ++scan_index) {
-    co_await cluster.loop.sleep_for(kScanDelay);
-    QFS_CO_ASSIGN_OR_RETURN(LinkCountsByInode new_counts, co_await scan_missing_links(cluster));
-    for (auto& [inode_id, count] : missing_counts) count = std::min(count, new_counts[inode_id]);
-    std::erase_if(missing_counts, [](const auto& entry) { return entry.second == 0; });
-  }
-  Result<void> outcome;
-  for (const auto& [inode_id, count] : missing_counts) {
-    if (read_only_ids.contains(get_inode_partition(inode_id))) {
-      if (outcome) outcome = co_await check_read_only_inode(cluster, inode_id);
-      continue;
-    }
-    // In descending order, a repeated command uses only the indexes that have not succeeded.
-    for (uint32_t remaining_count = count; remaining_count > 0; --remaining_count) {
-      Result<void> result = co_await add_missing_link(cluster, inode_id, remaining_count - 1);
-      if (result) continue;
-      outcome = std::move(result);
-      break;
-    }
-  }
-  co_return outcome;
+Task<Result<void>> distribute_repair_state(ClusterConnection& cluster,
+                                           proto::NamespaceRepairState state, Duration timeout,
+                                           std::optional<PartitionId> skipped_id) {
+  proto::CorrectNamespaceRequest request;
+  *request.mutable_state() = std::move(state);
+  const auto send_state = [&](PartitionId id) -> Task<Result<void>> {
+    if (id == skipped_id) co_return {};
+    QFS_CO_RETURN_IF_ERROR(co_await cluster.group_client.call(
+        id, kCorrectNamespace, request, cluster.get_deadline(timeout), {.is_long_running = true}));
+    co_return {};
+  };
+  co_return co_await run_for_all_partitions(cluster.view, send_state);
+}
+
+Task<Result<void>> repair_link_counts(ClusterConnection& cluster, PartitionId partition_id) {
+  co_return co_await NamespaceRepair(cluster).run(partition_id);
+}
+
+Task<Result<void>> skip_link_count_repair(ClusterConnection& cluster) {
+  proto::NamespaceRepairState state;
+  state.set_repair_id(make_repair_id(cluster));
+  state.set_completed_repair_id(state.repair_id());
+  QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster, kUpdateNamespaceRepair, state));
+  fmt::print(stderr, "Names and link counts are not corrected. Run `quorumfs fsck`.\n");
+  co_return {};
 }
 
 }  // namespace quorumfs

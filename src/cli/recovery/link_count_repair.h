@@ -1,14 +1,24 @@
-// A recovery can return a name whose removal was one half of a rename. The file then has more names
-// than links, and the removal of one name would delete it.
+// A recovery can undo one half of a transaction. An inode then has too many or too few names, and
+// the removal of one name could delete a file that has another.
 #pragma once
 
 #include "cli/cluster_command.h"
 
 namespace quorumfs {
 
-// Aborts orphaned branches, scans all partitions, and raises the link count of each file to its
-// number of names. It changes no entry and lowers no count, and can be repeated.
-// Errors: kUnavailable if a partition does not answer, or is read-only and needs a correction.
-Task<Result<void>> repair_link_counts(ClusterConnection& cluster);
+// Stores `state` in each partition but `skipped_id`, so that it also binds leaders with an old map.
+Task<Result<void>> distribute_repair_state(ClusterConnection& cluster,
+                                           proto::NamespaceRepairState state, Duration timeout,
+                                           std::optional<PartitionId> skipped_id = std::nullopt);
+
+// Has all partitions refuse changes of existing names, aborts orphaned branches, scans the
+// namespace, applies plan_corrections() and ends the refusal. It supersedes any earlier repair, and
+// after a failure the refusal can last until the next. `partition_id` is for the advice of
+// `status`. Errors: kUnavailable if a partition does not answer, or is read-only while anything is
+// left to do; kConflict if it is superseded.
+Task<Result<void>> repair_link_counts(ClusterConnection& cluster, PartitionId partition_id);
+
+// Ends the refusal without a correction.
+Task<Result<void>> skip_link_count_repair(ClusterConnection& cluster);
 
 }  // namespace quorumfs

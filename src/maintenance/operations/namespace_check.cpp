@@ -6,23 +6,31 @@
 
 namespace quorumfs {
 
+void NamespaceCheck::InodeState::add_entry(EntryFields entry) {
+  if (entry_count++ > 0) earlier_entries.push_back(std::move(last_entry));
+  last_entry = std::move(entry);
+}
+
+std::vector<NamespaceCheck::EntryFields> NamespaceCheck::InodeState::list_entries() const {
+  std::vector<EntryFields> entries = earlier_entries;
+  if (entry_count > 0) entries.push_back(last_entry);
+  return entries;
+}
+
 void NamespaceCheck::add_inode(const proto::InodeAttributes& inode) {
   inodes_[inode.inode_id()].inode =
       InodeFields{inode.mode() & S_IFMT, inode.link_count(), inode.parent_id(), inode.ctime_ns()};
 }
 
 void NamespaceCheck::add_entry(InodeId directory_id, const proto::DirectoryEntry& entry) {
-  InodeState& state = inodes_[entry.inode_id()];
-  ++state.entry_count;
-  state.last_entry = {entry.file_type(), directory_id, entry.name()};
+  inodes_[entry.inode_id()].add_entry({entry.file_type(), directory_id, entry.name()});
 }
 
 void NamespaceCheck::merge_inodes(NamespaceCheck other, const std::set<InodeId>& kept_inodes) {
   for (auto& [inode_id, other_state] : other.inodes_) {
     InodeState& state = inodes_[inode_id];
     if (other_state.inode) state.inode = other_state.inode;
-    if (other_state.entry_count > 0) state.last_entry = std::move(other_state.last_entry);
-    state.entry_count += other_state.entry_count;
+    for (EntryFields& entry : other_state.list_entries()) state.add_entry(std::move(entry));
     if (state.inode && !S_ISDIR(state.inode->file_type) && is_consistent(inode_id, state) &&
         !kept_inodes.contains(inode_id)) {
       inodes_.erase(inode_id);
@@ -52,15 +60,6 @@ void NamespaceCheck::report_problems(ConsistencyReport& report) const {
       add_problem("unreachable_directory", "no path leads from the root to the directory");
     }
   }
-}
-
-std::map<InodeId, uint32_t> NamespaceCheck::count_missing_links() const {
-  std::map<InodeId, uint32_t> missing_counts;
-  for (const auto& [inode_id, state] : inodes_) {
-    const uint32_t link_count = state.inode ? state.inode->link_count : 0;
-    if (state.entry_count > link_count) missing_counts[inode_id] = state.entry_count - link_count;
-  }
-  return missing_counts;
 }
 
 std::string NamespaceCheck::get_path(InodeId inode_id) const {

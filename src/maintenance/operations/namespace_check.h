@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "common/ids.h"
 #include "maintenance/operations/consistency_report.h"
@@ -13,20 +14,6 @@ namespace quorumfs {
 // Compares directory entries with inodes, which may be added in any order.
 class NamespaceCheck {
  public:
-  // Call it once for each inode.
-  void add_inode(const proto::InodeAttributes& inode);
-  void add_entry(InodeId directory_id, const proto::DirectoryEntry& entry);
-  // Adds the contents of `other`. Forgets each file whose inode and entries agree then, unless it
-  // is in `kept_inodes`.
-  void merge_inodes(NamespaceCheck other, const std::set<InodeId>& kept_inodes);
-  void report_problems(ConsistencyReport& report) const;
-  // Returns by how many entries each inode exceeds its link count. An absent inode has no links.
-  std::map<InodeId, uint32_t> count_missing_links() const;
-
-  // Returns the path, with C escapes, of an inode that has not been forgotten.
-  std::string get_path(InodeId inode_id) const;
-
- private:
   struct InodeFields {
     uint32_t file_type = 0;
     uint32_t link_count = 0;
@@ -44,12 +31,31 @@ class NamespaceCheck {
     std::optional<InodeFields> inode;
     uint32_t entry_count = 0;
     EntryFields last_entry;
+    std::vector<EntryFields> earlier_entries;
+
+    void add_entry(EntryFields entry);
+    std::vector<EntryFields> list_entries() const;
   };
 
+  using InodeStates = std::map<InodeId, InodeState>;
+
+  // Call it once for each inode.
+  void add_inode(const proto::InodeAttributes& inode);
+  void add_entry(InodeId directory_id, const proto::DirectoryEntry& entry);
+  // Adds the contents of `other`. Forgets each file whose inode and entries agree then, unless it
+  // is in `kept_inodes`.
+  void merge_inodes(NamespaceCheck other, const std::set<InodeId>& kept_inodes);
+  void report_problems(ConsistencyReport& report) const;
+  const InodeStates& get_inodes() const { return inodes_; }
+
+  // Returns the path, with C escapes, of an inode that has not been forgotten.
+  std::string get_path(InodeId inode_id) const;
+
+ private:
   static bool is_consistent(InodeId inode_id, const InodeState& state);
   bool is_below_cycle(InodeId directory_id) const;
 
-  std::map<InodeId, InodeState> inodes_;
+  InodeStates inodes_;
 };
 
 }  // namespace quorumfs

@@ -1,0 +1,24 @@
+// From a recovery until the end of its repair, no partition starts a removal, rename or hard link.
+#pragma once
+
+#include <algorithm>
+
+#include "proto/namespace_repair.pb.h"
+
+namespace quorumfs {
+
+inline bool is_repair_pending(const proto::NamespaceRepairState& state) {
+  return state.repair_id() > state.completed_repair_id();
+}
+
+// Keeps the higher of each id.
+inline void merge_repair_state(proto::NamespaceRepairState& state,
+                               const proto::NamespaceRepairState& other) {
+  if (other.repair_id() > state.repair_id()) {
+    state.set_repair_id(other.repair_id());
+    state.set_partition_id(other.partition_id());
+  }
+  state.set_completed_repair_id(std::max(state.completed_repair_id(), other.completed_repair_id()));
+}
+
+}  // namespace quorumfs

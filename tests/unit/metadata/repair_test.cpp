@@ -1,0 +1,58 @@
+#include "test_partition.h"
+
+namespace quorumfs {
+namespace {
+
+proto::NamespaceRepairState make_repair_state(uint64_t repair_id, uint64_t completed_repair_id) {
+  proto::NamespaceRepairState state;
+  state.set_repair_id(repair_id);
+  state.set_completed_repair_id(completed_repair_id);
+  return state;
+}
+
+class RepairTest : public PartitionTest {
+ protected:
+  Result<proto::CorrectNamespaceResponse> set_link_count(uint64_t repair_id, uint32_t link_count) {
+    proto::PartitionCommand command;
+    proto::CorrectNamespaceRequest& request = *command.mutable_correct_namespace();
+    *request.mutable_state() = make_repair_state(repair_id, 0);
+    request.set_inode_id(file.inode_id());
+    request.set_link_count(link_count);
+    return apply<proto::CorrectNamespaceResponse>(command);
+  }
+
+  Result<proto::MutationResponse> remove_file(const proto::NamespaceRepairState& proposer_state) {
+    proto::PartitionCommand command;
+    *command.mutable_namespace_repair() = proposer_state;
+    proto::MutationRequest& request = *command.mutable_mutation();
+    request.mutable_session()->set_client_id(kClientId + 1);
+    request.mutable_session()->set_sequence(1);
+    request.mutable_remove_entry()->set_directory_id(kRootInodeId);
+    request.mutable_remove_entry()->set_name("file");
+    return apply<proto::MutationResponse>(command);
+  }
+};
+
+TEST_F(RepairTest, RemovalFromALeaderWithAnOldMapIsRefusedUntilTheRepairCompletes) {
+  ASSERT_TRUE(is_ok(set_link_count(20, 1)));
+  restart();
+  EXPECT_TRUE(has_error(remove_file(make_repair_state(10, 10)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(is_ok(look_up(kRootInodeId, "file")));
+  EXPECT_TRUE(is_ok(remove_file(make_repair_state(20, 20))));
+}
+
+TEST_F(RepairTest, RepeatedRemovalGetsItsResultDuringARepair) {
+  ASSERT_TRUE(is_ok(remove_file({})));
+  EXPECT_TRUE(is_ok(remove_file(make_repair_state(20, 0))));
+}
+
+TEST_F(RepairTest, CorrectionOfASupersededOrCompletedRepairIsRefused) {
+  ASSERT_TRUE(is_ok(set_link_count(20, 2)));
+  EXPECT_TRUE(has_error(set_link_count(10, 3), ErrorCode::kConflict));
+  ASSERT_TRUE(is_ok(remove_file(make_repair_state(20, 20))));
+  EXPECT_TRUE(has_error(set_link_count(20, 2), ErrorCode::kConflict));
+  EXPECT_EQ(get_inode(file.inode_id()).link_count(), 1);
+}
+
+}  // namespace
+}  // namespace quorumfs
