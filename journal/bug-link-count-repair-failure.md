@@ -20,6 +20,8 @@ If that partition returns without a recovery, only a repetition corrects the cou
 
 The finder's script treats exit status 1 as a set-up error. An adapted copy accepts it, and repeats the command after new nodes have joined.
 
+The link indexes were [later replaced](bug-link-counts-beside-renames.md) by absolute counts, and no partition is corrected while any is read-only.
+
 ## Test
 
 `test_read_only_recovery_fails_and_its_repetition_corrects_link_counts`.

@@ -18,19 +18,28 @@ A recovery rolls back one partition. The others keep no record of finished trans
 
 The removal of a name no longer needs its inode, so `quorumfs rm` deletes a dangling entry.
 
-`admin recover` ends with a scan of all partitions, and raises each file's link count to its number of names. Every existing mutation changes both
-numbers alike, so this needed a new one: a `LinkInode` without a name, which only the node key may send. One scan can see both names of a concurrent
-rename, so three must agree. A count is never lowered, and a wrong correction therefore leaves an orphan instead of deleting a file.
+A first version of the repair only raised link counts, after three scans of the running cluster had agreed. It could not lower a count or remove an entry,
+because a wrong scan would then have deleted a file. It [miscounted beside renames](bug-link-counts-beside-renames.md), and a removal before it still deleted the file.
 
-Cost: one to three scans, whose duration was not measured on a large cluster. While another partition has no leader, the command skips them after 2 s.
+Now no existing name changes between a recovery and the end of its repair, so the scan is exact, and the repair corrects everything that it finds:
 
-| Still open | Why |
+| Found | Decision |
 |---|---|
-| A removal before the correction, which a failed or interrupted command leaves to its repetition | The partition accepts changes once it has 5 voters. Refusing removals until the correction needs replicated state in all partitions; not built |
-| A file without a name | A hard link in a directory for orphans would leave two links and one name. Lowering a count after a scan of a running cluster could delete a file; not built |
-| A directory with two names | Its link count does not count names, and no mutation removes only an entry |
+| A file with two names | It keeps both. Nothing records which is the newer |
+| An inode without a name | It gets one in `/lost+found.ID`. The old name is stored nowhere. An undone deletion looks the same as an undone new name, so a deleted file can appear there; deleting it instead could destroy the only copy |
+| A directory with two names | It keeps the one in its recorded parent, unless that forms a cycle |
+| A name of a deleted file that is retained for its readers | The name is removed |
+| A name of a lost inode | It stays, so that `fsck` reports the loss |
+
+The root's partition creates the directory itself. An ordinary `mkdir` is refused on nearly full metadata disks, which no removal could then relieve. Its name has the
+repair's id, because any user can create `/lost+found`.
+
+`--skip-repair` exists because a partition without a replica or a backup would otherwise block the removals in all others for ever. Backups are refused meanwhile, because their restore
+would allow removals with the wrong counts.
+
+A partition that has no leader during the recovery learns of the refusal only from the cluster map. By reading, a leader that it elects with an older map can still remove a name
+in one of its own directories. The recovery has not returned that name, so the removal has the result that the acknowledged history requires.
 
 ## Tests
 
-`test_entries_of_lost_inodes_can_be_removed`, `test_file_of_a_half_undone_rename_survives_the_removal_of_its_old_name`.
-`test_file_keeps_a_name_if_a_recovery_undoes_its_new_name` and `test_directory_of_a_half_undone_rename_has_one_name` are expected to fail.
+`test_recovery_inconsistencies.py`.
