@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 
 #include "fuse/compat_system_calls.h"
 #include "fuse/thread_files.h"
@@ -140,6 +141,19 @@ Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id, bool is_wait
     co_return translate_32_bit_call(call);
   }
   co_return call;
+}
+
+Task<bool> CallerInspector::has_blocked_mmap(pid_t thread_id) {
+  return file_readers_.run_call([thread_id] {
+    std::error_code error;
+    std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", thread_id), error);
+    for (; !error && entry != end(entry); entry.increment(error)) {
+      const pid_t other_thread_id = std::stoi(entry->path().filename());
+      if (read_thread_file(other_thread_id, "wchan").starts_with("fuse_file_cached_io_"))
+        return true;
+    }
+    return false;
+  });
 }
 
 // The kernel turns most fatal signals into a pending SIGKILL of each thread. It does not if the

@@ -56,6 +56,9 @@ class CallerInspector {
   auto run_memory_reader(Call call) {
     return memory_readers_.run_call([call] { return run_without_descriptors(call); });
   }
+  // Returns whether an mmap(2) of the thread's process waits for direct writes. It holds the lock
+  // that every reader of that process's memory needs.
+  Task<bool> has_blocked_mmap(pid_t thread_id);
 
  private:
   Task<std::string> read_system_call_file(pid_t thread_id, bool is_waiting);

@@ -222,8 +222,8 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
 
   std::optional<CallData> call_data;
   if (match && !match->is_asynchronous) {
-    call_data =
-        co_await read_call_data(context.caller_inspector, call, transfer, !is_overwrite, position);
+    QFS_CO_ASSIGN_OR_RETURN(call_data, co_await read_call_data(context.caller_inspector, call,
+                                                               transfer, !is_overwrite, position));
   }
   if (call_data) {
     write.data = call_data->data;

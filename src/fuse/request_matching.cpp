@@ -10,6 +10,7 @@
 #include "common/stripe_geometry.h"
 #include "fuse/call_transfers.h"
 #include "fuse/thread_files.h"
+#include "io/task_scope.h"
 
 namespace quorumfs {
 namespace {
@@ -18,6 +19,7 @@ namespace {
 constexpr uint32_t kNoAppendFlag = 0x20;
 // The kernel splits a call only after a request with at least this many pages.
 constexpr size_t kMinSplitPageCount = 256;
+constexpr Duration kDeadlockPollInterval = 500ms;
 
 bool has_append_flag(const TransferRequest& request) {
   return (request.file_flags & O_APPEND) != 0;
@@ -256,6 +258,25 @@ std::optional<CallData> read_matching_data(const SystemCall& call, const Transfe
   return CallData{data, call_length - position};
 }
 
+// Returns the result of `reader`, which reads the memory of a thread that waits for a write.
+// Errors: kInterrupted if an mmap(2) blocks it, because that call can be waiting for the write.
+template <typename T, typename Reader>
+Task<Result<T>> read_writer_memory(CallerInspector& inspector, pid_t thread_id, Reader reader) {
+  Runtime& runtime = Runtime::get_current();
+  std::optional<std::invoke_result_t<Reader>> result;
+  TaskScope scope(runtime);
+  scope.spawn(detail::store_result(inspector.run_memory_reader(reader), result));
+  while (true) {
+    co_await scope.join(runtime.get_time() + kDeadlockPollInterval);
+    if (result) co_return std::move(*result);
+    const bool is_blocked = co_await inspector.has_blocked_mmap(thread_id);
+    if (is_blocked) {
+      co_return make_error(ErrorCode::kInterrupted,
+                           "an mmap in the process of thread_id={} waits for writes", thread_id);
+    }
+  }
+}
+
 }  // namespace
 
 bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count) {
@@ -278,7 +299,8 @@ Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall c
       !may_be_append(write) && write.may_be_within_size) {
     co_return WriteMatch{.kind = WriteKind::kOverwrite, .is_asynchronous = is_aio};
   }
-  co_return co_await inspector.run_memory_reader([=] { return inspect_write(call, write); });
+  const auto reader = [=] { return inspect_write(call, write); };
+  co_return co_await read_writer_memory<WriteMatch>(inspector, call.thread_id, reader);
 }
 
 Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,
@@ -292,17 +314,17 @@ Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call
       [=] { return check_ring_read(call.thread_id, read); });
 }
 
-Task<std::optional<CallData>> read_call_data(CallerInspector& inspector, SystemCall call,
-                                             TransferRequest write, bool is_append,
-                                             uint64_t position) {
+Task<Result<std::optional<CallData>>> read_call_data(CallerInspector& inspector, SystemCall call,
+                                                     TransferRequest write, bool is_append,
+                                                     uint64_t position) {
   if (!call.is_synchronous_write()) co_return std::nullopt;
   const Transfer transfer = get_synchronous_transfer(call);
   const bool is_last_request = transfer.is_vectored
                                    ? !may_have_next_part(write, transfer.count)
                                    : position + write.data.size() == transfer.count;
   if (is_last_request) co_return CallData{write.data, write.data.size()};
-  co_return co_await inspector.run_memory_reader(
-      [=] { return read_matching_data(call, write, is_append, position); });
+  const auto reader = [=] { return read_matching_data(call, write, is_append, position); };
+  co_return co_await read_writer_memory<std::optional<CallData>>(inspector, call.thread_id, reader);
 }
 
 }  // namespace quorumfs

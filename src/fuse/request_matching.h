@@ -61,8 +61,9 @@ struct CallData {
 };
 
 // Returns nullopt unless `write` has the bytes at `position` of a synchronous `call`.
-Task<std::optional<CallData>> read_call_data(CallerInspector& inspector, SystemCall call,
-                                             TransferRequest write, bool is_append,
-                                             uint64_t position);
+// Errors of this and of classify_write(): kInterrupted if the write would deadlock with an mmap(2).
+Task<Result<std::optional<CallData>>> read_call_data(CallerInspector& inspector, SystemCall call,
+                                                     TransferRequest write, bool is_append,
+                                                     uint64_t position);
 
 }  // namespace quorumfs

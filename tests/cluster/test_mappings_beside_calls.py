@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
@@ -9,6 +10,7 @@ import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -435,3 +437,58 @@ def test_store_refills_a_locked_record_that_was_punched_during_its_page_read(sha
                 clear_range(descriptor, 1, 1)
                 mapping[1:2] = b"x"
                 assert os.pread(descriptor, 1, 1) == b"x"
+
+
+def count_writes_interrupted_by_mmap(path):
+    """Map the file while other threads of the process overwrite it, and verify its contents."""
+    interrupted_count, thread_count, length = FORK_CONTEXT.RawValue("i"), 2, 2 << 20
+    libc = ctypes.CDLL(None, use_errno=True)
+
+    def write_until_mapped(descriptor, offset, has_started, is_mapped):
+        expected = bytes(length)
+        while not is_mapped.is_set():
+            data = bytes([expected[0] ^ 1]) * length
+            has_started.set()
+            # os.pwrite() would repeat an interrupted call.
+            result = libc.pwrite(descriptor, data, ctypes.c_size_t(length), ctypes.c_long(offset))
+            if result == length:
+                expected = data
+                continue
+            assert (result, ctypes.get_errno()) == (-1, errno.EINTR)
+            interrupted_count.value += 1
+            break
+        assert os.pread(descriptor, length, offset) == expected
+
+    def map_during_writes():
+        events = threading.Event(), threading.Event()
+        with open_descriptor(path, os.O_RDWR | os.O_CREAT | os.O_EXCL) as descriptor, \
+                ThreadPoolExecutor(thread_count) as executor:
+            os.ftruncate(descriptor, thread_count * length)
+            writers = [executor.submit(write_until_mapped, descriptor, index * length, *events)
+                       for index in range(thread_count)]
+            assert events[0].wait(60)
+            mmap.mmap(descriptor, 1).close()
+            events[1].set()
+            for writer in writers:
+                writer.result()
+
+    for _ in range(10):
+        process = start_process(map_during_writes)
+        try:
+            join_processes(process, timeout=30)
+        finally:
+            process.kill()
+        path.unlink()
+        if interrupted_count.value > 0:
+            break
+    return interrupted_count.value
+
+
+def test_mmap_during_large_overwrites_of_its_process_returns(shared_directories):
+    count_writes_interrupted_by_mmap(shared_directories[0] / "file")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="mmap locks the write's buffer")
+def test_mmap_interrupts_no_overwrite_of_its_process(shared_directories):
+    interrupted_count = count_writes_interrupted_by_mmap(shared_directories[0] / "file")
+    check_known_issue(interrupted_count == 0, f"{interrupted_count} writes gave EINTR")
