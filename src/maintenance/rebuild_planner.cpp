@@ -13,6 +13,8 @@ constexpr Duration kTimestampResolution = 15s;
 constexpr Duration kMaxRestoredAge = 1h;
 // A sealed fragment on a node that is down normally moves earlier, when the node is declared dead.
 constexpr int kSealedDelayFactor = 10;
+// Between successful rebuilds of a fragment whose node answers no probe, and so shows no progress.
+constexpr Duration kUnprobedRebuildInterval = 1min;
 
 bool is_caused_by_load(const Error& error) {
   return error.code == ErrorCode::kNoResponse || error.code == ErrorCode::kDeadlineExceeded ||
@@ -176,7 +178,11 @@ bool RebuildPlanner::plan_fragment(const Check& check, uint32_t shard_index,
   // Chasing costs one write and a rebuild ten reads, so the client gets one check interval.
   RangeSet ranges = check.assessment.missing_ranges[shard_index];
   if (!check.is_awaited && !check.is_closed) ranges = fragment.debt.get_overdue_ranges();
-  if (fragment.has_node_answered && !ranges.empty()) {
+  // A disk that is too slow for probes can still store a step, and fetches only what it lacks.
+  const bool is_unprobed_rebuild_due =
+      must_relocate && !check.record.is_sealed() && context_.is_node_up(fragment.node_id) &&
+      context_.runtime.get_time() >= fragment.rebuild_success_time + kUnprobedRebuildInterval;
+  if ((fragment.has_node_answered || is_unprobed_rebuild_due) && !ranges.empty()) {
     submit_job(check, make_location(shard_index, fragment.node_id), std::move(ranges), fragment);
   }
   return !must_relocate;
@@ -265,6 +271,10 @@ std::optional<NodeId> RebuildPlanner::choose_target(const Check& check, uint32_t
 void RebuildPlanner::submit_job(const Check& check, proto::FragmentLocation target, RangeSet ranges,
                                 const IncompleteFragment& fragment) {
   const bool is_repair = check.record.is_sealed();
+  // Without an answer the debt never becomes payable, but its urgency must rise as early.
+  const TimePoint payable_time = fragment.has_node_answered || target.node_id() != fragment.node_id
+                                     ? fragment.payable_time
+                                     : fragment.debt.get_start_time();
   scheduler_.submit_job({.segment_id = check.segment_id,
                          .target = std::move(target),
                          .ranges = std::move(ranges),
@@ -274,7 +284,7 @@ void RebuildPlanner::submit_job(const Check& check, proto::FragmentLocation targ
                          .is_repair = is_repair,
                          .lowest_shard_count = check.lowest_shard_count,
                          .debt_start_time = fragment.debt.get_start_time(),
-                         .payable_time = fragment.payable_time});
+                         .payable_time = payable_time});
 }
 
 bool RebuildPlanner::has_enough_nodes_for_rewrite(const SegmentHealth& health) const {

@@ -20,6 +20,8 @@ struct IncompleteFragment {
   bool has_node_answered = false;
   // The error of the last rebuild on `node_id`, if that failed.
   std::optional<Error> rebuild_error;
+  // When a rebuild last succeeded.
+  TimePoint rebuild_success_time = TimePoint::min();
   // Earlier locations that failed their rebuild.
   std::set<NodeId> failed_node_ids;
   // It has sources and a target that works, so only throughput limits its rebuild.

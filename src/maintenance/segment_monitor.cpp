@@ -259,6 +259,7 @@ void SegmentMonitor::handle_job_completion(const RebuildJob& job, const Result<v
   if (fragment != segment.health.incomplete_fragments.end() &&
       fragment->second.node_id == job.target.node_id()) {
     fragment->second.rebuild_error = result ? std::nullopt : std::optional(result.error());
+    if (result) fragment->second.rebuild_success_time = context_.runtime.get_time();
   }
   // The next regular check of an open segment is soon enough, and covers more new writes.
   const bool is_urgent = result && (job.is_repair || epochs_.is_segment_closed(job.segment_id) ||

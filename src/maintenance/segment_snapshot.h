@@ -29,7 +29,7 @@ struct RebuildStep {
 // The durable ranges of all locations of one segment, as they were reported to one probe.
 class SegmentSnapshot {
  public:
-  static constexpr uint64_t kMaxStepBytes = 2 << 20;
+  static constexpr uint64_t kMaxStepBytes = 8 << 20;
   static constexpr size_t kMaxStepRangeCount = 256;
 
   // `fragments` are in layout order: at most kMaxLocationCount, with valid shard indexes.

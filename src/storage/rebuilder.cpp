@@ -6,14 +6,18 @@ namespace quorumfs {
 namespace {
 
 constexpr uint64_t kMaxPieceLength = 1 << 20;
-// Decodes a whole step of the scheduler at once.
-constexpr uint64_t kUrgentPieceLength = 2 << 20;
+// Stores a whole step of the scheduler in one disk operation.
+constexpr uint64_t kUrgentPieceLength = 8 << 20;
+// A longer piece is decoded in parts of this length, one after another.
+constexpr uint64_t kMaxDecodedLength = 2 << 20;
+// No further part of a piece starts after this time, so slow sources leave time for the write.
+constexpr Duration kDecodingTimeout = 1s;
 // A copy occupies the event loops of its source and its target for one piece at a time, which
 // delays their Raft replicas. See journal/rebalancing.md.
 constexpr uint64_t kMaxCopiedPieceLength = 256 << 10;
 constexpr size_t kMaxRangesPerPiece = 1024;
 // Limits on the total length of a disk's pieces in progress. Their sources use ten times as much
-// memory.
+// memory, so a piece counts with at most kMaxDecodedLength.
 constexpr uint64_t kBackfillLengthLimit = 8 * kMaxPieceLength;
 constexpr uint64_t kRepairLengthLimit = 4 * kMaxPieceLength;
 constexpr uint64_t kMinChargedLength = 32 << 10;
@@ -77,8 +81,10 @@ Task<Result<void>> Rebuilder::rebuild_fragment(FragmentKey key, RangeSet ranges,
   const uint64_t piece_length =
       choose_piece_length(pacer_.get_burst_bytes(), source_count, priority);
   Result<void> first_result;
-  for (const RangeSet& piece :
-       split_ranges(ranges.get_difference(present_ranges), piece_length, kMaxRangesPerPiece)) {
+  std::vector<RangeSet> pieces =
+      split_ranges(ranges.get_difference(present_ranges), piece_length, kMaxRangesPerPiece);
+  for (size_t index = 0; index < pieces.size();) {
+    RangeSet& piece = pieces[index];
     if (!co_await wait_for_rate_limits(piece.get_total_length(), source_count, priority,
                                        start_deadline)) {
       QFS_CO_RETURN_IF_ERROR(first_result);
@@ -93,6 +99,7 @@ Task<Result<void>> Rebuilder::rebuild_fragment(FragmentKey key, RangeSet ranges,
       co_return result;
     }
     if (first_result) first_result = std::move(result);
+    if (piece.empty()) ++index;
   }
   QFS_CO_RETURN_IF_ERROR(first_result);
 
@@ -109,31 +116,41 @@ Task<bool> Rebuilder::wait_for_rate_limits(uint64_t length, uint64_t source_coun
   co_return co_await repair_rate_limiter_.acquire_bytes(length, deadline);
 }
 
-Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, const RangeSet& piece,
-                                            SourceReader& sources, bool is_repair,
-                                            Deadline deadline) {
+Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, RangeSet& piece, SourceReader& sources,
+                                            bool is_repair, Deadline deadline) {
   const uint64_t length = piece.get_total_length();
   const SpaceClass space_class = is_repair ? SpaceClass::kRepair : SpaceClass::kReserve;
   QFS_CO_ASSIGN_OR_RETURN(const StorageDisk* const disk,
                           disks_.choose_write_disk(key, length, space_class));
   MemoryLimits& limits = memory_limits_[disk->get_store().get_disk_index()];
-  const auto permit = co_await (is_repair ? limits.repair : limits.backfill)
-                          .acquire(std::max(length, kMinChargedLength), deadline);
+  const auto permit =
+      co_await (is_repair ? limits.repair : limits.backfill)
+          .acquire(std::clamp(length, kMinChargedLength, kMaxDecodedLength), deadline);
   if (!permit || runtime_.get_time() >= deadline) co_return make_deadline_error(key, piece);
-  QFS_CO_ASSIGN_OR_RETURN(const std::vector<DataPiece> parts,
-                          co_await sources.read_ranges(piece, deadline));
 
+  const Deadline decoding_deadline = std::min(deadline, runtime_.get_time() + kDecodingTimeout);
+  Result<void> read_result;
+  uint64_t decoded_length = 0;
   std::vector<Task<Result<void>>> writes;
-  writes.reserve(parts.size());
-  for (const DataPiece& part : parts) {
-    writes.push_back(disks_.write_bytes(key, part, space_class, deadline));
+  for (const RangeSet& ranges : split_ranges(piece, kMaxDecodedLength, kMaxRangesPerPiece)) {
+    piece = piece.get_difference(ranges);
+    const Result<std::vector<DataPiece>> parts = co_await sources.read_ranges(ranges, deadline);
+    if (!parts) {
+      read_result = Failure(parts.error());
+      break;
+    }
+    decoded_length += ranges.get_total_length();
+    for (const DataPiece& part : *parts) {
+      writes.push_back(disks_.write_bytes(key, part, space_class, deadline));
+    }
+    if (runtime_.get_time() >= decoding_deadline) break;
   }
   for (const Result<void>& write_result : co_await run_all(std::move(writes))) {
     QFS_CO_RETURN_IF_ERROR(write_result);
   }
   (is_repair ? repair_bytes_counter_ : backfill_bytes_counter_)
-      .Increment(static_cast<double>(length));
-  co_return Result<void>();
+      .Increment(static_cast<double>(decoded_length));
+  co_return read_result;
 }
 
 }  // namespace quorumfs

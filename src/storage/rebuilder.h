@@ -36,7 +36,8 @@ class Rebuilder {
     Semaphore repair;
   };
 
-  Task<Result<void>> rebuild_piece(FragmentKey key, const RangeSet& piece, SourceReader& sources,
+  // Removes from `piece` the ranges that it has read or failed to read, which may not be all.
+  Task<Result<void>> rebuild_piece(FragmentKey key, RangeSet& piece, SourceReader& sources,
                                    bool is_repair, Deadline deadline);
   Task<bool> wait_for_rate_limits(uint64_t length, uint64_t source_count, RebuildPriority priority,
                                   Deadline deadline);

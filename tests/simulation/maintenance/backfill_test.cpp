@@ -358,6 +358,27 @@ TEST_F(BackfillTest, SlowNodeDoesNotPreventTheRewriteOfABlockedSegment) {
   EXPECT_TRUE(are_files_intact());
 }
 
+TEST_F(BackfillTest, DiskThatIsTooSlowForProbesIsBackfilledWithoutASpareNode) {
+  start_cluster(14);
+  // Only the probe of a fragment that has a file needs the disk.
+  append_to_file("file", 2'000'000);
+  simulator_.run_for(15s);
+  const std::vector<int> nodes = get_shard_nodes("file");
+  crash_nodes({nodes[0]});
+  append_to_file("file", 2'000'000);
+  const TimePoint deadline = simulator_.get_time() + 10min;
+  // The client gives up its late shards.
+  simulator_.run_for(1min);
+  start_nodes({nodes[0]});
+  SimulatedDisk& disk = cluster_->get_host(nodes[0]).get_disk();
+  disk.set_injected_delay(4s);
+  simulator_.run_for(deadline - simulator_.get_time());
+  crash_nodes({nodes[1], nodes[2], nodes[3], nodes[4]});
+  disk.set_injected_delay(0s);
+  simulator_.run_for(20s);
+  EXPECT_TRUE(are_files_intact());
+}
+
 TEST_F(BackfillTest, SegmentWithoutAnAllowedTargetIsRewritten) {
   options_.node.maintenance.commit_grace_period = 5s;
   start_cluster(15);

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "io/task_scope.h"
+#include "maintenance/segment_snapshot.h"
 #include "storage/background_pacer.h"
 #include "storage/fragment_fetch.h"
 #include "storage_cluster.h"
@@ -77,7 +78,7 @@ class SlowTargetRebuildTest : public RebuildTest {
 
   // Extrapolates from one step to a fragment of a full segment, beside 20 concurrent client writes.
   double estimate_fragment_seconds(Duration disk_delay) {
-    constexpr Range kStep{0, 2 << 20};
+    constexpr Range kStep{0, SegmentSnapshot::kMaxStepBytes};
     constexpr double kFragmentBytes = double{1 << 30} / kDataShardCount;
     write_to_sources(kStep);
     get_host(kTargetNodeIndex).get_disk().set_injected_delay(disk_delay);
@@ -110,9 +111,33 @@ TEST_F(SlowTargetRebuildTest, FragmentIsRebuiltInTimeWithADiskDelayOfTwoSeconds)
 }
 
 TEST_F(SlowTargetRebuildTest, FragmentIsRebuiltInTimeWithADiskDelayOfEightSeconds) {
-  const double seconds = estimate_fragment_seconds(8s);
+  EXPECT_LT(estimate_fragment_seconds(8s), kUrgentSeconds);
+}
+
+TEST_F(SlowTargetRebuildTest, FragmentIsRebuiltInTimeWithADiskDelayOfThirtySeconds) {
+  const double seconds = estimate_fragment_seconds(30s);
   check_known_issue(seconds < kUrgentSeconds, "backfill stores one piece per disk operation",
                     seconds);
+}
+
+TEST_F(RebuildTest, UrgentPieceIsCompletedFromSlowSources) {
+  const RangeSet ranges({0, 5 << 20});
+  write_to_sources(*ranges.begin());
+  get_host(1).set_network_delay(1s);
+  proto::RebuildFragmentRequest request = make_request(0, ranges, kDataShardCount);
+  request.set_urgency(kFullUrgency);
+  target.timeout = 20s;
+  ASSERT_TRUE(is_ok(rebuild(request)));
+  EXPECT_TRUE(is_ok(verify_target(0, ranges)));
+}
+
+TEST_F(RebuildTest, RangeOnTooFewSourcesDoesNotStopOtherPartsOfAnUrgentPiece) {
+  write_to_sources({0, 3 << 20});
+  write_to_sources({(3 << 20) + 1, 5 << 20});
+  proto::RebuildFragmentRequest request = make_request(0, RangeSet({0, 5 << 20}));
+  request.set_urgency(kFullUrgency);
+  EXPECT_TRUE(is_error(rebuild(request), ErrorCode::kRangeMissing));
+  EXPECT_TRUE(is_ok(verify_target(0, make_range_set({{0, 1 << 20}, {4 << 20, 5 << 20}}))));
 }
 
 TEST_F(RebuildTest, DataAndParityShardsAreDecodedDurablyFromTenSources) {
