@@ -98,11 +98,9 @@ Task<Result<proto::MapVersionResponse>> handle_replace_down_voters(ControllerOpt
                                                                    Deadline deadline) {
   co_return co_await change_current_map(
       replica, controller,
-      [&](proto::ClusterMap map, proto::MapChange& change) -> Result<void> {
-        for (proto::NodeRecord& node : *map.mutable_nodes()) {
-          if (node.state() == proto::NODE_STATE_DOWN) node.set_state(proto::NODE_STATE_DEAD);
-        }
-        for (auto& group : plan_replica_moves(map, options, controller.get_unreachable_node_ids()))
+      [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
+        for (auto& group :
+             plan_down_node_replacements(map, options, controller.get_unreachable_node_ids()))
           *change.add_groups() = std::move(group);
         return {};
       },
