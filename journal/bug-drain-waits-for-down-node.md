@@ -17,3 +17,6 @@ Two drains of the checker's `absent_disks` once took about 240 s on a busy machi
 In a simulation of the scenario, 168 drains took at most 12 s. Ten drains of real processes took 7 to 71 s, except one that still ran after 450 s. The machine's
 load average was then above 240 on 32 cores, and partitions were without a leader. [Slow nodes also prevented the rewrite](bug-slow-node-blocks-backfill.md) that repeated drains
 of a small cluster need. Either can explain the 240 s; neither is proved.
+
+A further 65 drains of real processes in 8 runs, with 2 or 3 disks and partly with load and write leases, did not repeat it: 63 took at most 7 s, one 12 s and one 35 s. In the last, at a load average
+of about 100, the replicas had moved after 2 s, and the logs do not show what the fragments waited for.

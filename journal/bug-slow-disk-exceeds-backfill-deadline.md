@@ -9,7 +9,13 @@
 **Fix.** The pieces of backfill grow with its urgency, and at full urgency a step of 2 MiB is decoded at once. The same run then ended after 327 s. With pieces of at most 1 MiB it took 397 s for 66 MB, which
 left little margin for a full fragment of 107 MB. Cost: urgent backfill receives 20 MiB at a time, also on a saturated node.
 
-**Still open.** The rate is now about 0.5 MB/s per fragment on that disk, for at most four fragments at a time. So a slower disk or a burst of several GB still exceeds the deadline if no other node can take the fragment.
+**Slower disks.** A step now has 8 MiB. It is decoded in parts of 2 MiB, so the sources need no more memory, and written at once. That passed the unit test with a delay of 8 s, but changed nothing on real processes:
+10 minutes after a write of 1 GB, the node had 20 of 101 MiB, as before. The test bypassed a second cause. A probe verifies file lengths on the disk within 2.25 s, and the planner started no rebuild on a node without an answer.
+It now does once relocation is due and has no target. The node then had all 101 MiB after 325 s (one run). Cost: up to 32 MiB of urgent backfill wait for one disk instead of 8, so below 1.6 MB/s its steps can time out and are repeated.
+
+**Rejected.** Concurrent steps would queue for the target's memory limit and time out. Answering probes from memory would hide deleted files and hung disks.
+
+**Still open.** Such a disk's shards count as missing, and `backfill wait` does not end, until it answers probes. A fragment gets 8 MiB per one or two disk latencies, for at most four fragments at a time, so a larger burst or a still slower disk exceeds the deadline.
 Admission control looks at the age of debt, and reacts only after 4 minutes. It would have to limit the bytes of debt by each node's measured rate, which I did not attempt.
 
-**Tests.** `SlowTargetRebuildTest`.
+**Tests.** `SlowTargetRebuildTest`, `BackfillTest.DiskThatIsTooSlowForProbesIsBackfilledWithoutASpareNode`.
