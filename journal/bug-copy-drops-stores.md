@@ -12,6 +12,9 @@ That copy may read through the page cache, which the mount otherwise refuses; re
 **Cost.** Such a copy is committed in parts of 64 KiB, and its source has the [limits of a mapping](../docs/design/file-watches.md#limits).
 The first version did this for every unaligned copy into a mapped file, and a model that tested it saw 40 of 40 copies torn. The remaining case is a known issue: a torn copy needs a concurrent user of its bytes, and loses none.
 
+**The attempt that failed.** A prototype committed the whole copy, answered `EXDEV`, and acknowledged the kernel's writes without repeating them. No read saw a torn copy, against 22 of 30.
+But a signal ends the kernel's copy: with a timer, 20 of 20 committed copies returned an error or a short count. A short copy up to the page's boundary was not built, because the caller's loop would tear instead.
+
 **Second fix.** A fuzzer still lost stores. A file's first page read [waits for the commits in progress](bug-store-to-unfinished-write.md), and was recorded only afterwards, so the check after the commit missed it.
 A page now counts from the arrival of its read. Of 2,000 first stores at random times during a copy, 798 were lost before and 30 afterwards. It has no cost.
 

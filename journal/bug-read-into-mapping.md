@@ -24,7 +24,9 @@ The kernel's own copy stores the same bytes, so its loss no longer matters.
 
 **What remains.** Callers that cannot be inspected, processes with such a queue, and sources on another mount or file system. For the first and for other file systems there is no fix: the request names no buffer,
 and `invalidate_complete_folio2` (6.12.124) removes a clean page whatever its pin count. Delaying the page's write does not help, because the page is locked meanwhile and removed directly afterwards.
-Not tried: inspecting every read, for a mapping on another mount, and proving that a request belongs to the synchronous call of a process with a queue.
+
+A prototype inspected every read. For a source on another mount, it lost nothing in 3 runs, against 12 to 45 KB of 512 KiB. It was not kept: every read of every mount then starts a thread and locks the caller's address space,
+and the median read of 4 KiB took 1.2 ms instead of 0.52 ms in one run. Not tried: a cheaper test for such a buffer, and proving that a request belongs to the synchronous call of a process with a queue.
 
 **Tests.** `tests/cluster/test_mappings_beside_calls.py`, and `test_open_and_stat_keep_the_pages_of_a_writable_mapping` in `test_page_writes.py`.
 `test_read_of_an_uninspectable_caller_into_a_mapping_is_stored` in `test_kernel_limits.py` is expected to fail.

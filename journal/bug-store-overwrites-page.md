@@ -17,6 +17,9 @@
 
 The first is inherent, and hit programs that had been correct. The others would need a conditional commit of several ranges.
 
+No comparison can work: `fuse_page_mkwrite` sends no request, and a page write has only the page's contents, so two histories that need different results send the same requests.
+Two designs are untried, and both change the protocol: a write could recall other mounts' pages before its commit, or a page write could be conditional and make `msync` fail after a conflict.
+
 **What was kept.** The mount copies the page in which the file ended, and omits the zeros after that end from a page write. So a store no longer zeroes another client's append.
 A punched hole now clears the copy of a locked page instead of removing it, which had made the next write cover another mount's record.
 

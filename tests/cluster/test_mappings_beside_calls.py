@@ -275,16 +275,12 @@ def count_lost_stores(path, reader_path, write_count):
         assert mapping[0] == 0
         for value in range(1, write_count + 1):
             write = executor.submit(os.pwrite, descriptor, bytes([value]) * length, 0)
-            read_time = time.monotonic()
             while os.pread(reader, 1, length - 1)[0] != value and not write.done():
                 assert mapping[-1] in (*range(value + 1), 255)
-                read_time = time.monotonic()
-            # The read's shortest timeout is that for the inspection of the writer.
-            has_timed_out = time.monotonic() - read_time >= 0.8
             mapping[-1] = 255
             mapping.flush()
             assert write.result(60) == length
-            lost_count += os.pread(descriptor, 1, length - 1)[0] != 255 and not has_timed_out
+            lost_count += os.pread(descriptor, 1, length - 1)[0] != 255
     return lost_count
 
 
