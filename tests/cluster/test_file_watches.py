@@ -431,14 +431,15 @@ def test_open_refreshes_a_writable_mapping_after_a_leader_failure(open_file_in_p
         assert mapping[:] == b"y"
 
 
-def sum_counter(cluster, name):
+def read_counter(metrics_address, name):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    total = 0
-    for address in list_metrics_addresses(cluster):
-        with opener.open(f"http://{address}/metrics", timeout=30) as response:
-            total += sum(float(line.split()[-1]) for line in response.read().decode().splitlines()
-                         if line.startswith(f"quorumfs_{name}"))
-    return total
+    with opener.open(f"http://{metrics_address}/metrics", timeout=30) as response:
+        return sum(float(line.split()[-1]) for line in response.read().decode().splitlines()
+                   if line.startswith(f"quorumfs_{name}"))
+
+
+def sum_counter(cluster, name):
+    return sum(read_counter(address, name) for address in list_metrics_addresses(cluster))
 
 
 def test_mount_that_has_timed_out_loses_its_next_session_too(start_cluster):
