@@ -9,5 +9,7 @@
 **Fix.** A child of a PID namespace's init counts as an orphan. Cost: the jobs of a dispatcher that is such an init are fenced by each other's older locks.
 
 **Still open** for other subreapers, because `/proc` shows neither that attribute nor a process's first parent. Fencing the whole session covered it, but failed unrelated jobs after every pause.
+A prototype that took every process younger than the lock for an orphan covered it too, but failed the three tests of unrelated jobs in `test_lost_locks.py`.
+The fork events of the kernel's process connector were not tried. They are available only in the initial user and PID namespaces (`cn_proc_mcast_ctl`, Linux 6.12.124).
 
 **Tests.** `test_descendant_that_a_container_init_has_adopted_is_fenced`. `test_descendant_that_a_subreaper_has_adopted_is_fenced` is expected to fail.

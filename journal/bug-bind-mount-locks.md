@@ -14,5 +14,7 @@ A root mount's clone is now made at the first open instead of 1 s later, and rem
 **Cost.** That search per refresh, only on such a mount.
 
 **Still open.** A mount without a clone whose callers hold only files. The update of `..` needs the root; climbing to it from a caller's directory ends in the covering mount if there is one.
+In Linux 6.12.124, `open_by_handle_at` cannot supply a directory to an unprivileged mount, because it needs `CAP_DAC_READ_SEARCH`. Holding a plain descriptor of the root while files are open was not tried:
+RELEASE is asynchronous, so an `umount` directly after the last `close` could fail as busy.
 
 **Tests.** `tests/cluster/test_bind_mounts.py` and `test_detached_mounts.py`, whose open cases are expected to fail.

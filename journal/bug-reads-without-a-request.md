@@ -60,9 +60,24 @@ It now applies to overwrites within the size, so a change of the size is no long
 With eight such clusters on 8 cores, 21 of 38 runs still stalled for 11 to 35 s.
 Beside another mount's constant appends, one pass over 1 MiB of a mapping now takes over 6 s instead of milliseconds. That was kept, because the old size gave `SIGBUS` and short copies.
 
+## An old size without a fault
+
+A model testing the mount saw a short `FIONREAD` in 1 of 18 runs, at a load average above 100. Its script is lost, so its cause cannot be proved.
+The symptom was reproduced with appends on one mount, `FIONREAD` on another, and a leader's event loop on a CPU with 40 busy processes. 4 of 27 newly opened files had old sizes, each in a round in which a leader changed.
+No watch timed out, and those appends took at most 83 ms. So this is not a silent mount, but the known change of leader before a file's first claim, which load alone can cause.
+
+## Further attempts
+
+| Prototype | Result |
+|---|---|
+| A mount with watches keeps a `wait_for_leader` query open at one follower | After a pause of the leader, a claimed file's size was current in 6 of 6 runs, against 0 of 3. Not applied: it came too late for a test by another model |
+| With that, a new leader holds the changes of all files, claimed or not | `test_size_is_current_after_a_leader_failure` passed 4 of 4 runs, against 0 of 4, and the ten `FailoverTest` simulations of starvation passed. Not applied: every write of the partition waits up to 300 ms after each change of leader, also after the transfer that is meant to hide a slow node. That cost was not measured |
+| Store the size before the dirty pages are written | With 16 MiB of dirty pages, the size was current after one truncation, but old after a second one directly after it, in 2 of 2 runs. The second update waits for the page writes of the first |
+| Do not acknowledge during the mount's own change of attributes | Two truncations waited for each other until the watch timeout, and the size was still old |
+
 ## Still open
 
-- A change of the size makes `fuse_change_attributes` write the dirty pages, so a mount acknowledges while it writes them. Storing the size before that write, and waiting if the change is no page write, were not tried.
+- A change of the size makes `fuse_change_attributes` write the dirty pages, so a mount acknowledges while it writes them. Waiting if the change is no page write was not tried.
 - A paused or cut-off mount's kernel still answers, so a write could only be exact by missing its deadline.
 - A leader whose machine fails closes no connection, and a file has no claim in its first 2 s. Renewals every 100 ms and a log entry per open would cover them, and were not tried.
 - Of two concurrent resizing calls, one returns first. The other's kernel then has `FUSE_I_SIZE_UNSTABLE` set, with which `fuse_change_attributes` and `fuse_read_update_size` store nothing (6.12.124).

@@ -6,6 +6,9 @@
 
 **Cause.** Both generations have one `st_ino`, so comparing `fstat` with `stat` shows no replacement.
 
-**Not tried.** Mixing the generation into `st_ino`. Listings carry no generation, and the mount matches descriptors in `/proc` by that number.
+**What failed.** A prototype mixed the generation into `st_ino`. The number changed, but no longer equalled `d_ino`, because listings carry no generation, and `quorumfs get` no longer refused to copy the file onto itself.
+By reading, lock fencing would also miss inherited descriptors, which it matches in `/proc` by that number.
+
+**Not tried.** The same with a generation in every directory entry, and with those comparisons changed.
 
 **Test.** `test_recreated_file_has_another_inode_number` in `tests/cluster/test_file_watches.py` is expected to fail.

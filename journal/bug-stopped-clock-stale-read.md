@@ -45,6 +45,10 @@ in three alternating runs of 2 s with 14 nodes, at a load average of about 300. 
 | Mount, every 30 ms | 3.37, 4.46, 4.41 | 5.63, 5.02, 4.79 |
 
 **Still open.** A mount's kernel keeps a directory for 20 ms by its own ticks. A client and its reference node on two virtual machines that are paused together are not detected.
-That case has no test: simulated hosts share one monotonic clock, and with real processes the result depends on how soon the resumed node answers.
+`test_stat_sees_a_directory_mode_after_a_pause_with_the_reference_node` shows that with real processes: the mode was old in 4 of 5 runs, and in 0 of 5 if the paused node's clock kept running.
+The test lengthens the lease to 4 s, and keeps the client's clock stopped until the node has answered. A resumed machine would wait only about 5 ms for that answer.
+
+No choice of clocks fixes it. The client and the nodes that it asks are in the same state as before their pause, so they give the same answer. Those nodes must therefore include one without which the partition
+cannot acknowledge a change, so they must intersect every majority of its voters. That costs as much as a read without a lease, which `client.use_read_leases = false` selects. Two or three reference nodes would only make the case rarer, and were not built.
 
 **Tests.** `tests/cluster/test_stopped_clock.py` and `ReferenceClockTest`. `LeasedPathResolvesWithoutRequestsUntilTheLeaseEnds` asserted an answer without any request, and now sets `use_file_read_leases`.

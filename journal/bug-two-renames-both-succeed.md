@@ -18,6 +18,8 @@ whether it is for the source or the target.
 The kernel repeats an open, but not `lchmod`, `inotify_add_watch` or the `fstat` of an `O_PATH` descriptor, which fail once.
 
 **Still open** for sockets. The kernel does not repeat a `connect`, so with aliases a model testing the fix got `ESTALE` after every `link` of a socket, which is how ssh creates its control socket. That part was removed again.
+A prototype with aliases only for sockets with one link decided the renames, but `connect` gave `ECONNREFUSED` after another mount's rename: `unix_find_socket_byinode` compares kernel inodes.
+Aliases only for sockets that this mount has not created were not tried. They would leave the bug on the listener's mount.
 
 **Hard links.** Threads outside the PID namespace cannot be told apart, and another id for every change of name would make concurrent opens of two links fail with `ESTALE`. So a file with several links first got one only under a name
 that it had not had on this mount, and two renames back to an earlier name still both succeeded. The mount now also looks up the previous name, and gives another id if that is gone. That costs one lookup per change of name.
