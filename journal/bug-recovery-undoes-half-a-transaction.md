@@ -27,7 +27,7 @@ Now no existing name changes between a recovery and the end of its repair, so th
 |---|---|
 | A file with two names | It keeps both. Nothing records which is the newer |
 | An inode without a name | It gets one in `/lost+found.ID`. The old name is stored nowhere. An undone deletion looks the same as an undone new name, so a deleted file can appear there; deleting it instead could destroy the only copy |
-| A directory with two names | It keeps the one in its recorded parent, unless that forms a cycle |
+| A directory with two names | It keeps one that is reachable from the root, preferably in its recorded parent. A first version ignored reachability: a model testing the repair found that it removed the only path if the old parent was an orphan |
 | A name of a deleted file that is retained for its readers | The name is removed |
 | A name of a lost inode | It stays, so that `fsck` reports the loss |
 

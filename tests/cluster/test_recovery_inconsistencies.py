@@ -212,6 +212,20 @@ def test_directory_of_a_half_undone_rename_has_one_name(cluster):
     cluster.run_command("fsck")
 
 
+def test_directory_keeps_its_only_reachable_name(cluster):
+    for path in ["/staging", "/staging/shot"]:
+        create_directory_in_partition_1(cluster, path)
+    contents = write_file(cluster, "/staging/shot/frame", 5000)
+
+    def publish_directory():
+        cluster.run_command("mv", "/staging/shot", "/shot")
+        cluster.run_command("rm", "-r", "/staging")
+
+    lose_changes_of_partition_1(cluster, publish_directory)
+    assert read_file(cluster, "/shot/frame") == contents
+    cluster.run_command("fsck")
+
+
 def test_cycle_of_directories_gets_a_path(cluster):
     create_directory_in_partition_1(cluster, "/outer")
     create_directory_in_partition(cluster, "/outer/inner", 0)

@@ -3,31 +3,52 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <deque>
 
 namespace quorumfs {
 namespace {
 
 using EntryFields = NamespaceCheck::EntryFields;
 using InodeState = NamespaceCheck::InodeState;
-// An orphan and the root have no element.
+// An orphan and the root have the parent 0.
 using ParentIdsByDirectory = std::map<InodeId, InodeId>;
 
 ParentIdsByDirectory choose_parents(const NamespaceCheck::InodeStates& inodes) {
-  ParentIdsByDirectory parent_ids;
-  const auto creates_cycle = [&](InodeId directory_id, InodeId ancestor_id) {
-    while (parent_ids.contains(ancestor_id)) ancestor_id = parent_ids.at(ancestor_id);
-    return ancestor_id == directory_id;
-  };
+  std::vector<InodeId> directory_ids;
+  std::map<InodeId, std::vector<InodeId>> child_ids;
   for (const auto& [inode_id, state] : inodes) {
     if (!state.inode || !S_ISDIR(state.inode->file_type)) continue;
-    InodeId parent_id = 0;
+    directory_ids.push_back(inode_id);
     for (const EntryFields& entry : state.list_entries()) {
-      if (parent_id != state.inode->recorded_parent_id &&
-          !creates_cycle(inode_id, entry.directory_id)) {
-        parent_id = entry.directory_id;
+      child_ids[entry.directory_id].push_back(inode_id);
+    }
+  }
+  ParentIdsByDirectory parent_ids;
+  // Adds the directories that are reachable from `top_id` and have no parent yet. Entries in
+  // recorded parents are followed first.
+  const auto add_tree = [&](InodeId top_id) {
+    std::deque<std::pair<InodeId, InodeId>> edges{{top_id, 0}};
+    while (!edges.empty()) {
+      const auto [directory_id, parent_id] = edges.front();
+      edges.pop_front();
+      if (!parent_ids.try_emplace(directory_id, parent_id).second) continue;
+      for (const InodeId child_id : child_ids[directory_id]) {
+        const bool is_recorded = inodes.at(child_id).inode->recorded_parent_id == directory_id;
+        edges.emplace(is_recorded ? edges.begin() : edges.end(), child_id, directory_id);
       }
     }
-    if (parent_id != 0) parent_ids[inode_id] = parent_id;
+  };
+  add_tree(kRootInodeId);
+  for (const InodeId directory_id : directory_ids) {
+    if (inodes.at(directory_id).entry_count == 0) add_tree(directory_id);
+  }
+  // Each remaining directory is in or below a cycle.
+  for (InodeId directory_id : directory_ids) {
+    if (parent_ids.contains(directory_id)) continue;
+    for (std::set<InodeId> visited_ids; visited_ids.insert(directory_id).second;) {
+      directory_id = inodes.at(directory_id).last_entry.directory_id;
+    }
+    add_tree(directory_id);
   }
   return parent_ids;
 }

@@ -19,8 +19,9 @@ struct InodeCorrection {
 
 using CorrectionPlan = std::map<InodeId, InodeCorrection>;
 
-// Plans for those of `inodes` that exist. A file keeps all its names. A directory keeps one,
-// preferably in its recorded parent, and one directory of each cycle becomes an orphan.
+// Plans for those of `inodes` that exist. A file keeps all its names. A directory keeps one that is
+// reachable from the root if it has any, preferably in its recorded parent. One directory of each
+// unreachable cycle becomes an orphan.
 CorrectionPlan plan_corrections(const NamespaceCheck::InodeStates& inodes);
 
 }  // namespace quorumfs
