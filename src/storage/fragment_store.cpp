@@ -9,6 +9,7 @@
 #include "common/checksum.h"
 #include "common/log.h"
 #include "storage/batches.h"
+#include "storage/scrubber.h"
 #include "storage/stored_blocks.h"
 
 namespace quorumfs {
@@ -211,11 +212,19 @@ Task<void> FragmentStore::report_if_still_unreadable(FragmentPointer fragment, R
   if (co_await has_read_error(fragment, ranges)) {
     QFS_LOG_WARNING("disk {}: fragment {} is unreadable, so its segment will be rewritten",
                     disk_index_, format_fragment_key(key));
-    for (const Range& block : list_blocks(get_overlapping_blocks(ranges))) {
-      if (!co_await has_read_error(fragment, RangeSet(block))) continue;
-      fragment->unreadable_blocks.add(fragment->get_file_blocks().get_intersection(block));
+    // The scrub leaves a fragment at its first error, and further errors start no second task.
+    const RangeSet failed_blocks = get_overlapping_blocks(ranges);
+    std::vector<RangeSet> parts =
+        split_into_scrub_reads(fragment->get_file_blocks().get_difference(failed_blocks));
+    parts.insert(parts.begin(), failed_blocks);
+    for (const RangeSet& part : parts) {
+      if (part != failed_blocks && !co_await has_read_error(fragment, part)) continue;
+      for (const Range& block : list_blocks(part)) {
+        if (!co_await has_read_error(fragment, RangeSet(block))) continue;
+        fragment->unreadable_blocks.add(fragment->get_file_blocks().get_intersection(block));
+      }
+      damage_handler_(key.segment_id, /*needs_rewrite=*/true);
     }
-    damage_handler_(key.segment_id, /*needs_rewrite=*/true);
   }
   while (!fragment->unreadable_blocks.empty()) {
     co_await runtime_.sleep_for(kRereadDelay);

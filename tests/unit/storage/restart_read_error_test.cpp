@@ -48,6 +48,19 @@ TEST_F(RestartReadErrorTest, BadSectorUnderADirectWriteCostsOnlyItsBlock) {
   EXPECT_EQ(get_status().failed_disk_count, 0);
 }
 
+TEST_F(RestartReadErrorTest, PersistentReadErrorFindsAllUnreadableBlocksOfItsFragment) {
+  constexpr uint64_t kBlockCount = 300;
+  get_value(start_node());
+  get_value(write({0, kBlockCount * kBlockLength}));
+  wait_for_checkpoint();
+  get_disk().fail_file_reads(get_fragment_path(kKey), kPageLength, (kBlockCount - 1) * kPageLength);
+  EXPECT_TRUE(is_error(read({0, 2 * kBlockLength}), ErrorCode::kIoError));
+  simulator.run_for(2min);
+  EXPECT_EQ(get_durable_ranges(),
+            make_range_set({{0, kBlockLength},
+                            {(kBlockCount - 1) * kBlockLength, kBlockCount * kBlockLength}}));
+}
+
 TEST_F(RestartReadErrorTest, TransientErrorUnderADirectWriteLosesNothing) {
   restart_with_unreadable_second_block();
   wait_for_checkpoint();
