@@ -16,6 +16,8 @@ It now does once relocation is due and has no target. The node then had all 101 
 **Rejected.** Concurrent steps would queue for the target's memory limit and time out. Answering probes from memory would hide deleted files and hung disks.
 
 **Still open.** Such a disk's shards count as missing, and `backfill wait` does not end, until it answers probes. A fragment gets 8 MiB per one or two disk latencies, for at most four fragments at a time, so a larger burst or a still slower disk exceeds the deadline.
+With delays of 15 and 30 s, 1 GB took 410 and 580 s. A model testing the fix found a much smaller trigger: of 400 segments of 100 KB in one partition, only about 130 were complete after 540 s at a delay of 8 s,
+because the four jobs are counted whatever their size. A limit in bytes was not tried.
 Admission control looks at the age of debt, and reacts only after 4 minutes. It would have to limit the bytes of debt by each node's measured rate, which I did not attempt.
 
 **Tests.** `SlowTargetRebuildTest`, `BackfillTest.DiskThatIsTooSlowForProbesIsBackfilledWithoutASpareNode`.
