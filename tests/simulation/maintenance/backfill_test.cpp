@@ -6,6 +6,7 @@
 #include "metadata/segment_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "storage/methods.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -377,6 +378,31 @@ TEST_F(BackfillTest, DiskThatIsTooSlowForProbesIsBackfilledWithoutASpareNode) {
   disk.set_injected_delay(0s);
   simulator_.run_for(20s);
   EXPECT_TRUE(are_files_intact());
+}
+
+TEST_F(BackfillTest, ManySmallSegmentsAreBackfilledInTimeOntoASlowDisk) {
+  constexpr int kSegmentCount = 800;
+  start_cluster(14);
+  append_to_file("file", 1000);
+  const std::vector<int> nodes = get_shard_nodes("file");
+  crash_nodes({nodes[0]});
+  for (int index = 0; index < kSegmentCount; ++index) {
+    // Each client opens its own segment.
+    writer_.reset();
+    writer_ = cluster_->connect_client("writer");
+    append_to_file("file", 1000);
+  }
+  const TimePoint deadline = simulator_.get_time() + 10min;
+  start_nodes({nodes[0]});
+  SimulatedDisk& disk = cluster_->get_host(nodes[0]).get_disk();
+  disk.set_injected_delay(8s);
+  simulator_.run_for(deadline - simulator_.get_time());
+  crash_nodes({nodes[1], nodes[2], nodes[3], nodes[4]});
+  disk.set_injected_delay(0s);
+  simulator_.run_for(20s);
+  const testing::AssertionResult result = are_files_intact();
+  check_known_issue(static_cast<bool>(result), "a partition runs 4 backfill jobs per target",
+                    result.message());
 }
 
 TEST_F(BackfillTest, SegmentWithoutAnAllowedTargetIsRewritten) {
