@@ -23,6 +23,8 @@ std::string encode_fence_command(Epoch epoch, bool discards_write_leases) {
   proto::PartitionCommand command;
   command.set_fence_epoch(epoch);
   command.set_is_complete_fence(true);
+  // Its presence in the header makes orphaned branches keep their new inodes.
+  command.mutable_namespace_repair();
   command.set_discards_write_leases(discards_write_leases);
   return encode_partition_command(command);
 }

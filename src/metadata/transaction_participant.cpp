@@ -16,6 +16,19 @@ proto::BranchResponse make_response(const proto::BranchRecord& record) {
   return response;
 }
 
+// Only a recovery leaves a branch unfinished, and its transaction may have committed. A new inode
+// may thus be in use, so it stays; the repair names it if it has no entry. The log entries of
+// version 0.4.0, which precede any `namespace_repair`, delete it.
+void abort_orphaned_steps(PartitionTables& tables, const StepList& steps) {
+  StepList aborted_steps;
+  for (const proto::TransactionStep& step : steps) {
+    if (step.kind() != proto::TransactionStep::NEW_INODE || !tables.header.has_namespace_repair()) {
+      *aborted_steps.Add() = step;
+    }
+  }
+  abort_steps(tables, aborted_steps);
+}
+
 }  // namespace
 
 TransactionParticipant::TransactionParticipant(PartitionTables& tables) : tables_(tables) {
@@ -87,8 +100,7 @@ bool TransactionParticipant::raise_watermark(const proto::BranchHeader& header) 
                       encode_varints(watermark));
     const auto end = records_.lower_bound({coordinator_id, watermark});
     for (auto record = records_.lower_bound({coordinator_id, 0}); record != end;) {
-      // Only a coordinator that has lost the end of its log leaves a branch unfinished.
-      if (!record->second.is_finished()) abort_steps(tables_, record->second.steps());
+      if (!record->second.is_finished()) abort_orphaned_steps(tables_, record->second.steps());
       tables_.store.erase(make_branch_key(record->first));
       record = records_.erase(record);
     }

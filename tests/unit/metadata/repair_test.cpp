@@ -41,6 +41,23 @@ TEST_F(RepairTest, RemovalFromALeaderWithAnOldMapIsRefusedUntilTheRepairComplete
   EXPECT_TRUE(is_ok(remove_file(make_repair_state(20, 20))));
 }
 
+TEST_F(RepairTest, OrphanedBranchKeepsItsNewInodeAfterARecovery) {
+  proto::PartitionCommand command;
+  proto::PrepareBranchRequest& request = *command.mutable_prepare_branch();
+  request.mutable_header()->set_coordinator_id(1);
+  request.mutable_header()->set_branch_id(1);
+  *request.mutable_transaction()->mutable_request() = make_create(make_inode_id(1, 2), "new");
+  request.mutable_transaction()->add_steps()->set_partition_id(1);
+  const InodeId inode_id = get_value(apply<proto::BranchResponse>(command)).steps(0).inode_id();
+  get_partition().apply_command(encode_fence_command(3), {});
+  restart();
+  proto::BranchHeader& header = *command.mutable_finish_branch()->mutable_header();
+  header.set_coordinator_id(1);
+  header.set_lowest_active_branch_id(2);
+  ASSERT_TRUE(is_ok(apply<proto::BranchResponse>(command)));
+  EXPECT_FALSE(get_tables().inodes.is_known_gone({inode_id, 1}));
+}
+
 TEST_F(RepairTest, RepeatedRemovalGetsItsResultDuringARepair) {
   ASSERT_TRUE(is_ok(remove_file({})));
   EXPECT_TRUE(is_ok(remove_file(make_repair_state(20, 0))));
