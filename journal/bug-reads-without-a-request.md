@@ -70,7 +70,7 @@ No watch timed out, and those appends took at most 83 ms. So this is not a silen
 
 | Prototype | Result |
 |---|---|
-| A mount with watches keeps a `wait_for_leader` query open at one follower | After a pause of the leader, a claimed file's size was current in 6 of 6 runs, against 0 of 3. Not applied: it came too late for a test by another model |
+| A mount with watches keeps a `wait_for_leader` query open at one follower | After a pause of the leader, a claimed file's size was current in 6 of 6 runs, against 0 of 3 (`test_size_of_a_claimed_file_is_current_after_the_leader_is_paused`). Applied. It costs a mount one request per 10 s for each partition with watches, and a connection to a follower |
 | With that, a new leader holds the changes of all files, claimed or not | `test_size_is_current_after_a_leader_failure` passed 4 of 4 runs, against 0 of 4, and the ten `FailoverTest` simulations of starvation passed. Not applied: every write of the partition waits up to 300 ms after each change of leader, also after the transfer that is meant to hide a slow node. That cost was not measured |
 | Store the size before the dirty pages are written | With 16 MiB of dirty pages, the size was current after one truncation, but old after a second one directly after it, in 2 of 2 runs. The second update waits for the page writes of the first |
 | Do not acknowledge during the mount's own change of attributes | Two truncations waited for each other until the watch timeout, and the size was still old |

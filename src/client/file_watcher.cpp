@@ -103,6 +103,7 @@ void FileWatcher::start_updates(PartitionId partition_id) {
 Task<void> FileWatcher::send_updates(PartitionId partition_id) {
   PartitionState& partition = partitions_.at(partition_id);
   while (!partition.watches.empty() || !partition.handled_change_ids.empty()) {
+    session_.monitor_leader(partition_id);
     proto::UpdateWatchesRequest request = collect_updates(partition);
     const TimePoint now = runtime_.get_time();
     if (request.ByteSizeLong() == 0 && now < partition.renewal_time &&

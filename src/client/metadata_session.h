@@ -61,6 +61,8 @@ class MetadataSession {
 
   // Returns the presumed leader, or 0 if there is no connection to it.
   NodeId find_connected_leader(PartitionId partition_id, const RpcClient& rpc_client) const;
+  // See GroupClient::monitor_leader().
+  void monitor_leader(PartitionId partition_id) { group_client_.monitor_leader(partition_id); }
 
   uint64_t get_client_id() const { return client_id_; }
 

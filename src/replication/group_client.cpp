@@ -53,6 +53,11 @@ NodeId GroupClient::get_presumed_leader(GroupId group_id) const {
   return found == state_->locators.end() ? 0 : found->second.get_leadership().leader_id;
 }
 
+void GroupClient::monitor_leader(GroupId group_id) {
+  const auto found = state_->locators.find(group_id);
+  if (found != state_->locators.end()) found->second.monitor_leader();
+}
+
 Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& attempt,
                                              Deadline deadline, GroupCallOptions options,
                                              Routing routing) {

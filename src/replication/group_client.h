@@ -87,6 +87,9 @@ class GroupClient {
 
   // Returns 0 if no response has named the leader yet.
   NodeId get_presumed_leader(GroupId group_id) const;
+  // While it is called repeatedly, get_presumed_leader() follows elections without any other call,
+  // also if the former leader closes no connection. It has no effect before the group's first call.
+  void monitor_leader(GroupId group_id);
 
  private:
   struct State;

@@ -6,6 +6,8 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kQueryTimeout = kLeaderWaitDuration + 1s;
+// Limits the rate of monitor_leader()'s queries while the members refuse them.
+constexpr Duration kMinMonitoringInterval = 1s;
 
 }  // namespace
 
@@ -44,6 +46,20 @@ TimePoint LeaderLocator::continue_search() {
       start_query(/*may_ask_suspected_member=*/true);
   }
   return next_query_time_;
+}
+
+void LeaderLocator::monitor_leader() {
+  const TimePoint now = runtime_.get_time();
+  if (!queried_ids_.empty() || now < next_monitoring_time_) return;
+  next_monitoring_time_ = now + kMinMonitoringInterval;
+  std::optional<Peer> follower =
+      selector_.select_member(group_id_, [this](const Peer& peer) -> std::optional<int> {
+        if (peer.node_id == leadership_.leader_id) return std::nullopt;
+        return !rpc_client_.is_connected(peer, Lane::kLatency);
+      });
+  if (!follower) return;
+  queried_ids_.push_back(follower->node_id);
+  queries_.spawn(run_query(std::move(*follower)));
 }
 
 void LeaderLocator::start_query(bool may_ask_suspected_member) {

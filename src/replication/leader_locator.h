@@ -45,6 +45,8 @@ class LeaderLocator {
   // Asks one more member for a later leader, at most once per kQueryInterval. Returns the time from
   // which it will ask the next.
   TimePoint continue_search();
+  // Asks a follower for a later leader, unless a query is outstanding.
+  void monitor_leader();
 
  private:
   void notify_subscribers();
@@ -64,6 +66,7 @@ class LeaderLocator {
   // The failed queries of each member since the last change of the leadership.
   std::map<NodeId, int> failure_counts_;
   TimePoint next_query_time_;
+  TimePoint next_monitoring_time_;
   LeaderRoute route_;
   TaskScope queries_;
 };

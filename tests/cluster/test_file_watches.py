@@ -474,3 +474,20 @@ def test_size_of_a_claimed_file_is_current_after_the_leader_exits(start_cluster)
             wait_until(lambda: not has_active_thread(process_id))
             write_until_acknowledged(writer, bytes(size))
             assert count_readable_bytes(reader) == size
+
+
+def test_size_of_a_claimed_file_is_current_after_the_leader_is_paused(start_cluster):
+    # The election and the new leader's wait for watches end before the reader's next renewal.
+    settings = LONG_TIMEOUT_SETTINGS | {"metadata.watch_timeout_ms": 2500,
+                                        "replication.election_timeout_ms": 1000}
+    cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1],
+                            settings=settings)
+    with open_descriptor(cluster.mounts[1] / "file", os.O_WRONLY | os.O_CREAT) as writer, \
+            open_descriptor(cluster.mounts[0] / "file", os.O_RDONLY) as reader:
+        wait_until(lambda: sum_counter(cluster, "metadata_claim_updates_total"))
+        leader_indexes = cluster.get_leader_indexes()[:1]
+        # This commits the claim, and the reader's acknowledgement renews its session.
+        os.fchmod(writer, 0o600)
+        cluster.pause_nodes(leader_indexes)
+        write_until_acknowledged(writer, b"data")
+        assert count_readable_bytes(reader) == 4
