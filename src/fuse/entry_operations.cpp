@@ -223,8 +223,7 @@ KernelRequest::Handler handle_link(KernelRequest& request, fuse_ino_t node_id, f
 KernelRequest::Handler handle_unlink(KernelRequest& request, fuse_ino_t parent, std::string name) {
   MountContext& context = request.get_context();
   co_return co_await remove_link(
-      request, {parent, name},
-      context.client.remove_file(context.nodes.get_inode_id(parent), name));
+      request, parent, name, context.client.remove_file(context.nodes.get_inode_id(parent), name));
 }
 
 KernelRequest::Handler handle_rmdir(KernelRequest& request, fuse_ino_t parent, std::string name) {
@@ -243,7 +242,7 @@ KernelRequest::Handler handle_rename(KernelRequest& request, fuse_ino_t old_pare
   MountContext& context = request.get_context();
   context.node_selector.record_rename_source(request.get_caller().pid, {old_parent, old_name});
   QFS_CO_RETURN_IF_ERROR(co_await remove_link(
-      request, {new_parent, new_name},
+      request, new_parent, new_name,
       context.client.rename_entry(context.nodes.get_inode_id(old_parent), old_name,
                                   context.nodes.get_inode_id(new_parent), new_name,
                                   flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace)));

@@ -6,8 +6,8 @@
 
 namespace quorumfs {
 
-// Runs `mutation`, which removes or replaces `entry`, and replies.
-KernelRequest::Handler remove_link(KernelRequest& request, EntryKey entry,
+// Runs `mutation`, which removes or replaces the entry `name` of `parent`, and replies.
+KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, std::string name,
                                    Task<Result<void>> mutation);
 // Waits until the kernel has counted the removal that `attributes` may include.
 Task<void> wait_for_link_removal(MountContext& context, MountNode& node,

@@ -177,6 +177,28 @@ def test_link_succeeds_beside_a_delayed_unlink_of_another_link(
             check_known_issue(link_and_unlink("link") is None, "link gave ENOENT")
 
 
+@pytest.mark.parametrize("removal", ["unlink", "rename"])
+def test_link_of_an_uninspectable_caller_succeeds_beside_lookups_and_removals(
+    shared_cluster, shared_directories, remote, removal
+):
+    def link_and_remove():
+        # The lock of a common directory would order the calls.
+        parent = directory / str(os.getpid())
+        parent.mkdir(exist_ok=True)
+        os.link(directory / "file", parent / "link")
+        if removal == "rename":
+            (parent / "replacement").touch()
+            os.rename(parent / "replacement", parent / "link")
+        os.unlink(parent / "link")
+
+    with mount_directory(shared_cluster, shared_directories[0], "pid_namespace") as directory, \
+            repeat_with_scheduling_delays(link_and_remove, 2), \
+            repeat_in_background((directory / "file").stat, 2):
+        for index in range(200):
+            time.sleep(index % 5 * 0.002)
+            link_and_remove()
+
+
 def test_stat_of_the_target_of_a_running_copy_succeeds(shared_directories):
     source_path, target_path = (shared_directories[0] / name for name in ("source", "target"))
     source_path.write_bytes(bytes(10_000))
