@@ -20,6 +20,6 @@ The `mmap` then returns, and a repetition of the write succeeds. The check of a 
 | Omit `FOPEN_PARALLEL_DIRECT_WRITES` | It removes the wait, but all overwrites of a file would [queue like appends](bug-queued-appends.md) and could miss their 2 s. In one run of a prototype, no write was interrupted, and the median write of 32 threads took 47 ms instead of 5.5 ms |
 
 **What remains,** by the source of 6.12.124: the kernel itself needs `mmap_lock` to pin a page of the buffer that is not present. If it deadlocks there, the mount has no request to refuse. Only the last alternative prevents that; with it, 32 threads' writes took 47 ms instead of 5.5 ms.
-A model testing the fix showed this hang in 3 of 3 runs, as does `test_mmap_during_overwrites_from_untouched_pages_returns`. In 2 of 6 runs, writes to other files got `EINTR` too, because the detection does not know which file is being mapped.
+A model testing the fix showed this hang in 3 of 3 runs. It has no test: one in Python never hit the race, and one in C++ did not end within 80 s in 4 of 4 runs, for an unknown reason. In 2 of 6 runs, writes to other files got `EINTR` too, because the detection does not know which file is being mapped.
 
 **Tests.** `test_mmap_during_large_overwrites_of_its_process_returns` in `tests/cluster/test_mappings_beside_calls.py`. `test_mmap_interrupts_no_overwrite_of_its_process` is expected to fail.

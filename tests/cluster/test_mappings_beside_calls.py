@@ -488,37 +488,3 @@ def test_mmap_during_large_overwrites_of_its_process_returns(shared_directories)
 def test_mmap_interrupts_no_overwrite_of_its_process(shared_directories):
     interrupted_count = count_writes_interrupted_by_mmap(shared_directories[0] / "file")
     check_known_issue(interrupted_count == 0, f"{interrupted_count} writes gave EINTR")
-
-
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel needs mmap_lock for the pin")
-def test_mmap_during_overwrites_from_untouched_pages_returns(start_cluster):
-    mount = start_cluster(node_count=14).mounts[0]
-
-    def write_until_mapped(descriptor, buffer, has_started, is_mapped):
-        for offset in range(0, len(buffer), 2 << 20):
-            has_started.set()
-            os.pwrite(descriptor, buffer[offset:offset + 4096], 0)
-            if is_mapped.is_set():
-                return
-
-    def map_during_writes():
-        for index in range(50):
-            events = threading.Event(), threading.Event()
-            buffers = [memoryview(mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE)) for _ in range(16)]
-            with open_descriptor(mount / str(index), os.O_RDWR | os.O_CREAT) as descriptor, \
-                    ThreadPoolExecutor(len(buffers)) as executor:
-                os.ftruncate(descriptor, 4096)
-                writers = [executor.submit(write_until_mapped, descriptor, buffer, *events)
-                           for buffer in buffers]
-                assert events[0].wait(60)
-                mmap.mmap(descriptor, 1).close()
-                events[1].set()
-                for writer in writers:
-                    writer.result()
-
-    process = start_process(map_during_writes)
-    process.join(15)
-    exit_code = process.exitcode
-    process.kill()
-    check_known_issue(exit_code is not None, "the process did not finish within 15 s")
-    assert exit_code == 0
