@@ -1,5 +1,6 @@
 #include "fuse/caller_inspector.h"
 
+#include <linux/capability.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -43,6 +44,13 @@ constexpr uint64_t make_signal_mask(std::initializer_list<int> signal_numbers) {
 // The default action of all other signals terminates the process.
 constexpr uint64_t kNonFatalSignals =
     make_signal_mask({SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH});
+
+bool has_ptrace_capability() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return syscall(SYS_capget, &header, sets.data()) == 0 &&
+         (sets[0].effective & CAP_TO_MASK(CAP_SYS_PTRACE)) != 0;
+}
 
 // Returns the result of `read`, or `blocked_result` if it is blocked.
 template <typename T>
@@ -88,7 +96,25 @@ bool SystemCall::is_caching_without_mapping(InodeId inode_id) const {
 }
 
 CallerInspector::CallerInspector(EventLoop& loop)
-    : loop_(loop), file_readers_(loop, kMaxReaderCount), memory_readers_(loop, kMaxReaderCount) {}
+    : loop_(loop),
+      has_ptrace_capability_(has_ptrace_capability()),
+      file_readers_(loop, kMaxReaderCount),
+      memory_readers_(loop, kMaxReaderCount) {}
+
+Task<Result<void>> CallerInspector::verify_caller(pid_t thread_id) {
+  if (thread_id == 0) co_return make_inspection_error(thread_id);
+  if (has_ptrace_capability_) co_return Result<void>{};
+  const SystemCall call = co_await read_system_call(thread_id);
+  if (!call.is_inspectable) co_return make_inspection_error(thread_id);
+  co_return Result<void>{};
+}
+
+Failure make_inspection_error(pid_t thread_id) {
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the mount cannot inspect thread_id={}: run it with CAP_SYS_PTRACE, in the "
+                    "caller's PID namespace or an ancestor of it",
+                    thread_id);
+}
 
 Task<std::string> CallerInspector::read_system_call_file(pid_t thread_id, bool is_waiting) {
   const auto read_file = [this, is_waiting](std::shared_ptr<Descriptor> file) -> Task<std::string> {

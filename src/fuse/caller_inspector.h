@@ -51,6 +51,8 @@ class CallerInspector {
   // process. After an asynchronous request, it can be a later call than the request's.
   // `is_waiting` says that the thread waits in a write, which saves the hand-off to another thread.
   Task<SystemCall> read_system_call(pid_t thread_id, bool is_waiting = false);
+  // Errors: kPermissionDenied if this process cannot inspect the thread.
+  Task<Result<void>> verify_caller(pid_t thread_id);
   // Returns the result of `call`, which reads a caller's memory on another thread.
   template <typename Call>
   auto run_memory_reader(Call call) {
@@ -64,6 +66,7 @@ class CallerInspector {
   Task<std::string> read_system_call_file(pid_t thread_id, bool is_waiting);
 
   EventLoop& loop_;
+  const bool has_ptrace_capability_;
   std::map<pid_t, std::shared_ptr<Descriptor>> system_call_files_;
   // The files `syscall` and `stat` cannot be read during an execve(2), which can wait for this
   // mount.
@@ -71,6 +74,7 @@ class CallerInspector {
   BlockingPool memory_readers_;
 };
 
+Failure make_inspection_error(pid_t thread_id);
 // Returns whether a signal is terminating the thread.
 bool has_fatal_signal(pid_t thread_id);
 // An exiting thread receives no more signals.

@@ -38,6 +38,15 @@ bool belongs_to_caller(const fuse_in_header& header) {
   return (reinterpret_cast<const fuse_write_in*>(&header + 1)->write_flags & FUSE_WRITE_CACHE) == 0;
 }
 
+// The others belong to descriptors that are already open, or are needed to find and unmount it.
+// A write inspects its caller itself, after it has taken its position in the file's order.
+bool needs_inspectable_caller(uint32_t opcode, fuse_ino_t node_id) {
+  if (opcode == FUSE_GETATTR) return node_id != FUSE_ROOT_ID;
+  return !std::ranges::count(
+      std::array{FUSE_WRITE, FUSE_FLUSH, FUSE_RELEASE, FUSE_RELEASEDIR, FUSE_STATFS},
+      static_cast<fuse_opcode>(opcode));
+}
+
 // A mutation that has failed may have been applied too.
 void record_mutation(MountContext& context, uint32_t opcode) {
   if (std::ranges::count(std::array{FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR, FUSE_LINK,
@@ -209,7 +218,12 @@ KernelRequest::Handler KernelRequest::run_if_directory_is_available(Handler hand
 
 Task<void> KernelRequest::run_handler(Handler handler) {
   if (should_poll(opcode_)) context_.poller.start_polling();
-  const Result<void> result = co_await handler;
+  Result<void> result;
+  if (needs_inspectable_caller(opcode_, node_id_)) {
+    result = co_await context_.caller_inspector.verify_caller(caller_.pid);
+    if (!result) context_.failed_request_log.record_failure(get_origin(), result.error());
+  }
+  if (result) result = co_await handler;
   record_mutation(context_, opcode_);
   if (should_poll(opcode_)) context_.poller.start_polling();
   if (!result) {

@@ -2,35 +2,16 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "client/transient_error.h"
 #include "fuse/attribute_replies.h"
 
 namespace quorumfs {
-namespace {
-
-// Returns null if the entry has no node. Errors: the transient ones of a lookup.
-Task<Result<std::shared_ptr<MountNode>>> find_linked_node(KernelRequest& request, fuse_ino_t parent,
-                                                          const std::string& name) {
-  MountContext& context = request.get_context();
-  const pid_t thread_id = request.get_caller().pid;
-  std::shared_ptr<MountNode> node = context.node_selector.find_last_node(thread_id, {parent, name});
-  if (node || thread_id != 0) co_return node;
-  // Threads outside the PID namespace share the id 0, so another one's lookup of another link can
-  // have replaced the record of the caller's.
-  const Result<FileAttributes> attributes =
-      co_await context.client.look_up_committed_entry(context.nodes.get_inode_id(parent), name);
-  if (!attributes && is_transient_error(attributes.error())) co_return Failure(attributes.error());
-  co_return attributes ? context.nodes.find_node(attributes->handle) : nullptr;
-}
-
-}  // namespace
 
 KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, std::string name,
                                    Task<Result<void>> mutation) {
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_caller().pid;
-  QFS_CO_ASSIGN_OR_RETURN(const std::shared_ptr<MountNode> node,
-                          co_await find_linked_node(request, parent, name));
+  const std::shared_ptr<MountNode> node =
+      context.node_selector.find_last_node(thread_id, {parent, name});
   const uint32_t link_count =
       node && !S_ISDIR(node->mode) ? node->kernel_attributes.get_latest().link_count : 0;
   const auto removal = std::make_shared<MountNode::LinkRemoval>(thread_id, link_count);
@@ -40,7 +21,6 @@ KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, st
     removal->answered.set();
   };
   QFS_CO_RETURN_IF_ERROR(co_await mutation);
-  if (node) node->last_link = {};
   if (link_count > 1) context.session.write_next_reply_immediately();
   co_return request.reply_success();
 }

@@ -18,17 +18,12 @@ bool NodeSelector::may_have_other_name(const Lookup& lookup) const {
   if (!node) return false;
   if (attributes.is_directory()) {
     if (!node->is_at_entry(lookup.entry)) return true;
-  } else if (attributes.link_count == 1 && (caches_files_ || lookup.thread_id == 0)) {
+  } else if (attributes.link_count == 1 && caches_files_) {
     // The parent can have several nodes.
     if (node->entry.name_hash != lookup.entry.name_hash ||
         !node->has_parent(nodes_.get_inode_id(lookup.entry.parent_id))) {
       return true;
     }
-  } else if (lookup.thread_id == 0) {
-    // Any recent lookup may be that of the caller's source.
-    return node->entry != lookup.entry &&
-           std::ranges::count(node->other_entries, lookup.entry) == 0 &&
-           lookup.time < node->lookup_time + kRetryPeriod;
   }
   return has_found_other_name(lookup, *node);
 }
@@ -126,7 +121,6 @@ EntryKey NodeSelector::get_last_entry(pid_t thread_id) const {
 void NodeSelector::record_rename(EntryKey source, EntryKey target, TimePoint now) {
   if (const std::shared_ptr<MountNode> node = nodes_.find_node_at_entry(source)) {
     nodes_.set_entry(*node, target);
-    std::erase(node->other_entries, source);
     node->rename_time = now;
   }
 }
@@ -147,7 +141,6 @@ bool NodeSelector::may_be_retrying(const Lookup& lookup) const {
 }
 
 NodeSelector::Selection NodeSelector::record_selection(const Lookup& lookup, Selection selection) {
-  nodes_.get_node(selection.node_id)->lookup_time = lookup.time;
   ThreadState& thread = threads_[lookup.thread_id];
   const bool is_cached = caches_files_ || lookup.attributes.lease_expiry > lookup.time;
   thread.lookups = {LookupRecord{selection.node_id, lookup.entry, lookup.time, is_cached},

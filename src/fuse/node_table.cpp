@@ -52,16 +52,7 @@ void NodeTable::remove_references(fuse_ino_t node_id, uint64_t count) {
 }
 
 void NodeTable::set_entry(MountNode& node, EntryKey entry) {
-  if (node.entry != entry) {
-    erase_entry(node);
-    constexpr uint32_t kMaxEntryCount = 16;
-    const uint32_t link_count = node.kernel_attributes.get_latest().link_count;
-    std::vector<EntryKey>& others = node.other_entries;
-    std::erase(others, entry);
-    if (!S_ISDIR(node.mode) && node.entry != EntryKey()) others.push_back(node.entry);
-    // `link_count` lacks a link that is just being created.
-    while (others.size() > std::min(link_count, kMaxEntryCount)) others.erase(others.begin());
-  }
+  if (node.entry != entry) erase_entry(node);
   node.entry = entry;
   const std::shared_ptr<MountNode> parent = find_node_by_id(entry.parent_id);
   node.parent_inode_id = parent ? parent->handle.inode_id : 0;

@@ -285,7 +285,7 @@ bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count) {
 
 Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall call,
                                         TransferRequest write) {
-  if (!call.is_inspectable) co_return classify_without_inspection(write);
+  if (!call.is_inspectable) co_return make_inspection_error(call.thread_id);
   const bool is_synchronous = call.is_synchronous_write() || is_splicing_call(call);
   if (is_synchronous && !write.may_be_within_size) {
     const Transfer transfer =
