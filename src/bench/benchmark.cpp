@@ -7,7 +7,7 @@
 #include "bench/tracked_file.h"
 #include "bench/verifier.h"
 #include "common/log.h"
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs::bench {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "bench/target.h"
 #include "config/client_config.h"
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 
 namespace quorumfs::bench {
 

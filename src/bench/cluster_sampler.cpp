@@ -3,7 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "cluster/methods.h"
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs::bench {
 namespace {

@@ -9,7 +9,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "io/blocking_pool.h"
+#include "io/runtime/blocking_pool.h"
 
 namespace quorumfs::bench {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "bench/target.h"
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 
 namespace quorumfs::bench {
 

@@ -5,7 +5,7 @@
 
 #include "bench/report.h"
 #include "common/result.h"
-#include "io/runtime.h"
+#include "io/runtime/runtime.h"
 
 namespace quorumfs::bench {
 

@@ -5,7 +5,7 @@
 
 #include "cluster/methods.h"
 #include "common/log.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs::bench {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "common/buffer.h"
 #include "common/result.h"
-#include "io/task.h"
+#include "io/runtime/task.h"
 
 namespace quorumfs::bench {
 

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "io/process_usage.h"
+#include "io/process/process_usage.h"
 
 namespace quorumfs::bench {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "bench/cluster_sampler.h"
 #include "bench/report.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs::bench {
 

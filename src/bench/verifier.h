@@ -3,7 +3,7 @@
 #include "bench/expected_file.h"
 #include "bench/report.h"
 #include "bench/target.h"
-#include "io/runtime.h"
+#include "io/runtime/runtime.h"
 
 namespace quorumfs::bench {
 

@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "io/concurrent_loop.h"
-#include "io/cross_thread.h"
+#include "io/runtime/concurrent_loop.h"
+#include "io/runtime/cross_thread.h"
 
 namespace quorumfs::bench {
 namespace {

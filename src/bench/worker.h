@@ -9,7 +9,7 @@
 #include "bench/expected_file.h"
 #include "bench/recorder.h"
 #include "bench/target.h"
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 
 namespace quorumfs::bench {
 

@@ -3,8 +3,8 @@
 #include "cli/command.h"
 #include "cluster/cluster_view.h"
 #include "config/client_config.h"
-#include "io/event_loop.h"
-#include "replication/group_client.h"
+#include "io/runtime/event_loop.h"
+#include "protocol/routing/group_client.h"
 #include "rpc/rpc_client.h"
 
 namespace quorumfs {

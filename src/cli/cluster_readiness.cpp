@@ -3,8 +3,8 @@
 #include "cluster/map_records.h"
 #include "cluster/methods.h"
 #include "common/stripe_geometry.h"
-#include "io/run_all_to_completion.h"
-#include "replication/methods.h"
+#include "io/runtime/run_all_to_completion.h"
+#include "protocol/replication_methods.h"
 
 namespace quorumfs {
 namespace {

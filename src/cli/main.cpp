@@ -9,7 +9,7 @@
 #include "cli/command.h"
 #include "cli/verbatim_arguments.h"
 #include "common/log.h"
-#include "io/descriptor_table.h"
+#include "io/process/descriptor_table.h"
 
 namespace quorumfs {
 namespace {

@@ -1,1 +1,1 @@
-add_quorumfs_module(client quorumfs_erasure quorumfs_cluster quorumfs_replication quorumfs_metadata)
+add_quorumfs_module(client quorumfs_erasure quorumfs_protocol)

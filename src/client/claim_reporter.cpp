@@ -1,6 +1,6 @@
 #include "client/claim_reporter.h"
 
-#include "metadata/claim_timing.h"
+#include "protocol/claim_timing.h"
 
 namespace quorumfs {
 namespace {

@@ -10,7 +10,7 @@
 namespace quorumfs {
 
 // Tells the partitions, in the background, which files a client has open, so that they keep the
-// contents of those that are deleted. metadata/claim_timing.h has the intervals.
+// contents of those that are deleted. protocol/claim_timing.h has the intervals.
 class ClaimReporter {
  public:
   ClaimReporter(Runtime& runtime, MetadataSession& session)

@@ -2,7 +2,7 @@
 
 #include "client/client_components.h"
 #include "common/stripe_geometry.h"
-#include "controller/methods.h"
+#include "protocol/controller_methods.h"
 
 namespace quorumfs {
 namespace {

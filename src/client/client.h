@@ -10,10 +10,10 @@
 #include "cluster/cluster_view.h"
 #include "common/buffer.h"
 #include "common/result.h"
-#include "io/network.h"
-#include "io/runtime.h"
-#include "io/sync.h"
-#include "io/task.h"
+#include "io/network/network.h"
+#include "io/runtime/runtime.h"
+#include "io/runtime/sync.h"
+#include "io/runtime/task.h"
 #include "rpc/rpc_client.h"
 
 namespace quorumfs {

@@ -5,7 +5,7 @@
 
 #include "client/data/data_path_options.h"
 #include "common/time.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

@@ -1,7 +1,7 @@
 // Client's operations that read the namespace.
 #include "client/attribute_conversion.h"
 #include "client/client_components.h"
-#include "metadata/response_attributes.h"
+#include "protocol/response_attributes.h"
 
 namespace quorumfs {
 namespace {

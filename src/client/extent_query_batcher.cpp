@@ -1,6 +1,6 @@
 #include "client/extent_query_batcher.h"
 
-#include "metadata/read_lease_methods.h"
+#include "protocol/read_lease_methods.h"
 #include "rpc/error_record.h"
 
 namespace quorumfs {

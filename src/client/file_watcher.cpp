@@ -1,6 +1,6 @@
 #include "client/file_watcher.h"
 
-#include "metadata/file_watch_methods.h"
+#include "protocol/file_watch_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -7,7 +7,7 @@
 #include "client/file_types.h"
 #include "client/metadata_session.h"
 #include "client/read_lease_set.h"
-#include "metadata/file_extent.h"
+#include "protocol/file_extent.h"
 
 namespace quorumfs {
 

@@ -5,9 +5,9 @@
 #include <map>
 
 #include "client/transient_error.h"
-#include "io/task_scope.h"
-#include "metadata/methods.h"
-#include "replication/group_client.h"
+#include "io/runtime/task_scope.h"
+#include "protocol/metadata_methods.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "common/result.h"
-#include "io/runtime.h"
-#include "io/task.h"
+#include "io/runtime/runtime.h"
+#include "io/runtime/task.h"
 
 namespace quorumfs {
 

@@ -6,7 +6,7 @@
 
 #include "common/circuit_breaker.h"
 #include "common/result.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 

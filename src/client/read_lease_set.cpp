@@ -1,6 +1,6 @@
 #include "client/read_lease_set.h"
 
-#include "metadata/read_lease_methods.h"
+#include "protocol/read_lease_methods.h"
 
 namespace quorumfs {
 namespace {

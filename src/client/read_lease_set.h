@@ -6,9 +6,9 @@
 
 #include "client/reference_clock.h"
 #include "common/latency_estimate.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "proto/read_lease.pb.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

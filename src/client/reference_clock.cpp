@@ -1,7 +1,7 @@
 #include "client/reference_clock.h"
 
 #include "cluster/methods.h"
-#include "io/address.h"
+#include "io/network/address.h"
 #include "rpc/clock_drift.h"
 
 namespace quorumfs {

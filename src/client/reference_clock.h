@@ -4,7 +4,7 @@
 #include <string>
 
 #include "cluster/cluster_view.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "rpc/rpc_client.h"
 
 namespace quorumfs {

@@ -1,7 +1,7 @@
 #include "client/write_lease.h"
 
 #include "client/transient_error.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 namespace {

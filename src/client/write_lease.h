@@ -9,8 +9,8 @@
 #include "client/data/data_path.h"
 #include "client/data/open_segment.h"
 #include "client/file_types.h"
-#include "metadata/write_lease_methods.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
+#include "protocol/write_lease_methods.h"
 
 namespace quorumfs {
 

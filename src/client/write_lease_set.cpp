@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/log.h"
-#include "metadata/methods.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {

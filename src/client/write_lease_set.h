@@ -6,7 +6,7 @@
 #include "client/claim_reporter.h"
 #include "client/write_lease.h"
 #include "client/write_lease_hold.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "proto/metadata.pb.h"
 
 namespace quorumfs {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/result.h"
-#include "io/sync.h"
+#include "io/runtime/sync.h"
 
 namespace quorumfs {
 

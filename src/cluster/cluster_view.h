@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "common/ids.h"
-#include "io/sync.h"
+#include "io/runtime/sync.h"
 #include "proto/cluster.pb.h"
 #include "rpc/method.h"
 

@@ -1,7 +1,7 @@
 #include "cluster/foreign_seeds.h"
 
 #include "cluster/methods.h"
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
 

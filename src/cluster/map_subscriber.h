@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "rpc/rpc_client.h"
 
 namespace quorumfs {

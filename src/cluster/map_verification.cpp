@@ -6,7 +6,7 @@
 #include "cluster/methods.h"
 #include "common/log.h"
 #include "common/stripe_geometry.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 namespace {

@@ -1,1 +1,1 @@
-add_quorumfs_module(config quorumfs_client quorumfs_storage PkgConfig::toml)
+add_quorumfs_module(config quorumfs_client quorumfs_replication quorumfs_storage PkgConfig::toml)

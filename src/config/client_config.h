@@ -6,7 +6,7 @@
 
 #include "client/client_options.h"
 #include "common/result.h"
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 
 namespace quorumfs {
 

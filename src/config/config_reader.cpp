@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "config/text_file.h"
-#include "io/address.h"
+#include "io/network/address.h"
 
 namespace quorumfs {
 namespace {

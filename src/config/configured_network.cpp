@@ -1,5 +1,5 @@
 #include "config/client_config.h"
-#include "io/threaded_network.h"
+#include "io/network/threaded_network.h"
 #include "rpc/secure_network.h"
 
 namespace quorumfs {

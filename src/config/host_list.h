@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "io/address.h"
+#include "io/network/address.h"
 
 namespace quorumfs {
 

@@ -4,7 +4,7 @@
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
 #include "controller/replica_placement.h"
-#include "io/run_all_to_completion.h"
+#include "io/runtime/run_all_to_completion.h"
 
 namespace quorumfs {
 namespace {

@@ -4,13 +4,13 @@
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "controller/joining_node_probe.h"
-#include "controller/methods.h"
 #include "controller/node_administration.h"
 #include "controller/replica_mover.h"
 #include "controller/replica_placement.h"
 #include "controller/retention_planning.h"
 #include "controller/rollback_planning.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
+#include "protocol/controller_methods.h"
 
 namespace quorumfs {
 namespace {

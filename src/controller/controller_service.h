@@ -4,13 +4,13 @@
 
 #include "controller/clone_detector.h"
 #include "controller/controller.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 #include "replication/group_host.h"
 
 namespace quorumfs {
 
-// Serves controller/methods.h and runs the leader's tasks: node states, epochs and replica moves.
-// It and its arguments must outlive the GroupHost.
+// Serves protocol/controller_methods.h and runs the leader's tasks: node states, epochs and replica
+// moves. It and its arguments must outlive the GroupHost.
 class ControllerService {
  public:
   ControllerService(Runtime& runtime, GroupClient& group_client, ClusterView& view,

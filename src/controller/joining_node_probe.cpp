@@ -4,7 +4,7 @@
 
 #include "cluster/map_records.h"
 #include "cluster/methods.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 namespace {

@@ -5,8 +5,8 @@
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
 #include "controller/replica_placement.h"
-#include "io/task_scope.h"
-#include "metadata/segment_methods.h"
+#include "io/runtime/task_scope.h"
+#include "protocol/segment_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "proto/controller.pb.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

@@ -6,7 +6,7 @@
 #include "cluster/capacity.h"
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
-#include "io/address.h"
+#include "io/network/address.h"
 
 namespace quorumfs {
 namespace {

@@ -5,9 +5,9 @@
 
 #include "cluster/map_records.h"
 #include "controller/replica_placement.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
+#include "protocol/replication_methods.h"
 #include "replication/lineage.h"
-#include "replication/methods.h"
 
 namespace quorumfs {
 namespace {

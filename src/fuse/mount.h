@@ -5,7 +5,7 @@
 
 #include "client/client.h"
 #include "fuse/mount_options.h"
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 
 namespace quorumfs {
 

@@ -11,7 +11,7 @@
 #include "client/client.h"
 #include "common/allocation_failure.h"
 #include "config/client_config.h"
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 #include "quorumfs/file_system.h"
 
 namespace quorumfs::api::detail {

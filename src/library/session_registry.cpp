@@ -8,7 +8,7 @@
 #include "common/allocation_failure.h"
 #include "common/check.h"
 #include "common/memory_headroom.h"
-#include "io/fork_lock.h"
+#include "io/process/fork_lock.h"
 
 namespace quorumfs::api::detail {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "common/stripe_geometry.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/command_codec.h"
-#include "metadata/methods.h"
+#include "metadata/state/command_codec.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 

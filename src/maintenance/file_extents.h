@@ -3,7 +3,7 @@
 
 #include "common/range_set.h"
 #include "proto/metadata.pb.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

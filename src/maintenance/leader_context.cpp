@@ -3,7 +3,7 @@
 #include "cluster/methods.h"
 #include "cluster/placement.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/segment_service.h"
+#include "metadata/segments/segment_service.h"
 
 namespace quorumfs {
 

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
-#include "maintenance/compaction_policy.h"
-#include "metadata/partition.h"
-#include "metadata/segment_table.h"
+#include "maintenance/reclamation/compaction_policy.h"
+#include "metadata/segments/segment_table.h"
+#include "metadata/state/partition.h"
 #include "proto/node.pb.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 #include "replication/replica.h"
 #include "rpc/rpc_client.h"
 

@@ -1,11 +1,11 @@
 #include "maintenance/maintenance_service.h"
 
-#include "maintenance/methods.h"
-#include "maintenance/rebalancer.h"
-#include "maintenance/reclaimer.h"
-#include "maintenance/segment_adoption.h"
-#include "metadata/segment_methods.h"
-#include "metadata/segment_service.h"
+#include "maintenance/rebalancing/rebalancer.h"
+#include "maintenance/reclamation/reclaimer.h"
+#include "maintenance/repair/segment_adoption.h"
+#include "metadata/segments/segment_service.h"
+#include "protocol/maintenance_methods.h"
+#include "protocol/segment_methods.h"
 
 namespace quorumfs {
 

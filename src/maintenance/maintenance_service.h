@@ -4,7 +4,7 @@
 
 #include "cluster/cluster_view.h"
 #include "maintenance/options.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 #include "replication/group_host.h"
 
 namespace quorumfs {

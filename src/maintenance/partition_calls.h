@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "io/task_scope.h"
-#include "replication/group_client.h"
+#include "io/runtime/task_scope.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/result.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 

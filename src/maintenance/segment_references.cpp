@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "metadata/methods.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 

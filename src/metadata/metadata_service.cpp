@@ -1,17 +1,17 @@
 #include "metadata/metadata_service.h"
 
-#include "metadata/file_watch_service.h"
-#include "metadata/methods.h"
+#include "metadata/lease_migration/write_lease_service.h"
 #include "metadata/mutation_handler.h"
+#include "metadata/operations/request_validation.h"
 #include "metadata/partition_leader.h"
 #include "metadata/proposal.h"
+#include "metadata/queries/read_handlers.h"
 #include "metadata/queue_timeouts.h"
-#include "metadata/read_handlers.h"
-#include "metadata/read_lease_service.h"
-#include "metadata/repair_methods.h"
-#include "metadata/request_validation.h"
-#include "metadata/transaction_methods.h"
-#include "metadata/write_lease_service.h"
+#include "metadata/sessions/file_watch_service.h"
+#include "metadata/sessions/read_lease_service.h"
+#include "protocol/metadata_methods.h"
+#include "protocol/repair_methods.h"
+#include "protocol/transaction_methods.h"
 
 namespace quorumfs {
 namespace {

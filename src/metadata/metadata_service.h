@@ -4,13 +4,13 @@
 
 #include "cluster/cluster_view.h"
 #include "metadata/options.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 #include "replication/group_host.h"
 
 namespace quorumfs {
 
-// Serves metadata/methods.h for every partition replica of a node, and runs the partitions' leader
-// tasks. It must outlive the GroupHost.
+// Serves protocol/metadata_methods.h for every partition replica of a node, and runs the
+// partitions' leader tasks. It must outlive the GroupHost.
 class MetadataService {
  public:
   // `group_client` must outlive the GroupHost too.

@@ -5,12 +5,12 @@
 #include <algorithm>
 
 #include "cluster/capacity.h"
-#include "metadata/key_lock_waits.h"
-#include "metadata/methods.h"
+#include "metadata/operations/repair_operations.h"
+#include "metadata/operations/request_validation.h"
 #include "metadata/partition_leader.h"
-#include "metadata/read_lease_service.h"
-#include "metadata/repair_operations.h"
-#include "metadata/request_validation.h"
+#include "metadata/sessions/read_lease_service.h"
+#include "metadata/transactions/key_lock_waits.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -5,10 +5,10 @@
 #include <map>
 #include <tuple>
 
-#include "metadata/conflict_queues.h"
-#include "metadata/partition.h"
 #include "metadata/removal_throttle.h"
 #include "metadata/service_context.h"
+#include "metadata/state/partition.h"
+#include "metadata/transactions/conflict_queues.h"
 #include "replication/replica.h"
 
 namespace quorumfs {

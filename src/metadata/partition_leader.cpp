@@ -3,10 +3,10 @@
 #include <deque>
 
 #include "common/log.h"
-#include "io/task_scope.h"
-#include "metadata/claim_timing.h"
-#include "metadata/methods.h"
+#include "io/runtime/task_scope.h"
 #include "metadata/proposal.h"
+#include "protocol/claim_timing.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -3,10 +3,10 @@
 #include <map>
 #include <set>
 
-#include "metadata/partition.h"
 #include "metadata/service_context.h"
 #include "metadata/spill_policy.h"
-#include "metadata/transaction_driver.h"
+#include "metadata/state/partition.h"
+#include "metadata/transactions/transaction_driver.h"
 
 namespace quorumfs {
 

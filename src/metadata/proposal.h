@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/command_codec.h"
+#include "metadata/state/command_codec.h"
 #include "replication/replica.h"
 
 namespace quorumfs {

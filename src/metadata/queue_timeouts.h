@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "metadata/methods.h"
-#include "metadata/write_lease_methods.h"
+#include "protocol/metadata_methods.h"
+#include "protocol/write_lease_methods.h"
 #include "rpc/rpc_server.h"
 
 namespace quorumfs {

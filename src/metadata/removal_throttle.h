@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "common/token_bucket.h"
-#include "io/sync.h"
+#include "io/runtime/sync.h"
 
 namespace quorumfs {
 

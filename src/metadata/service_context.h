@@ -4,10 +4,10 @@
 #include <absl/container/node_hash_map.h>
 
 #include "cluster/cluster_view.h"
-#include "metadata/directory_move_queue.h"
 #include "metadata/mutation_deadlines.h"
 #include "metadata/options.h"
-#include "replication/group_client.h"
+#include "metadata/transactions/directory_move_queue.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

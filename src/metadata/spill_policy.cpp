@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "io/task_scope.h"
-#include "metadata/methods.h"
+#include "io/runtime/task_scope.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "metadata/partition.h"
-#include "replication/group_client.h"
+#include "metadata/state/partition.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
-#include "io/disk.h"
-#include "io/task_scope.h"
+#include "io/disk/disk.h"
+#include "io/runtime/task_scope.h"
 #include "proto/node.pb.h"
 
 namespace quorumfs {

@@ -5,7 +5,7 @@
 
 #include "cluster/map_update.h"
 #include "common/log.h"
-#include "controller/methods.h"
+#include "protocol/controller_methods.h"
 
 namespace quorumfs {
 

@@ -3,9 +3,9 @@
 #include <functional>
 
 #include "controller/options.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "proto/controller.pb.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

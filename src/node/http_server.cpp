@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "common/time.h"
-#include "io/address.h"
+#include "io/network/address.h"
 
 namespace quorumfs {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
-#include "io/disk.h"
-#include "io/task_scope.h"
+#include "io/disk/disk.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 

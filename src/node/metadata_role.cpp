@@ -2,7 +2,7 @@
 
 #include "cluster/map_records.h"
 #include "cluster/map_verification.h"
-#include "io/run_all_to_completion.h"
+#include "io/runtime/run_all_to_completion.h"
 
 namespace quorumfs {
 

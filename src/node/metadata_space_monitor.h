@@ -1,7 +1,7 @@
 #pragma once
 
-#include "io/disk.h"
-#include "io/task_scope.h"
+#include "io/disk/disk.h"
+#include "io/runtime/task_scope.h"
 #include "replication/group_host.h"
 
 namespace quorumfs {

@@ -7,8 +7,8 @@
 #include <filesystem>
 #include <mutex>
 
-#include "io/process_usage.h"
-#include "io/rocksdb_store.h"
+#include "io/process/process_usage.h"
+#include "io/store/rocksdb_store.h"
 #include "node/http_server.h"
 
 namespace quorumfs {

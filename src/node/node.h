@@ -4,13 +4,13 @@
 #include <memory>
 #include <optional>
 
+#include "client/data/segment_damage_reporter.h"
 #include "cluster/map_subscriber.h"
 #include "cluster/methods.h"
 #include "config/node_config.h"
-#include "io/stall_detector.h"
-#include "maintenance/extent_copier.h"
-#include "maintenance/parity_scrubber.h"
-#include "metadata/segment_damage_reporter.h"
+#include "io/disk/stall_detector.h"
+#include "maintenance/reclamation/extent_copier.h"
+#include "maintenance/repair/parity_scrubber.h"
 #include "node/activity_table.h"
 #include "node/disk_prober.h"
 #include "node/heartbeat_sender.h"

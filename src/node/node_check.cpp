@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "io/concurrent_loop.h"
-#include "io/local_disk.h"
+#include "io/disk/local_disk.h"
+#include "io/runtime/concurrent_loop.h"
 #include "node/directory_check.h"
 #include "node/membership_check.h"
 #include "node/node_identity.h"

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "io/disk.h"
-#include "io/runtime.h"
+#include "io/disk/disk.h"
+#include "io/runtime/runtime.h"
 #include "proto/node.pb.h"
 
 namespace quorumfs {

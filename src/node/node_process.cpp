@@ -9,11 +9,11 @@
 #include <thread>
 
 #include "common/log.h"
-#include "io/delayed_network.h"
-#include "io/event_loop.h"
-#include "io/rocksdb_store.h"
-#include "io/stall_detector.h"
-#include "io/threaded_network.h"
+#include "io/disk/stall_detector.h"
+#include "io/network/delayed_network.h"
+#include "io/network/threaded_network.h"
+#include "io/runtime/event_loop.h"
+#include "io/store/rocksdb_store.h"
 #include "node/directory_check.h"
 #include "node/hung_disk_exit.h"
 #include "node/metrics_endpoint.h"

@@ -5,7 +5,7 @@
 
 #include <google/protobuf/message_lite.h>
 
-#include "io/disk.h"
+#include "io/disk/disk.h"
 
 namespace quorumfs {
 

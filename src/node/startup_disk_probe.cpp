@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "common/log.h"
-#include "io/descriptor.h"
-#include "io/stall_detector.h"
+#include "io/disk/stall_detector.h"
+#include "io/process/descriptor.h"
 
 namespace quorumfs {
 namespace {

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "common/result.h"
-#include "io/runtime.h"
-#include "io/sync.h"
+#include "io/runtime/runtime.h"
+#include "io/runtime/sync.h"
 
 namespace quorumfs {
 

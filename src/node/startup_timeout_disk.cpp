@@ -7,7 +7,7 @@
 #include <future>
 #include <variant>
 
-#include "io/key_value_copy.h"
+#include "io/store/key_value_copy.h"
 
 namespace quorumfs {
 namespace {

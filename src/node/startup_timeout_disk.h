@@ -4,7 +4,7 @@
 #include <memory>
 #include <thread>
 
-#include "io/disk.h"
+#include "io/disk/disk.h"
 
 namespace quorumfs {
 

@@ -1,1 +1,1 @@
-add_quorumfs_module(replication quorumfs_cluster quorumfs_raft)
+add_quorumfs_module(replication quorumfs_protocol quorumfs_raft)

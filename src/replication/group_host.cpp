@@ -1,7 +1,7 @@
 #include "replication/group_host.h"
 
+#include "protocol/replication_methods.h"
 #include "replication/listener_probe.h"
-#include "replication/methods.h"
 #include "replication/replica_set.h"
 #include "replication/replication_check.h"
 #include "replication/snapshot_server.h"

@@ -5,12 +5,12 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "io/store_scrub.h"
-#include "io/task_scope.h"
-#include "replication/group_method.h"
+#include "io/runtime/task_scope.h"
+#include "io/store/store_scrub.h"
+#include "protocol/group_method.h"
+#include "protocol/routing/routing_header.h"
 #include "replication/options.h"
 #include "replication/replica.h"
-#include "replication/routing_header.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "io/key_value_store.h"
+#include "io/store/key_value_store.h"
 
 namespace quorumfs {
 

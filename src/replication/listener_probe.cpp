@@ -5,8 +5,8 @@
 
 #include "cluster/map_records.h"
 #include "common/log.h"
-#include "io/task_scope.h"
-#include "replication/methods.h"
+#include "io/runtime/task_scope.h"
+#include "protocol/replication_methods.h"
 
 namespace quorumfs {
 namespace {

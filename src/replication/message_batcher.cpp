@@ -1,6 +1,6 @@
 #include "replication/message_batcher.h"
 
-#include "replication/methods.h"
+#include "protocol/replication_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -1,6 +1,6 @@
 #include "replication/options.h"
 
-#include "io/journal_format.h"
+#include "io/disk/journal_format.h"
 #include "replication/replica.h"
 
 namespace quorumfs {

@@ -2,7 +2,7 @@
 #include "replication/raft_replica.h"
 
 #include "common/log.h"
-#include "io/admission_queue.h"
+#include "io/runtime/admission_queue.h"
 
 namespace quorumfs {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "common/ids.h"
 #include "common/result.h"
-#include "io/strand.h"
+#include "io/runtime/strand.h"
 #include "proto/replication.pb.h"
 #include "replication/group_store.h"
 #include "replication/state_machine.h"

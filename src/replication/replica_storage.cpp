@@ -2,9 +2,9 @@
 
 #include "common/key_encoding.h"
 #include "common/log.h"
-#include "io/detached_task.h"
-#include "io/key_value_copy.h"
-#include "io/restart_reserve.h"
+#include "io/disk/restart_reserve.h"
+#include "io/runtime/detached_task.h"
+#include "io/store/key_value_copy.h"
 
 namespace quorumfs {
 namespace {

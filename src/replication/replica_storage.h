@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "io/journal.h"
-#include "io/store_scrub.h"
-#include "io/task_scope.h"
+#include "io/disk/journal.h"
+#include "io/runtime/task_scope.h"
+#include "io/store/store_scrub.h"
 #include "proto/raft.pb.h"
 #include "raft/durable_state.h"
 #include "replication/options.h"

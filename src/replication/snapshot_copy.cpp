@@ -1,7 +1,7 @@
 #include "replication/snapshot_copy.h"
 
-#include "io/run_all_to_completion.h"
-#include "replication/methods.h"
+#include "io/runtime/run_all_to_completion.h"
+#include "protocol/replication_methods.h"
 
 namespace quorumfs {
 namespace {

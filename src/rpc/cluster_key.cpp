@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "io/descriptor.h"
+#include "io/process/descriptor.h"
 #include "rpc/secure_network.h"
 
 namespace quorumfs {

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "common/latency_estimate.h"
-#include "io/network.h"
-#include "io/task_scope.h"
+#include "io/network/network.h"
+#include "io/runtime/task_scope.h"
 #include "rpc/pending_call.h"
 
 namespace quorumfs {

@@ -1,6 +1,6 @@
 #include "rpc/datagram_listener.h"
 
-#include "io/admission_queue.h"
+#include "io/runtime/admission_queue.h"
 
 namespace quorumfs {
 namespace {

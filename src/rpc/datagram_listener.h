@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "io/network.h"
-#include "io/runtime.h"
+#include "io/network/network.h"
+#include "io/runtime/runtime.h"
 #include "rpc/frame.h"
 
 namespace quorumfs {

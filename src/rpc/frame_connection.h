@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
-#include "io/network.h"
-#include "io/runtime.h"
+#include "io/network/network.h"
+#include "io/runtime/runtime.h"
 #include "rpc/frame.h"
 
 namespace quorumfs {

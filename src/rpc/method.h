@@ -5,7 +5,7 @@
 
 #include "common/buffer.h"
 #include "common/ids.h"
-#include "io/network.h"
+#include "io/network/network.h"
 
 namespace quorumfs {
 

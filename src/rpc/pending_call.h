@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "io/sync.h"
+#include "io/runtime/sync.h"
 #include "rpc/frame_connection.h"
 
 namespace quorumfs {

@@ -7,7 +7,7 @@
 #include <atomic>
 #include <tuple>
 
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "rpc/clock_drift.h"
 #include "rpc/datagram_channel.h"
 #include "rpc/frame_connection.h"

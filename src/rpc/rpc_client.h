@@ -7,9 +7,9 @@
 #include <memory>
 
 #include "common/result.h"
-#include "io/network.h"
-#include "io/runtime.h"
-#include "io/task.h"
+#include "io/network/network.h"
+#include "io/runtime/runtime.h"
+#include "io/runtime/task.h"
 #include "rpc/method.h"
 
 namespace quorumfs {

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "common/log.h"
-#include "io/admission_queue.h"
-#include "io/task_scope.h"
+#include "io/runtime/admission_queue.h"
+#include "io/runtime/task_scope.h"
 #include "rpc/datagram_listener.h"
 #include "rpc/error_record.h"
 #include "rpc/frame_connection.h"

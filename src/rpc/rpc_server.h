@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "common/result.h"
-#include "io/network.h"
-#include "io/runtime.h"
-#include "io/sync.h"
-#include "io/task.h"
+#include "io/network/network.h"
+#include "io/runtime/runtime.h"
+#include "io/runtime/sync.h"
+#include "io/runtime/task.h"
 #include "rpc/method.h"
 
 namespace quorumfs {

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "common/log.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "rpc/datagram_cipher.h"
 #include "rpc/tls_stream.h"
 

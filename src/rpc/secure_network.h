@@ -5,8 +5,8 @@
 #include <string>
 
 #include "common/result.h"
-#include "io/network.h"
-#include "io/runtime.h"
+#include "io/network/network.h"
+#include "io/runtime/runtime.h"
 
 namespace quorumfs {
 

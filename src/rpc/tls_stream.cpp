@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "common/memory_headroom.h"
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 
 namespace quorumfs {
 namespace {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <optional>
 
-#include "io/network.h"
-#include "io/sync.h"
+#include "io/network/network.h"
+#include "io/runtime/sync.h"
 #include "rpc/secure_network.h"
 
 namespace quorumfs {

@@ -4,9 +4,9 @@
 #include <memory>
 #include <set>
 
-#include "io/disk.h"
-#include "io/runtime.h"
-#include "io/sync.h"
+#include "io/disk/disk.h"
+#include "io/runtime/runtime.h"
+#include "io/runtime/sync.h"
 #include "simulation/simulated_resource.h"
 
 namespace quorumfs {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "io/admission_queue.h"
+#include "io/runtime/admission_queue.h"
 #include "simulation/simulator.h"
 
 namespace quorumfs {

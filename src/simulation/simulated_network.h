@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "io/network.h"
+#include "io/network/network.h"
 
 namespace quorumfs {
 

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "io/network.h"
-#include "io/runtime.h"
-#include "io/task_scope.h"
+#include "io/network/network.h"
+#include "io/runtime/runtime.h"
+#include "io/runtime/task_scope.h"
 #include "simulation/simulated_disk.h"
 
 namespace quorumfs {

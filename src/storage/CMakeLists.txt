@@ -1,1 +1,1 @@
-add_quorumfs_module(storage quorumfs_cluster quorumfs_erasure)
+add_quorumfs_module(storage quorumfs_protocol quorumfs_erasure)

@@ -1,7 +1,7 @@
 #include "storage/background_pacer.h"
 
 #include "common/metrics.h"
-#include "io/admission_queue.h"
+#include "io/runtime/admission_queue.h"
 
 namespace quorumfs {
 namespace {

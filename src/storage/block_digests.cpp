@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "protocol/storage_methods.h"
 #include "storage/fragment_fetch.h"
-#include "storage/methods.h"
 
 namespace quorumfs {
 namespace {

@@ -7,8 +7,8 @@
 #include "cluster/cluster_view.h"
 #include "erasure/parity_check.h"
 #include "proto/common.pb.h"
+#include "protocol/fragment_layout.h"
 #include "rpc/rpc_client.h"
-#include "storage/fragment_layout.h"
 
 namespace quorumfs {
 

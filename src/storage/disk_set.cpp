@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 #include "storage/batches.h"
 
 namespace quorumfs {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "io/sync.h"
-#include "storage/fragment_layout.h"
+#include "io/runtime/sync.h"
+#include "protocol/fragment_layout.h"
 #include "storage/pending_data.h"
 
 namespace quorumfs {

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include "storage/fragment_layout.h"
+#include "protocol/fragment_layout.h"
 
 namespace quorumfs {
 

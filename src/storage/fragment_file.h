@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "io/disk.h"
-#include "storage/fragment_layout.h"
+#include "io/disk/disk.h"
+#include "protocol/fragment_layout.h"
 #include "storage/pending_data.h"
 
 namespace quorumfs {

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "proto/storage_index.pb.h"
-#include "storage/fragment_layout.h"
+#include "protocol/fragment_layout.h"
 
 namespace quorumfs {
 

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "storage/fragment_layout.h"
+#include "protocol/fragment_layout.h"
 
 namespace quorumfs {
 

@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
-#include "io/journal.h"
-#include "io/store_scrub.h"
+#include "io/disk/journal.h"
+#include "io/store/store_scrub.h"
 #include "storage/disk_space.h"
 #include "storage/fragment_cache.h"
 #include "storage/fragment_directory.h"

@@ -3,7 +3,7 @@
 
 #include "common/checksum.h"
 #include "common/log.h"
-#include "io/restart_reserve.h"
+#include "io/disk/restart_reserve.h"
 #include "storage/fragment_store.h"
 
 namespace quorumfs {

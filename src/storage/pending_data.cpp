@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "common/checksum.h"
-#include "storage/fragment_layout.h"
+#include "protocol/fragment_layout.h"
 
 namespace quorumfs {
 namespace {

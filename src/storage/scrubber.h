@@ -5,9 +5,9 @@
 
 #include "common/ids.h"
 #include "common/range_set.h"
-#include "io/runtime.h"
-#include "io/store_scrub.h"
-#include "io/task.h"
+#include "io/runtime/runtime.h"
+#include "io/runtime/task.h"
+#include "io/store/store_scrub.h"
 
 namespace quorumfs {
 

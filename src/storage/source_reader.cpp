@@ -4,9 +4,9 @@
 #include <bitset>
 
 #include "erasure/reed_solomon.h"
+#include "protocol/storage_methods.h"
 #include "storage/block_digests.h"
 #include "storage/fragment_fetch.h"
-#include "storage/methods.h"
 
 namespace quorumfs {
 namespace {

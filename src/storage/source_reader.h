@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "proto/storage.pb.h"
+#include "protocol/fragment_layout.h"
 #include "rpc/rpc_client.h"
-#include "storage/fragment_layout.h"
 #include "storage/pending_data.h"
 
 namespace quorumfs {

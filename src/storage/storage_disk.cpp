@@ -1,7 +1,7 @@
 #include "storage/storage_disk.h"
 
 #include "common/log.h"
-#include "io/detached_task.h"
+#include "io/runtime/detached_task.h"
 #include "rpc/frame.h"
 
 namespace quorumfs {

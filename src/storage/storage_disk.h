@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/stall_detector.h"
+#include "io/disk/stall_detector.h"
 #include "storage/background_pacer.h"
 #include "storage/fragment_store.h"
 #include "storage/rate_limiter.h"

@@ -1,6 +1,6 @@
 #include "storage/storage_options.h"
 
-#include "io/journal_format.h"
+#include "io/disk/journal_format.h"
 
 namespace quorumfs {
 

@@ -4,7 +4,7 @@
 
 #include "common/result.h"
 #include "common/time.h"
-#include "storage/fragment_layout.h"
+#include "protocol/fragment_layout.h"
 
 namespace quorumfs {
 

@@ -5,9 +5,9 @@
 #include <map>
 
 #include "common/log.h"
+#include "protocol/storage_methods.h"
 #include "storage/block_digests.h"
 #include "storage/disk_set.h"
-#include "storage/methods.h"
 #include "storage/rebuilder.h"
 #include "storage/scrubber.h"
 #include "storage/segment_fence.h"

@@ -6,7 +6,7 @@
 
 #include "cluster/cluster_view.h"
 #include "common/ids.h"
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "storage/background_pacer.h"
@@ -36,8 +36,8 @@ struct StorageStatus {
   uint64_t incarnation = 0;
 };
 
-// The storage role of one node: serves storage/methods.h from the directory "storage" of each
-// disk. Everything that it is given must outlive it; stop the RpcServer before destroying it.
+// The storage role of one node: serves protocol/storage_methods.h from the directory "storage" of
+// each disk. Everything that it is given must outlive it; stop the RpcServer before destroying it.
 class StorageService {
  public:
   using DamageHandler = std::function<void(SegmentId segment_id, bool needs_rewrite)>;

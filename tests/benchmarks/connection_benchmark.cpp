@@ -8,9 +8,9 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
-#include "io/descriptor.h"
-#include "io/descriptor_table.h"
-#include "io/threaded_network.h"
+#include "io/network/threaded_network.h"
+#include "io/process/descriptor.h"
+#include "io/process/descriptor_table.h"
 #include "rpc/secure_network.h"
 
 namespace quorumfs {

@@ -4,10 +4,10 @@
 #include <filesystem>
 
 #include "common/checksum.h"
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
+#include "protocol/storage_methods.h"
 #include "rpc/secure_network.h"
 #include "storage/fragment_fetch.h"
-#include "storage/methods.h"
 #include "support/fragment_faults.h"
 #include "support/simulated_cluster.h"
 

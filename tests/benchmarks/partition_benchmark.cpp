@@ -6,10 +6,10 @@
 #include <filesystem>
 
 #include "common/stripe_geometry.h"
-#include "io/event_loop.h"
-#include "metadata/partition.h"
-#include "metadata/partition_queries.h"
-#include "metadata/reclamation_operations.h"
+#include "io/runtime/event_loop.h"
+#include "metadata/operations/reclamation_operations.h"
+#include "metadata/queries/partition_queries.h"
+#include "metadata/state/partition.h"
 #include "replication/buffered_group_store.h"
 #include "support/metadata_requests.h"
 #include "support/result_assertions.h"

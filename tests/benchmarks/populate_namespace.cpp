@@ -9,8 +9,8 @@
 #include <future>
 #include <random>
 
-#include "io/rocksdb_store.h"
-#include "metadata/partition_tables.h"
+#include "io/store/rocksdb_store.h"
+#include "metadata/state/partition_tables.h"
 #include "replication/replica_storage.h"
 
 namespace quorumfs {

@@ -12,7 +12,7 @@
 #include "common/buffer.h"
 #include "common/ids.h"
 #include "common/time.h"
-#include "io/descriptor.h"
+#include "io/process/descriptor.h"
 
 namespace quorumfs {
 namespace {

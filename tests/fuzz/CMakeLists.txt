@@ -14,4 +14,4 @@ function(add_quorumfs_fuzzer name)
 endfunction()
 
 add_quorumfs_fuzzer(frame rpc/frame.cpp)
-add_quorumfs_fuzzer(journal io/journal_format.cpp)
+add_quorumfs_fuzzer(journal io/disk/journal_format.cpp)

@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "fuzz/fuzzer_entry.h"
-#include "io/journal.h"
+#include "io/disk/journal.h"
 #include "simulation/simulator.h"
 
 namespace quorumfs {

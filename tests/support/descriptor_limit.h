@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include "io/descriptor.h"
+#include "io/process/descriptor.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {

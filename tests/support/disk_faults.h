@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "io/disk.h"
+#include "io/disk/disk.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {

@@ -3,8 +3,8 @@
 #include <cstring>
 #include <string>
 
-#include "io/disk.h"
-#include "storage/fragment_layout.h"
+#include "io/disk/disk.h"
+#include "protocol/fragment_layout.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {

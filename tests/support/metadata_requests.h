@@ -6,7 +6,7 @@
 #include <string>
 
 #include "common/ids.h"
-#include "metadata/methods.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/admission_queue.h"
+#include "io/runtime/admission_queue.h"
 #include "simulation/simulator.h"
 
 namespace quorumfs {

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "bench/tracked_file.h"
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs::bench {
 namespace {

@@ -5,7 +5,7 @@
 #include "bench/scenarios/file_set.h"
 #include "bench/scenarios/night.h"
 #include "bench/tracked_file.h"
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs::bench {
 namespace {

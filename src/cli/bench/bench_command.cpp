@@ -12,7 +12,7 @@
 #include "cli/cluster_command.h"
 #include "config/client_overrides.h"
 #include "config/text_file.h"
-#include "io/blocking_pool.h"
+#include "io/runtime/blocking_pool.h"
 
 namespace quorumfs::bench {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/output.h"
 #include "cli/recovery/backup.h"
-#include "controller/methods.h"
 #include "controller/retention_planning.h"
+#include "protocol/controller_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -1,8 +1,8 @@
 #include "cli/cluster_command.h"
 #include "cluster/map_records.h"
-#include "controller/methods.h"
 #include "controller/node_administration.h"
-#include "metadata/methods.h"
+#include "protocol/controller_methods.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/cluster_command.h"
 #include "cli/output.h"
 #include "cluster/methods.h"
-#include "controller/methods.h"
+#include "protocol/controller_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/recovery/backup.h"
 #include "cli/recovery/backup_source.h"
 #include "client/path_resolution.h"
-#include "io/blocking_pool.h"
+#include "io/runtime/blocking_pool.h"
 
 namespace quorumfs {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cli/cluster_command.h"
 #include "cli/output.h"
-#include "io/cross_thread.h"
+#include "io/runtime/cross_thread.h"
 #include "maintenance/operations/consistency_check.h"
 
 namespace quorumfs {

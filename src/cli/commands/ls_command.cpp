@@ -2,7 +2,7 @@
 #include "cli/files/file_command.h"
 #include "client/directory_reader.h"
 #include "client/path_resolution.h"
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
 namespace {

@@ -13,7 +13,7 @@
 #include "config/client_config.h"
 #include "config/text_file.h"
 #include "fuse/mount.h"
-#include "fuse/mount_point.h"
+#include "fuse/mount_point/mount_point.h"
 #include "node/metrics_endpoint.h"
 
 namespace quorumfs {

@@ -6,8 +6,8 @@
 #include "client/data/data_path_context.h"
 #include "client/transient_error.h"
 #include "common/buffer.h"
-#include "io/runtime.h"
-#include "io/sync.h"
+#include "io/runtime/runtime.h"
+#include "io/runtime/sync.h"
 
 namespace quorumfs {
 

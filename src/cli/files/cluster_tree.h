@@ -4,7 +4,7 @@
 #include "cli/files/chunk_writer.h"
 #include "cli/files/tree_copy.h"
 #include "proto/metadata.pb.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

@@ -5,7 +5,7 @@
 
 #include "cli/command.h"
 #include "client/client.h"
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 
 namespace quorumfs {
 

@@ -11,7 +11,7 @@
 #include "cli/files/local_replacement.h"
 #include "cli/files/local_tree.h"
 #include "cli/files/mounted_inode.h"
-#include "io/descriptor.h"
+#include "io/process/descriptor.h"
 
 namespace quorumfs {
 namespace {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cli/files/tree_copy.h"
-#include "io/blocking_pool.h"
+#include "io/runtime/blocking_pool.h"
 
 namespace quorumfs {
 

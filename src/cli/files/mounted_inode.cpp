@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
-#include "io/descriptor.h"
+#include "io/process/descriptor.h"
 
 namespace quorumfs {
 namespace {

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "cli/files/file_command.h"
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
 namespace {

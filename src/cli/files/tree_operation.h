@@ -5,8 +5,8 @@
 #include "cli/command.h"
 #include "client/directory_reader.h"
 #include "common/result.h"
-#include "io/sync.h"
-#include "io/task_scope.h"
+#include "io/runtime/sync.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 

@@ -9,8 +9,8 @@
 #include "cli/config_writer.h"
 #include "config/node_config.h"
 #include "config/text_file.h"
-#include "io/address.h"
-#include "io/memory_limit.h"
+#include "io/network/address.h"
+#include "io/process/memory_limit.h"
 
 namespace quorumfs {
 namespace {

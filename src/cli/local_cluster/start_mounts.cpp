@@ -3,7 +3,7 @@
 
 #include "cli/config_writer.h"
 #include "cli/local_cluster/lifecycle.h"
-#include "fuse/mount_point.h"
+#include "fuse/mount_point/mount_point.h"
 
 namespace quorumfs {
 

@@ -1,7 +1,7 @@
 #include <csignal>
 
 #include "cli/local_cluster/lifecycle.h"
-#include "fuse/mount_point.h"
+#include "fuse/mount_point/mount_point.h"
 
 namespace quorumfs {
 namespace {

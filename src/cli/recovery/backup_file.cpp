@@ -8,7 +8,7 @@
 #include "common/checksum.h"
 #include "common/ids.h"
 #include "common/key_encoding.h"
-#include "io/local_disk.h"
+#include "io/disk/local_disk.h"
 #include "rpc/method.h"
 
 namespace quorumfs {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cli/recovery/backup_file.h"
-#include "metadata/partition_tables.h"
+#include "metadata/state/partition_tables.h"
 
 namespace quorumfs {
 

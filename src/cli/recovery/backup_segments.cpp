@@ -8,9 +8,9 @@
 #include "cli/recovery/group_replicas.h"
 #include "common/key_encoding.h"
 #include "common/stripe_geometry.h"
-#include "io/concurrent_loop.h"
-#include "metadata/keys.h"
-#include "storage/methods.h"
+#include "io/runtime/concurrent_loop.h"
+#include "metadata/state/keys.h"
+#include "protocol/storage_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -5,8 +5,8 @@
 #include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
 #include "client/attribute_conversion.h"
-#include "metadata/extended_attributes.h"
-#include "metadata/partition_queries.h"
+#include "metadata/operations/extended_attributes.h"
+#include "metadata/queries/partition_queries.h"
 #include "rpc/error_record.h"
 
 namespace quorumfs {

@@ -2,12 +2,12 @@
 #include "cli/recovery/backup_file.h"
 #include "cli/recovery/group_replicas.h"
 #include "cluster/backup_retention.h"
-#include "controller/methods.h"
 #include "maintenance/operations/backup_reference_check.h"
 #include "maintenance/operations/lease_settlement.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/keys.h"
-#include "replication/methods.h"
+#include "metadata/state/keys.h"
+#include "protocol/controller_methods.h"
+#include "protocol/replication_methods.h"
 
 namespace quorumfs {
 namespace {

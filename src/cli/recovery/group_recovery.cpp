@@ -9,12 +9,12 @@
 #include "cluster/methods.h"
 #include "cluster/namespace_repair_state.h"
 #include "controller/controller.h"
-#include "controller/methods.h"
-#include "io/run_all_to_completion.h"
+#include "io/runtime/run_all_to_completion.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/command_codec.h"
+#include "metadata/state/command_codec.h"
+#include "protocol/controller_methods.h"
+#include "protocol/replication_methods.h"
 #include "replication/lineage.h"
-#include "replication/methods.h"
 
 namespace quorumfs {
 namespace {

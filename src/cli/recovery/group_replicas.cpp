@@ -6,11 +6,11 @@
 
 #include "cli/output.h"
 #include "cluster/map_records.h"
-#include "controller/methods.h"
-#include "maintenance/methods.h"
 #include "maintenance/partition_calls.h"
+#include "protocol/controller_methods.h"
+#include "protocol/maintenance_methods.h"
+#include "protocol/replication_methods.h"
 #include "replication/lineage.h"
-#include "replication/methods.h"
 
 namespace quorumfs {
 namespace {

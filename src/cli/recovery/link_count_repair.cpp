@@ -6,11 +6,11 @@
 #include "cli/recovery/correction_plan.h"
 #include "cli/recovery/group_replicas.h"
 #include "cli/recovery/orphaned_branches.h"
-#include "controller/methods.h"
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 #include "maintenance/operations/partition_check.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/repair_methods.h"
+#include "protocol/controller_methods.h"
+#include "protocol/repair_methods.h"
 #include "replication/lineage.h"
 
 namespace quorumfs {

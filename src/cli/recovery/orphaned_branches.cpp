@@ -2,8 +2,8 @@
 
 #include "cli/recovery/group_replicas.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/repair_methods.h"
-#include "metadata/transaction_methods.h"
+#include "protocol/repair_methods.h"
+#include "protocol/transaction_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cluster/map_records.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/methods.h"
+#include "protocol/metadata_methods.h"
 #include "raft/membership.h"
 
 namespace quorumfs {

@@ -4,11 +4,11 @@
 #include "cli/recovery/backup_file.h"
 #include "cli/recovery/group_replicas.h"
 #include "cluster/backup_retention.h"
-#include "controller/methods.h"
-#include "io/run_all_to_completion.h"
+#include "io/runtime/run_all_to_completion.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/command_codec.h"
-#include "replication/methods.h"
+#include "metadata/state/command_codec.h"
+#include "protocol/controller_methods.h"
+#include "protocol/replication_methods.h"
 
 namespace quorumfs {
 namespace {

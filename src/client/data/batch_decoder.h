@@ -8,8 +8,8 @@
 #include "client/data/read_plan.h"
 #include "erasure/reed_solomon.h"
 #include "erasure/stripe_codec.h"
-#include "io/compute_pool.h"
-#include "io/sync.h"
+#include "io/runtime/compute_pool.h"
+#include "io/runtime/sync.h"
 
 namespace quorumfs {
 

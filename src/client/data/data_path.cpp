@@ -6,7 +6,7 @@
 #include "client/data/read_cache.h"
 #include "client/data/stripe_writer.h"
 #include "client/data/token_fetcher.h"
-#include "io/batch_scheduler.h"
+#include "io/runtime/batch_scheduler.h"
 
 namespace quorumfs {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "client/data/data_path_context.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 

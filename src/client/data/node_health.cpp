@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
-#include "storage/methods.h"
+#include "protocol/storage_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -1,6 +1,6 @@
 #include "client/data/remote_segment_directory.h"
 
-#include "metadata/segment_methods.h"
+#include "protocol/segment_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <optional>
 
+#include "client/data/segment_damage_reporter.h"
 #include "client/data/segment_directory.h"
-#include "metadata/segment_damage_reporter.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

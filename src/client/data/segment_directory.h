@@ -4,7 +4,7 @@
 
 #include "cluster/placement.h"
 #include "common/time.h"
-#include "io/task.h"
+#include "io/runtime/task.h"
 #include "proto/segments.pb.h"
 
 namespace quorumfs {

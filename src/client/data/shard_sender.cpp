@@ -2,8 +2,8 @@
 
 #include "common/checksum.h"
 #include "erasure/lease_header.h"
-#include "storage/fragment_layout.h"
-#include "storage/methods.h"
+#include "protocol/fragment_layout.h"
+#include "protocol/storage_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -11,7 +11,7 @@
 #include "client/data/write_admission.h"
 #include "common/latency_estimate.h"
 #include "erasure/stripe_codec.h"
-#include "io/compute_pool.h"
+#include "io/runtime/compute_pool.h"
 
 namespace quorumfs {
 

@@ -1,6 +1,6 @@
 #include "client/data/token_fetcher.h"
 
-#include "storage/methods.h"
+#include "protocol/storage_methods.h"
 
 namespace quorumfs {
 namespace {

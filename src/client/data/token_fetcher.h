@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "client/data/open_segment.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 

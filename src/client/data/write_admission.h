@@ -3,7 +3,7 @@
 #include <map>
 
 #include "client/data/data_path_context.h"
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <set>
 
-#include "maintenance/methods.h"
 #include "maintenance/operations/lease_settlement.h"
 #include "maintenance/operations/voter_wait.h"
 #include "maintenance/partition_calls.h"
+#include "protocol/maintenance_methods.h"
 
 namespace quorumfs {
 

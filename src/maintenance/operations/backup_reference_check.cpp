@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "metadata/keys.h"
-#include "metadata/segment_keys.h"
+#include "metadata/segments/segment_keys.h"
+#include "metadata/state/keys.h"
 #include "proto/segments.pb.h"
 
 namespace quorumfs {

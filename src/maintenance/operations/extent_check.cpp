@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "common/stripe_geometry.h"
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 #include "maintenance/file_extents.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/methods.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 

@@ -5,7 +5,7 @@
 
 #include "maintenance/operations/segment_ranges.h"
 #include "proto/metadata.pb.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

@@ -4,10 +4,10 @@
 
 #include "common/stripe_geometry.h"
 #include "maintenance/file_extents.h"
-#include "maintenance/fragment_prober.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/methods.h"
-#include "metadata/segment_methods.h"
+#include "maintenance/repair/fragment_prober.h"
+#include "protocol/metadata_methods.h"
+#include "protocol/segment_methods.h"
 
 namespace quorumfs {
 

@@ -3,9 +3,9 @@
 #include <map>
 #include <vector>
 
-#include "maintenance/segment_snapshot.h"
+#include "maintenance/repair/segment_snapshot.h"
 #include "proto/metadata.pb.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "maintenance/partition_calls.h"
-#include "metadata/write_lease_methods.h"
+#include "protocol/write_lease_methods.h"
 
 namespace quorumfs {
 

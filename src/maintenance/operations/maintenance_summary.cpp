@@ -1,8 +1,8 @@
 #include "maintenance/operations/maintenance_summary.h"
 
 #include "common/stripe_geometry.h"
-#include "io/concurrent_loop.h"
-#include "maintenance/methods.h"
+#include "io/runtime/concurrent_loop.h"
+#include "protocol/maintenance_methods.h"
 
 namespace quorumfs {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "proto/segments.pb.h"
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

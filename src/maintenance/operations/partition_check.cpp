@@ -3,10 +3,10 @@
 #include <absl/container/btree_map.h>
 #include <sys/stat.h>
 
-#include "io/concurrent_loop.h"
-#include "io/run_all_to_completion.h"
+#include "io/runtime/concurrent_loop.h"
+#include "io/runtime/run_all_to_completion.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/methods.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 

@@ -1,12 +1,12 @@
 #include "maintenance/operations/reclamation_run.h"
 
-#include "controller/methods.h"
-#include "maintenance/methods.h"
 #include "maintenance/operations/lease_settlement.h"
 #include "maintenance/operations/step_retry.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/command_codec.h"
-#include "metadata/methods.h"
+#include "metadata/state/command_codec.h"
+#include "protocol/controller_methods.h"
+#include "protocol/maintenance_methods.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 

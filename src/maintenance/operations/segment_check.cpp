@@ -2,12 +2,12 @@
 
 #include "cluster/backup_retention.h"
 #include "common/stripe_geometry.h"
-#include "io/concurrent_loop.h"
-#include "maintenance/fragment_prober.h"
+#include "io/runtime/concurrent_loop.h"
 #include "maintenance/partition_calls.h"
-#include "maintenance/segment_assessment.h"
+#include "maintenance/repair/fragment_prober.h"
+#include "maintenance/repair/segment_assessment.h"
 #include "maintenance/segment_references.h"
-#include "metadata/segment_methods.h"
+#include "protocol/segment_methods.h"
 
 namespace quorumfs {
 

@@ -1,7 +1,7 @@
 #include "maintenance/operations/step_retry.h"
 
 #include "client/transient_error.h"
-#include "io/runtime.h"
+#include "io/runtime/runtime.h"
 
 namespace quorumfs {
 

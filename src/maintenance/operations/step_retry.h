@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "common/result.h"
-#include "io/task.h"
+#include "io/runtime/task.h"
 
 namespace quorumfs {
 

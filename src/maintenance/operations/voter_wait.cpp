@@ -4,9 +4,9 @@
 
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
-#include "controller/methods.h"
 #include "maintenance/partition_calls.h"
-#include "replication/methods.h"
+#include "protocol/controller_methods.h"
+#include "protocol/replication_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -3,7 +3,7 @@
 #include <functional>
 #include <string>
 
-#include "replication/group_client.h"
+#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 

@@ -1,8 +1,8 @@
 #include "client_fixture.h"
 #include "maintenance/operations/consistency_check.h"
 #include "maintenance/operations/reclamation_run.h"
-#include "metadata/claim_timing.h"
-#include "metadata/methods.h"
+#include "protocol/claim_timing.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -1,8 +1,8 @@
 // Recovery of a write lease whose nodes answer, but have unavailable or busy disks.
 #include "client/transient_error.h"
 #include "client_fixture.h"
-#include "io/stall_detector.h"
-#include "metadata/write_lease_methods.h"
+#include "io/disk/stall_detector.h"
+#include "protocol/write_lease_methods.h"
 #include "support/known_issue.h"
 
 namespace quorumfs {

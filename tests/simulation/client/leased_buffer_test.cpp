@@ -1,7 +1,7 @@
 // Appends that a mount without -o writeback buffers under a write lease.
 #include "client_fixture.h"
-#include "fuse/write_buffer.h"
-#include "metadata/write_lease_methods.h"
+#include "fuse/writes/write_buffer.h"
+#include "protocol/write_lease_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -1,6 +1,6 @@
 #include "client/lock_manager.h"
 #include "client_fixture.h"
-#include "metadata/file_lock_table.h"
+#include "metadata/sessions/file_lock_table.h"
 
 namespace quorumfs {
 namespace {

@@ -1,7 +1,7 @@
 #include "client/lock_manager.h"
 #include "client/overload_retry.h"
 #include "client_fixture.h"
-#include "replication/methods.h"
+#include "protocol/replication_methods.h"
 #include "support/known_issue.h"
 #include "support/open_loop_load.h"
 

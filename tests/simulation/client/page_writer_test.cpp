@@ -1,5 +1,5 @@
 // The writeback of shared mappings during faults. Durations are in virtual time.
-#include "fuse/page_writer.h"
+#include "fuse/pages/page_writer.h"
 
 #include "client_fixture.h"
 

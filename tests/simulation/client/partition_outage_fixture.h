@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client_fixture.h"
-#include "metadata/partition.h"
+#include "metadata/state/partition.h"
 
 namespace quorumfs {
 

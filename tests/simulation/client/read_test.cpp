@@ -1,6 +1,6 @@
 #include "client_fixture.h"
-#include "metadata/claim_timing.h"
-#include "metadata/methods.h"
+#include "protocol/claim_timing.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {

@@ -1,7 +1,7 @@
 // A client with waits_for_settlement, as -o hard uses it. Durations are in virtual time.
 #include "client_fixture.h"
-#include "fuse/page_writer.h"
-#include "fuse/write_buffer.h"
+#include "fuse/pages/page_writer.h"
+#include "fuse/writes/write_buffer.h"
 
 namespace quorumfs {
 namespace {

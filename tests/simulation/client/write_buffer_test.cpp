@@ -1,5 +1,5 @@
 // The buffered writes of -o writeback during faults. Durations are in virtual time.
-#include "fuse/write_buffer.h"
+#include "fuse/writes/write_buffer.h"
 
 #include "client/lock_manager.h"
 #include "client_fixture.h"

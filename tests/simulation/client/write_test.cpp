@@ -1,5 +1,5 @@
 #include "client_fixture.h"
-#include "metadata/claim_timing.h"
+#include "protocol/claim_timing.h"
 
 namespace quorumfs {
 namespace {

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "client/transient_error.h"
-#include "metadata/claim_timing.h"
+#include "protocol/claim_timing.h"
 #include "simulation/cluster/scenario.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"

@@ -2,7 +2,7 @@
 
 #include "common/log.h"
 #include "common/stripe_geometry.h"
-#include "metadata/claim_timing.h"
+#include "protocol/claim_timing.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {

@@ -3,7 +3,7 @@
 #include "cluster/map_records.h"
 #include "common/key_encoding.h"
 #include "controller/bootstrap.h"
-#include "controller/methods.h"
+#include "protocol/controller_methods.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"

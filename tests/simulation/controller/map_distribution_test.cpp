@@ -1,5 +1,5 @@
 #include "cluster/map_subscriber.h"
-#include "controller/methods.h"
+#include "protocol/controller_methods.h"
 #include "support/result_assertions.h"
 #include "support/simulated_cluster.h"
 

@@ -4,7 +4,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 #include "simulation/data_path/fake_cluster.h"
 #include "support/result_assertions.h"
 

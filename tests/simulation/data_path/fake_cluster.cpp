@@ -1,7 +1,7 @@
 #include "simulation/data_path/fake_cluster.h"
 
 #include "common/log.h"
-#include "storage/methods.h"
+#include "protocol/storage_methods.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {

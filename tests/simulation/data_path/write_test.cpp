@@ -1,8 +1,8 @@
 // Latencies are in virtual time, so they are exact and independent of the machine.
 #include <gmock/gmock.h>
 
+#include "protocol/fragment_layout.h"
 #include "simulation/data_path/fake_cluster.h"
-#include "storage/fragment_layout.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {

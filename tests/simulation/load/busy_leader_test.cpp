@@ -1,10 +1,10 @@
 // The queues of one node that has more work than processor time.
 #include <gtest/gtest.h>
 
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "metadata/queue_timeouts.h"
+#include "protocol/storage_methods.h"
 #include "rpc/rpc_client.h"
-#include "storage/methods.h"
 #include "support/known_issue.h"
 #include "support/queue_load.h"
 #include "support/result_assertions.h"

@@ -1,5 +1,5 @@
 // Prints the latency of writes beside 100 readers of one file. QUORUMFS_SCALE multiplies them.
-#include "metadata/read_lease_methods.h"
+#include "protocol/read_lease_methods.h"
 #include "simulation/load/hardware.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"

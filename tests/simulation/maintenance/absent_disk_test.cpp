@@ -1,10 +1,10 @@
 // Nodes run without disks that hold data, and the disks return intact.
 #include <numeric>
 
-#include "controller/methods.h"
 #include "maintenance/file_extents.h"
-#include "metadata/partition.h"
-#include "metadata/segment_service.h"
+#include "metadata/segments/segment_service.h"
+#include "metadata/state/partition.h"
+#include "protocol/controller_methods.h"
 #include "simulation/maintenance/disk_census.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "support/seeds.h"

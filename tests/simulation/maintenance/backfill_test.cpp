@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
 
 #include "common/checksum.h"
-#include "controller/methods.h"
 #include "maintenance/file_extents.h"
-#include "metadata/segment_methods.h"
+#include "protocol/controller_methods.h"
+#include "protocol/segment_methods.h"
+#include "protocol/storage_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
-#include "storage/methods.h"
 #include "support/known_issue.h"
 
 namespace quorumfs {

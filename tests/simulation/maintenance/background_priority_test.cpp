@@ -1,7 +1,7 @@
 // Background work on nodes that always have many client writes in progress.
 #include <deque>
 
-#include "maintenance/rebuild_scheduler.h"
+#include "maintenance/repair/rebuild_scheduler.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "storage/background_pacer.h"
 

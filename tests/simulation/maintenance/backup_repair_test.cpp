@@ -1,10 +1,10 @@
 // Data that only a retained backup refers to is repaired and reported like any other.
 #include <gmock/gmock.h>
 
-#include "controller/methods.h"
-#include "maintenance/fragment_prober.h"
+#include "maintenance/repair/fragment_prober.h"
+#include "protocol/controller_methods.h"
+#include "protocol/storage_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
-#include "storage/methods.h"
 #include "support/disk_faults.h"
 #include "support/fragment_faults.h"
 

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "common/key_encoding.h"
-#include "io/concurrent_loop.h"
-#include "metadata/inode_table.h"
-#include "metadata/keys.h"
+#include "io/runtime/concurrent_loop.h"
+#include "metadata/state/inode_table.h"
+#include "metadata/state/keys.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 
 namespace quorumfs {

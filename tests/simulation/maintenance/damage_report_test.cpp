@@ -1,5 +1,5 @@
-#include "metadata/segment_damage_reporter.h"
-#include "metadata/segment_methods.h"
+#include "client/data/segment_damage_reporter.h"
+#include "protocol/segment_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 
 namespace quorumfs {

@@ -1,6 +1,6 @@
 #include "simulation/maintenance/disk_census.h"
 
-#include "metadata/segment_layout.h"
+#include "metadata/segments/segment_layout.h"
 #include "storage/fragment_store.h"
 #include "support/result_assertions.h"
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "maintenance/segment_snapshot.h"
+#include "maintenance/repair/segment_snapshot.h"
 #include "support/simulated_cluster.h"
 
 namespace quorumfs {

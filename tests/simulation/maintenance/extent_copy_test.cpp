@@ -1,9 +1,9 @@
 // Partitions plan rewrites, and storage nodes copy the data.
 #include "common/stripe_geometry.h"
-#include "controller/methods.h"
 #include "maintenance/file_extents.h"
-#include "maintenance/methods.h"
-#include "metadata/methods.h"
+#include "protocol/controller_methods.h"
+#include "protocol/maintenance_methods.h"
+#include "protocol/metadata_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "support/fragment_faults.h"
 

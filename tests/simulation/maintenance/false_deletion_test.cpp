@@ -4,14 +4,14 @@
 #include "client/data/data_path.h"
 #include "client/data/remote_segment_directory.h"
 #include "common/key_encoding.h"
-#include "controller/methods.h"
 #include "controller/retention_planning.h"
-#include "maintenance/fragment_prober.h"
-#include "maintenance/methods.h"
-#include "metadata/segment_service.h"
+#include "maintenance/repair/fragment_prober.h"
+#include "metadata/segments/segment_service.h"
+#include "protocol/controller_methods.h"
+#include "protocol/fragment_layout.h"
+#include "protocol/maintenance_methods.h"
+#include "protocol/storage_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
-#include "storage/fragment_layout.h"
-#include "storage/methods.h"
 
 namespace quorumfs {
 namespace {

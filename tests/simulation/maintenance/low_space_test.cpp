@@ -1,4 +1,4 @@
-#include "controller/methods.h"
+#include "protocol/controller_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "support/seeds.h"
 

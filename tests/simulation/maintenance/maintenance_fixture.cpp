@@ -3,13 +3,13 @@
 #include "client/data/data_path.h"
 #include "client/data/remote_segment_directory.h"
 #include "common/log.h"
-#include "controller/methods.h"
 #include "controller/node_administration.h"
 #include "maintenance/operations/backfill_wait.h"
 #include "maintenance/operations/consistency_check.h"
 #include "maintenance/operations/maintenance_summary.h"
+#include "protocol/controller_methods.h"
+#include "protocol/storage_methods.h"
 #include "storage/fragment_file.h"
-#include "storage/methods.h"
 
 namespace quorumfs {
 

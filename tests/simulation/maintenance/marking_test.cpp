@@ -1,12 +1,12 @@
 // Which partitions a mark asks, and what is reclaimed while one of them is unavailable.
 #include <gmock/gmock.h>
 
-#include "controller/methods.h"
 #include "maintenance/operations/backup_reference_check.h"
-#include "metadata/methods.h"
-#include "metadata/segment_methods.h"
-#include "metadata/segment_service.h"
-#include "replication/methods.h"
+#include "metadata/segments/segment_service.h"
+#include "protocol/controller_methods.h"
+#include "protocol/metadata_methods.h"
+#include "protocol/replication_methods.h"
+#include "protocol/segment_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 
 namespace quorumfs {

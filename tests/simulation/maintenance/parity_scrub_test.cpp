@@ -1,7 +1,7 @@
 // Shards that are wrong although their nodes' checksums are valid.
-#include "maintenance/fragment_prober.h"
+#include "maintenance/repair/fragment_prober.h"
+#include "protocol/storage_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
-#include "storage/methods.h"
 #include "support/fragment_faults.h"
 
 namespace quorumfs {

@@ -3,13 +3,13 @@
 #include "client/data/data_path.h"
 #include "client/data/remote_segment_directory.h"
 #include "common/checksum.h"
-#include "controller/methods.h"
 #include "maintenance/file_extents.h"
-#include "maintenance/methods.h"
-#include "metadata/methods.h"
-#include "metadata/segment_methods.h"
+#include "protocol/controller_methods.h"
+#include "protocol/maintenance_methods.h"
+#include "protocol/metadata_methods.h"
+#include "protocol/segment_methods.h"
+#include "protocol/storage_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
-#include "storage/methods.h"
 #include "support/seeds.h"
 
 namespace quorumfs {

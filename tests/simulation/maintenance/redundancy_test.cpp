@@ -1,7 +1,7 @@
 // Compares the reported redundancy with what the disks hold (B2).
 #include "cluster/methods.h"
-#include "controller/methods.h"
 #include "maintenance/operations/maintenance_summary.h"
+#include "protocol/controller_methods.h"
 #include "simulation/maintenance/disk_census.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "support/disk_faults.h"

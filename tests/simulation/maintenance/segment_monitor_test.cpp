@@ -1,6 +1,6 @@
-#include "maintenance/segment_monitor.h"
+#include "maintenance/repair/segment_monitor.h"
 
-#include "metadata/segment_methods.h"
+#include "protocol/segment_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 
 namespace quorumfs {

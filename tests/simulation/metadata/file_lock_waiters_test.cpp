@@ -1,8 +1,8 @@
-#include "metadata/file_lock_waiters.h"
+#include "metadata/sessions/file_lock_waiters.h"
 
 #include <gtest/gtest.h>
 
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "simulation/simulator.h"
 
 namespace quorumfs {

@@ -1,7 +1,7 @@
 #include "metadata_cluster.h"
 
 #include "common/log.h"
-#include "metadata/partition_queries.h"
+#include "metadata/queries/partition_queries.h"
 
 namespace quorumfs {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "metadata/metadata_service.h"
-#include "metadata/partition.h"
+#include "metadata/state/partition.h"
 #include "simulation/simulator.h"
 #include "support/metadata_requests.h"
 #include "support/result_assertions.h"

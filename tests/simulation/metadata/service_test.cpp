@@ -1,10 +1,10 @@
 #include <array>
 #include <numeric>
 
-#include "metadata/claim_timing.h"
-#include "metadata/partition_queries.h"
+#include "metadata/queries/partition_queries.h"
 #include "metadata/spill_policy.h"
 #include "metadata_cluster.h"
+#include "protocol/claim_timing.h"
 
 namespace quorumfs {
 namespace {

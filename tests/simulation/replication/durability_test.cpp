@@ -1,5 +1,5 @@
 // Restarts, snapshots, disk faults, membership changes, backup and recovery.
-#include "io/journal_format.h"
+#include "io/disk/journal_format.h"
 #include "replicated_cluster.h"
 #include "support/disk_faults.h"
 

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 #include "replicated_cluster.h"
 
 namespace quorumfs {

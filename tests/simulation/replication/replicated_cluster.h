@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "firewalled_network.h"
-#include "replication/group_client.h"
+#include "protocol/replication_methods.h"
+#include "protocol/routing/group_client.h"
 #include "replication/group_host.h"
-#include "replication/methods.h"
 #include "simulation/simulator.h"
 #include "support/result_assertions.h"
 

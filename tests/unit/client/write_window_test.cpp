@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "client/data/data_path_options.h"
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 #include "support/known_issue.h"
 #include "support/open_loop_load.h"
 

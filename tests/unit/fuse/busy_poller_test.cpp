@@ -1,8 +1,8 @@
-#include "fuse/busy_poller.h"
+#include "fuse/kernel/busy_poller.h"
 
 #include <gtest/gtest.h>
 
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 
 namespace quorumfs {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "common/stripe_geometry.h"
 #include "fuse/mount_context.h"
-#include "io/descriptor.h"
+#include "io/process/descriptor.h"
 #include "simulation/simulator.h"
 #include "support/result_assertions.h"
 

@@ -1,4 +1,4 @@
-#include "fuse/node_table.h"
+#include "fuse/nodes/node_table.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "fuse/reply_writer.h"
+#include "fuse/kernel/reply_writer.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
 #include <set>
 
-#include "io/descriptor.h"
+#include "io/process/descriptor.h"
 
 namespace quorumfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "io/journal.h"
+#include "io/disk/journal.h"
 
 #include <gmock/gmock.h>
 

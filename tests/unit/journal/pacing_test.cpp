@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "io/journal.h"
+#include "io/disk/journal.h"
 #include "simulation/simulator.h"
 #include "support/result_assertions.h"
 

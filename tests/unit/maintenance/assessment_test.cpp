@@ -2,10 +2,10 @@
 
 #include <random>
 
-#include "maintenance/backfill_waits.h"
-#include "maintenance/fragment_debt.h"
-#include "maintenance/status_reporter.h"
-#include "metadata/segment_layout.h"
+#include "maintenance/health/status_reporter.h"
+#include "maintenance/repair/backfill_waits.h"
+#include "maintenance/repair/fragment_debt.h"
+#include "metadata/segments/segment_layout.h"
 #include "support/seeds.h"
 
 namespace quorumfs {

@@ -1,4 +1,4 @@
-#include "maintenance/compaction_policy.h"
+#include "maintenance/reclamation/compaction_policy.h"
 
 #include <gmock/gmock.h>
 

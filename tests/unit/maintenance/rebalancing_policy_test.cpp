@@ -1,4 +1,4 @@
-#include "maintenance/rebalancing_policy.h"
+#include "maintenance/rebalancing/rebalancing_policy.h"
 
 #include <gmock/gmock.h>
 

@@ -1,12 +1,12 @@
-#include "metadata/segment_table.h"
+#include "metadata/segments/segment_table.h"
 
 #include <gmock/gmock.h>
 
 #include "common/range_set.h"
 #include "common/stripe_geometry.h"
-#include "maintenance/suspect_node_index.h"
-#include "metadata/segment_layout.h"
-#include "metadata/segment_service.h"
+#include "maintenance/health/suspect_node_index.h"
+#include "metadata/segments/segment_layout.h"
+#include "metadata/segments/segment_service.h"
 #include "replication/memory_group_store.h"
 
 namespace quorumfs {

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "metadata/reclamation_operations.h"
+#include "metadata/operations/reclamation_operations.h"
 #include "test_partition.h"
 
 namespace quorumfs {

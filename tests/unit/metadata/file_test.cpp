@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "metadata/extended_attributes.h"
+#include "metadata/operations/extended_attributes.h"
 #include "test_partition.h"
 
 namespace quorumfs {

@@ -1,4 +1,4 @@
-#include "metadata/consistency_queries.h"
+#include "metadata/queries/consistency_queries.h"
 #include "test_partition.h"
 
 namespace quorumfs {

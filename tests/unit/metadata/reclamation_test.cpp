@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "common/stripe_geometry.h"
-#include "metadata/reclamation_operations.h"
-#include "metadata/request_validation.h"
+#include "metadata/operations/reclamation_operations.h"
+#include "metadata/operations/request_validation.h"
 #include "test_partition.h"
 
 namespace quorumfs {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "metadata/partition.h"
-#include "metadata/partition_queries.h"
+#include "metadata/queries/partition_queries.h"
+#include "metadata/state/partition.h"
 #include "replication/memory_group_store.h"
 #include "support/metadata_requests.h"
 #include "support/result_assertions.h"

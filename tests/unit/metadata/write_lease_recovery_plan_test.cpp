@@ -1,8 +1,8 @@
-#include "metadata/write_lease_recovery_plan.h"
+#include "metadata/lease_migration/write_lease_recovery_plan.h"
 
 #include <gtest/gtest.h>
 
-#include "metadata/segment_layout.h"
+#include "metadata/segments/segment_layout.h"
 #include "support/metadata_requests.h"
 
 namespace quorumfs {

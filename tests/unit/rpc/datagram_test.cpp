@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 #include "proto/common.pb.h"
 #include "rpc/frame_connection.h"
 #include "rpc/rpc_client.h"

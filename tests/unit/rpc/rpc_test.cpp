@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 #include "proto/common.pb.h"
 #include "rpc/frame.h"
 #include "rpc/rpc_client.h"

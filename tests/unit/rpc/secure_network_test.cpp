@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "io/threaded_network.h"
+#include "io/network/threaded_network.h"
 #include "rpc/tls_stream.h"
 #include "support/result_assertions.h"
 

@@ -1,4 +1,4 @@
-#include "io/batch_scheduler.h"
+#include "io/runtime/batch_scheduler.h"
 
 #include <gmock/gmock.h>
 

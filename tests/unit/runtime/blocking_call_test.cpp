@@ -6,8 +6,8 @@
 #include <latch>
 #include <thread>
 
-#include "io/concurrent_loop.h"
-#include "io/event_loop.h"
+#include "io/runtime/concurrent_loop.h"
+#include "io/runtime/event_loop.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {

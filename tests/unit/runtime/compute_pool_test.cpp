@@ -1,11 +1,11 @@
-#include "io/compute_pool.h"
+#include "io/runtime/compute_pool.h"
 
 #include <gtest/gtest.h>
 
 #include <atomic>
 #include <thread>
 
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 
 namespace quorumfs {
 namespace {

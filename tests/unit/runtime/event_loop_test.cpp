@@ -1,4 +1,4 @@
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 
 #include <gmock/gmock.h>
 #include <sys/epoll.h>
@@ -9,7 +9,7 @@
 #include <deque>
 #include <thread>
 
-#include "io/descriptor.h"
+#include "io/process/descriptor.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {

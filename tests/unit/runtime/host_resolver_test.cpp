@@ -1,4 +1,4 @@
-#include "io/host_resolver.h"
+#include "io/network/host_resolver.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "io/loop_threads.h"
+#include "io/runtime/loop_threads.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "io/memory_limit.h"
+#include "io/process/memory_limit.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "io/rocksdb_store.h"
+#include "io/store/rocksdb_store.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
@@ -19,7 +19,7 @@
 #include <thread>
 
 #include "common/key_encoding.h"
-#include "io/descriptor.h"
+#include "io/process/descriptor.h"
 #include "support/descriptor_limit.h"
 #include "support/result_assertions.h"
 

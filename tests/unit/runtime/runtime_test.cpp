@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 #include "simulation/simulator.h"
 #include "support/result_assertions.h"
 

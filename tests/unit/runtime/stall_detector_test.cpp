@@ -1,4 +1,4 @@
-#include "io/stall_detector.h"
+#include "io/disk/stall_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "io/store_scrub.h"
+#include "io/store/store_scrub.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
-#include "io/strand.h"
+#include "io/runtime/strand.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "io/admission_queue.h"
+#include "io/runtime/admission_queue.h"
 #include "simulation/simulator.h"
 
 namespace quorumfs {

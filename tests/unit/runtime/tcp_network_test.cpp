@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "io/descriptor.h"
-#include "io/event_loop.h"
-#include "io/socket_address.h"
+#include "io/network/socket_address.h"
+#include "io/process/descriptor.h"
+#include "io/runtime/event_loop.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {

@@ -1,4 +1,4 @@
-#include "io/threaded_network.h"
+#include "io/network/threaded_network.h"
 
 #include <atomic>
 #include <thread>

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "io/task_scope.h"
+#include "io/runtime/task_scope.h"
 #include "simulation/simulator.h"
 #include "support/queue_load.h"
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "io/journal_format.h"
+#include "io/disk/journal_format.h"
+#include "protocol/storage_methods.h"
 #include "storage/fragment_index.h"
-#include "storage/methods.h"
 #include "storage_cluster.h"
 #include "support/disk_faults.h"
 

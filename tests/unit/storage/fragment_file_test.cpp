@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 #include "storage_cluster.h"
 #include "support/descriptor_limit.h"
 

@@ -1,7 +1,7 @@
 // One of a node's 12 disks stops completing operations, without an error.
 #include <gmock/gmock.h>
 
-#include "io/concurrent_loop.h"
+#include "io/runtime/concurrent_loop.h"
 #include "storage_cluster.h"
 
 namespace quorumfs {

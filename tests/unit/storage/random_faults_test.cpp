@@ -5,7 +5,7 @@
 #include <list>
 
 #include "common/log.h"
-#include "io/event_loop.h"
+#include "io/runtime/event_loop.h"
 #include "storage_cluster.h"
 #include "support/seeds.h"
 

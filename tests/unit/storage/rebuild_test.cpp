@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "io/task_scope.h"
-#include "maintenance/segment_snapshot.h"
+#include "io/runtime/task_scope.h"
+#include "maintenance/repair/segment_snapshot.h"
 #include "storage/background_pacer.h"
 #include "storage/fragment_fetch.h"
 #include "storage_cluster.h"

@@ -1,7 +1,7 @@
 // A node restarts on a disk with unreadable sectors.
 #include <gmock/gmock.h>
 
-#include "io/journal_format.h"
+#include "io/disk/journal_format.h"
 #include "storage_cluster.h"
 #include "support/disk_faults.h"
 #include "support/known_issue.h"

@@ -4,9 +4,9 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/fragment_layout.h"
+#include "protocol/storage_methods.h"
 #include "simulation/simulator.h"
-#include "storage/fragment_layout.h"
-#include "storage/methods.h"
 #include "storage/storage_service.h"
 #include "support/fragment_faults.h"
 #include "support/result_assertions.h"

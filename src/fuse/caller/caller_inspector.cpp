@@ -1,0 +1,212 @@
+#include "fuse/caller/caller_inspector.h"
+
+#include <linux/capability.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+
+#include "fuse/caller/compat_system_calls.h"
+#include "fuse/caller/thread_files.h"
+#include "io/runtime/task_scope.h"
+
+namespace quorumfs {
+namespace {
+
+// Per pool. One caller can block a reader, so there are enough for the others.
+constexpr size_t kMaxReaderCount = 64;
+// With more writing threads, most writes open a file.
+constexpr size_t kMaxOpenFileCount = 512;
+// A thread that has queued its request is about to sleep, but may have to wait for a core first.
+constexpr Duration kMinSleepPollInterval = 10us;
+constexpr Duration kMaxSleepPollInterval = 1ms;
+// The timeout of a read counts intervals, so that a pause of this process does not end it.
+constexpr Duration kReadWaitInterval = 50ms;
+constexpr int kMaxReadWaitCount = 16;
+// A thread that runs for this many more clock ticks, of 10 ms each, does not wait for its request.
+constexpr uint64_t kMaxRunningTickCount = 3;
+// Field numbers of /proc/<id>/stat, as in proc(5).
+constexpr int kFlagsField = 9;
+constexpr int kUserTimeField = 14;
+constexpr int kSystemTimeField = 15;
+constexpr int kExitStatusField = 52;
+// PF_EXITING.
+constexpr uint64_t kExitingFlag = 4;
+
+constexpr uint64_t make_signal_mask(std::initializer_list<int> signal_numbers) {
+  uint64_t mask = 0;
+  for (const int signal_number : signal_numbers) mask |= uint64_t{1} << (signal_number - 1);
+  return mask;
+}
+
+// The default action of all other signals terminates the process.
+constexpr uint64_t kNonFatalSignals =
+    make_signal_mask({SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH});
+
+bool has_ptrace_capability() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return syscall(SYS_capget, &header, sets.data()) == 0 &&
+         (sets[0].effective & CAP_TO_MASK(CAP_SYS_PTRACE)) != 0;
+}
+
+// Returns the result of `read`, or `blocked_result` if it is blocked.
+template <typename T>
+Task<T> wait_for_read(Task<T> read, T blocked_result = {}) {
+  Runtime& runtime = Runtime::get_current();
+  std::optional<T> result;
+  TaskScope scope(runtime);
+  scope.spawn(detail::store_result(std::move(read), result));
+  for (int i = 0; i < kMaxReadWaitCount && !result; ++i) {
+    co_await scope.join(runtime.get_time() + kReadWaitInterval);
+  }
+  co_return result.value_or(blocked_result);
+}
+
+}  // namespace
+
+bool SystemCall::is_synchronous_read() const {
+  return std::ranges::count(std::array{SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2},
+                            number) > 0;
+}
+
+bool SystemCall::is_synchronous_write() const {
+  return std::ranges::count(
+             std::array{SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2}, number) >
+         0;
+}
+
+bool SystemCall::is_plain_write(uint64_t length) const {
+  return (number == SYS_write || number == SYS_pwrite64) && arguments[2] == length;
+}
+
+bool SystemCall::is_running_io_uring() const {
+  return number == kRingWorker || number == SYS_io_uring_enter;
+}
+
+bool SystemCall::is_caching_without_mapping(InodeId inode_id) const {
+  constexpr std::array kNumbers{SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_readahead,
+                                SYS_fadvise64};
+  // The call's pointer arguments can fault in a page of another file.
+  return std::ranges::count(kNumbers, number) > 0 &&
+         read_descriptor_state(thread_id, arguments[number == SYS_sendfile ? 1 : 0]).inode_id ==
+             inode_id;
+}
+
+CallerInspector::CallerInspector(EventLoop& loop)
+    : loop_(loop),
+      has_ptrace_capability_(has_ptrace_capability()),
+      file_readers_(loop, kMaxReaderCount),
+      memory_readers_(loop, kMaxReaderCount) {}
+
+Task<Result<void>> CallerInspector::verify_caller(pid_t thread_id) {
+  if (thread_id == 0) co_return make_inspection_error(thread_id);
+  if (has_ptrace_capability_) co_return Result<void>{};
+  const SystemCall call = co_await read_system_call(thread_id);
+  if (!call.is_inspectable) co_return make_inspection_error(thread_id);
+  co_return Result<void>{};
+}
+
+Failure make_inspection_error(pid_t thread_id) {
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the mount cannot inspect thread_id={}: run it with CAP_SYS_PTRACE, in the "
+                    "caller's PID namespace or an ancestor of it",
+                    thread_id);
+}
+
+Task<std::string> CallerInspector::read_system_call_file(pid_t thread_id, bool is_waiting) {
+  const auto read_file = [this, is_waiting](std::shared_ptr<Descriptor> file) -> Task<std::string> {
+    if (is_waiting) co_return read_text(*file);
+    co_return co_await file_readers_.run_call([file] { return read_text(*file); });
+  };
+  if (const auto found = system_call_files_.find(thread_id); found != system_call_files_.end()) {
+    // Empty if the file is that of an earlier thread with this id.
+    if (std::string text = co_await read_file(found->second); !text.empty()) co_return text;
+    system_call_files_.erase(thread_id);
+  }
+  Result<Descriptor> file = open_thread_file(thread_id, "syscall");
+  if (!file) co_return std::string();
+  if (system_call_files_.size() >= kMaxOpenFileCount) system_call_files_.clear();
+  co_return co_await read_file(system_call_files_[thread_id] =
+                                   std::make_shared<Descriptor>(std::move(*file)));
+}
+
+Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id, bool is_waiting) {
+  SystemCall call{.thread_id = thread_id, .is_inspectable = true};
+  const auto read_file = [&] {
+    return wait_for_read(read_system_call_file(thread_id, is_waiting),
+                         std::to_string(SystemCall::kUnknown));
+  };
+  std::optional<uint64_t> first_tick_count;
+  std::string text = co_await read_file();
+  for (Duration interval = kMinSleepPollInterval; text.starts_with("running");
+       interval = std::min(2 * interval, kMaxSleepPollInterval)) {
+    if (interval == kMaxSleepPollInterval) {
+      const uint64_t tick_count = co_await wait_for_read(file_readers_.run_call([thread_id] {
+        return read_stat_field(thread_id, kUserTimeField) +
+               read_stat_field(thread_id, kSystemTimeField);
+      }));
+      if (!first_tick_count) first_tick_count = tick_count;
+      if (tick_count >= *first_tick_count + kMaxRunningTickCount) co_return call;
+    }
+    co_await loop_.sleep_for(interval);
+    text = co_await read_file();
+  }
+  // The thread may have ended.
+  if (text.empty()) call.is_inspectable = thread_id != 0 && getsid(thread_id) < 0 && errno == ESRCH;
+  char* position = text.data();
+  const long number = std::strtol(position, &position, 10);
+  if (text.empty() || number < 0) co_return call;
+  for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+  const uint64_t stack_pointer = std::strtoull(position, nullptr, 16);
+  // A worker of io_uring shows the registers of the thread that created it, but no stack pointer.
+  call.number = stack_pointer != 0 ? number : SystemCall::kRingWorker;
+  if (stack_pointer != 0 && stack_pointer <= UINT32_MAX && is_32_bit_program(thread_id)) {
+    co_return translate_32_bit_call(call);
+  }
+  co_return call;
+}
+
+Task<bool> CallerInspector::has_blocked_mmap(pid_t thread_id) {
+  return file_readers_.run_call([thread_id] {
+    std::error_code error;
+    std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", thread_id), error);
+    for (; !error && entry != end(entry); entry.increment(error)) {
+      const pid_t other_thread_id = std::stoi(entry->path().filename());
+      if (read_thread_file(other_thread_id, "wchan").starts_with("fuse_file_cached_io_"))
+        return true;
+    }
+    return false;
+  });
+}
+
+// The kernel turns most fatal signals into a pending SIGKILL of each thread. It does not if the
+// signal dumps core, if another one is pending, or if a tracer may still suppress it.
+bool has_fatal_signal(pid_t thread_id) {
+  if (is_exiting(thread_id)) return WIFSIGNALED(read_stat_field(thread_id, kExitStatusField));
+  const std::string status = read_thread_file(thread_id, "status");
+  const auto parse_mask = [&](std::string_view label) { return parse_field(status, label, 16); };
+  const uint64_t thread_signals = parse_mask("\nSigPnd:");
+  if ((thread_signals & make_signal_mask({SIGKILL})) != 0) return true;
+  if (parse_field(status, "\nTracerPid:") != 0 || parse_field(status, "\nCoreDumping:") != 0) {
+    return false;
+  }
+  return ((thread_signals | parse_mask("\nShdPnd:")) & ~kNonFatalSignals &
+          ~(parse_mask("\nSigBlk:") | parse_mask("\nSigIgn:") | parse_mask("\nSigCgt:"))) != 0;
+}
+
+// An exiting thread has no address space when it closes its files. One that has may be in
+// execve(2).
+bool is_exiting(pid_t thread_id) {
+  return parse_field(read_thread_file(thread_id, "status"), "\nVmSize:") == 0 &&
+         (read_stat_field(thread_id, kFlagsField) & kExitingFlag) != 0;
+}
+
+pid_t read_process_id(pid_t thread_id) {
+  const uint64_t process_id = parse_field(read_thread_file(thread_id, "status"), "\nTgid:");
+  return process_id != 0 ? static_cast<pid_t>(process_id) : thread_id;
+}
+
+}  // namespace quorumfs

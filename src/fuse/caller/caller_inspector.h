@@ -1,0 +1,85 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <map>
+#include <memory>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "fuse/mount_point/isolated_call.h"
+#include "io/process/descriptor.h"
+#include "io/runtime/blocking_pool.h"
+
+namespace quorumfs {
+
+// The system call in which a thread sleeps.
+struct SystemCall {
+  static constexpr long kUnknown = -1;
+  // A kernel thread of the process, which runs requests of io_uring.
+  static constexpr long kRingWorker = -2;
+  static constexpr long kOther = -3;
+
+  bool is_synchronous_read() const;
+  // Such a call sends one request at a time, and none after a failure.
+  bool is_synchronous_write() const;
+  // Returns whether it is a write(2) or pwrite(2) of `length` bytes.
+  bool is_plain_write(uint64_t length) const;
+  bool is_running_io_uring() const;
+  // Returns whether it is known to fill the inode's page cache for another purpose than a mapping:
+  // sendfile(2), splice(2), copy_file_range(2), readahead(2) or posix_fadvise(2).
+  bool is_caching_without_mapping(InodeId inode_id) const;
+  bool operator==(const SystemCall&) const = default;
+
+  pid_t thread_id = 0;
+  long number = kUnknown;
+  std::array<uint64_t, 6> arguments{};
+  bool is_32_bit = false;
+  // If so, a thread with an unknown call does not wait for a write.
+  bool is_inspectable = false;
+};
+
+// Reads from /proc what FUSE requests leave out: the system call that caused them.
+// See journal/mount-system-calls.md.
+class CallerInspector {
+ public:
+  explicit CallerInspector(EventLoop& loop);
+
+  // Waits until the thread sleeps. The call is unknown if the thread keeps running, is in a page
+  // fault or in execve(2), is outside this process's PID namespace, or may not be traced by this
+  // process. After an asynchronous request, it can be a later call than the request's.
+  // `is_waiting` says that the thread waits in a write, which saves the hand-off to another thread.
+  Task<SystemCall> read_system_call(pid_t thread_id, bool is_waiting = false);
+  // Errors: kPermissionDenied if this process cannot inspect the thread.
+  Task<Result<void>> verify_caller(pid_t thread_id);
+  // Returns the result of `call`, which reads a caller's memory on another thread.
+  template <typename Call>
+  auto run_memory_reader(Call call) {
+    return memory_readers_.run_call([call] { return run_without_descriptors(call); });
+  }
+  // Returns whether an mmap(2) of the thread's process waits for direct writes. It holds the lock
+  // that every reader of that process's memory needs.
+  Task<bool> has_blocked_mmap(pid_t thread_id);
+
+ private:
+  Task<std::string> read_system_call_file(pid_t thread_id, bool is_waiting);
+
+  EventLoop& loop_;
+  const bool has_ptrace_capability_;
+  std::map<pid_t, std::shared_ptr<Descriptor>> system_call_files_;
+  // The files `syscall` and `stat` cannot be read during an execve(2), which can wait for this
+  // mount.
+  BlockingPool file_readers_;
+  BlockingPool memory_readers_;
+};
+
+Failure make_inspection_error(pid_t thread_id);
+// Returns whether a signal is terminating the thread.
+bool has_fatal_signal(pid_t thread_id);
+// An exiting thread receives no more signals.
+bool is_exiting(pid_t thread_id);
+// Returns `thread_id` if the thread has ended.
+pid_t read_process_id(pid_t thread_id);
+
+}  // namespace quorumfs

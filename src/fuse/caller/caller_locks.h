@@ -1,0 +1,38 @@
+// Fences the processes that have lost a lock. A lock can protect any file, and is often taken by
+// another process than the one that makes the changes, as with flock(1). So it is attributed to the
+// session of the process that took it, without the processes that process_ancestry.h rules out.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+
+#include "client/file_types.h"
+#include "common/ids.h"
+#include "common/result.h"
+#include "io/runtime/sync.h"
+
+namespace quorumfs {
+
+class Client;
+class KernelRequest;
+
+// All threads outside the mount's PID namespace have session 0.
+uint32_t get_process_session_id(pid_t thread_id);
+
+// Succeeds if the exclusive locks that are attributed to the caller are still held. The commit of a
+// write checks those on its own inode. Errors: kLockLost, kUnavailable, kOverloaded.
+Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id);
+Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session_id,
+                                        InodeId written_inode_id);
+
+// Runs `write` during that check, with a commit gate for Client::write_file(), which may be null.
+Task<Result<WriteResult>> write_under_caller_locks(
+    KernelRequest& request, InodeId written_inode_id,
+    std::function<Task<Result<WriteResult>>(Event*)> write);
+
+// Returns `attempt`, after the same check if the opcode is a change other than a write.
+Task<Result<void>> add_lock_verification(KernelRequest& request, uint32_t opcode,
+                                         Task<Result<void>> attempt);
+
+}  // namespace quorumfs

@@ -1,0 +1,69 @@
+// Matches read and write requests with the transfers that their callers have submitted, to learn
+// what the requests leave out. Without a match, a request stands for itself.
+#pragma once
+
+#include "common/buffer.h"
+#include "fuse/caller/caller_inspector.h"
+
+namespace quorumfs {
+
+struct TransferRequest {
+  uint64_t get_end_offset() const { return offset + data.size(); }
+
+  InodeId inode_id = 0;
+  // In an append, this is the size that the kernel last saw.
+  uint64_t offset = 0;
+  // The descriptor's O_* flags.
+  int file_flags = 0;
+  // Empty in a read.
+  Buffer data;
+  // The kernel's size of the file can have been `offset`.
+  bool is_at_possible_size = false;
+  // It can have been at least get_end_offset(). Otherwise the thread waits in the write's call.
+  bool may_be_within_size = false;
+  // It starts where an unfinished append of the thread to the inode has ended.
+  bool follows_append = false;
+  // That append may have been an overwrite at the end of the file.
+  bool follows_ambiguous_write = false;
+  // Of the thread's later write requests that are queued for the file.
+  uint64_t later_length = 0;
+};
+
+// Returns whether the kernel can have split a call of `buffer_count` buffers after `write`.
+bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count);
+
+// kAmbiguous can be an append or an overwrite, which agree only at the end of the file.
+enum class WriteKind { kOverwrite, kAppend, kAmbiguous };
+
+struct WriteMatch {
+  WriteKind kind = WriteKind::kOverwrite;
+  // The request is known to come from AIO or io_uring.
+  bool is_asynchronous = false;
+  // Of an append that the kernel may have split, if it is known.
+  std::optional<uint64_t> call_length;
+};
+
+// Follows the descriptor's O_APPEND, unless `write` was submitted with RWF_APPEND or RWF_NOAPPEND.
+// Errors: kNotSupported if an io_submit(2) has both kinds of write to the inode, or for a write of
+// io_uring at a file offset that the kernel would not advance.
+Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall call,
+                                        TransferRequest write);
+
+// Errors: kNotSupported for a read of io_uring at a file offset that the kernel would not advance.
+Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,
+                                     TransferRequest read);
+
+struct CallData {
+  // The bytes of a request and of the call's next ones, up to kMaxWriteLength.
+  Buffer data;
+  // From the start of the request to the end of the call.
+  uint64_t remaining_length = 0;
+};
+
+// Returns nullopt unless `write` has the bytes at `position` of a synchronous `call`.
+// Errors of this and of classify_write(): kInterrupted if the write would deadlock with an mmap(2).
+Task<Result<std::optional<CallData>>> read_call_data(CallerInspector& inspector, SystemCall call,
+                                                     TransferRequest write, bool is_append,
+                                                     uint64_t position);
+
+}  // namespace quorumfs

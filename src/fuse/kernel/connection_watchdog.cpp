@@ -1,0 +1,57 @@
+#include "fuse/kernel/connection_watchdog.h"
+
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/sysmacros.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "io/process/descriptor.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr int kAbortSignal = SIGUSR1;
+
+// Containers usually lack /sys/fs/fuse/connections, so root uses a detached mount of fusectl.
+Descriptor open_abort_file(dev_t device_number) {
+  const std::string path = fmt::format("{}/abort", minor(device_number));
+  const Descriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
+  if (fsconfig(context.get_number(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+    return Descriptor(open(("/sys/fs/fuse/connections/" + path).c_str(), O_WRONLY | O_CLOEXEC));
+  }
+  const Descriptor root(fsmount(context.get_number(), FSMOUNT_CLOEXEC, 0));
+  return Descriptor(openat(root.get_number(), path.c_str(), O_WRONLY | O_CLOEXEC));
+}
+
+}  // namespace
+
+ConnectionWatchdog::ConnectionWatchdog(dev_t device_number) {
+  const Descriptor abort_file = open_abort_file(device_number);
+  if (abort_file.get_number() < 0) return;
+  sigset_t all_signals, old_signals, abort_signals;
+  sigfillset(&all_signals);
+  sigemptyset(&abort_signals);
+  sigaddset(&abort_signals, kAbortSignal);
+  const pid_t parent_id = getpid();
+  pthread_sigmask(SIG_SETMASK, &all_signals, &old_signals);
+  process_id_ = fork();
+  if (process_id_ == 0) {
+    dup2(abort_file.get_number(), STDIN_FILENO);
+    close_range(STDIN_FILENO + 1, ~0U, 0);
+    prctl(PR_SET_PDEATHSIG, kAbortSignal);
+    int signal_number = 0;
+    if (getppid() == parent_id) sigwait(&abort_signals, &signal_number);
+    _exit(write(STDIN_FILENO, "1", 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
+  }
+  pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);
+}
+
+ConnectionWatchdog::~ConnectionWatchdog() {
+  if (process_id_ < 0) return;
+  kill(process_id_, kAbortSignal);
+  waitpid(process_id_, nullptr, 0);
+}
+
+}  // namespace quorumfs

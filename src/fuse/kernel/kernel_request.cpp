@@ -1,0 +1,255 @@
+#include "fuse/kernel/kernel_request.h"
+
+#include <algorithm>
+#include <array>
+
+#include "client/transient_error.h"
+#include "fuse/mount_context.h"
+
+namespace quorumfs {
+namespace {
+
+// The kernel reports only the first signal, so a later fatal one has to be polled for.
+constexpr Duration kSignalPollInterval = 50ms;
+// It reports none for an asynchronous request or an exiting thread, which matters with -o hard.
+constexpr Duration kUninterruptedPollInterval = 1s;
+// A failure after this long is a timeout. Writes fail sooner, and have their own circuit breakers.
+constexpr Duration kMinTimeoutDuration = 3s;
+constexpr Duration kDirectoryProbeTimeout = 500ms;
+constexpr Duration kQueuedLookupTimeout = 1s;
+
+// Returns whether the kernel may hold an inode's lock during the request.
+bool may_hold_inode_lock(uint32_t opcode) {
+  return !std::ranges::count(std::array{FUSE_READ, FUSE_FLUSH, FUSE_RELEASE, FUSE_FSYNC, FUSE_GETLK,
+                                        FUSE_SETLK, FUSE_SETLKW, FUSE_STATFS},
+                             static_cast<fuse_opcode>(opcode));
+}
+
+// Thread wakeups dominate the latency of these requests. Disk writes dominate that of mutations.
+bool should_poll(uint32_t opcode) {
+  return std::ranges::count(std::array{FUSE_LOOKUP, FUSE_GETATTR, FUSE_OPEN, FUSE_READ},
+                            static_cast<fuse_opcode>(opcode)) > 0;
+}
+
+// The kernel repeats neither a page write nor a release. Some kernels give them the id of the
+// thread that happened to start them.
+bool belongs_to_caller(const fuse_in_header& header) {
+  if (header.opcode != FUSE_WRITE) return header.opcode != FUSE_RELEASE;
+  return (reinterpret_cast<const fuse_write_in*>(&header + 1)->write_flags & FUSE_WRITE_CACHE) == 0;
+}
+
+// The others belong to descriptors that are already open, or are needed to find and unmount it.
+// A write inspects its caller itself, after it has taken its position in the file's order.
+bool needs_inspectable_caller(uint32_t opcode, fuse_ino_t node_id) {
+  if (opcode == FUSE_GETATTR) return node_id != FUSE_ROOT_ID;
+  return !std::ranges::count(
+      std::array{FUSE_WRITE, FUSE_FLUSH, FUSE_RELEASE, FUSE_RELEASEDIR, FUSE_STATFS},
+      static_cast<fuse_opcode>(opcode));
+}
+
+// A mutation that has failed may have been applied too.
+void record_mutation(MountContext& context, uint32_t opcode) {
+  if (std::ranges::count(std::array{FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR, FUSE_LINK,
+                                    FUSE_UNLINK, FUSE_RMDIR, FUSE_RENAME, FUSE_RENAME2, FUSE_CREATE,
+                                    FUSE_MKNOD, FUSE_MKDIR, FUSE_SYMLINK},
+                         static_cast<fuse_opcode>(opcode)) > 0) {
+    context.last_mutation_time = context.get_time();
+  }
+}
+
+// Such a request is usually committed already.
+bool continues_split_write(const MountContext& context) {
+  const fuse_in_header& header = context.session.get_request_header();
+  return header.opcode == FUSE_WRITE &&
+         context.open_files.at(reinterpret_cast<const fuse_write_in*>(&header + 1)->fh)
+             .split_writes.contains(header.pid);
+}
+
+bool is_cluster_failure(const Error& error) {
+  return std::ranges::count(std::array{EIO, ETIMEDOUT, EPROTO}, get_errno(error.code)) > 0;
+}
+
+bool is_answered(const std::optional<Result<FileAttributes>>& result) {
+  return result && (*result || !is_cluster_failure(result->error()));
+}
+
+}  // namespace
+
+KernelRequest::KernelRequest(fuse_req_t raw_request)
+    : context_(KernelSession::get_context(raw_request)),
+      runtime_(context_.client.get_runtime()),
+      raw_request_(raw_request),
+      caller_(*fuse_req_ctx(raw_request)),
+      start_time_(runtime_.get_time()),
+      opcode_(context_.session.get_request_header().opcode),
+      node_id_(context_.session.get_request_header().nodeid),
+      belongs_to_caller_(belongs_to_caller(context_.session.get_request_header())),
+      scope_(runtime_) {
+  if (opcode_ == FUSE_LOOKUP) {
+    name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1);
+    entry_.emplace(node_id_, name_);
+  }
+  link_.request = this;
+  context_.pending_requests.push_back(link_);
+  context_.request_counter.Increment();
+}
+
+KernelRequest& KernelRequest::create(fuse_req_t raw_request) {
+  return *new KernelRequest(raw_request);
+}
+
+void KernelRequest::start_handler(Handler handler) {
+  if (!belongs_to_caller_) return scope_.spawn(run_handler(std::move(handler)));
+  if (context_.options.is_hard) {
+    runtime_.schedule_at(*this, start_time_ + kUninterruptedPollInterval);
+  } else if (follows_timeout()) {
+    const std::optional<EntryKey>& failed_entry = context_.recent_timeouts.at(node_id_).entry;
+    if (!failed_entry || failed_entry == entry_) {
+      return abort_handler({ErrorCode::kUnavailable, "a request on the inode has just timed out"});
+    }
+    return start_interruptible_handler(run_if_directory_is_available(std::move(handler)));
+  }
+  start_interruptible_handler(std::move(handler));
+}
+
+void KernelRequest::start_interruptible_handler(Handler handler) {
+  scope_.spawn(run_handler(std::move(handler)));
+  fuse_req_interrupt_func(raw_request_, handle_interrupt, this);
+}
+
+void KernelRequest::abort_handler(const Error& error) {
+  scope_.cancel_all();
+  record_mutation(context_, opcode_);
+  reply_error(error);
+  delete this;
+}
+
+Result<void> KernelRequest::reply_success() const {
+  if (raw_request_ != nullptr) fuse_reply_err(raw_request_, 0);
+  return {};
+}
+
+RequestOrigin KernelRequest::get_origin() const {
+  return write_origin_.value_or(
+      RequestOrigin{context_.nodes.get_inode_id(node_id_), caller_.uid, caller_.pid});
+}
+
+bool KernelRequest::should_retry(const Error& error) {
+  // A lock request is idempotent. The Client has settled the outcome of any other, if it can.
+  const bool is_lock = opcode_ == FUSE_SETLK || opcode_ == FUSE_SETLKW;
+  if (!context_.options.is_hard ||
+      !(is_lock ? is_transient_error(error) : is_definite_refusal(error))) {
+    return false;
+  }
+  if (!std::exchange(is_repeated_, true)) {
+    context_.repeated_request_log.record_failure(get_origin(), error);
+  }
+  return true;
+}
+
+void KernelRequest::reply_error(const Error& error) {
+  if (raw_request_ == nullptr) return;
+  if (opcode_ == FUSE_WRITE) {
+    context_.nodes.get_node(node_id_)->truncation_filter.record_failed_write(caller_.pid);
+  }
+  if (opcode_ == FUSE_WRITE || write_origin_) {
+    context_.failed_write_log.record_failure(get_origin(), error);
+  } else if (opcode_ != FUSE_RELEASE && is_cluster_failure(error)) {
+    context_.failed_request_log.record_failure(get_origin(), error);
+  }
+  fuse_reply_err(std::exchange(raw_request_, nullptr), get_errno(error.code));
+}
+
+void KernelRequest::release_caller(const Error& error) {
+  if (opcode_ != FUSE_FLUSH) return abort_handler(error);
+  // The handler continues, because it releases the caller's locks after the buffered writes.
+  reply_error(error);
+}
+
+void KernelRequest::handle_interrupt(fuse_req_t, void* request) {
+  auto& self = *static_cast<KernelRequest*>(request);
+  self.interrupted_.set();
+  // Most requests finish sooner than this, and are then not cancelled.
+  self.runtime_.schedule_at(self, self.runtime_.get_time() + kSignalPollInterval);
+}
+
+bool KernelRequest::follows_timeout() const {
+  const auto found = context_.recent_timeouts.find(node_id_);
+  return found != context_.recent_timeouts.end() && may_hold_inode_lock(opcode_) &&
+         found->second.thread_id != get_caller().pid &&
+         found->second.breaker.is_open(runtime_.get_time()) && !continues_split_write(context_);
+}
+
+void KernelRequest::record_timeout() {
+  const TimePoint now = runtime_.get_time();
+  if (now - start_time_ < kMinTimeoutDuration || !may_hold_inode_lock(opcode_)) return;
+  open_breaker(entry_);
+}
+
+void KernelRequest::open_breaker(std::optional<EntryKey> entry) {
+  const TimePoint now = runtime_.get_time();
+  absl::erase_if(context_.recent_timeouts,
+                 [now](const auto& entry) { return !entry.second.breaker.is_open(now); });
+  MountContext::Timeout& timeout = context_.recent_timeouts[node_id_];
+  timeout.thread_id = caller_.pid;
+  timeout.entry = entry;
+  timeout.breaker.record_failure(now);
+}
+
+KernelRequest::Handler KernelRequest::run_if_directory_is_available(Handler handler) {
+  const auto attributes = co_await run_with_deadline(
+      context_.client.get_attributes(context_.nodes.get_node(node_id_)->handle),
+      start_time_ + kDirectoryProbeTimeout);
+  if (!is_answered(attributes)) {
+    open_breaker(std::nullopt);
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "a lookup in the directory has just timed out, and its partition does not answer");
+  }
+  if (!entry_) co_return co_await handler;
+  // The entry can be in the same unavailable partition as the failed one.
+  const auto found = co_await run_with_deadline(
+      context_.client.look_up_entry(context_.nodes.get_inode_id(node_id_), name_),
+      runtime_.get_time() + kQueuedLookupTimeout);
+  if (is_answered(found)) co_return co_await handler;
+  open_breaker(entry_);
+  co_return make_error(ErrorCode::kUnavailable, "a second lookup in the directory has timed out");
+}
+
+Task<void> KernelRequest::run_handler(Handler handler) {
+  if (should_poll(opcode_)) context_.poller.start_polling();
+  Result<void> result;
+  if (needs_inspectable_caller(opcode_, node_id_)) {
+    result = co_await context_.caller_inspector.verify_caller(caller_.pid);
+    if (!result) context_.failed_request_log.record_failure(get_origin(), result.error());
+  }
+  if (result) result = co_await handler;
+  record_mutation(context_, opcode_);
+  if (should_poll(opcode_)) context_.poller.start_polling();
+  if (!result) {
+    if (belongs_to_caller_ && is_cluster_failure(result.error())) record_timeout();
+    reply_error(result.error());
+  }
+  raw_request_ = nullptr;
+  runtime_.schedule(*this);
+}
+
+void KernelRequest::run() {
+  if (raw_request_ == nullptr) {
+    delete this;
+    return;
+  }
+  if (has_fatal_signal(caller_.pid)) {
+    return release_caller({ErrorCode::kInterrupted, "the caller was killed"});
+  }
+  const TimePoint now = runtime_.get_time();
+  // A thread outside the mount's PID namespace has id 0, and any of its signals may be fatal.
+  if (context_.options.is_hard && now >= start_time_ + kWriteRetryTimeout &&
+      (caller_.pid == 0 ? interrupted_.is_set() : is_exiting(caller_.pid))) {
+    return release_caller({ErrorCode::kOutcomeUnknown, "a kill of the caller cannot be detected"});
+  }
+  runtime_.schedule_at(
+      *this, now + (interrupted_.is_set() ? kSignalPollInterval : kUninterruptedPollInterval));
+}
+
+}  // namespace quorumfs

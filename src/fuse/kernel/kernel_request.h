@@ -1,0 +1,129 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <type_traits>
+
+#include "client/overload_retry.h"
+#include "common/result.h"
+#include "fuse/caller/caller_locks.h"
+#include "fuse/kernel/failure_log.h"
+#include "fuse/kernel/kernel_session.h"
+#include "fuse/nodes/node_table.h"
+#include "io/runtime/task_scope.h"
+
+namespace quorumfs {
+
+// A request of the kernel whose handler is running. It deletes itself after the reply.
+//
+// A signal does not interrupt a request, as on a local file system. A fatal one does: the kernel
+// makes a dying process wait for the reply, so the handler is cancelled and the reply is EINTR.
+// A process that waits in the kernel for an inode's lock cannot be killed either. So after a
+// request on an inode has timed out, those that were queued behind it fail at once instead of one
+// by one. Page writes and releases belong to no caller, so their handlers always finish.
+//
+// With -o hard, a handler that fails with a definite refusal runs again. So only the last of its
+// mutations may be one that cannot be repeated.
+class KernelRequest final : private WorkItem {
+ public:
+  // An element of MountContext::pending_requests.
+  struct Link : ListHook {
+    KernelRequest* request = nullptr;
+  };
+  // On success a handler replies itself, after its last suspension. An error is replied for it.
+  using Handler = Task<Result<void>>;
+
+  static KernelRequest& create(fuse_req_t raw_request);
+  void start_handler(Handler handler);
+  // Cancels the handler, replies with `error`, and deletes the request.
+  void abort_handler(const Error& error);
+  // Runs the coroutine kHandler(*this, arguments...), with -o hard as often as necessary.
+  template <auto kHandler, typename... Arguments>
+  Handler run_attempts(Arguments... arguments) {
+    return retry_operation(
+        runtime_,
+        [this, ... arguments = std::move(arguments)] {
+          return add_lock_verification(*this, opcode_, kHandler(*this, arguments...));
+        },
+        [this](const Error& error) { return should_retry(error); });
+  }
+
+  MountContext& get_context() const { return context_; }
+  fuse_req_t get_raw_request() const { return raw_request_; }
+  const fuse_ctx& get_caller() const { return caller_; }
+  // Makes a failure of this request a failed write of `origin` in the log.
+  void set_write_origin(const RequestOrigin& origin) { write_origin_ = origin; }
+  RequestOrigin get_origin() const;
+  // For a fallocate or copy, before its mutation.
+  void set_end_offset(uint64_t end_offset) { end_offset_ = end_offset; }
+  // Returns whether this is an unanswered setattr on the inode, or such a fallocate or copy whose
+  // range reaches `min_end_offset`.
+  bool may_resize_file(InodeId inode_id, uint64_t min_end_offset) const {
+    const bool has_range = opcode_ == FUSE_FALLOCATE || opcode_ == FUSE_COPY_FILE_RANGE;
+    return raw_request_ != nullptr &&
+           (opcode_ == FUSE_SETATTR || (has_range && end_offset_ >= min_end_offset)) &&
+           get_origin().inode_id == inode_id;
+  }
+  // Set by any signal to the caller.
+  Event& get_interrupt_event() { return interrupted_; }
+
+  // The reply of an operation that returns nothing.
+  Result<void> reply_success() const;
+
+ private:
+  explicit KernelRequest(fuse_req_t raw_request);
+
+  void start_interruptible_handler(Handler handler);
+  bool should_retry(const Error& error);
+  void reply_error(const Error& error);
+  void release_caller(const Error& error);
+  static void handle_interrupt(fuse_req_t raw_request, void* request);
+  bool follows_timeout() const;
+  void record_timeout();
+  void open_breaker(std::optional<EntryKey> entry);
+  Handler run_if_directory_is_available(Handler handler);
+  Task<void> run_handler(Handler handler);
+  void run() override;
+
+  MountContext& context_;
+  Runtime& runtime_;
+  // Null after the reply.
+  fuse_req_t raw_request_;
+  const fuse_ctx caller_;
+  const TimePoint start_time_;
+  const uint32_t opcode_;
+  const fuse_ino_t node_id_;
+  const bool belongs_to_caller_;
+  // Of a lookup.
+  std::string name_;
+  std::optional<EntryKey> entry_;
+  std::optional<RequestOrigin> write_origin_;
+  uint64_t end_offset_ = 0;
+  bool is_repeated_ = false;
+  Link link_;
+  Event interrupted_;
+  TaskScope scope_;
+};
+
+namespace detail {
+// libfuse's arguments are valid during its callback only, so a handler takes them by value.
+template <typename Argument>
+auto copy_argument(Argument argument) {
+  if constexpr (std::is_same_v<Argument, const char*>) {
+    return std::string(argument);
+  } else if constexpr (std::is_pointer_v<Argument>) {
+    return argument != nullptr ? *argument : std::remove_pointer_t<Argument>{};
+  } else {
+    return argument;
+  }
+}
+}  // namespace detail
+
+// A libfuse callback that runs the coroutine kHandler(KernelRequest&, arguments...).
+template <auto kHandler, typename... Arguments>
+void dispatch_request(fuse_req_t raw_request, Arguments... arguments) {
+  KernelRequest& request = KernelRequest::create(raw_request);
+  request.start_handler(request.run_attempts<kHandler>(detail::copy_argument(arguments)...));
+}
+
+}  // namespace quorumfs

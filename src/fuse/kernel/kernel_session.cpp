@@ -1,0 +1,199 @@
+#include "fuse/kernel/kernel_session.h"
+
+#include <absl/debugging/leak_check.h>
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <poll.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+#include <fstream>
+
+#include "common/log.h"
+#include "common/stripe_geometry.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kRequestHeaderBytes = 4096;
+// Writes below this fraction of a receive buffer are copied, so that they do not retain all of it.
+constexpr size_t kSharedWriteDivisor = 4;
+// Network input gets its turn after this many requests, which take about a third of a shard round.
+// With a larger count, all writers end up in one batch, and its stages no longer overlap.
+constexpr int kMaxRequestsPerWakeup = 24;
+constexpr unsigned kMaxBackgroundRequestCount = 256;
+// Bounds the wait for a queue that other callers keep filling. A wakeup receives at least one
+// request.
+constexpr int kMaxQueuePollCount = 128;
+constexpr Duration kQueuePollInterval = 20us;
+// FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. Linux 6.6 added it; older kernels ignore it.
+constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
+// The limit of kernels before 6.13, and the default of later ones.
+constexpr size_t kDefaultMaxPageCount = 256;
+
+}  // namespace
+
+size_t KernelSession::read_max_page_count() {
+  size_t page_count = 0;
+  std::ifstream("/proc/sys/fs/fuse/max_pages_limit") >> page_count;
+  return std::max(page_count, kDefaultMaxPageCount);
+}
+
+KernelSession::~KernelSession() {
+  stop_receiving();
+  reply_writer_.reset();
+  if (session_ == nullptr) return;
+  const bool is_attached = identity_.open_root().has_value();
+  watchdog_.reset();
+  fuse_session_destroy(session_);
+  // fuse_session_unmount() would detach whichever mount is at the path.
+  if (!is_attached && !covers_dead_mount_) return;
+  if (const Result<void> result = detach_dead_mounts(identity_.path); !result) {
+    QFS_LOG_ERROR("{}", result.error().message);
+  }
+}
+
+Result<void> KernelSession::mount(const std::string& mount_point, const MountOptions& options,
+                                  size_t max_page_count, const fuse_lowlevel_ops& operations,
+                                  std::function<void()> unmount_handler) {
+  std::vector<std::string> kernel_options{"fsname=quorumfs", "subtype=quorumfs",
+                                          "default_permissions"};
+  if (geteuid() == 0) kernel_options.emplace_back("allow_other");
+  kernel_options.insert(kernel_options.end(), options.kernel_options.begin(),
+                        options.kernel_options.end());
+  const std::string option_list = absl::StrJoin(kernel_options, ",");
+  std::array<const char*, 3> arguments{"quorumfs", "-o", option_list.c_str()};
+  fuse_args parsed_arguments =
+      FUSE_ARGS_INIT(arguments.size(), const_cast<char**>(arguments.data()));
+
+  fuse_lowlevel_ops all_operations = operations;
+  all_operations.init = negotiate_capabilities;
+  session_ = fuse_session_new(&parsed_arguments, &all_operations, sizeof all_operations, this);
+  fuse_opt_free_args(&parsed_arguments);
+  if (session_ == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "libfuse refused the options {}", option_list);
+  }
+  const auto mount_at_path = [&](const std::string& path) -> Result<void> {
+    // Only fuse_session_unmount() frees libfuse's copy of the path.
+    const absl::LeakCheckDisabler disabler;
+    if (fuse_session_mount(session_, path.c_str()) == 0) return {};
+    return make_error(ErrorCode::kNotSupported,
+                      "FUSE is unavailable: the kernel or fusermount3 refused to mount {}",
+                      mount_point);
+  };
+  covers_dead_mount_ = is_dead_mount(mount_point);
+  QFS_RETURN_IF_ERROR(covers_dead_mount_ ? replace_dead_mount(mount_point, mount_at_path)
+                                         : mount_at_path(mount_point));
+  QFS_ASSIGN_OR_RETURN(identity_, MountIdentity::read_from_path(mount_point));
+  watchdog_.emplace(identity_.device_number);
+
+  const int descriptor = fuse_session_fd(session_);
+  const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
+  QFS_CHECK(fuse_session_custom_io(session_, &custom_io, descriptor) == 0);
+  QFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
+  reply_writer_.emplace(loop_, descriptor);
+  uses_readdirplus_ = options.attribute_timeout > 0s;
+  unmount_handler_ = std::move(unmount_handler);
+  max_write_bytes_ = std::min<size_t>(max_page_count * getpagesize(), kMaxStripeLength);
+  receive_buffer_ = Buffer::allocate(max_write_bytes_ + kRequestHeaderBytes);
+  watch_ = loop_.watch_descriptor(descriptor, [this] { receive_requests(); });
+  return {};
+}
+
+Task<void> KernelSession::wait_for_queued_requests() {
+  pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
+  for (int i = 0; i < kMaxQueuePollCount && poll(&device, 1, 0) > 0; ++i) {
+    co_await loop_.sleep_for(kQueuePollInterval);
+  }
+  // The handlers of the received requests start first.
+  co_await loop_.yield();
+}
+
+Buffer KernelSession::take_write_data(const char* data, size_t size) {
+  if (size < max_write_bytes_ / kSharedWriteDivisor) return Buffer::copy_from({data, size});
+  is_receive_buffer_shared_ = true;
+  return receive_buffer_.get_slice(data - receive_buffer_.data(), size);
+}
+
+uint32_t KernelSession::get_write_flags(const char* data) {
+  fuse_write_in header{};
+  std::memcpy(&header, data - sizeof header, sizeof header);
+  return header.write_flags;
+}
+
+void KernelSession::reply_with_data(fuse_req_t request, Buffer data) {
+  next_reply_payload_ = std::move(data);
+  fuse_reply_buf(request, next_reply_payload_.data(), next_reply_payload_.size());
+}
+
+void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connection) {
+  auto& self = *static_cast<KernelSession*>(session);
+  connection->max_background = kMaxBackgroundRequestCount;
+  connection->want |= connection->capable & FUSE_CAP_CACHE_SYMLINKS;
+  // A new size or mtime then drops no pages. PageInvalidator drops those that have changed.
+  connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+  connection->want |= connection->capable & FUSE_CAP_EXPLICIT_INVAL_DATA;
+  // The kernel then clears the setuid and setgid bits on chown and truncate.
+  connection->want &= ~FUSE_CAP_HANDLE_KILLPRIV;
+  // O_TRUNC then becomes a setattr, which the kernel orders with page writes and appends.
+  connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
+  // The thread that reads ahead into the page cache then waits, so that it can be inspected.
+  // FUSE_CAP_ASYNC_DIO must stay: without it, io_uring repeats a short read at the same offset.
+  connection->want &= ~FUSE_CAP_ASYNC_READ;
+  // Without a timeout the kernel would discard the attributes and look each entry up again.
+  if (!self.uses_readdirplus_) connection->want &= ~FUSE_CAP_READDIRPLUS;
+  connection->want &= ~FUSE_CAP_READDIRPLUS_AUTO;
+  self.next_reply_kind_ = ReplyKind::kInit;
+}
+
+// libfuse 3.14 passes a size of at most 256 pages, whatever the size of the receive buffer.
+ssize_t KernelSession::read_request(int descriptor, void* bytes, size_t, void* session) {
+  return read(descriptor, bytes, static_cast<KernelSession*>(session)->receive_buffer_.size());
+}
+
+ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count, void* session) {
+  auto& self = *static_cast<KernelSession*>(session);
+  const ReplyKind kind = std::exchange(self.next_reply_kind_, ReplyKind::kOther);
+  const iovec& body = parts[part_count - 1];
+  if (kind == ReplyKind::kInit && body.iov_len == sizeof(fuse_init_out)) {
+    auto& reply = *static_cast<fuse_init_out*>(body.iov_base);
+    reply.flags |= FUSE_INIT_EXT;
+    reply.flags2 |= kDirectIoAllowMmapFlag;
+    reply.max_write = self.max_write_bytes_;
+    // An unaligned buffer spans one more page. The kernel lowers this to its limit.
+    reply.max_pages = self.max_write_bytes_ / getpagesize() + 1;
+  } else if (kind == ReplyKind::kOpen) {
+    char* end = static_cast<char*>(body.iov_base) + body.iov_len;
+    reinterpret_cast<fuse_open_out*>(end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
+  }
+  if (std::exchange(self.is_next_reply_immediate_, false))
+    return writev(descriptor, parts, part_count);
+  Buffer payload = std::exchange(self.next_reply_payload_, {});
+  const size_t copied_part_count = payload.empty() ? part_count : part_count - 1;
+  self.reply_writer_->add_reply({parts, copied_part_count}, std::move(payload));
+  return static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
+}
+
+void KernelSession::receive_requests() {
+  for (int i = 0; i < kMaxRequestsPerWakeup; ++i) {
+    fuse_buf request{.mem = receive_buffer_.get_mutable_data()};
+    const int size = fuse_session_receive_buf(session_, &request);
+    if (size == -EAGAIN || size == -EINTR) return;
+    if (size <= 0) {
+      if (size < 0) QFS_LOG_ERROR("cannot read /dev/fuse: {}", std::strerror(-size));
+      loop_.schedule(unmount_callback_);
+      return;
+    }
+    fuse_session_process_buf(session_, &request);
+    if (std::exchange(is_receive_buffer_shared_, false)) {
+      receive_buffer_ = Buffer::allocate(receive_buffer_.size());
+      // The shards of this large write travel while the next one is copied and encoded.
+      return;
+    }
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+#include <linux/fuse.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/buffer.h"
+#include "fuse/kernel/connection_watchdog.h"
+#include "fuse/kernel/reply_writer.h"
+#include "fuse/mount_options.h"
+#include "fuse/mount_point/mount_clone.h"
+#include "io/runtime/event_loop.h"
+
+namespace quorumfs {
+
+struct MountContext;
+
+// A libfuse session whose requests are read and dispatched on an EventLoop. Destroying it
+// unmounts, unless the path leads to another mount by then.
+class KernelSession {
+ public:
+  KernelSession(EventLoop& loop, MountContext& context) : loop_(loop), context_(context) {}
+  KernelSession(const KernelSession&) = delete;
+  ~KernelSession();
+
+  // Returns the kernel's limit on the pages of one request.
+  static size_t read_max_page_count();
+  // Calls `unmount_handler` when the kernel ends the session. A write request holds up to
+  // `max_page_count` pages, and at most one stripe.
+  // Errors: kNotSupported if the kernel refuses the mount.
+  Result<void> mount(const std::string& mount_point, const MountOptions& options,
+                     size_t max_page_count, const fuse_lowlevel_ops& operations,
+                     std::function<void()> unmount_handler);
+  int get_device_descriptor() const { return fuse_session_fd(session_); }
+  MountClone& get_clone() { return clone_; }
+  // Leaves further requests in the kernel's queue.
+  void stop_receiving() { watch_.reset(); }
+  bool is_receiving() const { return static_cast<bool>(watch_); }
+  // Waits until the requests in the kernel's queue have been received.
+  Task<void> wait_for_queued_requests();
+
+  // The header of the request whose callback is running.
+  const fuse_in_header& get_request_header() const {
+    return *reinterpret_cast<const fuse_in_header*>(receive_buffer_.data());
+  }
+  // These two are for the callback of a write request, whose data is at `data`.
+  // Returns the data as a buffer that outlives the callback.
+  Buffer take_write_data(const char* data, size_t size);
+  // Returns the FUSE_WRITE_* flags, which libfuse does not pass on.
+  static uint32_t get_write_flags(const char* data);
+
+  // As fuse_reply_buf(), but without a copy of `data`.
+  void reply_with_data(fuse_req_t request, Buffer data);
+  // Makes the next reply, which ends in fuse_open_out, allow concurrent writes within the size.
+  void allow_parallel_writes_in_next_reply() { next_reply_kind_ = ReplyKind::kOpen; }
+  // Makes the kernel ignore the attributes in its replies to earlier requests on the node.
+  void discard_earlier_attribute_replies(fuse_ino_t node_id) {
+    write_next_reply_immediately();
+    fuse_lowlevel_notify_inval_inode(session_, node_id, -1, 0);
+  }
+  // Makes the next reply wake its caller before it returns.
+  void write_next_reply_immediately() { is_next_reply_immediate_ = true; }
+
+  static MountContext& get_context(fuse_req_t request) {
+    return static_cast<KernelSession*>(fuse_req_userdata(request))->context_;
+  }
+
+ private:
+  // Replies that carry values which libfuse 3.14 cannot set.
+  enum class ReplyKind { kOther, kInit, kOpen };
+
+  static void negotiate_capabilities(void* session, fuse_conn_info* connection);
+  static ssize_t read_request(int descriptor, void* bytes, size_t size, void* session);
+  static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* session);
+  void receive_requests();
+
+  EventLoop& loop_;
+  MountContext& context_;
+  fuse_session* session_ = nullptr;
+  MountIdentity identity_;
+  MountClone clone_{loop_, identity_};
+  bool covers_dead_mount_ = false;
+  bool uses_readdirplus_ = false;
+  size_t max_write_bytes_ = 0;
+  Buffer receive_buffer_;
+  bool is_receive_buffer_shared_ = false;
+  ReplyKind next_reply_kind_ = ReplyKind::kOther;
+  bool is_next_reply_immediate_ = false;
+  Buffer next_reply_payload_;
+  std::optional<ReplyWriter> reply_writer_;
+  std::optional<ConnectionWatchdog> watchdog_;
+  std::function<void()> unmount_handler_;
+  Callback unmount_callback_{[this] {
+    stop_receiving();
+    unmount_handler_();
+  }};
+  std::shared_ptr<void> watch_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,161 @@
+#include "fuse/mount_point/mount_point.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <mntent.h>
+#include <spawn.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/sysmacros.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <cstring>
+#include <filesystem>
+
+namespace quorumfs {
+namespace {
+
+constexpr std::string_view kFileSystemType = "fuse.quorumfs";
+// MOVE_MOUNT_BENEATH of Linux 6.5.
+constexpr unsigned kMoveMountBeneathFlag = 0x200;
+
+// An unprivileged process unmounts through libfuse's setuid helper.
+Result<void> run_unmount_helper(const std::string& path) {
+  std::array<const char*, 6> arguments{"fusermount3", "-u", "-z", "--", path.c_str(), nullptr};
+  pid_t process_id = 0;
+  const int error = posix_spawnp(&process_id, arguments[0], nullptr, nullptr,
+                                 const_cast<char**>(arguments.data()), environ);
+  if (error != 0) return make_system_error(error, "run fusermount3");
+  int status = 0;
+  if (waitpid(process_id, &status, 0) < 0 || status != 0) {
+    return make_error(ErrorCode::kIoError, "fusermount3 could not unmount {}", path);
+  }
+  return {};
+}
+
+Result<void> detach_top_mount(const std::string& path) {
+  const std::string mount_point = normalize_mount_point(path);
+  if (umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0) return {};
+  const int error = errno;
+  // The mount process may have unmounted meanwhile.
+  if (!is_mounted(path)) return {};
+  if (error == EPERM) return run_unmount_helper(mount_point);
+  return make_system_error(error, "unmount " + mount_point);
+}
+
+Result<dev_t> read_device_number(const Descriptor& file) {
+  struct statx status{};
+  if (statx(file.get_number(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0) {
+    return make_system_error(errno, "statx of the mount point");
+  }
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+}  // namespace
+
+Result<MountIdentity> MountIdentity::read_from_path(const std::string& path) {
+  QFS_ASSIGN_OR_RETURN(const Descriptor root, Descriptor::open_path(path, O_PATH));
+  QFS_ASSIGN_OR_RETURN(const dev_t device_number, read_device_number(root));
+  return MountIdentity{path, device_number};
+}
+
+Result<Descriptor> MountIdentity::open_root() const {
+  Result<Descriptor> root = Descriptor::open_path(path, O_PATH | O_DIRECTORY);
+  if (root && read_device_number(*root) == device_number) return root;
+  return make_error(ErrorCode::kNotSupported, "this mount is no longer at {}", path);
+}
+
+Result<void> check_fuse_available() {
+  const int descriptor = open("/dev/fuse", O_RDWR | O_CLOEXEC);
+  if (descriptor < 0) {
+    return make_error(ErrorCode::kNotSupported,
+                      "FUSE is unavailable: cannot open /dev/fuse: {}. Load the fuse module, or "
+                      "give the container the device; the library and the file commands work "
+                      "without it",
+                      std::strerror(errno));
+  }
+  close(descriptor);
+  return {};
+}
+
+std::string normalize_mount_point(const std::string& path) {
+  std::error_code error;
+  std::filesystem::path absolute = std::filesystem::absolute(path, error).lexically_normal();
+  if (!absolute.has_filename()) absolute = absolute.parent_path();
+  // Unlike std::filesystem::canonical(), it calls only readlink(2), which works on a dead mount.
+  std::array<char, PATH_MAX> resolved{};
+  return realpath(absolute.c_str(), resolved.data()) != nullptr ? resolved.data()
+                                                                : absolute.string();
+}
+
+bool is_mounted(const std::string& path) {
+  const std::string mount_point = normalize_mount_point(path);
+  const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "re"),
+                                                          endmntent);
+  mntent entry{};
+  std::array<char, 3 * PATH_MAX> line{};
+  while (table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
+    if (entry.mnt_dir == mount_point && entry.mnt_type == kFileSystemType) return true;
+  }
+  return false;
+}
+
+Result<void> detach_mount(const std::string& path) {
+  while (is_mounted(path)) QFS_RETURN_IF_ERROR(detach_top_mount(path));
+  return {};
+}
+
+bool is_dead_mount(const std::string& path) {
+  struct statvfs usage{};
+  return is_mounted(path) && statvfs(path.c_str(), &usage) != 0 && errno == ENOTCONN;
+}
+
+Result<void> detach_dead_mounts(const std::string& path) {
+  while (is_dead_mount(path)) QFS_RETURN_IF_ERROR(detach_top_mount(path));
+  return {};
+}
+
+Result<void> replace_dead_mount(
+    const std::string& path, const std::function<Result<void>(const std::string&)>& mount_at_path) {
+  if (geteuid() != 0) {
+    QFS_RETURN_IF_ERROR(detach_dead_mounts(path));
+    return mount_at_path(path);
+  }
+  // libfuse refuses a mount point that it cannot stat.
+  std::string temporary_path = P_tmpdir "/quorumfs-mount-XXXXXX";
+  if (mkdtemp(temporary_path.data()) == nullptr) {
+    return make_system_error(errno, "create a temporary mount point in " P_tmpdir);
+  }
+  const absl::Cleanup remove_temporary_path = [&] {
+    umount2(temporary_path.c_str(), MNT_DETACH);
+    rmdir(temporary_path.c_str());
+  };
+  QFS_RETURN_IF_ERROR(mount_at_path(temporary_path));
+  const Descriptor tree(
+      open_tree(AT_FDCWD, temporary_path.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  if (tree.get_number() < 0) return make_system_error(errno, "open_tree " + temporary_path);
+  const auto attach_tree = [&](unsigned flags) {
+    return move_mount(tree.get_number(), "", AT_FDCWD, path.c_str(),
+                      MOVE_MOUNT_F_EMPTY_PATH | flags) == 0;
+  };
+  if (attach_tree(kMoveMountBeneathFlag)) return detach_top_mount(path);
+  if (attach_tree(0)) return {};
+  return make_system_error(errno, "mount over the dead mount");
+}
+
+Result<void> prepare_mount_point(const std::string& path) {
+  if (is_dead_mount(path)) return {};
+  if (is_mounted(path)) return make_error(ErrorCode::kBusy, "{} is mounted already", path);
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return make_system_error(errno, "mount point " + path);
+  if (!S_ISDIR(status.st_mode)) {
+    return make_error(ErrorCode::kNotDirectory, "mount point {} is not a directory", path);
+  }
+  return {};
+}
+
+}  // namespace quorumfs

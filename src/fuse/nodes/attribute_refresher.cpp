@@ -1,0 +1,362 @@
+#include "fuse/nodes/attribute_refresher.h"
+
+#include <sys/xattr.h>
+
+#include "fuse/mount_context.h"
+#include "fuse/nodes/attribute_replies.h"
+#include "protocol/metadata_methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr const char* kCreatedName = "created";
+constexpr const char* kVerifiedName = "verified";
+constexpr const char* kFlushedName = "flushed";
+constexpr double kDirectoryCacheSeconds = 1e6;
+// The first lookup of a directory needs the root's lock, which the waiting caller may hold.
+constexpr Duration kAccessTimeout = 2s;
+constexpr Duration kRefreshTimeout = 10s;
+// The holder of the lock may be a later caller, whose permission check waits for the result.
+constexpr Duration kInodeLockTimeout = 5s;
+constexpr Duration kRetryDelay = 1ms;
+// Keeps a stalled refresh from making a write miss its deadline.
+constexpr Duration kMaxReplyDelay = 250ms;
+// How long a refresh waits for a barrier, whose lock the refresh's own caller may hold.
+constexpr Duration kBarrierLockTimeout = 10ms;
+// How long a barrier blocks writes for a refresh.
+constexpr Duration kMaxBarrierDuration = 50ms;
+
+bool is_same_time(statx_timestamp stored, timespec sent) {
+  return stored.tv_sec == sent.tv_sec && stored.tv_nsec == sent.tv_nsec;
+}
+
+// The ctime stands for the owner and group, which a user namespace may hide.
+bool has_sent_values(const struct statx& stored, const struct stat& sent) {
+  return std::cmp_equal(stored.stx_size, sent.st_size) && stored.stx_mode == sent.st_mode &&
+         is_same_time(stored.stx_ctime, sent.st_ctim) &&
+         is_same_time(stored.stx_mtime, sent.st_mtim);
+}
+
+Result<void> store_and_read_attributes(const Descriptor& root, const std::string& directory_name,
+                                       struct statx& status) {
+  const Descriptor directory(
+      openat(root.get_number(), directory_name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (directory.get_number() < 0) return make_system_error(errno, "open the refresh directory");
+  // It fails on a read-only mount. That has no writes, so the reply to the lookup below suffices.
+  mknodat(directory.get_number(), kCreatedName, S_IFREG, 0);
+  if (statx(directory.get_number(), kVerifiedName, AT_STATX_DONT_SYNC, STATX_BASIC_STATS,
+            &status) != 0) {
+    return make_system_error(errno, "statx in the refresh directory");
+  }
+  return {};
+}
+
+// close(2) writes the dirty pages in large requests and waits for them. Dropping a page writes it
+// too, but with one commit per page, which is the fallback if this process may not open the file.
+void write_dirty_pages(const Descriptor& root, const std::string& path) {
+  // O_NONBLOCK: the holder of a kernel lease may be the thread that waits for this call.
+  const Descriptor file(openat(root.get_number(), path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+}
+
+// The kernel checks no permission for this namespace.
+void lock_inode(const Descriptor& root, const std::string& path) {
+  lremovexattr(fmt::format("/proc/thread-self/fd/{}/{}", root.get_number(), path).c_str(),
+               "system.quorumfs");
+}
+
+}  // namespace
+
+AttributeRefresher::AttributeRefresher(EventLoop& loop, MountContext& context)
+    : context_(context),
+      loop_(loop),
+      // Too long for an entry of the cluster.
+      directory_name_prefix_(fmt::format(".quorumfs-{:0{}x}-", loop.get_random(), kMaxNameLength)),
+      failure_log_(loop, "the kernel's attributes were not refreshed"),
+      accessor_(loop, context, find_mount_directory),
+      scope_(loop) {}
+
+Task<Result<void>> AttributeRefresher::refresh_attributes(std::shared_ptr<MountNode> node) {
+  const uint64_t change_count = node->kernel_attributes.get_change_count();
+  while (!node->kernel_attributes.is_confirmed(change_count)) {
+    std::shared_ptr<Refresh> refresh = find_refresh(*node);
+    if (!refresh) refresh = start_refresh(node);
+    Result<void> result = co_await wait_for_result(std::move(refresh));
+    if (has_error(result, ErrorCode::kNotSupported)) break;
+    if (!result) co_return result;
+  }
+  co_return Result<void>{};
+}
+
+Task<Result<void>> AttributeRefresher::discard_cached_pages(std::shared_ptr<MountNode> node,
+                                                            bool may_open_file) {
+  const auto discard = std::make_shared<Discard>();
+  discard->may_open_file = may_open_file;
+  scope_.spawn(run_discard(std::move(node), discard));
+  co_await discard->finished.wait();
+  co_return discard->result;
+}
+
+// The caller holds no lock of the kernel, so these waits need no timeout.
+Task<void> AttributeRefresher::run_discard(std::shared_ptr<MountNode> node,
+                                           std::shared_ptr<Discard> discard) {
+  const std::optional<Semaphore::Permit> permit = co_await discard_slots_.acquire();
+  if (discard->may_open_file) co_await run_file_call(node, write_dirty_pages);
+  PageAccessQueue::Access change(node->page_accesses, PageAccessQueue::Kind::kRemoteChange,
+                                 {0, UINT64_MAX});
+  discard->result = co_await context_.page_invalidator.invalidate_pages(node->node_id, change);
+  if (discard->result) discard->result = co_await refresh_attributes(node);
+  discard->finished.set();
+}
+
+Task<void> AttributeRefresher::run_file_call(std::shared_ptr<MountNode> node,
+                                             void (*call)(const Descriptor&, const std::string&)) {
+  const auto position = flushed_nodes_.insert(flushed_nodes_.end(), node);
+  std::ignore = co_await accessor_.run_call(
+      node->node_id, [call, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
+        call(root, fmt::format("{}{}/{}", prefix, index, kFlushedName));
+        return Result<void>{};
+      });
+  flushed_nodes_.erase(position);
+}
+
+std::shared_ptr<AttributeRefresher::WriteBarrier> AttributeRefresher::find_or_start_barrier(
+    const std::shared_ptr<MountNode>& node) {
+  if (const auto found = barriers_.find(node->node_id); found != barriers_.end()) {
+    return found->second;
+  }
+  auto barrier = barriers_[node->node_id] = std::make_shared<WriteBarrier>(node);
+  scope_.spawn(run_barrier(barrier));
+  return barrier;
+}
+
+Task<void> AttributeRefresher::run_barrier(std::shared_ptr<WriteBarrier> barrier) {
+  const std::optional<Semaphore::Permit> permit = co_await barrier_slots_.acquire();
+  co_await run_file_call(barrier->node, lock_inode);
+  barrier->earlier_holders_ended.set();
+  if (!barrier->locked.is_set()) barriers_.erase(barrier->node->node_id);
+}
+
+Task<void> AttributeRefresher::answer_barrier(fuse_req_t request,
+                                              std::shared_ptr<WriteBarrier> barrier) {
+  MountNode& node = *barrier->node;
+  barrier->locked.set();
+  record_inode_lock(node);
+  // The handlers of the earlier writes read the possible sizes first.
+  co_await loop_.yield();
+  if (const std::shared_ptr<Refresh> refresh = find_refresh(node)) {
+    co_await refresh->progressed.wait_until([&] { return refresh->result || is_stopped_; },
+                                            loop_.get_time() + kMaxBarrierDuration);
+  }
+  node.kernel_attributes.remove_replaced_sizes();
+  barriers_.erase(node.node_id);
+  fuse_reply_err(request, EOPNOTSUPP);
+}
+
+Task<void> AttributeRefresher::wait_for_inode_lock(std::shared_ptr<MountNode> node,
+                                                   TimePoint reply_time) {
+  if (node->inode_lock_time > reply_time) co_return;
+  const std::shared_ptr<WriteBarrier> barrier = find_or_start_barrier(node);
+  co_await barrier->earlier_holders_ended.wait(loop_.get_time() + kInodeLockTimeout);
+}
+
+void AttributeRefresher::record_inode_lock(MountNode& node) {
+  node.inode_lock_time = loop_.get_time();
+  node.kernel_attributes.record_inode_lock();
+  if (const auto barrier = barriers_.find(node.node_id); barrier != barriers_.end()) {
+    barrier->second->earlier_holders_ended.set();
+  }
+}
+
+void AttributeRefresher::record_setattr_reply(MountNode& node) {
+  node.kernel_attributes.reset_possible_sizes();
+  const std::shared_ptr<Refresh> refresh = find_refresh(node);
+  if (refresh && refresh->sent_size) node.kernel_attributes.add_possible_size(*refresh->sent_size);
+}
+
+Task<void> AttributeRefresher::record_write(MountNode& node, uint64_t end_offset) {
+  // First, so that every later reply of a refresh includes it.
+  if (!node.kernel_attributes.record_write(end_offset, loop_.get_time())) {
+    co_await run_with_deadline(refresh_attributes(context_.nodes.get_node(node.node_id)),
+                               loop_.get_time() + kMaxBarrierDuration);
+  }
+  const std::shared_ptr<Refresh> refresh = find_refresh(node);
+  if (!refresh || end_offset <= refresh->sent_size.value_or(UINT64_MAX)) co_return;
+  co_await wait_for_sent_attributes(node);
+}
+
+Task<void> AttributeRefresher::wait_for_sent_attributes(const MountNode& node) {
+  const std::shared_ptr<Refresh> refresh = find_refresh(node);
+  if (refresh && !co_await refresh->progressed.wait_until([&] { return !refresh->sent_size; },
+                                                          refresh->send_time + kMaxReplyDelay)) {
+    refresh->node->kernel_attributes.record_change();
+    if (refresh->sent_size) refresh->node->kernel_attributes.add_possible_size(*refresh->sent_size);
+  }
+}
+
+Task<void> AttributeRefresher::wait_for_refresh(const MountNode& node) {
+  if (const std::shared_ptr<Refresh> refresh = find_refresh(node)) {
+    co_await refresh->progressed.wait_until([&] { return refresh->result.has_value(); },
+                                            loop_.get_time() + kMaxReplyDelay);
+  }
+}
+
+void AttributeRefresher::stop_refreshes() {
+  is_stopped_ = true;
+  for (const auto& [node_id, refresh] : refreshes_) refresh->progressed.notify_all();
+}
+
+std::shared_ptr<AttributeRefresher::Refresh> AttributeRefresher::find_refresh(
+    const MountNode& node) const {
+  const auto found = refreshes_.find(node.node_id);
+  return found == refreshes_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<AttributeRefresher::Refresh> AttributeRefresher::start_refresh(
+    const std::shared_ptr<MountNode>& node) {
+  auto refresh = std::make_shared<Refresh>(node, loop_.get_time());
+  refreshes_[node->node_id] = refresh;
+  scope_.spawn(run_refresh(refresh));
+  return refresh;
+}
+
+Task<Result<void>> AttributeRefresher::wait_for_result(std::shared_ptr<Refresh> refresh) {
+  const auto has_ended = [&] { return refresh->result || is_stopped_; };
+  co_await refresh->progressed.wait_until(has_ended, refresh->start_time + kAccessTimeout);
+  // The kernel may be writing dirty pages, for which the caller would otherwise wait itself.
+  if (refresh->has_reached_mount) co_await refresh->progressed.wait_until(has_ended);
+  if (refresh->result) co_return *refresh->result;
+  co_return make_error(ErrorCode::kNotSupported, "the mount is stopping, or its root is locked");
+}
+
+Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
+  MountNode& node = *refresh->node;
+  const uint64_t change_count = node.kernel_attributes.get_change_count();
+  if (const auto reply = node.kernel_attributes.take_outdated_reply()) {
+    co_await wait_until_reply_applied(context_, node, reply->thread_id, reply->time);
+  }
+  const PossibleSizes& sizes = node.kernel_attributes.get_possible_sizes();
+  // An asynchronous write whose submission overlaps a change of the size may have to be refused.
+  if (node.has_asynchronous_writes && node.writer_count > 0 && sizes.has_several_sizes()) {
+    const std::shared_ptr<WriteBarrier> barrier = find_or_start_barrier(refresh->node);
+    co_await barrier->locked.wait(loop_.get_time() + kBarrierLockTimeout);
+  }
+  const uint64_t size_sequence_number = sizes.get_sequence_number();
+  Result<void> result = co_await attempt_refresh(*refresh);
+  const Deadline deadline = loop_.get_time() + kRefreshTimeout;
+  while (has_error(result, ErrorCode::kUnavailable) && loop_.get_time() < deadline) {
+    co_await loop_.sleep_for(kRetryDelay);
+    result = co_await attempt_refresh(*refresh);
+  }
+  if (result) {
+    node.kernel_attributes.confirm_changes(change_count);
+    node.kernel_attributes.confirm_size(size_sequence_number);
+    if (node.writer_count == 0) {
+      node.kernel_attributes.remove_replaced_sizes();
+    } else if (sizes.has_several_sizes()) {
+      find_or_start_barrier(refresh->node);
+    }
+  } else if (result.error().code != ErrorCode::kUnavailable) {
+    failure_log_.record_failure({.inode_id = node.handle.inode_id}, result.error());
+    result.error().code = ErrorCode::kNotSupported;
+  }
+  refreshes_.erase(node.node_id);
+  refresh->result = std::move(result);
+  refresh->progressed.notify_all();
+}
+
+Task<Result<void>> AttributeRefresher::attempt_refresh(Refresh& refresh) {
+  const auto status = std::make_shared<struct statx>();
+  Result<void> result = co_await accessor_.run_call(
+      refresh.node->node_id,
+      [status, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
+        return store_and_read_attributes(root, prefix + std::to_string(index), *status);
+      });
+  refresh.sent_size.reset();
+  refresh.progressed.notify_all();
+  // A node that the kernel has forgotten needs no refresh.
+  if (refresh.node->lookup_count == 0) co_return Result<void>{};
+  if (!result || has_sent_values(*status, refresh.sent_status)) co_return result;
+  co_return make_error(ErrorCode::kUnavailable, "the kernel keeps size={} and mode={:o}",
+                       status->stx_size, status->stx_mode);
+}
+
+bool AttributeRefresher::answer_own_request(fuse_req_t request, std::string_view name) {
+  const auto access = accessor_.find_access(fuse_req_ctx(request)->pid);
+  if (!access) return false;
+  const uint32_t opcode = context_.session.get_request_header().opcode;
+  if (opcode == FUSE_OPEN) {
+    fuse_file_info file{};
+    file.direct_io = file.keep_cache = 1;
+    file.fh = kOwnOpenHandle;
+    fuse_reply_open(request, &file);
+  } else if (opcode == FUSE_REMOVEXATTR) {
+    scope_.spawn(answer_barrier(request, barriers_.at(access->node_id)));
+  } else if (name == kFlushedName ||
+             context_.session.get_request_header().nodeid == access->node_id) {
+    reply_with_flushed_file(request, access->node_id, opcode);
+  } else if (opcode == FUSE_GETATTR) {
+    const MountNode& node = *context_.nodes.get_node(context_.session.get_request_header().nodeid);
+    const struct stat status = to_stat(node.kernel_attributes.get_latest());
+    fuse_reply_attr(request, &status, node.handle.inode_id == 0 ? kDirectoryCacheSeconds : 0);
+  } else if (name.starts_with(directory_name_prefix_)) {
+    reply_with_directory(request, access->index);
+  } else if (Refresh& refresh = *refreshes_.at(access->node_id);
+             refresh.node->lookup_count > 0 && (opcode == FUSE_MKNOD || name == kVerifiedName)) {
+    reply_with_file(request, refresh);
+  } else {
+    fuse_reply_err(request, ENOENT);
+  }
+  return true;
+}
+
+// mknod(2) locks its directory, so each concurrent call has its own. No inode has the id 0, so the
+// cluster refuses the requests of any other thread on it.
+void AttributeRefresher::reply_with_directory(fuse_req_t request, size_t index) {
+  const FileAttributes attributes{.handle = {.inode_id = 0, .generation = index},
+                                  .mode = S_IFDIR | S_IWUSR | S_IXUSR,
+                                  .uid = fuse_req_ctx(request)->uid,
+                                  .gid = fuse_req_ctx(request)->gid,
+                                  .link_count = 2};
+  MountNode& node = *context_.nodes.add_reference(attributes);
+  node.kernel_attributes.record_attributes(attributes, loop_.get_time(), loop_.get_time());
+  const fuse_entry_param entry{.ino = node.node_id,
+                               .attr = to_stat(attributes),
+                               .attr_timeout = kDirectoryCacheSeconds,
+                               .entry_timeout = kDirectoryCacheSeconds};
+  fuse_reply_entry(request, &entry);
+}
+
+// The kernel must ignore these attributes, because a new mtime would make it drop the pages.
+void AttributeRefresher::reply_with_flushed_file(fuse_req_t request, fuse_ino_t node_id,
+                                                 uint32_t opcode) {
+  MountNode& node = **std::ranges::find(flushed_nodes_, node_id, &MountNode::node_id);
+  if (node.lookup_count == 0) {
+    fuse_reply_err(request, ENOENT);
+    return;
+  }
+  context_.session.discard_earlier_attribute_replies(node_id);
+  fuse_entry_param entry{.ino = node_id, .attr = to_stat(node.kernel_attributes.get_latest())};
+  entry.attr.st_size = node.kernel_attributes.get_expected_size();
+  if (opcode == FUSE_GETATTR) {
+    fuse_reply_attr(request, &entry.attr, 0);
+    return;
+  }
+  ++node.lookup_count;
+  fuse_reply_entry(request, &entry);
+}
+
+void AttributeRefresher::reply_with_file(fuse_req_t request, Refresh& refresh) {
+  MountNode& node = *refresh.node;
+  FileAttributes attributes = node.kernel_attributes.get_latest();
+  attributes.size = node.kernel_attributes.get_expected_size();
+  refresh.has_reached_mount = true;
+  refresh.sent_size = attributes.size;
+  node.kernel_attributes.add_possible_size(attributes.size);
+  refresh.send_time = loop_.get_time();
+  refresh.sent_status = to_stat(attributes);
+  ++node.lookup_count;
+  const fuse_entry_param entry{.ino = node.node_id, .attr = refresh.sent_status};
+  fuse_reply_entry(request, &entry);
+}
+
+}  // namespace quorumfs

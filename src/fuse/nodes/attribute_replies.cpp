@@ -1,0 +1,154 @@
+#include "fuse/nodes/attribute_replies.h"
+
+#include <unistd.h>
+
+namespace quorumfs {
+namespace {
+
+// Tools size their buffers by st_blksize. A write of this size is never split by the kernel.
+constexpr blksize_t kPreferredIoBytes = 512 << 10;
+constexpr uint64_t kStatBlockBytes = 512;
+// A cached entry count can change later than the times, which tar takes for a concurrent change.
+constexpr uint64_t kDirectorySizeBytes = 4096;
+constexpr Duration kRecentLookupLifetime = 10ms;
+// How long a caller may take to run after its reply.
+constexpr Duration kMaxSchedulingDelay = 10s;
+
+timespec to_timespec(int64_t time_ns) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
+  return {seconds.count(), (Duration(time_ns) - seconds).count()};
+}
+
+double get_cache_seconds(MountContext& context, const FileAttributes& attributes,
+                         TimePoint fetch_time) {
+  const TimePoint expiry =
+      std::max(attributes.lease_expiry, fetch_time + context.options.attribute_timeout);
+  return std::max(to_seconds(expiry - context.get_time()), 0.0);
+}
+
+}  // namespace
+
+void prepare_unconditional_reply(KernelRequest& request, MountNode& node) {
+  MountContext& context = request.get_context();
+  node.kernel_attributes.record_unconditional_reply(request.get_caller().pid, context.get_time());
+  context.session.write_next_reply_immediately();
+}
+
+struct stat to_stat(const FileAttributes& attributes) {
+  struct stat status{};
+  status.st_ino = attributes.handle.inode_id;
+  status.st_mode = attributes.mode;
+  status.st_nlink = attributes.link_count;
+  status.st_uid = attributes.uid;
+  status.st_gid = attributes.gid;
+  status.st_rdev = attributes.device_number;
+  status.st_size = attributes.is_directory() ? kDirectorySizeBytes : attributes.size;
+  status.st_blksize = kPreferredIoBytes;
+  status.st_blocks = (attributes.allocated_bytes + kStatBlockBytes - 1) / kStatBlockBytes;
+  status.st_atim = to_timespec(attributes.atime_ns);
+  status.st_mtim = to_timespec(attributes.mtime_ns);
+  status.st_ctim = to_timespec(attributes.ctime_ns);
+  return status;
+}
+
+FileAttributes record_attributes(MountContext& context, MountNode& node,
+                                 const FileAttributes& attributes, TimePoint request_time) {
+  node.kernel_attributes.record_attributes(attributes, request_time, context.get_time());
+  const FileAttributes& latest = node.kernel_attributes.get_latest();
+  node.mode = latest.mode;
+  node.is_buffered = latest.is_buffered;
+  // A directory's `lease_expiry` is valid only for the request that got it.
+  return attributes.is_directory() ? attributes : latest;
+}
+
+fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Selection selection,
+                                       const FileAttributes& attributes, TimePoint request_time) {
+  MountNode& node = *context.nodes.get_node(selection.node_id);
+  const FileAttributes latest = record_attributes(context, node, attributes, request_time);
+  const double cache_seconds = selection.is_cacheable && latest.ctime_ns == attributes.ctime_ns
+                                   ? get_cache_seconds(context, latest, request_time)
+                                   : 0;
+  node.may_have_cached_entry |= cache_seconds > 0;
+  return {.ino = selection.node_id,
+          .attr = to_stat(latest),
+          .attr_timeout = cache_seconds,
+          .entry_timeout = cache_seconds};
+}
+
+fuse_entry_param make_created_entry(KernelRequest& request, EntryKey entry,
+                                    const FileAttributes& attributes, TimePoint request_time) {
+  MountContext& context = request.get_context();
+  MountNode& node = *context.nodes.add_reference(attributes);
+  context.nodes.set_entry(node, entry);
+  const fuse_entry_param parameters =
+      make_entry_parameters(context, {node.node_id}, attributes, request_time);
+  if (node.lookup_count > 1) prepare_unconditional_reply(request, node);
+  return parameters;
+}
+
+Result<void> reply_with_entry(KernelRequest& request, EntryKey entry,
+                              const FileAttributes& attributes) {
+  return send_entry(
+      request, make_created_entry(request, entry, attributes, request.get_context().get_time()));
+}
+
+Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry) {
+  fuse_reply_entry(request.get_raw_request(), &entry);
+  return {};
+}
+
+Result<void> reply_with_attributes(KernelRequest& request, const FileAttributes& attributes) {
+  MountContext& context = request.get_context();
+  const struct stat status = to_stat(attributes);
+  fuse_reply_attr(request.get_raw_request(), &status,
+                  get_cache_seconds(context, attributes, context.get_time()));
+  return {};
+}
+
+Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
+                              const FileAttributes& attributes, TimePoint request_time) {
+  // This reply has no entry.
+  const bool may_have_cached_entry = node.may_have_cached_entry;
+  const fuse_entry_param parameters =
+      make_entry_parameters(request.get_context(), {node.node_id}, attributes, request_time);
+  node.may_have_cached_entry = may_have_cached_entry;
+  prepare_unconditional_reply(request, node);
+  fuse_reply_attr(request.get_raw_request(), &parameters.attr, parameters.attr_timeout);
+  return {};
+}
+
+Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node, pid_t thread_id,
+                                    TimePoint reply_time) {
+  const Deadline deadline = reply_time + kMaxSchedulingDelay;
+  if (context.get_time() >= deadline) co_return;
+  const std::optional<SystemCall> call =
+      co_await run_with_deadline(context.caller_inspector.read_system_call(thread_id), deadline);
+  const auto has_exited = [&] {
+    return thread_id != 0 && getpgid(thread_id) < 0 && errno == ESRCH;
+  };
+  if (call && call->number == SystemCall::kUnknown && node.lookup_count > 0 && !has_exited()) {
+    co_await context.attribute_refresher.wait_for_inode_lock(context.nodes.get_node(node.node_id),
+                                                             reply_time);
+  }
+}
+
+void remember_lookup(const KernelRequest& request, MountNode& node) {
+  const MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  // A thread outside the mount's PID namespace has id 0. With a timeout, no getattr follows.
+  if (thread_id == 0 || S_ISDIR(node.mode) || context.options.attribute_timeout > 0s) return;
+  node.recent_lookup = {thread_id, context.get_time()};
+}
+
+bool take_recent_lookup(const KernelRequest& request, MountNode& node) {
+  if (!node.recent_lookup || node.recent_lookup->thread_id != request.get_caller().pid)
+    return false;
+  const TimePoint lookup_time = std::exchange(node.recent_lookup, std::nullopt)->time;
+  return request.get_context().get_time() - lookup_time <= kRecentLookupLifetime;
+}
+
+InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode) {
+  return {.mode = mode, .uid = request.get_caller().uid, .gid = request.get_caller().gid};
+}
+
+}  // namespace quorumfs

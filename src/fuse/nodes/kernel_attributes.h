@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <sys/types.h>
+
+#include <optional>
+
+#include "client/file_types.h"
+#include "fuse/writes/possible_sizes.h"
+
+namespace quorumfs {
+
+// The attributes that the kernel's inode of one node should have, and whether it has them.
+//
+// The kernel discards a reply if it has updated the inode since it sent the request. So after any
+// change of the size, mode or owner, its values are unknown until the change is confirmed.
+class KernelAttributes {
+ public:
+  // A reply to SETATTR, LINK or CREATE. The kernel applies it whenever its caller next runs, even
+  // over newer attributes.
+  struct UnconditionalReply {
+    pid_t thread_id = 0;
+    TimePoint time;
+    uint64_t change_count = 0;
+  };
+
+  // Records the result of a request that started at `request_time`, unless a newer one is recorded.
+  void record_attributes(const FileAttributes& attributes, TimePoint request_time, TimePoint now);
+  // Records a reply after which the kernel raises its size to `end_offset`.
+  // Returns false if it may not, which counts as a change.
+  bool record_write(uint64_t end_offset, TimePoint now);
+  void record_unconditional_reply(pid_t thread_id, TimePoint now);
+  // Records a request under the inode's lock, which the caller of such a reply held until it had
+  // applied it.
+  void record_inode_lock() { unconditional_reply_.reset(); }
+  void add_possible_size(uint64_t size) { possible_sizes_.add_size(size); }
+  // The kernel has stored a size from after `sequence_number` of get_possible_sizes().
+  void confirm_size(uint64_t sequence_number) { replaced_sequence_number_ = sequence_number; }
+  // Call it while no write is being submitted: under the inode's lock, or without a writer.
+  void remove_replaced_sizes();
+  // Records a reply whose size the kernel stores under the inode's lock.
+  void reset_possible_sizes();
+  void record_change() { ++change_count_; }
+  void confirm_changes(uint64_t change_count);
+
+  const FileAttributes& get_latest() const { return latest_; }
+  // The size of get_latest(), raised by the writes that it may lack.
+  uint64_t get_expected_size() const { return expected_size_; }
+  uint64_t get_change_count() const { return change_count_; }
+  bool is_confirmed(uint64_t change_count) const { return confirmed_count_ >= change_count; }
+  // Returns the last unconditional reply, if a change has followed it.
+  std::optional<UnconditionalReply> take_outdated_reply();
+  // Returns whether the kernel may have checked the next SETATTR against the owner `uid`.
+  bool may_have_owner(uid_t uid) const;
+  const PossibleSizes& get_possible_sizes() const { return possible_sizes_; }
+
+ private:
+  struct WriteReply {
+    TimePoint time;
+    uint64_t end_offset = 0;
+  };
+
+  FileAttributes latest_;
+  // `latest_` includes every change that was acknowledged before the first.
+  TimePoint request_time_;
+  TimePoint response_time_;
+  uint64_t expected_size_ = 0;
+  // Those that `latest_` may lack, by ascending time and descending end offset.
+  absl::InlinedVector<WriteReply, 1> write_replies_;
+  // The kernel applies or discards a reply whenever its caller next runs.
+  // Until that time, a write in progress may have been submitted within this former size.
+  uint64_t size_before_truncation_ = 0;
+  TimePoint truncation_overlap_end_time_;
+  PossibleSizes possible_sizes_;
+  uint64_t replaced_sequence_number_ = 0;
+  uint64_t last_write_end_offset_ = 0;
+  uint64_t change_count_ = 0;
+  uint64_t confirmed_count_ = 0;
+  std::optional<UnconditionalReply> unconditional_reply_;
+  // Since the last unconditional reply.
+  absl::InlinedVector<uid_t, 2> owner_ids_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
+#include "fuse/nodes/node_table.h"
+
+namespace quorumfs {
+
+// Chooses the node id for a lookup that finds a known inode under another name.
+//
+// If the source and the target of a rename have one node id, the kernel returns success without a
+// request. And it gives ESTALE if a directory has its old id under a new parent while the old
+// parent is locked, after which it repeats the call once. See docs/design/kernel-caches.md.
+class NodeSelector {
+ public:
+  struct Lookup {
+    // All threads outside the mount's PID namespace have the id 0.
+    pid_t thread_id = 0;
+    EntryKey entry;
+    const FileAttributes& attributes;
+    TimePoint time;
+  };
+  struct Selection {
+    fuse_ino_t node_id = 0;
+    bool is_cacheable = true;
+  };
+
+  // `caches_files` is whether the kernel can resolve a file's name without a lookup.
+  NodeSelector(NodeTable& nodes, bool caches_files) : nodes_(nodes), caches_files_(caches_files) {}
+
+  // Returns whether the caller's system call may have found the same inode under another name.
+  bool may_have_other_name(const Lookup& lookup) const;
+  // The same, but only by the thread's own lookups, and only once until its next selection.
+  bool report_other_name(const Lookup& lookup);
+  // These two count a reference of the kernel. The id of the second differs from all earlier ones.
+  Selection select_node(const Lookup& lookup);
+  Selection select_new_node(const Lookup& lookup);
+  // Gives the id of `directory` under another parent, so that the kernel tries to move its dentry.
+  Selection offer_move(const Lookup& lookup, MountNode& directory);
+
+  // Records a request on `node_id`, which shows that the thread's last lookup of it has succeeded,
+  // and was not that of a rename's source. Returns whether one of its last two lookups found
+  // the node, and the kernel could not cache that result.
+  bool record_use(pid_t thread_id, fuse_ino_t node_id);
+  // Records that the kernel has resolved `source` for the thread's rename.
+  void record_rename_source(pid_t thread_id, EntryKey source);
+  // Records a rename by this mount.
+  void record_rename(EntryKey source, EntryKey target, TimePoint now);
+  // Returns the node that the thread has just found at `entry`, or null.
+  std::shared_ptr<MountNode> find_last_node(pid_t thread_id, EntryKey entry) const;
+  // Returns the entry of the thread's last successful lookup.
+  EntryKey get_last_entry(pid_t thread_id) const;
+
+ private:
+  struct LookupRecord {
+    fuse_ino_t node_id = 0;
+    EntryKey entry;
+    TimePoint time;
+    bool is_cached = false;
+  };
+  struct ThreadState {
+    // The latest is first. The kernel can look up a rename's target twice.
+    std::array<LookupRecord, 2> lookups;
+    bool has_reported_other_name = false;
+    std::optional<LookupRecord> offered_move;
+  };
+
+  bool has_found_other_name(const Lookup& lookup, const MountNode& node) const;
+  bool may_be_retrying(const Lookup& lookup) const;
+  Selection record_selection(const Lookup& lookup, Selection selection);
+
+  NodeTable& nodes_;
+  const bool caches_files_;
+  absl::flat_hash_map<pid_t, ThreadState> threads_;
+  TimePoint next_sweep_time_;
+};
+
+}  // namespace quorumfs

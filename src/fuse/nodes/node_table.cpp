@@ -1,0 +1,102 @@
+#include "fuse/nodes/node_table.h"
+
+#include <algorithm>
+
+namespace quorumfs {
+
+NodeTable::NodeTable(uint64_t random_value) : next_node_id_(FUSE_ROOT_ID + 1 + random_value / 2) {
+  nodes_by_id_[FUSE_ROOT_ID] =
+      std::make_shared<MountNode>(MountNode{.node_id = FUSE_ROOT_ID,
+                                            .handle = {kRootInodeId, 0},
+                                            .mode = S_IFDIR,
+                                            .parent_inode_id = kRootInodeId});
+}
+
+std::shared_ptr<MountNode> NodeTable::add_reference(const FileAttributes& attributes) {
+  std::shared_ptr<MountNode> node = find_node(attributes.handle);
+  if (!node) node = add_node(attributes);
+  ++node->lookup_count;
+  return node;
+}
+
+std::shared_ptr<MountNode> NodeTable::add_node(const FileAttributes& attributes) {
+  auto node = std::make_shared<MountNode>(MountNode{.node_id = next_node_id_++,
+                                                    .handle = attributes.handle,
+                                                    .mode = attributes.mode,
+                                                    .symlink_target = attributes.symlink_target});
+  nodes_by_id_[node->node_id] = node;
+  nodes_by_handle_[node->handle].push_back(node);
+  return node;
+}
+
+fuse_ino_t NodeTable::add_alias(const std::shared_ptr<MountNode>& node, EntryKey entry) {
+  const fuse_ino_t alias_id = next_node_id_++;
+  ++node->lookup_count;
+  nodes_by_id_[alias_id] = node;
+  alias_entries_[alias_id] = entry;
+  return alias_id;
+}
+
+void NodeTable::remove_references(fuse_ino_t node_id, uint64_t count) {
+  const auto found = nodes_by_id_.find(node_id);
+  if (node_id == FUSE_ROOT_ID || found == nodes_by_id_.end()) return;
+  const std::shared_ptr<MountNode> node = found->second;
+  if (alias_entries_.erase(node_id) > 0) nodes_by_id_.erase(found);
+  node->lookup_count -= std::min(count, node->lookup_count);
+  if (node->lookup_count > 0) return;
+  erase_entry(*node);
+  nodes_by_id_.erase(node->node_id);
+  NodeList& nodes = nodes_by_handle_.at(node->handle);
+  nodes.erase(std::ranges::find(nodes, node));
+  if (nodes.empty()) nodes_by_handle_.erase(node->handle);
+}
+
+void NodeTable::set_entry(MountNode& node, EntryKey entry) {
+  if (node.entry != entry) erase_entry(node);
+  node.entry = entry;
+  const std::shared_ptr<MountNode> parent = find_node_by_id(entry.parent_id);
+  node.parent_inode_id = parent ? parent->handle.inode_id : 0;
+  node.offered_entry.reset();
+  node_ids_by_entry_[entry] = node.node_id;
+}
+
+void NodeTable::erase_entry(const MountNode& node) {
+  if (find_node_at_entry(node.entry).get() == &node) node_ids_by_entry_.erase(node.entry);
+}
+
+std::shared_ptr<MountNode> NodeTable::find_node(FileHandle handle) const {
+  const auto found = nodes_by_handle_.find(handle);
+  return found == nodes_by_handle_.end() ? nullptr : found->second.back();
+}
+
+std::shared_ptr<MountNode> NodeTable::find_node(FileHandle handle, EntryKey entry) const {
+  std::shared_ptr<MountNode> node = find_node_at_entry(entry);
+  return node && node->handle == handle ? node : find_node(handle);
+}
+
+std::shared_ptr<MountNode> NodeTable::find_node_by_id(fuse_ino_t node_id) const {
+  const auto found = nodes_by_id_.find(node_id);
+  return found == nodes_by_id_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<MountNode> NodeTable::find_node_at_entry(EntryKey entry) const {
+  const auto found = node_ids_by_entry_.find(entry);
+  return found == node_ids_by_entry_.end() ? nullptr : get_node(found->second);
+}
+
+std::optional<EntryKey> NodeTable::find_alias_entry(fuse_ino_t node_id) const {
+  const auto found = alias_entries_.find(node_id);
+  return found == alias_entries_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool NodeTable::is_within(fuse_ino_t node_id, const MountNode& directory) const {
+  // Moves that were never confirmed can leave a cycle.
+  for (size_t depth = 0; depth < nodes_by_id_.size() && node_id != directory.node_id; ++depth) {
+    const auto found = nodes_by_id_.find(node_id);
+    if (found == nodes_by_id_.end()) return false;
+    node_id = found->second->entry.parent_id;
+  }
+  return true;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,155 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <fuse_lowlevel.h>
+
+#include <map>
+#include <memory>
+
+#include "client/file_types.h"
+#include "fuse/caller/truncation_filter.h"
+#include "fuse/nodes/kernel_attributes.h"
+#include "fuse/pages/page_access_queue.h"
+#include "fuse/pages/shared_pages.h"
+#include "fuse/writes/write_buffer.h"
+#include "fuse/writes/write_sequencer.h"
+
+namespace quorumfs {
+
+// Identifies a dentry of the kernel.
+struct EntryKey {
+  EntryKey() = default;
+  EntryKey(fuse_ino_t parent_node_id, std::string_view name)
+      : parent_id(parent_node_id), name_hash(absl::HashOf(name)) {}
+
+  bool operator==(const EntryKey&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const EntryKey& key) {
+    return State::combine(std::move(state), key.parent_id, key.name_hash);
+  }
+
+  fuse_ino_t parent_id = 0;
+  size_t name_hash = 0;
+};
+
+// One generation of an inode that the kernel knows. A new generation gets a new node id, because
+// the kernel would otherwise turn the old handles' errors into EIO.
+struct MountNode {
+  // A lookup whose result can answer the getattr that follows it in the same system call.
+  struct RecentLookup {
+    pid_t thread_id = 0;
+    TimePoint time;
+  };
+
+  // The kernel lets one call at a time append to a file. Its next part starts at `end_offset`.
+  struct LastAppend {
+    pid_t thread_id = 0;
+    uint64_t end_offset = 0;
+    // Of the whole call. UINT64_MAX if unknown.
+    uint64_t call_end_offset = 0;
+    bool allows_next_part = false;
+    bool is_ambiguous = false;
+  };
+
+  // The last unlink, or replacing rename, of one of several links.
+  struct LinkRemoval {
+    pid_t thread_id = 0;
+    uint32_t old_link_count = 0;
+    TimePoint reply_time;
+    Event answered;
+  };
+
+  bool is_at_entry(EntryKey key) const { return entry == key && !offered_entry; }
+  bool has_parent(InodeId inode_id) const { return parent_inode_id == inode_id && !offered_entry; }
+
+  fuse_ino_t node_id = 0;
+  FileHandle handle;
+  uint64_t lookup_count = 0;
+  uint32_t open_count = 0;
+  // The open files that can write.
+  uint32_t writer_count = 0;
+  // As last reported to the kernel.
+  uint32_t mode = 0;
+  bool is_buffered = false;
+  std::string symlink_target;
+  KernelAttributes kernel_attributes;
+  // Where the kernel last found the node, or moved it to.
+  EntryKey entry;
+  InodeId parent_inode_id = 0;
+  // The kernel has been told of this entry, and may have moved the directory there.
+  std::optional<EntryKey> offered_entry;
+  // A parent to which DirectoryRelocator cannot move the directory.
+  InodeId unreachable_parent_id = 0;
+  // See AttributeRefresher::record_inode_lock().
+  TimePoint inode_lock_time;
+  // The start of the last copy after which the kernel discards a page with other bytes.
+  std::optional<TimePoint> unaligned_copy_time;
+  // Of the last rename by this mount.
+  TimePoint rename_time;
+  std::shared_ptr<LinkRemoval> link_removal;
+  std::optional<RecentLookup> recent_lookup;
+  // Present while the getattr of the open(2) that created the file may still arrive.
+  std::optional<pid_t> creator_thread_id;
+  // For each (owner, is_flock) that may hold locks, the open file through which it last locked.
+  std::map<std::pair<uint64_t, bool>, uint64_t> lock_owners;
+  bool may_have_cached_pages = false;
+  // A write has come from AIO or io_uring.
+  bool has_asynchronous_writes = false;
+  // A reply has allowed the kernel to resolve a name to this node without a lookup.
+  bool may_have_cached_entry = false;
+  SharedPages shared_pages;
+  PageAccessQueue page_accesses;
+  // Present while the file is open for buffered writes.
+  std::weak_ptr<WriteBuffer> write_buffer;
+  // Empty while the file is not open.
+  TruncationFilter truncation_filter;
+  // Present while the file is open.
+  std::shared_ptr<WriteSequencer> write_sequencer;
+  std::optional<LastAppend> last_append;
+};
+
+// The nodes that the kernel holds references to.
+class NodeTable {
+ public:
+  // Node ids start at a value derived from `random_value`. A handle of name_to_handle_at(2) holds
+  // a node id, and must not name another file on a later mount.
+  explicit NodeTable(uint64_t random_value);
+
+  // Counts one more reference of the kernel to the node of `attributes`.
+  std::shared_ptr<MountNode> add_reference(const FileAttributes& attributes);
+  // Adds a node without references. Only a directory may have several nodes.
+  std::shared_ptr<MountNode> add_node(const FileAttributes& attributes);
+  // Returns another id of `node`, for one reply. The kernel makes a separate inode for it.
+  fuse_ino_t add_alias(const std::shared_ptr<MountNode>& node, EntryKey entry);
+  void remove_references(fuse_ino_t node_id, uint64_t count);
+  void set_entry(MountNode& node, EntryKey entry);
+
+  // The kernel names only nodes that it holds references to.
+  std::shared_ptr<MountNode> get_node(fuse_ino_t node_id) const { return nodes_by_id_.at(node_id); }
+  InodeId get_inode_id(fuse_ino_t node_id) const {
+    return nodes_by_id_.at(node_id)->handle.inode_id;
+  }
+  // Returns the newest node of `handle`, or null if the kernel does not know `handle`.
+  std::shared_ptr<MountNode> find_node(FileHandle handle) const;
+  // The same, but it prefers the node at `entry`.
+  std::shared_ptr<MountNode> find_node(FileHandle handle, EntryKey entry) const;
+  std::shared_ptr<MountNode> find_node_by_id(fuse_ino_t node_id) const;
+  std::shared_ptr<MountNode> find_node_at_entry(EntryKey entry) const;
+  std::optional<EntryKey> find_alias_entry(fuse_ino_t node_id) const;
+  // Returns whether `node_id` is `directory` or one of its descendants in the kernel.
+  bool is_within(fuse_ino_t node_id, const MountNode& directory) const;
+
+ private:
+  using NodeList = absl::InlinedVector<std::shared_ptr<MountNode>, 1>;
+
+  void erase_entry(const MountNode& node);
+
+  fuse_ino_t next_node_id_;
+  absl::flat_hash_map<fuse_ino_t, std::shared_ptr<MountNode>> nodes_by_id_;
+  absl::flat_hash_map<FileHandle, NodeList> nodes_by_handle_;
+  absl::flat_hash_map<EntryKey, fuse_ino_t> node_ids_by_entry_;
+  absl::flat_hash_map<fuse_ino_t, EntryKey> alias_entries_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,102 @@
+#include "fuse/operations/attribute_change.h"
+
+#include "fuse/caller/path_calls.h"
+
+namespace quorumfs {
+namespace {
+
+// A repetition that finds no file leaves its thread's record behind.
+constexpr size_t kMaxStaleOpenerCount = 4096;
+
+bool needs_ownership(const AttributeChanges& changes) {
+  return changes.mode || changes.uid || changes.gid ||
+         changes.atime_ns.value_or(kCurrentTime) != kCurrentTime ||
+         changes.mtime_ns.value_or(kCurrentTime) != kCurrentTime;
+}
+
+bool only_clears_set_id_bits(uint32_t old_mode, uint32_t new_mode) {
+  const uint32_t changed_bits = (old_mode ^ new_mode) & ALLPERMS;
+  return changed_bits != 0 && (changed_bits & ~(old_mode & (S_ISUID | S_ISGID))) == 0;
+}
+
+Task<Result<FileAttributes>> apply_as_caller(KernelRequest& request, const MountNode& node,
+                                             FileHandle handle, AttributeChanges changes) {
+  const uid_t uid = request.get_caller().uid;
+  // No system call sets a mode together with these. The kernel has removed the set-id bits from the
+  // mode that it last saw.
+  if (changes.size || changes.uid || changes.gid) {
+    changes.clears_set_id_bits = changes.mode || !changes.size || uid != 0;
+    changes.mode.reset();
+  }
+  // The kernel has admitted any other caller for its capabilities.
+  if (uid != 0 && needs_ownership(changes) && node.kernel_attributes.may_have_owner(uid)) {
+    changes.required_uid = uid;
+    if (changes.mode.value_or(0) & S_ISGID) {
+      changes.required_gid = node.kernel_attributes.get_latest().gid;
+    }
+  }
+  // The kernel sends such a mode for any writer, before a copy or fallocate.
+  const bool may_precede_write =
+      node.open_count > 0 && changes.mode && only_clears_set_id_bits(node.mode, *changes.mode);
+  Client& client = request.get_context().client;
+  Result<FileAttributes> attributes = co_await client.set_attributes(handle, changes);
+  if (!may_precede_write || !has_error(attributes, ErrorCode::kNotPermitted)) co_return attributes;
+  co_return co_await client.set_attributes(handle, {.clears_set_id_bits = true});
+}
+
+// After kFileGone from the truncation of an open, the kernel resolves the path again, but only
+// once. Returns whether this is that repetition. It must succeed, and the descriptor's writes then
+// fail.
+bool limit_stale_opens(KernelRequest& request, const MountNode& node, bool is_file_gone) {
+  auto& stale_opens = request.get_context().stale_opens;
+  // All threads outside the mount's PID namespace have id 0, so any of their opens may be one.
+  if (request.get_caller().pid == 0 || stale_opens.erase(request.get_caller().pid) > 0) return true;
+  if (is_file_gone) {
+    if (stale_opens.size() >= kMaxStaleOpenerCount) stale_opens.clear();
+    stale_opens[request.get_caller().pid] = {node.entry};
+  }
+  return false;
+}
+
+}  // namespace
+
+Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, const MountNode& node,
+                                                     AttributeChanges changes,
+                                                     bool has_descriptor) {
+  MountContext& context = request.get_context();
+  bool follows_lookup = node.open_count == 0;
+  Result<FileAttributes> attributes = co_await apply_as_caller(request, node, node.handle, changes);
+  if (has_descriptor) co_return attributes;
+  const bool is_file_gone = has_error(attributes, ErrorCode::kFileGone);
+  if (is_file_gone && changes.size == 0) context.last_stale_entry = node.entry;
+  const auto stale_open = context.stale_opens.find(request.get_caller().pid);
+  const bool follows_repeated_lookup = changes.size == 0 && !follows_lookup &&
+                                       stale_open != context.stale_opens.end() &&
+                                       stale_open->second.node_id == node.node_id;
+  if (!follows_lookup && changes.size == 0) {
+    follows_lookup = limit_stale_opens(request, node, is_file_gone);
+  } else if (!follows_lookup && is_file_gone) {
+    const pid_t thread_id = request.get_caller().pid;
+    follows_lookup =
+        changes.size ||
+        is_change_by_path(co_await context.caller_inspector.read_system_call(thread_id));
+  }
+  if (!is_file_gone || !follows_lookup) co_return attributes;
+  // A cached entry may name a file that was gone before the call.
+  if (context.options.attribute_timeout > 0s && node.may_have_cached_entry &&
+      !follows_repeated_lookup)
+    co_return attributes;
+
+  // The file was replaced after this call's lookup. A recreation keeps all but the contents.
+  if (!changes.size) {
+    attributes = co_await apply_as_caller(request, node, {node.handle.inode_id, 0}, changes);
+    if (!attributes && !has_error(attributes, ErrorCode::kFileGone)) co_return attributes;
+  }
+  // Otherwise the change counts as made just before the replacement. The reply describes the old
+  // generation, which descriptors and mappings may still read.
+  Result<FileAttributes> old_attributes = co_await context.client.get_attributes(node.handle);
+  if (old_attributes) co_return old_attributes;
+  co_return node.kernel_attributes.get_latest();
+}
+
+}  // namespace quorumfs

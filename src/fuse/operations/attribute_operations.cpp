@@ -1,0 +1,346 @@
+// Requests on the attributes and extended attributes of an inode, and statfs.
+#include <sys/syscall.h>
+#include <sys/xattr.h>
+
+#include "fuse/caller/path_calls.h"
+#include "fuse/caller/rename_paths.h"
+#include "fuse/mount_context.h"
+#include "fuse/nodes/attribute_replies.h"
+#include "fuse/nodes/link_removal.h"
+#include "fuse/operations/attribute_change.h"
+#include "protocol/metadata_methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr uint64_t kUsageBlockBytes = 4096;
+// Bounds the repetitions of a change by path while other clients replace the file.
+constexpr int kMaxReplacementCount = 100;
+// FileAttributes::is_buffered. It is not listed, so that `cp -a` and `rsync -X` do not copy it.
+constexpr std::string_view kBufferedAttributeName = "quorumfs.buffered";
+constexpr std::string_view kCapabilityAttributeName = "security.capability";
+
+Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode& node) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  const bool may_follow_create = node.creator_thread_id == thread_id;
+  // After a write by another thread, the latest result would shrink the kernel's size.
+  const auto has_latest_size = [&attributes = node.kernel_attributes] {
+    return attributes.get_latest().size == attributes.get_expected_size();
+  };
+  // Other threads can have the id 0. With a timeout, the open may have needed no getattr.
+  if (may_follow_create && thread_id != 0) {
+    node.creator_thread_id.reset();
+    if (context.options.attribute_timeout == 0s && has_latest_size())
+      co_return node.kernel_attributes.get_latest();
+  }
+  // The lookup of an open with O_PATH has no getattr of its own.
+  if (take_recent_lookup(request, node) &&
+      !is_status_by_descriptor(co_await context.caller_inspector.read_system_call(thread_id)) &&
+      has_latest_size()) {
+    co_return node.kernel_attributes.get_latest();
+  }
+  const TimePoint request_time = context.get_time();
+  co_await wait_for_buffered_writes(node);
+  Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);
+  if (attributes) {
+    co_await wait_for_link_removal(context, node, *attributes);
+    co_return record_attributes(context, node, *attributes, request_time);
+  }
+  // The cluster retains only regular files, but the kernel can still be using any other inode.
+  if (has_error(attributes, ErrorCode::kFileGone) && !S_ISREG(node.mode)) {
+    attributes = node.kernel_attributes.get_latest();
+    attributes->link_count = 0;
+    attributes->lease_expiry = {};
+    co_return attributes;
+  }
+  // EIO from an open would mean that it has created no file.
+  if (may_follow_create && get_errno(attributes.error().code) == EIO && !context.options.is_hard) {
+    attributes.error().code = ErrorCode::kOutcomeUnknown;
+  }
+  co_return attributes;
+}
+
+KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node_id,
+                                         bool follows_lookup) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  // The alias of a FIFO would not connect to its first kernel inode. An open sends only this
+  // request, and its repetition gets the node's id.
+  if (node_id != node->node_id && S_ISFIFO(node->mode)) {
+    co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await fetch_attributes(request, *node));
+  if (attributes.is_regular_file()) {
+    QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
+  } else if (attributes.is_directory()) {
+    co_await context.directory_relocator.update_parent(node, attributes.parent_id,
+                                                       request.get_caller().pid, follows_lookup);
+  }
+  co_return reply_with_attributes(request, attributes);
+}
+
+void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file) {
+  MountContext& context = KernelSession::get_context(request);
+  if (context.attribute_refresher.answer_own_request(request, "")) return;
+  // Only lseek(2) names its descriptor.
+  if (file != nullptr)
+    context.attribute_refresher.record_inode_lock(*context.nodes.get_node(node_id));
+  const bool follows_lookup = context.node_selector.record_use(fuse_req_ctx(request)->pid, node_id);
+  dispatch_request<report_attributes>(request, node_id, follows_lookup);
+}
+
+// Timestamps outside the years 1678 to 2261 are clamped.
+int64_t to_nanoseconds(timespec time) {
+  constexpr int64_t kNanosecondsPerSecond = Duration(1s).count();
+  constexpr int64_t kMaxSeconds = INT64_MAX / kNanosecondsPerSecond - 1;
+  return std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond + time.tv_nsec;
+}
+
+KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node_id,
+                                         struct stat status, int fields, bool has_descriptor) {
+  AttributeChanges changes;
+  if (fields & FUSE_SET_ATTR_MODE) changes.mode = status.st_mode;
+  if (fields & FUSE_SET_ATTR_UID) changes.uid = status.st_uid;
+  if (fields & FUSE_SET_ATTR_GID) changes.gid = status.st_gid;
+  if (fields & FUSE_SET_ATTR_SIZE) changes.size = status.st_size;
+  if (fields & FUSE_SET_ATTR_ATIME) changes.atime_ns = to_nanoseconds(status.st_atim);
+  if (fields & FUSE_SET_ATTR_MTIME) changes.mtime_ns = to_nanoseconds(status.st_mtim);
+  if (fields & FUSE_SET_ATTR_ATIME_NOW) changes.atime_ns = kCurrentTime;
+  if (fields & FUSE_SET_ATTR_MTIME_NOW) changes.mtime_ns = kCurrentTime;
+
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  node->recent_lookup.reset();
+  const TimePoint request_time = context.get_time();
+  co_await wait_for_buffered_writes(*node);
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes attributes,
+      co_await apply_attribute_changes(request, *node, changes, has_descriptor));
+  co_await context.attribute_refresher.wait_for_sent_attributes(*node);
+  const Result<void> result = reply_to_setattr(request, *node, attributes, request_time);
+  context.attribute_refresher.record_setattr_reply(*node);
+  co_return result;
+}
+
+void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* status, int fields,
+                    fuse_file_info* file) {
+  MountNode& node = *KernelSession::get_context(request).nodes.get_node(node_id);
+  const bool follows_removal =
+      node.truncation_filter.take_capability_removal(fuse_req_ctx(request)->pid);
+  if (file != nullptr && fields == FUSE_SET_ATTR_SIZE && !follows_removal) {
+    // The failed call has no further parts.
+    node.last_append.reset();
+    // Its parts that succeeded have not raised the kernel's size.
+    node.kernel_attributes.add_possible_size(status->st_size);
+    fuse_reply_err(request, EIO);
+    return;
+  }
+  dispatch_request<change_attributes>(request, node_id, status, fields, file != nullptr);
+}
+
+KernelRequest::Handler handle_statfs(KernelRequest& request, fuse_ino_t) {
+  QFS_CO_ASSIGN_OR_RETURN(const FileSystemUsage usage,
+                          co_await request.get_context().client.get_usage());
+  struct statvfs status{};
+  status.f_bsize = status.f_frsize = kUsageBlockBytes;
+  status.f_blocks = usage.capacity_bytes / kUsageBlockBytes;
+  status.f_bfree = status.f_bavail = usage.available_bytes / kUsageBlockBytes;
+  status.f_namemax = kMaxNameLength;
+  fuse_reply_statfs(request.get_raw_request(), &status);
+  co_return Result<void>{};
+}
+
+// Nothing would enforce stored ACLs or security labels. The kernel and ls ask for them often, and
+// get their answer without a metadata request.
+Result<void> check_attribute_namespace(const std::string& name) {
+  if (name.starts_with("user.") || name.starts_with("trusted.")) return {};
+  return make_error(ErrorCode::kNotSupported, "unsupported extended attribute namespace");
+}
+
+// Returns whether the request's call has looked up the regular file `node` in the cluster. After
+// kFileGone, it may then use generation 0, because a recreation keeps the extended attributes.
+Task<bool> follows_own_lookup(KernelRequest& request, const MountNode& node) {
+  MountContext& context = request.get_context();
+  // A cached entry may name a file that was gone before the call.
+  if (!S_ISREG(node.mode) ||
+      (context.options.attribute_timeout > 0s && node.may_have_cached_entry)) {
+    co_return false;
+  }
+  co_return is_extended_attribute_call_by_path(
+      co_await context.caller_inspector.read_system_call(request.get_caller().pid));
+}
+
+// Returns the file that has replaced `node` since the lookup of the request's call by path. The
+// kernel has checked the permissions of `node`, so they must be equal. Errors: kFileGone.
+Task<Result<FileHandle>> find_replacement(KernelRequest& request, const MountNode& node) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  const EntryKey entry = context.node_selector.get_last_entry(thread_id);
+  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
+  const std::string name = co_await read_last_component(context.caller_inspector, call);
+  const std::shared_ptr<MountNode> parent = context.nodes.find_node_by_id(entry.parent_id);
+  if (parent && entry == node.entry && entry == EntryKey(entry.parent_id, name)) {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
+                            co_await context.client.look_up_entry(parent->handle.inode_id, name));
+    const FileAttributes& checked = node.kernel_attributes.get_latest();
+    if (file.mode == checked.mode && file.uid == checked.uid && file.gid == checked.gid)
+      co_return file.handle;
+  }
+  co_return make_error(ErrorCode::kFileGone, "the file was replaced after its lookup");
+}
+
+// A `buffer_size` of 0 asks for the length.
+Result<void> reply_with_value(KernelRequest& request, const std::string& value,
+                              size_t buffer_size) {
+  if (buffer_size == 0) {
+    fuse_reply_xattr(request.get_raw_request(), value.size());
+  } else if (value.size() > buffer_size) {
+    fuse_reply_err(request.get_raw_request(), ERANGE);
+  } else {
+    fuse_reply_buf(request.get_raw_request(), value.data(), value.size());
+  }
+  return {};
+}
+
+// Reports a length, for TruncationFilter. No program sees it, because the kernel follows a
+// program's query of the length with one of the value.
+KernelRequest::Handler reply_to_capability_query(KernelRequest& request, size_t buffer_size) {
+  if (buffer_size == 0) {
+    const SystemCall call =
+        co_await request.get_context().caller_inspector.read_system_call(request.get_caller().pid);
+    // A removal would cost these calls a setattr.
+    if (call.number != SYS_copy_file_range && call.number != SYS_fallocate) {
+      fuse_reply_xattr(request.get_raw_request(), 1);
+      co_return Result<void>{};
+    }
+  }
+  co_return make_error(ErrorCode::kNoAttribute, "files have no capabilities");
+}
+
+KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_id, std::string name,
+                                       size_t buffer_size) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  if (name == kCapabilityAttributeName && node->open_count > 0) {
+    co_await context.attribute_refresher.wait_for_refresh(*node);
+    co_return co_await reply_to_capability_query(request, buffer_size);
+  }
+  if (name == kBufferedAttributeName) {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            co_await context.client.get_attributes(node->handle));
+    co_return reply_with_value(request, attributes.is_buffered ? "1" : "0", buffer_size);
+  }
+  QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
+  Result<std::string> result = co_await context.client.get_extended_attribute(node->handle, name);
+  if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node)) {
+    result = co_await context.client.get_extended_attribute({node->handle.inode_id, 0}, name);
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const std::string value, std::move(result));
+  co_return reply_with_value(request, value, buffer_size);
+}
+
+KernelRequest::Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_id,
+                                        size_t buffer_size) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  auto result = co_await context.client.list_extended_attributes(node->handle);
+  if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node)) {
+    result = co_await context.client.list_extended_attributes({node->handle.inode_id, 0});
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, std::move(result));
+  std::string list;
+  for (const std::string& name : names) {
+    if (name.starts_with("trusted.") && request.get_caller().uid != 0) continue;
+    list.append(name).push_back('\0');
+  }
+  co_return reply_with_value(request, list, buffer_size);
+}
+
+KernelRequest::Handler change_buffering(KernelRequest& request, fuse_ino_t node_id,
+                                        std::string value) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  if ((value != "0" && value != "1") || !(S_ISREG(node->mode) || S_ISDIR(node->mode))) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "{} must be 0 or 1, on a regular file or a directory",
+                         kBufferedAttributeName);
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await context.client.get_attributes(node->handle));
+  // The kernel requires only write permission.
+  if (const uid_t uid = request.get_caller().uid; uid != 0 && uid != attributes.uid) {
+    co_return make_error(ErrorCode::kNotPermitted, "only the owner may change {}",
+                         kBufferedAttributeName);
+  }
+  const AttributeChanges changes{.is_buffered = value == "1"};
+  QFS_CO_RETURN_IF_ERROR(co_await context.client.set_attributes(node->handle, changes));
+  node->is_buffered = value == "1";
+  co_return request.reply_success();
+}
+
+KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_ino_t node_id,
+                                                 std::string name, std::optional<std::string> value,
+                                                 int flags) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  // The change ends the write lease that makes them visible.
+  co_await wait_for_buffered_writes(*node);
+  if (name == kBufferedAttributeName) {
+    co_return co_await change_buffering(request, node_id, value.value_or("0"));
+  }
+  QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
+  ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace;
+  if (flags & XATTR_CREATE) mode = ExtendedAttributeMode::kCreate;
+  if (flags & XATTR_REPLACE) mode = ExtendedAttributeMode::kReplace;
+  Result<void> result =
+      co_await context.client.set_extended_attribute(node->handle, name, value, mode);
+  if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node)) {
+    result = co_await context.client.set_extended_attribute({node->handle.inode_id, 0}, name, value,
+                                                            mode);
+    // After a rename, an unconditional change counts as made just before it.
+    if (has_error(result, ErrorCode::kFileGone) && flags == 0) result = {};
+    for (int attempt = 0; attempt < kMaxReplacementCount && has_error(result, ErrorCode::kFileGone);
+         ++attempt) {
+      QFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await find_replacement(request, *node));
+      result = co_await context.client.set_extended_attribute(handle, name, value, mode);
+    }
+  }
+  QFS_CO_RETURN_IF_ERROR(result);
+  co_return request.reply_success();
+}
+
+void handle_setxattr(fuse_req_t request, fuse_ino_t node_id, const char* name, const char* value,
+                     size_t size, int flags) {
+  dispatch_request<change_extended_attribute>(request, node_id, name, std::string(value, size),
+                                              flags);
+}
+
+void handle_removexattr(fuse_req_t request, fuse_ino_t node_id, const char* name) {
+  if (KernelSession::get_context(request).attribute_refresher.answer_own_request(request, ""))
+    return;
+  if (name == kCapabilityAttributeName) {
+    KernelSession::get_context(request)
+        .nodes.get_node(node_id)
+        ->truncation_filter.record_capability_removal(fuse_req_ctx(request)->pid);
+    // The kernel ignores this error of its own removal.
+    fuse_reply_err(request, EOPNOTSUPP);
+    return;
+  }
+  dispatch_request<change_extended_attribute>(request, node_id, name, std::nullopt, XATTR_REPLACE);
+}
+
+}  // namespace
+
+void register_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = handle_getattr;
+  operations.setattr = handle_setattr;
+  operations.statfs = dispatch_request<handle_statfs>;
+  operations.getxattr = dispatch_request<handle_getxattr>;
+  operations.listxattr = dispatch_request<handle_listxattr>;
+  operations.setxattr = handle_setxattr;
+  operations.removexattr = handle_removexattr;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,133 @@
+// Requests that list a directory.
+#include "fuse/mount_context.h"
+#include "fuse/nodes/attribute_replies.h"
+
+namespace quorumfs {
+namespace {
+
+enum class Listing { kNames, kNamesAndAttributes };
+
+void handle_opendir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+  MountContext& context = KernelSession::get_context(request);
+  file->fh = context.next_open_handle++;
+  if (fuse_reply_open(request, file) == 0) {
+    context.open_directories[file->fh] = std::make_shared<OpenDirectory>();
+  }
+}
+
+void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+  KernelSession::get_context(request).open_directories.erase(file->fh);
+  fuse_reply_err(request, 0);
+}
+
+// Returns the index of the entry at `offset`. Offset 0 starts a new listing.
+Result<size_t> seek_to_offset(const MountContext& context, InodeId directory_id,
+                              OpenDirectory& directory, off_t offset) {
+  if (const auto found = directory.next_indexes_by_offset.find(offset);
+      found != directory.next_indexes_by_offset.end()) {
+    return found->second;
+  }
+  if (offset == 0) {
+    directory = {};
+    return size_t{0};
+  }
+  QFS_ASSIGN_OR_RETURN(std::string name, context.directory_offsets.find_name(directory_id, offset));
+  directory = {};
+  if (name == "..") return size_t{2};
+  if (name != ".") directory.entries.push_back({std::move(name)});
+  return size_t{1};
+}
+
+// Loads pages until one holds the entry at `index` or is the last.
+Task<Result<void>> load_entries(MountContext& context, InodeId directory_id,
+                                OpenDirectory& directory, size_t index, Listing listing) {
+  Client& client = context.client;
+  std::vector<OpenDirectory::Entry>& entries = directory.entries;
+  const auto add_entry = [&](OpenDirectory::Entry entry) {
+    entry.offset = context.directory_offsets.add_entry(directory_id, entry.name);
+    directory.next_indexes_by_offset[entry.offset] = entries.size() + 1;
+    entries.push_back(std::move(entry));
+  };
+  while (index >= entries.size() && directory.has_more) {
+    const TimePoint fetch_time = client.get_runtime().get_time();
+    QFS_CO_ASSIGN_OR_RETURN(
+        DirectoryPage page,
+        co_await client.read_directory(directory_id, entries.empty() ? "" : entries.back().name,
+                                       listing == Listing::kNamesAndAttributes));
+    directory.has_more = page.has_more && !page.entries.empty();
+    directory.page_index = entries.size();
+    directory.fetch_time = fetch_time;
+    if (entries.empty()) {
+      add_entry({".", directory_id, S_IFDIR});
+      add_entry({"..", page.parent_id, S_IFDIR});
+    }
+    for (DirectoryEntry& entry : page.entries) {
+      add_entry({std::move(entry.name), entry.inode_id, entry.file_type});
+      if (!entry.attributes) continue;
+      entries.back().attributes = std::make_unique<FileAttributes>(std::move(*entry.attributes));
+    }
+  }
+  co_return Result<void>{};
+}
+
+// Attributes of a file with buffered writes would lack those. Only a lookup can choose the node id
+// of an inode that another client has renamed.
+bool has_usable_attributes(const MountContext& context, const OpenDirectory::Entry& entry,
+                           EntryKey key) {
+  if (!entry.attributes) return false;
+  const std::shared_ptr<MountNode> node = context.nodes.find_node(entry.attributes->handle);
+  return !node || (node->open_count == 0 && node->is_at_entry(key));
+}
+
+template <Listing kListing>
+KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id,
+                                      size_t buffer_size, off_t offset, fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<OpenDirectory> directory = context.open_directories.at(file.fh);
+  const InodeId directory_id = context.nodes.get_inode_id(node_id);
+  QFS_CO_ASSIGN_OR_RETURN(size_t index, seek_to_offset(context, directory_id, *directory, offset));
+  QFS_CO_RETURN_IF_ERROR(co_await load_entries(context, directory_id, *directory, index, kListing));
+  fuse_req_t raw_request = request.get_raw_request();
+  std::string buffer(buffer_size, '\0');
+  size_t used_size = 0;
+  for (; index < directory->entries.size(); ++index) {
+    OpenDirectory::Entry& entry = directory->entries[index];
+    fuse_entry_param parameters{};
+    parameters.attr.st_ino = entry.inode_id;
+    parameters.attr.st_mode = entry.file_type;
+    const auto add_entry = [&](size_t available_size) {
+      char* destination = available_size > 0 ? buffer.data() + used_size : nullptr;
+      return kListing == Listing::kNames
+                 ? fuse_add_direntry(raw_request, destination, available_size, entry.name.c_str(),
+                                     &parameters.attr, entry.offset)
+                 : fuse_add_direntry_plus(raw_request, destination, available_size,
+                                          entry.name.c_str(), &parameters, entry.offset);
+    };
+    const size_t entry_size = add_entry(0);
+    if (entry_size > buffer_size - used_size) break;
+    if (const EntryKey key(node_id, entry.name);
+        kListing == Listing::kNamesAndAttributes && index >= directory->page_index &&
+        directory->fetch_time > context.last_mutation_time &&
+        has_usable_attributes(context, entry, key)) {
+      MountNode& node = *context.nodes.add_reference(*entry.attributes);
+      context.nodes.set_entry(node, key);
+      parameters =
+          make_entry_parameters(context, {node.node_id}, *entry.attributes, directory->fetch_time);
+    }
+    entry.attributes.reset();
+    used_size += add_entry(entry_size);
+  }
+  fuse_reply_buf(raw_request, buffer.data(), used_size);
+  co_return Result<void>{};
+}
+
+}  // namespace
+
+void register_directory_operations(fuse_lowlevel_ops& operations) {
+  operations.opendir = handle_opendir;
+  operations.readdir = dispatch_request<handle_readdir<Listing::kNames>>;
+  operations.readdirplus = dispatch_request<handle_readdir<Listing::kNamesAndAttributes>>;
+  operations.releasedir = handle_releasedir;
+}
+
+}  // namespace quorumfs

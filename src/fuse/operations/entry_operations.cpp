@@ -1,0 +1,247 @@
+// Requests that find, add, remove or move directory entries.
+#include <cstdio>
+
+#include "fuse/caller/path_calls.h"
+#include "fuse/caller/rename_paths.h"
+#include "fuse/mount_context.h"
+#include "fuse/nodes/attribute_replies.h"
+#include "fuse/nodes/link_removal.h"
+
+namespace quorumfs {
+namespace {
+
+// A faster lookup was answered from a read lease, which can answer the getattr after it too.
+constexpr Duration kMinRequestDuration = 50us;
+// A slower lookup may be waiting for the recovery of a write lease.
+constexpr Duration kUnlinkLookupTimeout = 1s;
+
+Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryKey entry,
+                                                  const std::string& name,
+                                                  const FileAttributes& attributes) {
+  MountContext& context = request.get_context();
+  NodeSelector& selector = context.node_selector;
+  const NodeSelector::Lookup lookup{request.get_caller().pid, entry, attributes,
+                                    context.get_time()};
+  if (const auto directory = context.directory_relocator.find_directory(lookup.thread_id);
+      directory && directory->handle == attributes.handle) {
+    co_return selector.offer_move(lookup, *directory);
+  }
+  if (!selector.may_have_other_name(lookup)) {
+    co_return selector.select_node(lookup);
+  }
+
+  const SystemCall call = co_await context.caller_inspector.read_system_call(lookup.thread_id);
+  const std::optional<uint64_t> rename_flags = find_rename_flags(call);
+  if (rename_flags && attributes.is_directory()) {
+    // A second kernel inode would not share the directory's locks, watches and working directories.
+    const RenameRole role = co_await read_rename_role(context.caller_inspector, call, name);
+    const std::shared_ptr<MountNode> node = context.nodes.find_node(attributes.handle, entry);
+    const bool keeps_parent =
+        node && !node->offered_entry && node->entry.parent_id == entry.parent_id;
+    // A rename between two directories holds the mutex that the move of a dentry needs.
+    if (role == RenameRole::kAncestor || role == RenameRole::kSourceInTargetDirectory ||
+        (role == RenameRole::kSource && keeps_parent)) {
+      co_return selector.select_node(lookup);
+    }
+  }
+  const bool has_one_name = attributes.is_directory() || attributes.link_count == 1;
+  if (rename_flags == RENAME_NOREPLACE && has_one_name && selector.report_other_name(lookup)) {
+    // The kernel would give EEXIST. It now repeats both lookups.
+    co_return make_error(ErrorCode::kFileGone, "the inode was renamed during a rename");
+  }
+  // connect(2) would fail on an alias, and the kernel does not repeat it.
+  const bool may_be_rename = (call.number == SystemCall::kUnknown || call.is_running_io_uring()) &&
+                             !S_ISSOCK(attributes.mode);
+  co_return rename_flags || may_be_rename ? selector.select_new_node(lookup)
+                                          : selector.select_node(lookup);
+}
+
+// unlink(2) needs no size, which is unknown until a file's write lease is recovered. Returns
+// nullopt for any other call.
+Task<std::optional<FileAttributes>> look_up_unlinked_file(KernelRequest& request,
+                                                          InodeId directory_id,
+                                                          const std::string& name) {
+  MountContext& context = request.get_context();
+  const SystemCall call =
+      co_await context.caller_inspector.read_system_call(request.get_caller().pid);
+  if (!is_unlink(call)) co_return std::nullopt;
+  const auto attributes =
+      co_await run_with_deadline(context.client.look_up_committed_entry(directory_id, name),
+                                 context.get_time() + kUnlinkLookupTimeout);
+  if (!attributes || !*attributes || !(*attributes)->is_regular_file()) co_return std::nullopt;
+  co_return **attributes;
+}
+
+// The kernel neither caches this reply nor applies it to an inode that is in use.
+Result<void> send_unlinked_entry(KernelRequest& request, EntryKey entry,
+                                 const FileAttributes& attributes) {
+  MountContext& context = request.get_context();
+  const NodeSelector::Selection selection = context.node_selector.select_new_node(
+      {request.get_caller().pid, entry, attributes, context.get_time()});
+  return send_entry(request, {.ino = selection.node_id, .attr = to_stat(attributes)});
+}
+
+KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, std::string name) {
+  MountContext& context = request.get_context();
+  const TimePoint request_time = context.get_time();
+  const InodeId directory_id = context.nodes.get_inode_id(parent);
+  // If the lookup of a repeated open fails, no truncation follows.
+  decltype(context.stale_opens)::node_type stale_open;
+  if (const auto found = context.stale_opens.find(request.get_caller().pid);
+      found != context.stale_opens.end() && found->second.entry == EntryKey(parent, name)) {
+    stale_open = context.stale_opens.extract(found);
+  }
+  std::optional<Result<FileAttributes>> result;
+  TaskScope scope(context.client.get_runtime());
+  scope.spawn(detail::store_result(context.client.look_up_entry(directory_id, name), result));
+  co_await scope.join(request_time + kUnlinkLookupTimeout);
+  if (!result) {
+    const std::optional<FileAttributes> committed =
+        co_await look_up_unlinked_file(request, directory_id, name);
+    if (committed && !result) co_return send_unlinked_entry(request, {parent, name}, *committed);
+    co_await scope.join();
+  }
+  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, std::move(*result));
+  std::shared_ptr<MountNode> node = context.nodes.find_node(attributes.handle);
+  if (node && !node->write_buffer.expired()) {
+    co_await wait_for_buffered_writes(*node);
+    QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.look_up_entry(directory_id, name));
+  }
+  if (node) co_await wait_for_link_removal(context, *node, attributes);
+  QFS_CO_ASSIGN_OR_RETURN(NodeSelector::Selection selection,
+                          co_await select_node(request, {parent, name}, name, attributes));
+  // The truncation of a repeated open can then tell that the file existed during its call.
+  if (stale_open && attributes.is_regular_file()) {
+    stale_open.mapped().node_id = selection.node_id;
+    context.stale_opens.insert(std::move(stale_open));
+  }
+  if (attributes.is_regular_file() && (context.stale_opens.contains(request.get_caller().pid) ||
+                                       context.last_stale_entry == EntryKey(parent, name))) {
+    selection.is_cacheable = false;
+  }
+  const fuse_entry_param entry =
+      make_entry_parameters(context, selection, attributes, request_time);
+  node = context.nodes.get_node(entry.ino);
+  node->recent_lookup.reset();
+  if (node->open_count == 0 && context.get_time() - request_time >= kMinRequestDuration) {
+    remember_lookup(request, *node);
+  }
+  co_return send_entry(request, entry);
+}
+
+void handle_lookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  if (KernelSession::get_context(request).attribute_refresher.answer_own_request(request, name))
+    return;
+  dispatch_request<look_up_entry>(request, parent, name);
+}
+
+void handle_forget(fuse_req_t request, fuse_ino_t node_id, uint64_t count) {
+  KernelSession::get_context(request).nodes.remove_references(node_id, count);
+  fuse_reply_none(request);
+}
+
+void handle_readlink(fuse_req_t request, fuse_ino_t node_id) {
+  const std::shared_ptr<MountNode> node =
+      KernelSession::get_context(request).nodes.get_node(node_id);
+  fuse_reply_readlink(request, node->symlink_target.c_str());
+}
+
+KernelRequest::Handler create_special_file(KernelRequest& request, fuse_ino_t parent,
+                                           std::string name, mode_t mode, dev_t device_number) {
+  MountContext& context = request.get_context();
+  InodeTemplate inode = make_inode_template(request, mode);
+  inode.device_number = device_number;
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes attributes,
+      co_await context.client.create_special_file(context.nodes.get_inode_id(parent), name, inode));
+  co_return reply_with_entry(request, {parent, name}, attributes);
+}
+
+void handle_mknod(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
+                  dev_t device_number) {
+  if (KernelSession::get_context(request).attribute_refresher.answer_own_request(request, name))
+    return;
+  dispatch_request<create_special_file>(request, parent, name, mode, device_number);
+}
+
+KernelRequest::Handler handle_mkdir(KernelRequest& request, fuse_ino_t parent, std::string name,
+                                    mode_t mode) {
+  MountContext& context = request.get_context();
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes attributes,
+      co_await context.client.create_directory(context.nodes.get_inode_id(parent), name,
+                                               make_inode_template(request, mode)));
+  co_return reply_with_entry(request, {parent, name}, attributes);
+}
+
+KernelRequest::Handler handle_symlink(KernelRequest& request, std::string target, fuse_ino_t parent,
+                                      std::string name) {
+  MountContext& context = request.get_context();
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes attributes,
+      co_await context.client.create_symlink(context.nodes.get_inode_id(parent), name,
+                                             std::move(target), make_inode_template(request, 0)));
+  co_return reply_with_entry(request, {parent, name}, attributes);
+}
+
+KernelRequest::Handler handle_link(KernelRequest& request, fuse_ino_t node_id, fuse_ino_t parent,
+                                   std::string name) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  const TimePoint request_time = context.get_time();
+  co_await wait_for_buffered_writes(*node);
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await context.client.create_hard_link(
+                              node->handle.inode_id, context.nodes.get_inode_id(parent), name));
+  co_await context.attribute_refresher.wait_for_sent_attributes(*node);
+  co_return send_entry(request,
+                       make_created_entry(request, {parent, name}, attributes, request_time));
+}
+
+KernelRequest::Handler handle_unlink(KernelRequest& request, fuse_ino_t parent, std::string name) {
+  MountContext& context = request.get_context();
+  co_return co_await remove_link(
+      request, parent, name, context.client.remove_file(context.nodes.get_inode_id(parent), name));
+}
+
+KernelRequest::Handler handle_rmdir(KernelRequest& request, fuse_ino_t parent, std::string name) {
+  MountContext& context = request.get_context();
+  QFS_CO_RETURN_IF_ERROR(co_await context.client.remove_directory(
+      context.nodes.get_inode_id(parent), std::move(name)));
+  co_return request.reply_success();
+}
+
+KernelRequest::Handler handle_rename(KernelRequest& request, fuse_ino_t old_parent,
+                                     std::string old_name, fuse_ino_t new_parent,
+                                     std::string new_name, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) {
+    co_return make_error(ErrorCode::kInvalidArgument, "unsupported rename flags {:#x}", flags);
+  }
+  MountContext& context = request.get_context();
+  context.node_selector.record_rename_source(request.get_caller().pid, {old_parent, old_name});
+  QFS_CO_RETURN_IF_ERROR(co_await remove_link(
+      request, new_parent, new_name,
+      context.client.rename_entry(context.nodes.get_inode_id(old_parent), old_name,
+                                  context.nodes.get_inode_id(new_parent), new_name,
+                                  flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace)));
+  context.node_selector.record_rename({old_parent, old_name}, {new_parent, new_name},
+                                      context.get_time());
+  co_return Result<void>{};
+}
+
+}  // namespace
+
+void register_entry_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = handle_lookup;
+  operations.forget = handle_forget;
+  operations.readlink = handle_readlink;
+  operations.mknod = handle_mknod;
+  operations.mkdir = dispatch_request<handle_mkdir>;
+  operations.symlink = dispatch_request<handle_symlink>;
+  operations.link = dispatch_request<handle_link>;
+  operations.unlink = dispatch_request<handle_unlink>;
+  operations.rmdir = dispatch_request<handle_rmdir>;
+  operations.rename = dispatch_request<handle_rename>;
+}
+
+}  // namespace quorumfs

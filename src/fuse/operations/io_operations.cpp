@@ -1,0 +1,517 @@
+// Requests that read or change the contents of an open file.
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/syscall.h>
+
+#include "client/lock_manager.h"
+#include "common/end_of_file_offset.h"
+#include "fuse/caller/request_matching.h"
+#include "fuse/mount_context.h"
+#include "fuse/nodes/attribute_replies.h"
+#include "fuse/pages/mapped_buffers.h"
+#include "io/runtime/concurrent_loop.h"
+
+namespace quorumfs {
+namespace {
+
+// copy_file_range(2) may copy less than was asked for.
+constexpr size_t kMaxCopyBytes = 8 << 20;
+// The kernel's pipe has 16 pages, and an unaligned range spans one more than its length.
+constexpr size_t kMaxSingleSpliceBytes = 60 << 10;
+constexpr Duration kSizeUpdateTimeout = 1s;
+constexpr Duration kInvalidationTimeout = 1s;
+
+Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle, uint64_t offset,
+                                    uint64_t length) {
+  const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
+  co_await wait_for_buffered_writes(*node);
+  co_return co_await context.client.read_file(node->handle, offset, length);
+}
+
+KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, size_t length,
+                                   off_t offset, fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  std::optional<PageAccessQueue::Access> page_read;
+  // Only a read into the page cache has no lock owner. Some kernels serve sendfile(2) and splice(2)
+  // from there, without another request. EINVAL makes programs fall back to read(2).
+  if (file.lock_owner == 0) {
+    node->may_have_cached_pages = true;
+    if (node->writer_count > 0) context.writable_mapping_node_ids.insert(node->node_id);
+    page_read.emplace(node->page_accesses, PageAccessQueue::Kind::kPageRead,
+                      Range{static_cast<uint64_t>(offset), offset + length});
+    const SystemCall call =
+        co_await context.caller_inspector.read_system_call(request.get_caller().pid);
+    const bool is_kernel_copy =
+        call.number == SYS_copy_file_range && context.open_files.at(file.fh).is_kernel_copy_source;
+    if (!is_kernel_copy && call.is_caching_without_mapping(node->handle.inode_id)) {
+      co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
+    }
+    co_await page_read->wait_for_predecessors();
+  } else if (std::exchange(context.open_files.at(file.fh).last_read_offset, offset) == offset) {
+    // io_uring with offset -1 reads the same bytes again and again.
+    const SystemCall call =
+        co_await context.caller_inspector.read_system_call(request.get_caller().pid);
+    const TransferRequest read{node->handle.inode_id, static_cast<uint64_t>(offset), file.flags};
+    QFS_CO_RETURN_IF_ERROR(co_await check_read_offset(context.caller_inspector, call, read));
+  }
+  QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
+  if (page_read) {
+    node->shared_pages.record_contents(offset, length, node->writer_count > 0 ? data : Buffer());
+    // The kernel takes a short read for the end of the file.
+    if (data.size() < length) node->kernel_attributes.add_possible_size(offset + data.size());
+  } else if (!context.writable_mapping_node_ids.empty() && !data.empty()) {
+    const TransferRequest read{node->handle.inode_id, static_cast<uint64_t>(offset), file.flags,
+                               data};
+    QFS_CO_RETURN_IF_ERROR(
+        co_await copy_to_mapped_buffers(context.caller_inspector, request.get_caller().pid, read));
+  }
+  context.session.reply_with_data(request.get_raw_request(), std::move(data));
+  co_return Result<void>{};
+}
+
+// Call it before the commit of `change`. Page reads in its range wait until it is destroyed.
+Task<Result<void>> invalidate_pages(MountContext& context, const MountNode& node,
+                                    PageAccessQueue::Access& change) {
+  return context.page_invalidator.invalidate_pages(
+      node.node_id, change,
+      context.options.is_hard ? kNoDeadline : context.get_time() + kInvalidationTimeout);
+}
+
+struct WriteArguments {
+  uint64_t open_handle = 0;
+  uint64_t offset = 0;
+  Buffer data;
+  SetIdBits set_id_bits = SetIdBits::kKeep;
+  bool may_be_buffered = true;
+  // Where the kernel expects an append to start.
+  uint64_t kernel_offset = UINT64_MAX;
+};
+
+// A buffered write could be committed after the loss or release of a lock on another file.
+bool has_lock_on_other_file(const KernelRequest& request, InodeId inode_id) {
+  const LockManager& locks = request.get_context().client.get_lock_manager();
+  if (!locks.has_locks()) return false;
+  const auto holders = locks.list_holders(get_process_session_id(request.get_caller().pid));
+  return holders.size() > holders.count(inode_id);
+}
+
+// Writes or buffers all of the data, or none.
+Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write) {
+  MountContext& context = request.get_context();
+  const OpenFile file = context.open_files.at(write.open_handle);
+  const InodeId inode_id = file.node->handle.inode_id;
+  WriteSizer& sizer = file.write_buffer ? file.write_buffer->get_sizer() : context.write_sizer;
+  if (file.write_buffer && write.may_be_buffered && write.data.size() <= sizer.get_part_length() &&
+      !has_lock_on_other_file(request, inode_id)) {
+    QFS_CO_ASSIGN_OR_RETURN(
+        const bool is_buffered,
+        co_await file.write_buffer->add_write(write.offset, write.data, write.set_id_bits));
+    if (is_buffered) {
+      // The caller's next write follows at once.
+      context.poller.start_polling();
+      co_return Result<void>{};
+    }
+  }
+  if (!file.node->write_buffer.expired()) co_await wait_for_buffered_writes(*file.node);
+  // A write after dropped ones would leave a hole.
+  if (file.write_buffer && file.write_buffer->has_failed()) {
+    QFS_CO_RETURN_IF_ERROR(co_await file.write_buffer->flush_writes());
+  }
+  while (true) {
+    const TimePoint start_time = context.get_time();
+    const size_t part_length = std::min(write.data.size(), sizer.get_part_length());
+    const auto start_write = [&](Event* commit_gate) {
+      return context.client.write_file(file.node->handle, write.offset, write.data,
+                                       write.set_id_bits, commit_gate, part_length);
+    };
+    Result<WriteResult> result = co_await sizer.measure_write(
+        write.data.size(), write_under_caller_locks(request, inode_id, start_write));
+    if (result && result->offset > write.kernel_offset) {
+      co_await context.open_file_updater.update_after_append(*file.node, result->version,
+                                                             start_time + kSizeUpdateTimeout);
+    }
+    if (result) co_return Result<void>{};
+    if (!has_error(result, ErrorCode::kOverloaded) || part_length <= WriteSizer::kMinPartLength) {
+      co_return Failure(std::move(result.error()));
+    }
+  }
+}
+
+// Returns the data of `first` and of the queued requests that continue it, which join `group`.
+Task<Buffer> gather_requests(KernelRequest& request, WriteSequencer& sequencer,
+                             const WriteSequencer::Ticket& ticket, TransferRequest first,
+                             Result<WriteMatch> match,
+                             std::shared_ptr<WriteSequencer::Group> group) {
+  CallerInspector& inspector = request.get_context().caller_inspector;
+  const auto entries = ticket.find_adjacent_entries();
+  if (entries.empty()) co_return first.data;
+  const SystemCall call = co_await inspector.read_system_call(request.get_caller().pid);
+  std::vector<Buffer> parts{first.data};
+  size_t length = first.data.size();
+  const bool is_overwrite = match && match->kind == WriteKind::kOverwrite;
+  for (const std::shared_ptr<WriteSequencer::Entry>& entry : entries) {
+    if (match && !is_overwrite && length == match->call_length) break;
+    // An overwrite does not block its thread, whose next call can be an append.
+    if (is_overwrite && entry->write.is_at_possible_size) {
+      const Result<WriteMatch> next_match = co_await classify_write(inspector, call, entry->write);
+      if (!next_match || next_match->kind != WriteKind::kOverwrite) break;
+    }
+    sequencer.add_to_group(entry, group);
+    length += parts.emplace_back(entry->write.data).size();
+  }
+  Buffer data = Buffer::allocate(length);
+  char* end = data.get_mutable_data();
+  for (const Buffer& part : parts) end = std::ranges::copy(part.get_view(), end).out;
+  co_return data;
+}
+
+// After a refusal of an ambiguous write, its repetition must find the current size as the only one.
+Task<Result<void>> update_kernel_size(MountContext& context, std::shared_ptr<MountNode> node) {
+  const TimePoint request_time = context.get_time();
+  const Result<FileAttributes> attributes = co_await context.client.get_attributes(node->handle);
+  if (attributes) record_attributes(context, *node, *attributes, request_time);
+  node->kernel_attributes.record_change();
+  co_return co_await context.attribute_refresher.refresh_attributes(node);
+}
+
+// Removes and returns the record of the call that continues at `offset`, or returns a new one.
+OpenFile::SplitWrite take_split_write(OpenFile& file, const SystemCall& call, uint64_t offset) {
+  const auto entry = file.split_writes.extract(call.thread_id);
+  if (entry && entry.mapped().next_offset == offset &&
+      (call == entry.mapped().call || call.number == SystemCall::kUnknown)) {
+    return entry.mapped();
+  }
+  return {.call = call, .start_offset = offset, .written_offset = offset};
+}
+
+// Writes the request together with the rest of its call, and advances `split.written_offset`.
+Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
+                              TransferRequest transfer,
+                              std::optional<WriteSequencer::Ticket>& ticket,
+                              OpenFile::SplitWrite& split,
+                              std::shared_ptr<WriteSequencer::Group> group) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
+  const TimePoint start_time = context.get_time();
+  const SystemCall& call = split.call;
+  const uint64_t position = transfer.offset - split.start_offset;
+  std::optional<MountNode::LastAppend>& last_append = node->last_append;
+  const bool follows_append = last_append && last_append->thread_id == call.thread_id &&
+                              last_append->end_offset == transfer.offset &&
+                              transfer.offset < last_append->call_end_offset;
+  transfer.follows_append = follows_append || position > 0;
+  transfer.follows_ambiguous_write = follows_append && last_append && last_append->is_ambiguous;
+  if (!call.is_plain_write(transfer.data.size()))
+    co_await context.session.wait_for_queued_requests();
+  transfer.later_length = ticket->get_later_length();
+  const Result<WriteMatch> match =
+      co_await classify_write(context.caller_inspector, call, transfer);
+  const bool is_overwrite = match && match->kind == WriteKind::kOverwrite;
+  if (match && match->is_asynchronous) node->has_asynchronous_writes = true;
+
+  std::optional<CallData> call_data;
+  if (match && !match->is_asynchronous) {
+    QFS_CO_ASSIGN_OR_RETURN(call_data, co_await read_call_data(context.caller_inspector, call,
+                                                               transfer, !is_overwrite, position));
+  }
+  if (call_data) {
+    write.data = call_data->data;
+    split.end_offset = transfer.offset + call_data->remaining_length;
+    if (split.next_offset < split.end_offset) {
+      if (context.is_stopping)
+        co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+      context.open_files.at(write.open_handle).split_writes[call.thread_id] = split;
+    }
+  } else {
+    write.data =
+        co_await gather_requests(request, *node->write_sequencer, *ticket, transfer, match, group);
+  }
+  QFS_CO_RETURN_IF_ERROR(match);
+  const uint64_t end_offset = transfer.offset + write.data.size();
+  write.data = write.data.get_slice(split.written_offset - transfer.offset,
+                                    end_offset - split.written_offset);
+  // The kernel's offset of an append is the size that it last saw, so the partition assigns it.
+  write.offset = is_overwrite ? split.written_offset : kAppendOffset;
+  if (!is_overwrite) write.kernel_offset = split.written_offset;
+  if (match->kind == WriteKind::kAmbiguous) {
+    write.offset = split.written_offset | kEndOfFileOffsetFlag;
+    write.may_be_buffered = false;
+  }
+  // An append holds its ticket across the attempts.
+  if (is_overwrite) {
+    ticket.reset();
+    // The thread waits for a write that extends the file, so its earlier append has no more parts.
+    if (!transfer.may_be_within_size && last_append && last_append->thread_id == call.thread_id) {
+      last_append.reset();
+    }
+  } else {
+    const bool follows_failed_part = follows_append && last_append &&
+                                     !last_append->allows_next_part && !call.is_synchronous_write();
+    uint64_t call_end_offset = end_offset;
+    if (call_data) {
+      call_end_offset = split.end_offset;
+    } else if (match->call_length) {
+      call_end_offset = transfer.offset + *match->call_length;
+    } else if (match->kind == WriteKind::kAmbiguous && transfer.may_be_within_size) {
+      call_end_offset = transfer.get_end_offset() + transfer.later_length;
+    } else if (may_have_next_part(transfer, UIO_MAXIOV)) {
+      call_end_offset = UINT64_MAX;
+    }
+    last_append = {.thread_id = call.thread_id,
+                   .end_offset = end_offset,
+                   .call_end_offset = call_end_offset,
+                   .is_ambiguous = match->kind == WriteKind::kAmbiguous};
+    if (follows_failed_part) {
+      co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
+    }
+  }
+  std::optional<PageAccessQueue::Access> change(
+      std::in_place, node->page_accesses, PageAccessQueue::Kind::kLocalChange,
+      Range{split.written_offset, is_overwrite ? end_offset : UINT64_MAX});
+  Result<void> result = co_await invalidate_pages(context, *node, *change);
+  if (result) result = co_await request.run_attempts<write_atomically>(std::move(write));
+  change.reset();
+  // A failed synchronous call has no further parts, so a write at its end offset is a new call.
+  if (!is_overwrite && last_append)
+    last_append->allows_next_part = result || call.is_synchronous_write();
+  if (result) split.written_offset = end_offset;
+  if (has_error(result, ErrorCode::kNotSupported)) {
+    co_await run_with_deadline(update_kernel_size(context, node), start_time + kSizeUpdateTimeout);
+  }
+  co_return result;
+}
+
+// The kernel splits a large call into requests. The first one commits the data of all, so that the
+// call is atomic. Returns how many bytes of this request are written.
+Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write, int file_flags) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
+  const std::shared_ptr<WriteSequencer> sequencer = node->write_sequencer;
+  const pid_t thread_id = request.get_caller().pid;
+  const PossibleSizes& sizes = node->kernel_attributes.get_possible_sizes();
+  const TransferRequest transfer{
+      .inode_id = node->handle.inode_id,
+      .offset = write.offset,
+      .file_flags = file_flags,
+      .data = write.data,
+      .is_at_possible_size = sizes.has_size(write.offset),
+      .may_be_within_size = write.offset + write.data.size() <= sizes.get_max_size()};
+  std::optional<WriteSequencer::Ticket> ticket(
+      std::in_place, *sequencer, WriteSequencer::Entry{thread_id, write.open_handle, transfer});
+  // The kernel waits for every write that extends the file.
+  const bool is_waiting = !transfer.may_be_within_size;
+  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id, is_waiting);
+  if (const std::shared_ptr<WriteSequencer::Group> group = co_await ticket->wait_until_first()) {
+    co_await group->finished.wait();
+    QFS_CO_RETURN_IF_ERROR(group->get_result());
+    co_return write.data.size();
+  }
+
+  OpenFile::SplitWrite split =
+      take_split_write(context.open_files.at(write.open_handle), call, write.offset);
+  split.next_offset = transfer.get_end_offset();
+  if (split.written_offset < split.next_offset) {
+    const auto group = std::make_shared<WriteSequencer::Group>();
+    const absl::Cleanup finish_group = [&] {
+      group->finished.set();
+      context.open_files.at(write.open_handle).split_writes.erase(thread_id);
+    };
+    group->result = co_await write_call(request, write, transfer, ticket, split, group);
+    if (const Result<void> result = group->get_result(); !result) {
+      if (split.written_offset == write.offset) co_return Failure(result.error());
+      context.failed_write_log.record_failure(request.get_origin(), result.error());
+      co_return split.written_offset - write.offset;
+    }
+  }
+  if (split.next_offset < split.end_offset) {
+    // The kernel would return a short count for a call that is committed.
+    if (!context.session.is_receiving()) {
+      co_return make_error(ErrorCode::kOutcomeUnknown, "the mount stopped during a split write");
+    }
+    context.open_files.at(write.open_handle).split_writes[thread_id] = split;
+  }
+  co_return write.data.size();
+}
+
+// `write.offset` is the offset in the request, also for an append.
+KernelRequest::Handler reply_to_write(KernelRequest& request, const WriteArguments& write,
+                                      size_t length) {
+  MountContext& context = request.get_context();
+  if (length > 0) {
+    co_await context.attribute_refresher.record_write(
+        *context.open_files.at(write.open_handle).node, write.offset + length);
+  }
+  fuse_reply_write(request.get_raw_request(), length);
+  co_return Result<void>{};
+}
+
+KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments write,
+                                       int file_flags) {
+  QFS_CO_ASSIGN_OR_RETURN(const size_t length, co_await write_request(request, write, file_flags));
+  co_return co_await reply_to_write(request, write, length);
+}
+
+void record_page_write_error(MountContext& context, const MountNode& node, const Error& error) {
+  for (auto& [open_handle, file] : context.open_files) {
+    if (file.node.get() == &node) file.page_write_error = error;
+  }
+}
+
+// The kernel writes the pages of a shared mapping through any handle of the file.
+KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
+  request.set_write_origin(context.open_files.at(write.open_handle).origin);
+  const std::shared_ptr<void> page_write =
+      context.open_file_updater.record_page_write(node->handle);
+  const Range pages{write.offset, write.offset + write.data.size()};
+  const PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageWrite,
+                                       pages);
+  Result<void> result;
+  if (!node->page_accesses.has_cached_pages(pages)) {
+    result = make_error(ErrorCode::kUnavailable, "the pages in [{}, {}) were already invalidated",
+                        pages.begin, pages.end);
+  }
+  co_await wait_for_buffered_writes(*node);
+  for (const Range& range : node->shared_pages.list_ranges_to_write(write.offset, write.data)) {
+    if (!result) break;
+    const Buffer data = write.data.get_slice(range.begin - write.offset, range.end - range.begin);
+    result = co_await context.page_writer.write_pages(
+        node->handle, range.begin, data,
+        context.open_files.at(write.open_handle).process_session_id);
+  }
+  if (!result) {
+    node->shared_pages.record_contents(write.offset, write.data.size());
+    record_page_write_error(context, *node, result.error());
+    co_return Failure(result.error());
+  }
+  node->shared_pages.record_page_write(write.offset, write.data);
+  fuse_reply_write(request.get_raw_request(), write.data.size());
+  co_return Result<void>{};
+}
+
+void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t length, off_t offset,
+                  fuse_file_info* file) {
+  const bool clears_set_id_bits = KernelSession::get_write_flags(data) & FUSE_WRITE_KILL_SUIDGID;
+  WriteArguments write{
+      .open_handle = file->fh,
+      .offset = static_cast<uint64_t>(offset),
+      .data = KernelSession::get_context(request).session.take_write_data(data, length),
+      .set_id_bits = clears_set_id_bits ? SetIdBits::kClear : SetIdBits::kKeep,
+      .may_be_buffered = (file->flags & (O_DSYNC | O_DIRECT)) == 0};
+  if (file->writepage) return dispatch_request<write_pages>(request, std::move(write));
+  dispatch_request<write_or_append>(request, std::move(write), file->flags);
+}
+
+// After the reply to a copy, the kernel discards the stores to the rest of its first and last page.
+bool shares_page_with_other_bytes(const MountNode& node, Range range) {
+  return range.get_length() > 0 && (range.begin % getpagesize() != 0 ||
+                                    (range.end % getpagesize() != 0 &&
+                                     range.end < node.kernel_attributes.get_expected_size()));
+}
+
+// Only a handle that was opened with O_RDWR can have a writable mapping.
+bool may_have_writable_mapping(const MountContext& context, const MountNode& node) {
+  return std::ranges::any_of(context.open_files, [&](const auto& entry) {
+    return entry.second.node.get() == &node && entry.second.process_session_id;
+  });
+}
+
+// Without this, the kernel would copy in writes of 64 KiB.
+KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t,
+                                              off_t source_offset, fuse_file_info source,
+                                              fuse_ino_t, off_t target_offset,
+                                              fuse_file_info target, size_t length, int) {
+  request.set_write_origin(request.get_context().open_files.at(target.fh).origin);
+  QFS_CO_ASSIGN_OR_RETURN(Buffer data,
+                          co_await read_open_file(request.get_context(), source.fh, source_offset,
+                                                  std::min(length, kMaxCopyBytes)));
+  // The request does not say whether the descriptor or the mount is synchronous.
+  const WriteArguments write{
+      .open_handle = target.fh,
+      .offset = static_cast<uint64_t>(target_offset),
+      .data = std::move(data),
+      .set_id_bits = request.get_caller().uid != 0 ? SetIdBits::kClear : SetIdBits::kKeep,
+      .may_be_buffered = false};
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.open_files.at(target.fh).node;
+  const Range range{write.offset, write.offset + write.data.size()};
+  if (shares_page_with_other_bytes(*node, range)) {
+    if (!may_have_writable_mapping(context, *node)) {
+      node->unaligned_copy_time = context.get_time();
+    } else if (range.get_length() <= kMaxSingleSpliceBytes) {
+      // The kernel then copies with one ordinary write.
+      context.open_files.at(source.fh).is_kernel_copy_source = true;
+      fuse_reply_err(request.get_raw_request(), EXDEV);
+      co_return Result<void>{};
+    } else {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "the range [{}, {}) is not page-aligned, and the target has O_RDWR",
+                           range.begin, range.end);
+    }
+  }
+  request.set_end_offset(range.end);
+  PageAccessQueue::Access change(node->page_accesses, PageAccessQueue::Kind::kLocalChange, range);
+  QFS_CO_RETURN_IF_ERROR(co_await invalidate_pages(context, *node, change));
+  QFS_CO_RETURN_IF_ERROR(co_await write_atomically(request, write));
+  co_return co_await reply_to_write(request, write, write.data.size());
+}
+
+KernelRequest::Handler handle_fsync(KernelRequest& request, fuse_ino_t, int, fuse_file_info file) {
+  const OpenFile open_file = request.get_context().open_files.at(file.fh);
+  // The kernel reports lost pages only once, although they stay lost.
+  if (open_file.page_write_error) co_return Failure(*open_file.page_write_error);
+  const std::shared_ptr<WriteBuffer> buffer =
+      open_file.write_buffer ? open_file.write_buffer : open_file.node->write_buffer.lock();
+  if (buffer) QFS_CO_RETURN_IF_ERROR(co_await buffer->flush_writes());
+  co_return request.reply_success();
+}
+
+KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_id, int flags,
+                                        off_t offset, off_t length, fuse_file_info) {
+  constexpr int kClearingFlags = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((flags & ~(FALLOC_FL_KEEP_SIZE | kClearingFlags)) != 0) {
+    co_return make_error(ErrorCode::kNotSupported, "unsupported fallocate mode {:#x}", flags);
+  }
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  std::optional<PageAccessQueue::Access> change;
+  if ((flags & kClearingFlags) != 0) {
+    change.emplace(node->page_accesses, PageAccessQueue::Kind::kLocalChange,
+                   Range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)});
+    QFS_CO_RETURN_IF_ERROR(co_await invalidate_pages(context, *node, *change));
+  }
+  co_await wait_for_buffered_writes(*node);
+  request.set_end_offset(offset + length);
+  const auto result =
+      co_await context.client.allocate_range(node->handle, offset, length,
+                                             {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
+                                              .clears_range = (flags & kClearingFlags) != 0,
+                                              .clears_set_id_bits = request.get_caller().uid != 0});
+  QFS_CO_RETURN_IF_ERROR(result);
+  change.reset();
+  if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {
+    co_await context.attribute_refresher.record_write(*node, offset + length);
+  }
+  co_return request.reply_success();
+}
+
+}  // namespace
+
+Task<void> wait_for_buffered_writes(const MountNode& node) {
+  if (const std::shared_ptr<WriteBuffer> buffer = node.write_buffer.lock()) {
+    co_await buffer->wait_for_writes();
+  }
+}
+
+void register_io_operations(fuse_lowlevel_ops& operations) {
+  operations.read = dispatch_request<handle_read>;
+  operations.write = handle_write;
+  operations.copy_file_range = dispatch_request<handle_copy_file_range>;
+  operations.fsync = dispatch_request<handle_fsync>;
+  operations.fallocate = dispatch_request<handle_fallocate>;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,233 @@
+// Requests that open, create and close regular files.
+#include <fcntl.h>
+
+#include "fuse/mount_context.h"
+#include "fuse/nodes/attribute_replies.h"
+
+namespace quorumfs {
+namespace {
+
+// Bounds the repetitions of a create while other clients create and remove the same name.
+constexpr int kMaxCreateAttemptCount = 100;
+
+bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
+
+// Sets the fields of `file` for the reply that the caller sends next.
+void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode>& node,
+                   fuse_file_info& file, std::shared_ptr<void> watch) {
+  MountContext& context = request.get_context();
+  const RequestOrigin origin{node->handle.inode_id, request.get_caller().uid,
+                             request.get_caller().pid};
+  OpenFile open_file{.node = node, .origin = origin, .watch = std::move(watch)};
+  if ((file.flags & O_ACCMODE) == O_RDWR) {
+    open_file.process_session_id = get_process_session_id(request.get_caller().pid);
+  }
+  if (is_readable(file.flags)) {
+    open_file.claim = context.client.claim_file(node->handle);
+  }
+  if (is_writable(file.flags)) {
+    ++node->writer_count;
+    context.client.prepare_for_writes();
+  }
+  if (is_writable(file.flags) && (context.options.is_writeback || node->is_buffered) &&
+      (file.flags & (O_DSYNC | O_DIRECT)) == 0) {
+    open_file.write_buffer = node->write_buffer.lock();
+    // A failure is final only for the handles that were open when it happened.
+    if (!open_file.write_buffer || open_file.write_buffer->has_failed()) {
+      node->write_buffer = open_file.write_buffer = std::make_shared<WriteBuffer>(
+          context.client, context.options, context.write_buffer_memory, node->handle,
+          [&context, origin](const Error& error) {
+            context.failed_write_log.record_failure(origin, error);
+          });
+    }
+  }
+  if (node->open_count++ == 0) node->write_sequencer = std::make_shared<WriteSequencer>();
+  node->recent_lookup.reset();
+  // The page cache would split writes and serve reads without validation.
+  file.direct_io = 1;
+  file.fh = context.next_open_handle++;
+  context.open_files[file.fh] = std::move(open_file);
+  context.session.get_clone().set_open_file_count(context.open_files.size());
+  context.session.allow_parallel_writes_in_next_reply();
+}
+
+void remove_open_file(MountContext& context, uint64_t open_handle) {
+  const std::shared_ptr<MountNode> node = context.open_files.extract(open_handle).mapped().node;
+  context.session.get_clone().set_open_file_count(context.open_files.size());
+  if (--node->open_count > 0) return;
+  context.client.close_file(node->handle);
+  node->creator_thread_id.reset();
+  node->truncation_filter = {};
+  node->write_sequencer.reset();
+  node->last_append.reset();
+}
+
+Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle handle) {
+  MountContext& context = request.get_context();
+  if (const std::shared_ptr<MountNode> node = context.nodes.find_node(handle)) {
+    // Only the kernel can order a truncation with its page writes, so it must open the file again.
+    if (node->open_count > 0) {
+      co_return make_error(ErrorCode::kFileGone, "an open file appeared after the lookup");
+    }
+    co_await wait_for_buffered_writes(*node);
+  }
+  const AttributeChanges changes{.size = 0, .clears_set_id_bits = request.get_caller().uid != 0};
+  Result<FileAttributes> truncated = co_await context.client.set_attributes(handle, changes);
+  if (!has_error(truncated, ErrorCode::kFileGone)) co_return truncated;
+  co_return make_error(ErrorCode::kNotFound, "the file was removed before its truncation");
+}
+
+// The kernel has just fetched the attributes, and follows O_TRUNC with a setattr.
+KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
+                                   fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  // The kernel's inode of an alias has its own size and pages. The next lookup gives the node's id.
+  if (node_id != node->node_id) {
+    co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
+  }
+  file.keep_cache = co_await context.open_file_updater.verify_cached_pages(*node);
+  std::shared_ptr<void> watch;
+  if (is_readable(file.flags)) {
+    FileAttributes attributes = node->kernel_attributes.get_latest();
+    watch = co_await context.open_file_updater.watch_file(attributes);
+    // The watch does not report the changes that a lookup has recorded since the getattr.
+    QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
+  }
+  // The caller of a copy holds the inode's lock until the kernel has discarded its pages.
+  while ((file.flags & O_ACCMODE) == O_RDWR && node->unaligned_copy_time) {
+    const TimePoint copy_time = *node->unaligned_copy_time;
+    co_await context.attribute_refresher.wait_for_inode_lock(node, copy_time);
+    if (node->unaligned_copy_time == copy_time) node->unaligned_copy_time.reset();
+  }
+  add_open_file(request, node, file, std::move(watch));
+  fuse_reply_open(request.get_raw_request(), &file);
+  co_return Result<void>{};
+}
+
+// Supplementary groups are unknown here, so this may refuse what the kernel would permit.
+bool is_open_certainly_permitted(const fuse_ctx& caller, const FileAttributes& file, int flags) {
+  if (caller.uid == 0) return true;
+  uint32_t granted_bits = file.mode >> 3;
+  if (caller.uid == file.uid) {
+    granted_bits = file.mode >> 6;
+  } else if (caller.gid != file.gid) {
+    granted_bits &= file.mode;
+  }
+  const uint32_t required_bits =
+      (is_readable(flags) ? S_IROTH : 0) | (is_writable(flags) || (flags & O_TRUNC) ? S_IWOTH : 0);
+  return (granted_bits & required_bits) == required_bits;
+}
+
+// Opens a file that another client created after the kernel's lookup. The kernel checks no
+// permissions on the result of a create; kFileGone makes it resolve the path again, and check them.
+Task<Result<FileAttributes>> open_existing_file(KernelRequest& request, InodeId directory_id,
+                                                const std::string& name, int flags) {
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
+                          co_await request.get_context().client.look_up_entry(directory_id, name));
+  if (!file.is_regular_file() || !is_open_certainly_permitted(request.get_caller(), file, flags)) {
+    co_return make_error(ErrorCode::kFileGone, "the entry appeared after its lookup");
+  }
+  if ((flags & O_TRUNC) == 0) co_return file;
+  co_return co_await truncate_on_open(request, file.handle);
+}
+
+Task<Result<FileAttributes>> create_or_open_file(KernelRequest& request, InodeId directory_id,
+                                                 const std::string& name, mode_t mode, int flags) {
+  for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
+    Result<FileAttributes> file = co_await request.get_context().client.create_file(
+        directory_id, name, CreateMode::kExclusive, make_inode_template(request, mode));
+    if (!has_error(file, ErrorCode::kAlreadyExists) || (flags & O_EXCL)) co_return file;
+    file = co_await open_existing_file(request, directory_id, name, flags);
+    if (!has_error(file, ErrorCode::kNotFound)) co_return file;
+  }
+  co_return make_error(ErrorCode::kFileGone, "the entry changed in each of {} attempts",
+                       kMaxCreateAttemptCount);
+}
+
+KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, std::string name,
+                                     mode_t mode, fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const TimePoint request_time = context.get_time();
+  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
+                          co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
+                                                       name, mode, file.flags));
+  std::shared_ptr<void> watch;
+  if (is_readable(file.flags)) {
+    watch = co_await context.open_file_updater.watch_file(attributes);
+  }
+  const fuse_entry_param entry =
+      make_created_entry(request, {parent, name}, attributes, request_time);
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(entry.ino);
+  // An update may otherwise reach the kernel before the creator applies this reply.
+  if (watch) prepare_unconditional_reply(request, *node);
+  add_open_file(request, node, file, std::move(watch));
+  node->creator_thread_id = request.get_caller().pid;
+  fuse_reply_create(request.get_raw_request(), &entry, &file);
+  co_return Result<void>{};
+}
+
+// Sent on every close(2), which releases the process's fcntl locks on the file.
+KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const OpenFile open_file = context.open_files.at(file.fh);
+  const PendingUnlocks::Unlock unlock(context.pending_unlocks, open_file.node->handle.inode_id,
+                                      file.lock_owner);
+  Result<void> result;
+  if (open_file.write_buffer) result = co_await open_file.write_buffer->flush_writes();
+  co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
+  QFS_CO_RETURN_IF_ERROR(std::move(result));
+  co_return request.reply_success();
+}
+
+// Sent after the last close, which releases flock and open file description locks.
+KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const OpenFile open_file = context.open_files.at(file.fh);
+  remove_open_file(context, file.fh);
+  if (is_writable(file.flags)) {
+    if (--open_file.node->writer_count == 0) {
+      open_file.node->shared_pages.record_contents(0, UINT64_MAX);
+      context.writable_mapping_node_ids.erase(open_file.node->node_id);
+    }
+    context.last_mutation_time = context.get_time();
+  }
+  std::list<PendingUnlocks::Unlock> unlocks;
+  for (const auto& [key, open_handle] : open_file.node->lock_owners) {
+    if (open_handle != file.fh) continue;
+    unlocks.emplace_back(context.pending_unlocks, open_file.node->handle.inode_id, key.first);
+  }
+  if (open_file.write_buffer || !unlocks.empty())
+    co_await wait_for_buffered_writes(*open_file.node);
+  const auto lock_owners = open_file.node->lock_owners;
+  for (const auto& [key, open_handle] : lock_owners) {
+    if (open_handle != file.fh) continue;
+    co_await release_owner_locks(context, *open_file.node, key.first, key.second);
+  }
+  co_return request.reply_success();
+}
+
+void dispatch_open(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file) {
+  if (KernelSession::get_context(request).attribute_refresher.answer_own_request(request, ""))
+    return;
+  dispatch_request<handle_open>(request, node_id, file);
+}
+
+template <auto kHandler>
+void dispatch_close(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file) {
+  if (file->fh != AttributeRefresher::kOwnOpenHandle)
+    return dispatch_request<kHandler>(request, node_id, file);
+  fuse_reply_err(request, 0);
+}
+
+}  // namespace
+
+void register_open_operations(fuse_lowlevel_ops& operations) {
+  operations.open = dispatch_open;
+  operations.create = dispatch_request<handle_create>;
+  operations.flush = dispatch_close<handle_flush>;
+  operations.release = dispatch_close<handle_release>;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,234 @@
+#include "fuse/pages/open_file_updater.h"
+
+#include "client/file_watcher.h"
+#include "fuse/nodes/attribute_replies.h"
+#include "fuse/nodes/link_removal.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kResizePollInterval = 20ms;
+constexpr Duration kRetryDelay = 200ms;
+
+bool has_pending_resize(MountContext& context, InodeId inode_id, uint64_t min_end_offset) {
+  return std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
+    return link.request->may_resize_file(inode_id, min_end_offset);
+  });
+}
+
+}  // namespace
+
+struct OpenFileUpdater::FileState {
+  // As of the last update. The kernel's pages include `attributes.version`.
+  FileAttributes attributes;
+  bool is_open = true;
+  // run_updates() is running while these differ.
+  uint64_t change_count = 0;
+  uint64_t applied_count = 0;
+  // Of the changes that no update has started to apply.
+  RangeSet changed_ranges;
+  // The last update dropped only notified ranges, so the pages can be older than `attributes`.
+  bool is_partially_updated = false;
+  // Alive while a page write is in progress.
+  std::weak_ptr<void> page_write;
+  WaitQueue progressed;
+};
+
+class OpenFileUpdater::Watch final : public FileWatcher::Observer {
+ public:
+  Watch(OpenFileUpdater& updater, const FileAttributes& attributes)
+      : updater_(updater), file_(std::make_shared<FileState>(attributes)) {}
+  Watch(const Watch&) = delete;
+  ~Watch() override {
+    file_->is_open = false;
+    file_->progressed.notify_all();
+    updater_.watches_.erase(file_->attributes.handle);
+  }
+
+  FileState& get_file() { return *file_; }
+
+  Task<void> handle_registration(const proto::WatchedFileState& state) override {
+    if (state.has_write_lease() || file_->is_partially_updated ||
+        state.version() != file_->attributes.version ||
+        state.ctime_ns() != file_->attributes.ctime_ns) {
+      updater_.record_change(file_);
+    }
+    return wait_for_update(updater_.context_, file_,
+                           std::make_shared<uint64_t>(file_->change_count), 0);
+  }
+
+  Task<void> handle_change(const proto::WatchNotification& notification) override {
+    const std::shared_ptr<MountNode> node =
+        updater_.context_.nodes.find_node(file_->attributes.handle);
+    updater_.record_change(file_, {notification.begin_offset(), notification.end_offset()});
+    const auto change_count = std::make_shared<uint64_t>(file_->change_count);
+    if (notification.is_truncation() && node && node->writer_count > 0) {
+      *change_count = UINT64_MAX;
+      updater_.tasks_.spawn(updater_.record_change_after_writes(file_, node, change_count));
+    }
+    return wait_for_update(updater_.context_, file_, change_count, notification.end_offset());
+  }
+
+ private:
+  static Task<void> wait_for_update(MountContext& context, std::shared_ptr<FileState> file,
+                                    std::shared_ptr<const uint64_t> change_count,
+                                    uint64_t end_offset) {
+    const auto may_acknowledge = [&] {
+      return file->applied_count >= *change_count || !file->is_open;
+    };
+    while (!co_await file->progressed.wait_until(may_acknowledge,
+                                                 context.get_time() + kResizePollInterval)) {
+      // The kernel ignores the update until that request ends, which may wait for the other mount.
+      // So one of the two must not wait: the one whose request extends the file at least as far.
+      if (has_pending_resize(context, file->attributes.handle.inode_id, end_offset)) co_return;
+      // The update writes the dirty pages, and that write may wait for the other mount too.
+      if (!file->page_write.expired()) co_return;
+      // A new size needs the lock of the last page, whose read may wait for this mount's write.
+      const std::shared_ptr<MountNode> node = context.nodes.find_node(file->attributes.handle);
+      if (node && node->page_accesses.has_waiting_page_read()) co_return;
+    }
+  }
+
+  OpenFileUpdater& updater_;
+  const std::shared_ptr<FileState> file_;
+};
+
+OpenFileUpdater::OpenFileUpdater(MountContext& context)
+    : context_(context),
+      watcher_(std::make_unique<FileWatcher>(context.client.get_rpc_client(),
+                                             context.client.get_metadata_session())),
+      tasks_(context.client.get_runtime()) {}
+
+// The watches refer to this object.
+OpenFileUpdater::~OpenFileUpdater() {
+  for (auto& [open_handle, file] : context_.open_files) file.watch.reset();
+}
+
+Task<std::shared_ptr<void>> OpenFileUpdater::watch_file(FileAttributes& attributes) {
+  std::shared_ptr<Watch> watch = watches_[attributes.handle].lock();
+  if (!watch) watches_[attributes.handle] = watch = std::make_shared<Watch>(*this, attributes);
+  co_await watcher_->watch_file(attributes.handle, watch);
+  const FileAttributes& updated = watch->get_file().attributes;
+  if (std::tie(updated.version, updated.ctime_ns) >
+      std::tie(attributes.version, attributes.ctime_ns))
+    attributes = updated;
+  co_return watch;
+}
+
+bool OpenFileUpdater::should_keep_pages(const MountNode& node) const {
+  if (!node.may_have_cached_pages || node.writer_count == 0) return false;
+  const auto watch = watches_.find(node.handle);
+  if (watch == watches_.end()) return false;
+  const FileState& file = watch->second.lock()->get_file();
+  return file.applied_count == file.change_count &&
+         node.kernel_attributes.is_confirmed(node.kernel_attributes.get_change_count());
+}
+
+Task<bool> OpenFileUpdater::verify_cached_pages(const MountNode& node) {
+  if (!should_keep_pages(node)) co_return false;
+  const std::shared_ptr<Watch> watch = watches_.at(node.handle).lock();
+  // A former leader can answer too, and lack this version.
+  const uint64_t known_version = node.kernel_attributes.get_latest().version;
+  const Result<proto::WatchedFileState> state = co_await watcher_->fetch_file_state(node.handle);
+  const bool is_current = state && !state->has_write_lease() && state->version() >= known_version;
+  co_return is_current && state->last_remote_version() <= watch->get_file().attributes.version;
+}
+
+Task<void> OpenFileUpdater::update_after_append(const MountNode& node, uint64_t version,
+                                                Deadline deadline) {
+  const auto found = watches_.find(node.handle);
+  if (found == watches_.end()) co_return;
+  const std::shared_ptr<Watch> watch = found->second.lock();
+  if (watch->get_file().attributes.version >= version) co_return;
+  TaskScope scope(context_.client.get_runtime());
+  proto::WatchNotification notification;
+  notification.set_end_offset(UINT64_MAX);
+  scope.spawn(watch->handle_change(notification));
+  co_await scope.join(deadline);
+}
+
+std::shared_ptr<void> OpenFileUpdater::record_page_write(FileHandle handle) {
+  const auto watch = watches_.find(handle);
+  if (watch == watches_.end()) return nullptr;
+  FileState& file = watch->second.lock()->get_file();
+  std::shared_ptr<void> page_write = file.page_write.lock();
+  if (!page_write) file.page_write = page_write = std::make_shared<bool>();
+  return page_write;
+}
+
+void OpenFileUpdater::record_change(const std::shared_ptr<FileState>& file, Range range) {
+  if (file->change_count == file->applied_count) tasks_.spawn(run_updates(file));
+  ++file->change_count;
+  file->changed_ranges.add(range);
+  file->progressed.notify_all();
+}
+
+// A write that was committed before a truncation raises the kernel's size whenever its caller next
+// runs. The wait is not part of an update, because the write can wait for another mount, and that
+// mount's write for an update.
+Task<void> OpenFileUpdater::record_change_after_writes(std::shared_ptr<FileState> file,
+                                                       std::shared_ptr<MountNode> node,
+                                                       std::shared_ptr<uint64_t> change_count) {
+  co_await context_.attribute_refresher.wait_for_inode_lock(node, context_.get_time());
+  node->kernel_attributes.record_change();
+  record_change(file);
+  *change_count = file->change_count;
+}
+
+Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
+  Runtime& runtime = context_.client.get_runtime();
+  while (file->applied_count < file->change_count) {
+    if (!file->is_open || context_.is_stopping) co_return;
+    const uint64_t change_count = file->change_count;
+    const RangeSet changed_ranges = std::exchange(file->changed_ranges, {});
+    if (is_transient_failure(co_await update_kernel(*file, changed_ranges))) {
+      file->changed_ranges.add(changed_ranges);
+      co_await runtime.sleep_for(runtime.add_jitter(kRetryDelay));
+      continue;
+    }
+    file->applied_count = change_count;
+    file->progressed.notify_all();
+  }
+}
+
+Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet changed_ranges) {
+  const FileHandle handle = file.attributes.handle;
+  std::shared_ptr<MountNode> node = context_.nodes.find_node(handle);
+  // Two mounts must not wait for each other's buffered writes. The result may lack those, so it
+  // counts as requested before them.
+  const std::shared_ptr<WriteBuffer> buffer = node ? node->write_buffer.lock() : nullptr;
+  const TimePoint request_time = buffer && !buffer->is_empty() ? TimePoint() : context_.get_time();
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await context_.client.get_attributes(handle));
+  node = context_.nodes.find_node(handle);
+  if (!node) {
+    // The reply to the creation passes them to the kernel.
+    file.attributes = attributes;
+    co_return Result<void>{};
+  }
+  if (!file.is_open) co_return Result<void>{};
+  co_await wait_for_link_removal(context_, *node, attributes);
+  record_attributes(context_, *node, attributes, request_time);
+  AttributeRefresher& refresher = context_.attribute_refresher;
+  if (changed_ranges.contains({0, UINT64_MAX})) {
+    if (node->may_have_cached_pages &&
+        (file.is_partially_updated || attributes.version != file.attributes.version)) {
+      // Without an open, each dirty page would be a separate commit.
+      QFS_CO_RETURN_IF_ERROR(co_await refresher.discard_cached_pages(node, node->writer_count > 0));
+    }
+    file.is_partially_updated = false;
+  } else {
+    file.is_partially_updated = true;
+    for (const Range& range : changed_ranges) {
+      PageAccessQueue::Access change(node->page_accesses, PageAccessQueue::Kind::kRemoteChange,
+                                     range);
+      QFS_CO_RETURN_IF_ERROR(
+          co_await context_.page_invalidator.invalidate_pages(node->node_id, change));
+    }
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await refresher.refresh_attributes(node));
+  file.attributes = attributes;
+  co_return Result<void>{};
+}
+
+}  // namespace quorumfs

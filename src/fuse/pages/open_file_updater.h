@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fuse/nodes/node_table.h"
+#include "io/runtime/task_scope.h"
+
+namespace quorumfs {
+
+class FileWatcher;
+struct MountContext;
+struct MountNode;
+
+// Passes other clients' changes of the files that are open for reading to the kernel, which answers
+// some reads from its size and pages without a request. See docs/design/file-watches.md.
+class OpenFileUpdater {
+ public:
+  explicit OpenFileUpdater(MountContext& context);
+  ~OpenFileUpdater();
+
+  // Keeps the kernel current while the result exists. `attributes` are the file's latest known
+  // ones, and are replaced by newer ones. The wait for the partition's leader is bounded, and no
+  // failure fails the open.
+  Task<std::shared_ptr<void>> watch_file(FileAttributes& attributes);
+  // Returns whether `node` may have a writable mapping, and no known change by another client. An
+  // open or a new mtime must then not drop its pages, which loses the data of a read(2) into them.
+  bool should_keep_pages(const MountNode& node) const;
+  // The same, but the partition's leader must confirm that the watch has missed no change.
+  Task<bool> verify_cached_pages(const MountNode& node);
+  // For an append that was committed as `version` beyond the kernel's size, because of changes that
+  // can precede the watch.
+  Task<void> update_after_append(const MountNode& node, uint64_t version, Deadline deadline);
+  // Keep the result while pages of a mapping are being written.
+  [[nodiscard]] std::shared_ptr<void> record_page_write(FileHandle handle);
+
+ private:
+  struct FileState;
+  class Watch;
+
+  void record_change(const std::shared_ptr<FileState>& file, Range range = {0, UINT64_MAX});
+  // Sets `change_count` to the number of that change.
+  Task<void> record_change_after_writes(std::shared_ptr<FileState> file,
+                                        std::shared_ptr<MountNode> node,
+                                        std::shared_ptr<uint64_t> change_count);
+  Task<void> run_updates(std::shared_ptr<FileState> file);
+  Task<Result<void>> update_kernel(FileState& file, RangeSet changed_ranges);
+
+  MountContext& context_;
+  absl::flat_hash_map<FileHandle, std::weak_ptr<Watch>> watches_;
+  std::unique_ptr<FileWatcher> watcher_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,152 @@
+#include "fuse/writes/write_buffer.h"
+
+#include <bit>
+
+#include "client/overload_retry.h"
+#include "client/transient_error.h"
+#include "common/stripe_geometry.h"
+
+namespace quorumfs {
+namespace {
+
+// Bounds the time that fsync and close wait, and one file's share of the memory.
+constexpr size_t kMaxRunCount = 9;
+// Memory is reserved in steps of at least this, so that tiny writes need few permits.
+constexpr uint64_t kMinReservationBytes = 16 << 10;
+
+}  // namespace
+
+WriteBuffer::WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory,
+                         FileHandle handle, std::function<void(const Error&)> failure_handler)
+    : client_(client),
+      options_(options),
+      memory_(memory),
+      handle_(handle),
+      failure_handler_(std::move(failure_handler)),
+      scope_(client.get_runtime()) {}
+
+void WriteBuffer::Run::append_data(Buffer data) {
+  const size_t old_length = std::exchange(length, length + data.size());
+  if (old_length == 0) {
+    storage = std::move(data);
+    return;
+  }
+  if (length > storage.size()) {
+    const Buffer old_storage = std::exchange(
+        storage, Buffer::allocate(std::min<size_t>(std::bit_ceil(2 * length), kMaxStripeLength)));
+    std::copy_n(old_storage.data(), old_length, storage.get_mutable_data());
+  }
+  std::ranges::copy(data.get_view(), storage.get_mutable_data() + old_length);
+}
+
+Task<Result<bool>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits) {
+  Run* run = nullptr;
+  const auto can_add_write = [&] {
+    run = find_extensible_run(offset, data.size(), set_id_bits);
+    const bool must_drain = lease_hold_ && (lease_hold_->is_release_requested() ||
+                                            offset != runs_.back().get_next_offset());
+    return !must_drain && (run != nullptr || runs_.size() < kMaxRunCount);
+  };
+  co_await progressed_.wait_until(can_add_write);
+  const uint64_t reserved_bytes = std::max(data.size(), kMinReservationBytes);
+  std::optional<Semaphore::Permit> permit;
+  if (run == nullptr || run->length + data.size() > run->reserved_bytes) {
+    permit = co_await memory_.acquire(reserved_bytes);
+    co_await progressed_.wait_until(can_add_write);
+  }
+  if (error_) co_return Failure(*error_);
+  if (runs_.empty()) {
+    lease_hold_ = client_.hold_write_lease(handle_, offset);
+    if (!lease_hold_ && !options_.is_writeback) co_return false;
+    scope_.spawn(commit_runs());
+  }
+  if (run == nullptr) run = &runs_.emplace_back(client_.get_runtime(), offset, set_id_bits);
+  if (permit) {
+    run->permits.push_back(std::move(*permit));
+    run->reserved_bytes += reserved_bytes;
+  }
+  run->append_data(std::move(data));
+  start_pipelined_attempts();
+  co_return true;
+}
+
+Task<void> WriteBuffer::wait_for_writes() {
+  const uint64_t run_count = committed_run_count_ + runs_.size();
+  co_await progressed_.wait_until([&] { return error_ || committed_run_count_ >= run_count; });
+}
+
+Task<Result<void>> WriteBuffer::flush_writes() {
+  const Deadline deadline = options_.get_retry_deadline(client_.get_runtime().get_time());
+  for (Run& run : runs_) run.flush_deadline = std::min(run.flush_deadline, deadline);
+  co_await wait_for_writes();
+  if (error_) co_return Failure(*error_);
+  co_return Result<void>{};
+}
+
+WriteBuffer::Run* WriteBuffer::find_extensible_run(uint64_t offset, size_t size,
+                                                   SetIdBits set_id_bits) {
+  if (runs_.empty()) return nullptr;
+  Run& run = runs_.back();
+  const bool is_extensible = !run.is_sealed && offset == run.get_next_offset() &&
+                             set_id_bits == run.set_id_bits &&
+                             run.length + size <= sizer_.get_part_length();
+  return is_extensible ? &run : nullptr;
+}
+
+void WriteBuffer::start_pipelined_attempts() {
+  // Otherwise a stripe that is stored ahead could reach its deadline before its predecessor ends.
+  if (!sizer_.is_link_fast()) return;
+  for (Run& run : runs_) {
+    const bool may_grow = &run == &runs_.back() && run.length < kMaxStripeLength;
+    if (&run == &runs_.front() || run.is_sealed || may_grow) continue;
+    run.pipelined_attempt.spawn(
+        detail::store_result(write_run(run, &run.predecessor_committed), run.pipelined_result));
+  }
+}
+
+Task<Result<WriteResult>> WriteBuffer::write_run(Run& run, Event* commit_gate) {
+  run.is_sealed = true;
+  return sizer_.measure_write(
+      run.length, client_.write_file(handle_, run.offset, run.storage.get_slice(0, run.length),
+                                     run.set_id_bits, commit_gate));
+}
+
+Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {
+  Runtime& runtime = client_.get_runtime();
+  if (runtime.get_time() >= run.flush_deadline) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the buffered writes were not committed within {} s of fsync or close",
+                         kWriteRetryTimeout / 1s);
+  }
+  const Deadline retry_deadline = options_.get_retry_deadline(runtime.get_time());
+  const auto should_retry = [&](const Error& error) {
+    return is_definite_refusal(error) &&
+           runtime.get_time() < std::min(retry_deadline, run.flush_deadline);
+  };
+  if (run.is_sealed) {
+    run.predecessor_committed.set();
+    co_await run.pipelined_attempt.join();
+    const Result<WriteResult>& result = *run.pipelined_result;
+    if (result || !should_retry(result.error())) co_return result;
+  }
+  co_return co_await retry_operation(
+      runtime, [&] { return write_run(run, nullptr); }, should_retry);
+}
+
+Task<void> WriteBuffer::commit_runs() {
+  while (!runs_.empty()) {
+    start_pipelined_attempts();
+    const Result<WriteResult> result = co_await commit_run(runs_.front());
+    runs_.pop_front();
+    if (!result) {
+      error_ = result.error();
+      runs_.clear();
+      failure_handler_(*error_);
+    }
+    ++committed_run_count_;
+    progressed_.notify_all();
+  }
+  lease_hold_.reset();
+}
+
+}  // namespace quorumfs

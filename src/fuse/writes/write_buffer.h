@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <optional>
+
+#include "client/client.h"
+#include "fuse/mount_options.h"
+#include "fuse/writes/write_sizer.h"
+#include "io/runtime/task_scope.h"
+
+namespace quorumfs {
+
+// The unacknowledged writes of one file. They are committed in order, one
+// commit at a time; adjacent writes that arrive meanwhile share the next, and the stripes of later
+// commits are stored ahead. A commit that was not applied is repeated until
+// MountOptions::get_retry_deadline(). After that, the first failure drops the rest and is final.
+//
+// Appends hold the file's write lease until they are written, so other clients see them. Only with
+// -o writeback does it accept writes that no lease covers.
+class WriteBuffer {
+ public:
+  // `memory` has one unit per byte that the mount's buffers may hold.
+  WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory, FileHandle handle,
+              std::function<void(const Error&)> failure_handler);
+
+  // Waits while the limits on memory are reached, or while a held lease cannot cover the write.
+  // Returns false if the caller must write the data itself. Errors: that of an earlier write.
+  Task<Result<bool>> add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits);
+  // Waits until the writes added so far are acknowledged or have failed.
+  Task<void> wait_for_writes();
+  // The same, but all of those writes share one retry deadline, which bounds the wait.
+  // Errors: that of the first write that failed.
+  Task<Result<void>> flush_writes();
+  bool is_empty() const { return runs_.empty(); }
+  bool has_failed() const { return error_.has_value(); }
+  WriteSizer& get_sizer() { return sizer_; }
+
+ private:
+  // Adjacent writes, or successive appends.
+  struct Run {
+    Run(Runtime& runtime, uint64_t first_offset, SetIdBits bits)
+        : offset(first_offset), set_id_bits(bits), pipelined_attempt(runtime) {}
+
+    uint64_t get_next_offset() const { return offset == kAppendOffset ? offset : offset + length; }
+    void append_data(Buffer data);
+
+    const uint64_t offset;
+    const SetIdBits set_id_bits;
+    // The data is its first `length` bytes.
+    Buffer storage;
+    size_t length = 0;
+    std::vector<Semaphore::Permit> permits;
+    uint64_t reserved_bytes = 0;
+    Deadline flush_deadline = kNoDeadline;
+    // The data is final, because an attempt has started.
+    bool is_sealed = false;
+    Event predecessor_committed;
+    std::optional<Result<WriteResult>> pipelined_result;
+    TaskScope pipelined_attempt;
+  };
+
+  Run* find_extensible_run(uint64_t offset, size_t size, SetIdBits set_id_bits);
+  void start_pipelined_attempts();
+  Task<Result<WriteResult>> write_run(Run& run, Event* commit_gate);
+  Task<Result<WriteResult>> commit_run(Run& run);
+  Task<void> commit_runs();
+
+  Client& client_;
+  const MountOptions& options_;
+  Semaphore& memory_;
+  const FileHandle handle_;
+  const std::function<void(const Error&)> failure_handler_;
+  // The first is being committed.
+  std::list<Run> runs_;
+  // If present, it covers all of `runs_`.
+  std::unique_ptr<WriteLeaseHold> lease_hold_;
+  WriteSizer sizer_{client_.get_runtime()};
+  uint64_t committed_run_count_ = 0;
+  std::optional<Error> error_;
+  WaitQueue progressed_;
+  TaskScope scope_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <algorithm>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "common/stripe_geometry.h"
+#include "fuse/caller/request_matching.h"
+#include "io/runtime/sync.h"
+
+namespace quorumfs {
+
+// Orders the write requests that one thread sends to one file. The kernel sends all parts of a
+// large AIO or io_uring write at once. They must be committed together, or at least in that order.
+class WriteSequencer {
+ public:
+  // The requests that one commit covers.
+  struct Group {
+    Result<void> get_result() const {
+      if (result) return *result;
+      return make_error(ErrorCode::kOutcomeUnknown, "the first request of the write was cancelled");
+    }
+
+    std::optional<Result<void>> result;
+    Event finished;
+  };
+
+  struct Entry {
+    pid_t thread_id = 0;
+    uint64_t open_handle = 0;
+    TransferRequest write;
+    // Present once the handler of an earlier request commits this one too.
+    std::shared_ptr<Group> group;
+  };
+
+  // A request's position in the order of arrival, until it is destroyed or joins a group.
+  class Ticket {
+   public:
+    Ticket(WriteSequencer& sequencer, Entry entry)
+        : sequencer_(sequencer),
+          entry_(sequencer.entries_.emplace_back(std::make_shared<Entry>(std::move(entry)))) {}
+    Ticket(const Ticket&) = delete;
+    ~Ticket() { sequencer_.remove_entry(entry_); }
+
+    // Returns the request's group once it has one, or null once the thread has no earlier ticket.
+    Task<std::shared_ptr<Group>> wait_until_first() {
+      co_await sequencer_.ticket_removed_.wait_until([this] {
+        return entry_->group || *std::ranges::find(sequencer_.entries_, entry_->thread_id,
+                                                   &Entry::thread_id) == entry_;
+      });
+      co_return entry_->group;
+    }
+
+    // Returns the bytes of the thread's other requests.
+    uint64_t get_later_length() const {
+      uint64_t length = 0;
+      for (const std::shared_ptr<Entry>& entry : sequencer_.entries_) {
+        if (entry != entry_ && entry->thread_id == entry_->thread_id)
+          length += entry->write.data.size();
+      }
+      return length;
+    }
+
+    // Returns the thread's later requests that continue this one, up to kMaxWriteLength in all.
+    std::vector<std::shared_ptr<Entry>> find_adjacent_entries() const {
+      std::vector<std::shared_ptr<Entry>> entries;
+      uint64_t end_offset = entry_->write.get_end_offset();
+      for (const std::shared_ptr<Entry>& entry : sequencer_.entries_) {
+        if (entry->thread_id == entry_->thread_id && entry->open_handle == entry_->open_handle &&
+            entry->write.file_flags == entry_->write.file_flags &&
+            entry->write.offset == end_offset &&
+            entry->write.get_end_offset() - entry_->write.offset <= kMaxWriteLength) {
+          end_offset = entries.emplace_back(entry)->write.get_end_offset();
+        }
+      }
+      return entries;
+    }
+
+   private:
+    WriteSequencer& sequencer_;
+    const std::shared_ptr<Entry> entry_;
+  };
+
+  void add_to_group(const std::shared_ptr<Entry>& entry, std::shared_ptr<Group> group) {
+    entry->group = std::move(group);
+    remove_entry(entry);
+  }
+
+ private:
+  void remove_entry(const std::shared_ptr<Entry>& entry) {
+    entries_.remove(entry);
+    ticket_removed_.notify_all();
+  }
+
+  std::list<std::shared_ptr<Entry>> entries_;
+  WaitQueue ticket_removed_;
+};
+
+}  // namespace quorumfs

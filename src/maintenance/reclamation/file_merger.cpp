@@ -1,0 +1,120 @@
+#include "maintenance/reclamation/file_merger.h"
+
+#include "maintenance/file_extents.h"
+#include "maintenance/partition_calls.h"
+#include "maintenance/reclamation/compaction_policy.h"
+#include "protocol/metadata_methods.h"
+
+namespace quorumfs {
+
+namespace {
+
+constexpr uint32_t kHintPageLength = 256;
+// Files that appear during a pass would otherwise prolong it without limit.
+constexpr size_t kMaxFilesPerPass = 1 << 18;
+constexpr uint64_t kHotFileExtentCount = 4096;
+// The results of earlier merges just before the hinted range are merged again once they are many.
+constexpr uint64_t kLookBackBytes = 1 << 20;
+
+Task<Result<proto::HintList>> list_file_hints(const LeaderContext& context,
+                                              InodeId start_inode_id) {
+  proto::ListHintsRequest request;
+  request.set_start_inode_id(start_inode_id);
+  request.set_file_limit(kHintPageLength);
+  return query_partition(context.group_client, context.get_partition_id(), kListHints, request);
+}
+
+Task<Result<void>> add_extents(ExtentRewriter& rewriter, InodeId inode_id,
+                               std::vector<FileExtent> extents) {
+  for (const FileExtent& extent : extents) {
+    QFS_CO_RETURN_IF_ERROR(co_await rewriter.add_extent(inode_id, extent));
+  }
+  co_return Result<void>();
+}
+
+Task<Result<void>> merge_file(const LeaderContext& context, ExtentRewriter& rewriter,
+                              const proto::FileHint& hint, bool is_hot) {
+  MergePlanner planner(is_hot);
+  const uint64_t first_offset = hint.begin() - std::min(hint.begin(), kLookBackBytes);
+  for (Range range{first_offset, hint.end()}; range.begin < range.end;) {
+    const Result<proto::ExtentPage> page =
+        co_await read_extent_page(context.group_client, {hint.inode_id(), hint.generation()}, range,
+                                  /*ignores_write_leases=*/true);
+    if (has_error(page, ErrorCode::kFileGone)) co_return Result<void>();
+    if (!page) co_return Failure(page.error());
+    for (const proto::Extent& extent : page->extents()) {
+      // The query may have trimmed it, and then a rewrite would split it.
+      if (first_offset > 0 && extent.file_offset() == first_offset) continue;
+      std::vector<FileExtent> run = planner.add_extent(FileExtent::from_proto(extent));
+      if (run.empty()) continue;
+      QFS_CO_RETURN_IF_ERROR(co_await add_extents(rewriter, hint.inode_id(), std::move(run)));
+    }
+    range.begin = page->end_offset();
+  }
+  co_return co_await add_extents(rewriter, hint.inode_id(), planner.finish_run());
+}
+
+// Clears the hint of each merged file whose small extent count is still that in `merged_counts`.
+Task<Result<void>> clear_unchanged_hints(const LeaderContext& context,
+                                         const std::map<InodeId, uint64_t>& merged_counts) {
+  QFS_CO_ASSIGN_OR_RETURN(const proto::HintList current,
+                          co_await list_file_hints(context, merged_counts.begin()->first));
+  proto::HintList unchanged;
+  for (const proto::FileHint& hint : current.files()) {
+    const auto merged = merged_counts.find(hint.inode_id());
+    if (merged != merged_counts.end() && merged->second == hint.small_extent_count()) {
+      *unchanged.add_files() = hint;
+    }
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await call_partition(context.group_client, context.get_partition_id(),
+                                                 kClearHints, std::move(unchanged)));
+  co_return Result<void>();
+}
+
+Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewriter& rewriter,
+                                      const proto::HintList& hints, bool is_urgent) {
+  proto::GetAttributesRequest request;
+  request.set_ignores_write_leases(true);
+  for (const proto::FileHint& hint : hints.files()) request.add_inode_ids(hint.inode_id());
+  QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
+                          co_await query_partition(context.group_client, context.get_partition_id(),
+                                                   kGetAttributes, std::move(request)));
+  const int64_t wall_time_ns = context.runtime.get_wall_time_ns();
+  std::map<InodeId, uint64_t> merged_counts;
+  for (int i = 0; i < std::min(hints.files_size(), response.attributes_size()); ++i) {
+    const proto::FileHint& hint = hints.files(i);
+    const proto::InodeAttributes& attributes = response.attributes(i);
+    // A file without links is dead, or retained only until its readers close it.
+    if (attributes.link_count() == 0) continue;
+    const Duration idle_time(std::abs(wall_time_ns - attributes.ctime_ns()));
+    const bool is_hot = !is_urgent && idle_time < context.options.compaction_delay;
+    if (is_hot && hint.small_extent_count() < kHotFileExtentCount) continue;
+    QFS_CO_RETURN_IF_ERROR(co_await merge_file(context, rewriter, hint, is_hot));
+    if (!is_hot) merged_counts[hint.inode_id()] = hint.small_extent_count();
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await rewriter.finish_batches());
+  std::erase_if(merged_counts,
+                [&](const auto& entry) { return rewriter.has_skipped_extents(entry.first); });
+  if (merged_counts.empty()) co_return Result<void>();
+  co_return co_await clear_unchanged_hints(context, merged_counts);
+}
+
+}  // namespace
+
+Task<Result<void>> merge_fragmented_files(const LeaderContext& context, ExtentRewriter& rewriter,
+                                          bool is_urgent) {
+  std::vector<proto::HintList> pages;
+  for (InodeId start_inode_id = 0; pages.size() * kHintPageLength < kMaxFilesPerPass;) {
+    QFS_CO_ASSIGN_OR_RETURN(proto::HintList hints,
+                            co_await list_file_hints(context, start_inode_id));
+    if (hints.files().empty()) break;
+    start_inode_id = hints.files().rbegin()->inode_id() + 1;
+    pages.push_back(std::move(hints));
+  }
+  for (const proto::HintList& hints : pages) {
+    QFS_CO_RETURN_IF_ERROR(co_await merge_hinted_files(context, rewriter, hints, is_urgent));
+  }
+  co_return Result<void>();
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,223 @@
+#include "maintenance/reclamation/reclaimer.h"
+
+#include "cluster/placement.h"
+#include "common/log.h"
+#include "maintenance/partition_calls.h"
+#include "maintenance/reclamation/file_merger.h"
+#include "metadata/state/command_codec.h"
+#include "storage/background_pacer.h"
+
+namespace quorumfs {
+
+namespace {
+using Request = proto::RunReclamationRequest;
+
+constexpr size_t kMaxStepCount = 256;
+constexpr Duration kStepRetention = 10s;
+constexpr Duration kSealTimeout = 30s;
+constexpr Duration kPollInterval = 50ms;
+// Automatic rewrites pause while backfill is this far behind.
+constexpr Duration kPauseDebtAge = 45s;
+// An epoch makes every client open new segments, which less than this share of the writable space
+// does not justify.
+constexpr uint64_t kMaterialOpenPercent = 1;
+}  // namespace
+
+Reclaimer::Reclaimer(const LeaderContext& context, SpaceMonitor& space, EpochTracker& epochs,
+                     SegmentMonitor& monitor, FragmentSweeper& sweeper,
+                     const StatusReporter& reporter)
+    : context_(context),
+      space_(space),
+      epochs_(epochs),
+      monitor_(monitor),
+      sweeper_(sweeper),
+      reporter_(reporter),
+      rewrite_limiter_(context.runtime, context.options.compaction_bytes_per_second),
+      marker_(context, epochs, monitor, sweeper),
+      compactor_(context, epochs, monitor, marker_, sweeper),
+      rewrite_tasks_(context.runtime),
+      tasks_(context.runtime) {
+  tasks_.spawn(sweep_periodically());
+  tasks_.spawn(mark_periodically());
+  start_rewrites();
+}
+
+Result<proto::RunReclamationResponse> Reclaimer::poll_step(const Request& request) {
+  const TimePoint now = context_.runtime.get_time();
+  std::erase_if(steps_, [&](const auto& entry) {
+    return entry.second.response.is_complete() &&
+           entry.second.last_poll_time + kStepRetention < now;
+  });
+  const std::pair<uint64_t, int> key(request.run_id(), request.step());
+  if (!steps_.contains(key)) {
+    if (steps_.size() >= kMaxStepCount) {
+      return make_error(ErrorCode::kBusy, "{} steps of gc runs are recent or in progress",
+                        steps_.size());
+    }
+    tasks_.spawn(run_step(request, steps_[key].response));
+  }
+  steps_[key].last_poll_time = now;
+  return steps_[key].response;
+}
+
+Result<proto::RunReclamationResponse> Reclaimer::poll_started_step(const Request& request) {
+  if (steps_.contains({request.run_id(), request.step()})) return poll_step(request);
+  proto::RunReclamationResponse response;
+  response.set_is_complete(true);
+  *response.mutable_error() =
+      make_error_record({ErrorCode::kUnavailable, "the leader changed during the step"});
+  return response;
+}
+
+Task<void> Reclaimer::sweep_periodically() {
+  while (true) {
+    co_await context_.runtime.sleep_for(draw_pass_delay());
+    log_failure("the periodic sweep", co_await marker_.advance_sweep());
+  }
+}
+
+Task<void> Reclaimer::mark_periodically() {
+  while (context_.options.is_reclamation_enabled) {
+    co_await space_.sleep_for_scaled_delay(draw_pass_delay());
+    if (space_.is_space_low()) close_open_segments();
+    log_failure("forwarding hints", co_await marker_.forward_hints());
+    log_failure("marking", co_await marker_.mark_segments());
+  }
+}
+
+Duration Reclaimer::draw_pass_delay() const {
+  return Duration(
+      context_.runtime.get_random_below(2 * context_.options.reclamation_interval.count()));
+}
+
+void Reclaimer::close_open_segments() {
+  // At most one epoch is being closed at a time.
+  if (epochs_.get_closed_epoch() < context_.view.get_map()->epoch()) return;
+  uint64_t open_bytes = 0;
+  SegmentId open_segment_id = 0;
+  for (const auto& [segment_id, segment] : monitor_.get_tracked_segments()) {
+    if (segment.health.is_sealed || epochs_.is_segment_closed(segment_id)) continue;
+    open_bytes += segment.health.recoverable_bytes * kDataShardCount;
+    open_segment_id = segment_id;
+  }
+  if (open_bytes * context_.view.get_map()->partition_count() >
+      space_.get_writable_bytes() / 100 * kMaterialOpenPercent) {
+    epochs_.request_closure(open_segment_id);
+  }
+}
+
+// If merging waited for a long pass of compaction, its swaps would reach the replicas in a burst.
+void Reclaimer::start_rewrites() {
+  if (!context_.options.is_reclamation_enabled) return;
+  if (context_.options.is_compaction_enabled) rewrite_tasks_.spawn(merge_periodically());
+  rewrite_tasks_.spawn(compact_periodically());
+}
+
+Task<bool> Reclaimer::wait_for_rewrite_pass(bool may_use_reserve) {
+  co_await space_.sleep_for_scaled_delay(
+      context_.runtime.add_jitter(context_.options.reclamation_interval));
+  co_return has_enough_nodes(may_use_reserve);
+}
+
+Task<void> Reclaimer::merge_periodically() {
+  while (true) {
+    if (!co_await wait_for_rewrite_pass(/*may_use_reserve=*/false)) continue;
+    ExtentRewriter rewriter = create_throttled_rewriter();
+    // The time is limited, because the cluster can become full meanwhile.
+    const auto result = co_await run_with_deadline(
+        merge_fragmented_files(context_, rewriter, /*is_urgent=*/false),
+        context_.runtime.get_time() + space_.scale_delay(std::max<Duration>(
+                                          3 * context_.options.reclamation_interval, 1min)));
+    log_failure("merging", result.value_or(Result<void>()));
+  }
+}
+
+Task<void> Reclaimer::compact_periodically() {
+  using Scope = SegmentCompactor::Scope;
+  while (true) {
+    if (!co_await wait_for_rewrite_pass(/*may_use_reserve=*/true)) continue;
+    Scope scope = space_.is_space_low() ? Scope::kAllSegments : Scope::kIdleSegments;
+    if (!context_.options.is_compaction_enabled) scope = Scope::kRequiredOnly;
+    ExtentRewriter rewriter = create_throttled_rewriter();
+    log_failure("compaction", co_await compactor_.compact_segments(
+                                  scope, context_.partition.get_commit_watermark(), rewriter));
+    log_failure("a read for compaction", rewriter.get_read_result());
+  }
+}
+
+ExtentRewriter Reclaimer::create_throttled_rewriter() {
+  return {context_, rewrite_state_, std::bind_front(&Reclaimer::throttle_rewrites, this)};
+}
+
+Task<double> Reclaimer::throttle_rewrites(uint64_t cost_bytes) {
+  co_await rewrite_limiter_.acquire_bytes(cost_bytes);
+  while (reporter_.get_payable_debt_age() > kPauseDebtAge) {
+    co_await context_.runtime.sleep_for(context_.options.check_interval);
+  }
+  co_return space_.is_space_low() ? kFullUrgency : 0;
+}
+
+void Reclaimer::log_failure(const char* activity, const Result<void>& result) const {
+  if (result) return;
+  QFS_LOG_INFO("partition {}: {} failed and will be repeated: {}", context_.get_partition_id(),
+               activity, format_error(result.error()));
+}
+
+bool Reclaimer::has_enough_nodes(bool may_use_reserve) const {
+  return std::ranges::count_if(context_.view.get_map()->nodes(), [&](const auto& node) {
+           return is_node_writable(node, may_use_reserve);
+         }) >= kShardCount;
+}
+
+Task<void> Reclaimer::run_step(Request request, proto::RunReclamationResponse& response) {
+  const auto permit = co_await step_mutex_.acquire();
+  rewrite_tasks_.cancel_all();
+  ExtentRewriter rewriter(context_, rewrite_state_, [&](uint64_t) -> Task<double> {
+    response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
+    co_return kFullUrgency;
+  });
+  const uint64_t earlier_deleted_count = marker_.get_deleted_count();
+  Result<void> result = co_await execute_step(request, rewriter);
+  if (result) result = rewriter.get_read_result();
+  if (!result) *response.mutable_error() = make_error_record(result.error());
+  response.set_deleted_segment_count(marker_.get_deleted_count() - earlier_deleted_count);
+  response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
+  response.set_is_complete(true);
+  start_rewrites();
+}
+
+Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewriter& rewriter) {
+  // The table must have the mark requests of the run's earlier steps.
+  QFS_CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_read_barrier(
+      context_.runtime.get_time() + kPartitionCallTimeout));
+  if (epochs_.get_closed_epoch() < request.epoch() || epochs_.has_pinned_segments()) {
+    QFS_CO_RETURN_IF_ERROR(co_await epochs_.refresh_closed_epoch());
+  }
+  switch (request.step()) {
+    case Request::STEP_FORWARD_HINTS:
+      co_return co_await marker_.forward_hints();
+    case Request::STEP_MERGE_FILES:
+      if (!has_enough_nodes(/*may_use_reserve=*/false)) co_return Result<void>();
+      co_return co_await merge_fragmented_files(context_, rewriter, /*is_urgent=*/true);
+    case Request::STEP_COMPACT_SEGMENTS: {
+      QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());
+      // A segment's garbage is known once it is sealed.
+      const Deadline deadline = context_.runtime.get_time() + kSealTimeout;
+      while (monitor_.has_segments_to_seal() && context_.runtime.get_time() < deadline) {
+        co_await context_.runtime.sleep_for(kPollInterval);
+      }
+      // With the current epoch, a step that is repeated under load would never run out of segments.
+      co_return co_await compactor_.compact_segments(SegmentCompactor::Scope::kAllSegments,
+                                                     request.epoch(), rewriter);
+    }
+    case Request::STEP_DELETE_SEGMENTS: {
+      QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());
+      co_await sweeper_.sweep_all_nodes();
+      co_return Result<void>();
+    }
+    default:
+      co_return make_error(ErrorCode::kInvalidArgument, "unknown step {}", int{request.step()});
+  }
+}
+
+}  // namespace quorumfs

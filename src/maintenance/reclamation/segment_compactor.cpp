@@ -1,0 +1,188 @@
+#include "maintenance/reclamation/segment_compactor.h"
+
+#include "cluster/capacity.h"
+#include "cluster/placement.h"
+#include "common/stripe_geometry.h"
+#include "metadata/segments/segment_service.h"
+#include "protocol/metadata_methods.h"
+
+namespace quorumfs {
+
+namespace {
+constexpr size_t kCandidatePageLength = 512;
+// The data that compaction stores twice, because backups keep its old segments, is limited to this
+// share of the writable space.
+constexpr uint64_t kMaxDuplicationPercent = 25;
+}  // namespace
+
+Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epoch,
+                                                      ExtentRewriter& rewriter) {
+  // Compaction creates segments, which must not prolong the pass.
+  const SegmentId end_id = make_segment_id(context_.get_partition_id(), end_epoch, 0);
+  PartitionErrors errors;
+  for (SegmentId start_id = 0;;) {
+    auto segment_ids = context_.table.list_compaction_candidates(start_id, kCandidatePageLength);
+    std::erase_if(segment_ids, [&](SegmentId segment_id) { return segment_id >= end_id; });
+    if (segment_ids.empty()) co_return get_first_error(errors);
+    start_id = segment_ids.back() + 1;
+    const bool is_busy = scope == Scope::kIdleSegments && co_await rewriter.is_cluster_busy();
+    auto candidates = co_await load_candidates(std::move(segment_ids), scope);
+    const CompactionPolicy policy = context_.get_compaction_policy();
+    const int64_t wall_time_ns = context_.runtime.get_wall_time_ns();
+    std::erase_if(candidates, [&](const auto& record) {
+      return is_busy && policy.is_deferrable(record, wall_time_ns);
+    });
+    for (const std::vector<SegmentId>& group :
+         policy.select_groups(candidates, wall_time_ns, scope == Scope::kAllSegments)) {
+      std::vector<ReferenceQuery> segments = co_await select_reachable_segments(group, errors);
+      if (segments.empty()) continue;
+      QFS_CO_RETURN_IF_ERROR(co_await wait_for_space());
+      QFS_CO_ASSIGN_OR_RETURN(segments, co_await select_affordable_segments(std::move(segments)));
+      if (segments.empty()) continue;
+      QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::move(segments), rewriter));
+      // The next pass selects again.
+      if (scope == Scope::kIdleSegments && !is_busy && co_await rewriter.is_cluster_busy())
+        co_return get_first_error(errors);
+    }
+    co_await context_.runtime.yield();
+  }
+}
+
+Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_candidates(
+    std::vector<SegmentId> segment_ids, Scope scope) {
+  const CompactionPolicy policy = context_.get_compaction_policy();
+  std::vector<proto::SegmentRecord> candidates;
+  std::vector<proto::SegmentUpdate> updates;
+  for (const SegmentId segment_id : segment_ids) {
+    std::optional<proto::SegmentRecord> record = context_.table.find_segment(segment_id);
+    if (!record || !marker_.has_closed_epoch(*record)) continue;
+    const auto tracked = monitor_.get_tracked_segments().find(segment_id);
+    const SegmentHealth* health =
+        tracked != monitor_.get_tracked_segments().end() ? &tracked->second.health : nullptr;
+    if (!policy.is_candidate(*record, record->live_bytes())) {
+      updates.emplace_back(make_segment_update(segment_id))
+          .set_remove_candidate(record->live_bytes());
+      continue;
+    }
+    if (health != nullptr && health->unavailable_bytes > health->unavailable_backup_bytes) continue;
+    if (scope == Scope::kRequiredOnly && !record->needs_rewrite()) continue;
+    // A segment that lacks shards cannot be sealed, but its last check has found its size.
+    if (!record->is_sealed() && health != nullptr && health->has_been_checked) {
+      record->set_is_sealed(true);
+      *record->mutable_sealed_ranges() = RangeSet({0, health->recoverable_bytes}).to_proto();
+    }
+    candidates.push_back(std::move(*record));
+  }
+  (void)co_await context_.propose_updates(std::move(updates));
+  co_return candidates;
+}
+
+Task<Result<void>> SegmentCompactor::wait_for_space() {
+  QFS_CO_RETURN_IF_ERROR(co_await sweeper_.wait_for_deletions_on_full_nodes());
+  const auto node_count =
+      std::ranges::count_if(context_.view.get_map()->nodes(), [](const proto::NodeRecord& node) {
+        return node.has_storage_role() && !node.is_reserve_exhausted();
+      });
+  if (node_count < kShardCount) {
+    co_return make_error(ErrorCode::kNoSpace,
+                         "{} storage nodes have space left in their reserve; compaction needs {}",
+                         node_count, kShardCount);
+  }
+  // A write that waited for a node could time out after sending its shards, and leave them as
+  // garbage.
+  const auto writable_count =
+      std::ranges::count_if(context_.view.get_map()->nodes(), [](const proto::NodeRecord& node) {
+        return is_node_writable(node, /*may_use_reserve=*/true);
+      });
+  if (writable_count >= kShardCount) co_return Result<void>();
+  co_return make_error(ErrorCode::kUnavailable,
+                       "{} storage nodes accept writes; compaction needs {}", writable_count,
+                       kShardCount);
+}
+
+Task<Result<std::vector<ReferenceQuery>>> SegmentCompactor::select_affordable_segments(
+    std::vector<ReferenceQuery> segments) {
+  const std::shared_ptr<const proto::ClusterMap> map = context_.view.get_map();
+  const uint64_t max_duplicated_bytes = estimate_cluster_space(*map).writable_bytes / 100 *
+                                        kMaxDuplicationPercent / map->partition_count();
+  uint64_t duplicated_bytes = context_.table.get_header().duplicated_bytes();
+  const bool has_repair_space = std::ranges::count_if(map->nodes(), [](const auto& node) {
+                                  return can_receive_fragment(node);
+                                }) >= kShardCount;
+  const CompactionPolicy policy = context_.get_compaction_policy();
+  std::vector<proto::SegmentUpdate> updates;
+  std::erase_if(segments, [&](const ReferenceQuery& segment) {
+    const auto record = context_.table.find_segment(segment.segment_id);
+    if (!record) return true;
+    const bool is_kept = get_segment_epoch(segment.segment_id) <= map->backup_retention().epoch();
+    if (record->needs_rewrite()) {
+      // The copy also has the shards that the segment has lost, so it counts as repair.
+      const bool frees_space = !is_kept && policy.is_sparse(*record, record->live_bytes());
+      if (!frees_space && !has_repair_space) return true;
+    } else if (is_kept && record->duplicated_bytes() == 0 &&
+               duplicated_bytes + record->live_bytes() > max_duplicated_bytes) {
+      return true;
+    }
+    if (is_kept) {
+      duplicated_bytes += record->live_bytes();
+      updates.emplace_back(make_segment_update(segment.segment_id)).mutable_record_duplication();
+    }
+    return false;
+  });
+  QFS_CO_RETURN_IF_ERROR(co_await context_.propose_updates(std::move(updates)));
+  co_return segments;
+}
+
+Task<std::vector<ReferenceQuery>> SegmentCompactor::select_reachable_segments(
+    std::vector<SegmentId> segment_ids, PartitionErrors& errors) {
+  std::vector<ReferenceQuery> segments;
+  for (const SegmentId segment_id : segment_ids) {
+    if (const auto record = context_.table.find_segment(segment_id)) {
+      segments.push_back(make_reference_query(*record, *context_.view.get_map()));
+    }
+  }
+  const auto probe_partition = [&](PartitionId partition_id) -> Task<Result<void>> {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await query_partition(context_.group_client, partition_id, kGetPartitionStatistics));
+    co_return Result<void>();
+  };
+  co_await run_for_partitions(list_queried_partitions(segments), errors, probe_partition);
+  std::erase_if(segments, [&](const ReferenceQuery& segment) {
+    return has_failed_partition(segment.partition_ids, errors);
+  });
+  co_return segments;
+}
+
+Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<ReferenceQuery> segments,
+                                                      ExtentRewriter& rewriter) {
+  std::vector<SegmentId> segment_ids;
+  std::map<PartitionId, std::vector<SegmentId>> segment_ids_by_partition;
+  for (const ReferenceQuery& segment : segments) {
+    segment_ids.push_back(segment.segment_id);
+    for (const PartitionId partition_id : segment.partition_ids) {
+      segment_ids_by_partition[partition_id].push_back(segment.segment_id);
+    }
+  }
+  for (const auto& [partition_id, referenced_ids] : segment_ids_by_partition) {
+    ReferenceCursor cursor(context_.group_client, partition_id, referenced_ids,
+                           /*includes_extents=*/true);
+    while (!cursor.is_at_end()) {
+      QFS_CO_ASSIGN_OR_RETURN(const proto::GetLiveRangesResponse page, co_await cursor.read_page());
+      for (const proto::SegmentUsage& usage : page.segments()) {
+        for (const proto::FileExtent& reference : usage.extents()) {
+          QFS_CO_RETURN_IF_ERROR(co_await rewriter.add_extent(
+              reference.inode_id(), FileExtent::from_proto(reference.extent())));
+        }
+      }
+    }
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await rewriter.finish_batches());
+  std::vector<proto::SegmentUpdate> updates;
+  for (const SegmentId segment_id : segment_ids) {
+    updates.emplace_back(make_segment_update(segment_id)).mutable_request_mark();
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await context_.propose_updates(std::move(updates)));
+  co_return co_await marker_.mark_selected_segments(std::move(segment_ids));
+}
+
+}  // namespace quorumfs

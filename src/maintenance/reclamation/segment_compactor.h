@@ -1,0 +1,52 @@
+#pragma once
+
+#include "maintenance/reclamation/extent_rewriter.h"
+#include "maintenance/reclamation/segment_marker.h"
+
+namespace quorumfs {
+
+// Moves the live data out of the partition's sparse and small segments, and has them deleted.
+class SegmentCompactor {
+ public:
+  enum class Scope {
+    // Only segments that repair or a checksum mismatch needs rewritten.
+    kRequiredOnly,
+    // While the cluster is busy, without those that are deferrable.
+    kIdleSegments,
+    kAllSegments,
+  };
+
+  SegmentCompactor(const LeaderContext& context, const EpochTracker& epochs,
+                   const SegmentMonitor& monitor, SegmentMarker& marker, FragmentSweeper& sweeper)
+      : context_(context), epochs_(epochs), monitor_(monitor), marker_(marker), sweeper_(sweeper) {}
+
+  // Makes one pass over the candidates that are closed and were opened before `end_epoch`. The
+  // error of a partition is returned after the segments that do not need it.
+  Task<Result<void>> compact_segments(Scope scope, Epoch end_epoch, ExtentRewriter& rewriter);
+
+ private:
+  // Also removes the segments that turned out not to be candidates from the index.
+  Task<std::vector<proto::SegmentRecord>> load_candidates(std::vector<SegmentId> segment_ids,
+                                                          Scope scope);
+  // Keeps this partition's share of the nodes' reserve to one group. A stripe that one node refuses
+  // is garbage on 13 others, and without a reserve no segment could be emptied any more.
+  // Errors: kNoSpace; kBusy.
+  Task<Result<void>> wait_for_space();
+  // Omits the segments whose rewrite would take space that it does not give back at once, beyond
+  // the limits for that. Records the duplication of the others that a backup keeps.
+  Task<Result<std::vector<ReferenceQuery>>> select_affordable_segments(
+      std::vector<ReferenceQuery> segments);
+  // Omits the segments that could be emptied only in part, because a partition does not answer.
+  Task<std::vector<ReferenceQuery>> select_reachable_segments(std::vector<SegmentId> segment_ids,
+                                                              PartitionErrors& errors);
+  Task<Result<void>> rewrite_segments(std::vector<ReferenceQuery> segments,
+                                      ExtentRewriter& rewriter);
+
+  const LeaderContext& context_;
+  const EpochTracker& epochs_;
+  const SegmentMonitor& monitor_;
+  SegmentMarker& marker_;
+  FragmentSweeper& sweeper_;
+};
+
+}  // namespace quorumfs

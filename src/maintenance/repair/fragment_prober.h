@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cluster/cluster_view.h"
+#include "common/circuit_breaker.h"
+#include "maintenance/repair/segment_snapshot.h"
+#include "maintenance/request_batcher.h"
+#include "proto/storage.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace quorumfs {
+
+// Asks storage nodes for the durable ranges of segments. Concurrent probes share one request per
+// node. It must outlive its probes.
+class FragmentProber {
+ public:
+  static constexpr Duration kProbeTimeout = 3s;
+
+  FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view);
+
+  // Nodes that the cluster map does not call up are not asked. A node whose last request failed is
+  // asked, but delays the result only briefly.
+  Task<SegmentSnapshot> probe_segment(proto::SegmentLayout layout);
+
+  // Records that a request to `node_id` failed or was slow for another reason than a probe.
+  void report_slow_node(NodeId node_id);
+  // True for a while after a request to `node_id` failed or was slow.
+  bool is_node_slow(NodeId node_id) const;
+
+ private:
+  struct NodeHistory {
+    bool has_last_probe_failed = false;
+    CircuitBreaker slowness_breaker{/*open_duration=*/30s};
+  };
+
+  struct Answer {
+    // Absent after an error of the disk, or with too many ranges for a response.
+    std::optional<RangeSet> ranges;
+    bool is_partial = false;
+  };
+  using Answers = std::vector<Answer>;
+
+  Task<Result<Answers>> fetch_ranges(NodeId node_id, std::vector<proto::FragmentId> fragments);
+  Task<Result<Answers>> fetch_ranges_in_halves(NodeId node_id,
+                                               std::vector<proto::FragmentId> fragments);
+
+  RpcClient& rpc_client_;
+  ClusterView& cluster_view_;
+  absl::flat_hash_map<NodeId, NodeHistory> histories_;
+  RequestBatcher<NodeId, proto::FragmentId, Answer> batcher_;
+};
+
+proto::FragmentId make_fragment_id(SegmentId segment_id, uint32_t shard_index);
+
+}  // namespace quorumfs

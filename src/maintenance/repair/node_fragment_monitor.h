@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "maintenance/repair/segment_monitor.h"
+
+namespace quorumfs {
+
+// Follows the cluster map. When a node dies, drains, is removed or restarts, it has the node's
+// segments checked, which it finds through the per-node index.
+class NodeFragmentMonitor {
+ public:
+  NodeFragmentMonitor(const LeaderContext& context, SegmentMonitor& segments,
+                      FragmentSweeper& sweeper);
+
+  // Returns the number of the partition's fragments on nodes that are not up.
+  uint64_t get_unreachable_fragment_count() const { return unreachable_fragment_count_; }
+  // True once every segment that an earlier incarnation of the node held is tracked or checked.
+  bool has_queued_checks(NodeId node_id) const;
+  // True once all those checks have finished.
+  bool is_node_verified(NodeId node_id) const;
+  // Returns the nodes that may have fragments, and that are not up or not verified.
+  std::set<NodeId> list_suspect_nodes() const;
+
+ private:
+  struct NodeCondition {
+    bool is_up = true;
+    bool is_leaving = false;
+    uint64_t incarnation = 0;
+
+    bool operator==(const NodeCondition&) const = default;
+  };
+  struct Verification {
+    uint64_t incarnation = 0;
+    std::vector<SegmentId> unsettled_segments;
+  };
+
+  NodeCondition get_condition(NodeId node_id) const;
+  void add_nodes_without_fragments(const std::map<NodeId, proto::StorageNodeRecord>& nodes);
+  Task<void> watch_nodes();
+  Task<void> compare_nodes();
+  Task<void> record_verifications();
+
+  const LeaderContext& context_;
+  SegmentMonitor& segments_;
+  FragmentSweeper& sweeper_;
+  std::map<NodeId, NodeCondition> conditions_;
+  std::map<NodeId, Verification> verifications_;
+  // The incarnation for which has_queued_checks() holds.
+  std::map<NodeId, uint64_t> queued_incarnations_;
+  uint64_t unreachable_fragment_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,575 @@
+#include "maintenance/repair/segment_monitor.h"
+
+#include <bitset>
+
+#include "cluster/backup_retention.h"
+#include "common/log.h"
+#include "maintenance/partition_calls.h"
+#include "maintenance/reclamation/compaction_policy.h"
+#include "metadata/segments/segment_layout.h"
+#include "metadata/segments/segment_service.h"
+#include "protocol/controller_methods.h"
+
+namespace quorumfs {
+
+namespace {
+constexpr std::array<size_t, 2> kMaxRunningChecks = {1024, 128};
+constexpr size_t kMaxReferenceBatchLength = 256;
+constexpr Duration kReferenceBatchDelay = 20ms;
+constexpr Duration kImmediateDelay = 20ms;
+constexpr Duration kAwaitedCheckInterval = 1s;
+// Multiples of the check interval: for a segment that did not change, for a sealed one that cannot
+// be repaired now, and for a sealed one whose jobs report their completion.
+constexpr int kIdleIntervalFactor = 3;
+constexpr int kStalledIntervalFactor = 6;
+constexpr int kQueuedIntervalFactor = 60;
+
+bool has_same_locations(const proto::SegmentRecord& left, const proto::SegmentRecord& right) {
+  return std::ranges::equal(left.layout().locations(), right.layout().locations(),
+                            is_same_location);
+}
+
+bool is_complete(const SegmentAssessment& assessment) {
+  return assessment.undecided_ranges.empty() && assessment.unavailable_ranges.empty() &&
+         std::ranges::all_of(assessment.missing_ranges, &RangeSet::empty);
+}
+
+// True if a seal only retires locations whose successors are complete. A drain then does not wait
+// for other fragments, and a fragment without a target can move to one of those nodes.
+bool can_retire_locations(const proto::SegmentRecord& record, const SegmentAssessment& assessment) {
+  const proto::SegmentLayout& layout = record.layout();
+  return (record.is_sealed() || record.is_retained()) && layout.locations_size() > kShardCount &&
+         assessment.undecided_ranges.empty() && assessment.unavailable_ranges.empty() &&
+         std::ranges::all_of(layout.locations(), [&](const proto::FragmentLocation& location) {
+           return location.node_id() == get_primary_node(layout, location.shard_index()) ||
+                  assessment.missing_ranges[location.shard_index()].empty();
+         });
+}
+
+// Asks the controller, because the cluster map may be older than a backup.
+Task<Result<std::vector<bool>>> query_backup_coverage(
+    GroupClient& group_client, std::vector<std::pair<proto::SegmentRecord, bool>> records) {
+  QFS_CO_ASSIGN_OR_RETURN(
+      const proto::DeletionConstraints constraints,
+      co_await query_partition(group_client, kControllerGroupId, kGetDeletionConstraints));
+  std::vector<bool> answers(records.size());
+  for (size_t i = 0; i < answers.size(); ++i) {
+    answers[i] =
+        is_needed_by_backup(records[i].first, constraints.backup_retention(), records[i].second);
+  }
+  co_return answers;
+}
+
+// Ranges become settled once `min_age` has passed since a check saw them. Two checks can follow
+// each other sooner than a stripe is acknowledged.
+void update_observed_ranges(const SegmentSnapshot& snapshot, bool is_closed, TimePoint now,
+                            Duration min_age, SegmentHealth& health) {
+  if (is_closed) {
+    health.settled_ranges = health.observed_ranges = {};
+  } else if (now >= health.observation_time + min_age) {
+    health.settled_ranges =
+        std::exchange(health.observed_ranges, snapshot.get_ranges_with_shards(1));
+    health.observation_time = now;
+  }
+}
+
+// Returns the fewest shards of a recoverable range. In an open segment, a range outside
+// `settled_ranges` may be a stripe in flight. It counts as having at least the write quorum, if
+// that many nodes answered.
+int count_lowest_redundancy(const SegmentAssessment& assessment, bool is_closed,
+                            const RangeSet& settled_ranges) {
+  const SegmentSnapshot& snapshot = *assessment.snapshot;
+  const int shard_count = snapshot.get_lowest_shard_count(assessment.recoverable_ranges);
+  if (is_closed) return shard_count;
+  const int in_flight_count = std::min(kWriteQuorum, snapshot.count_answered_shards());
+  return std::min(std::max(shard_count, in_flight_count),
+                  snapshot.get_lowest_shard_count(
+                      assessment.recoverable_ranges.get_intersection(settled_ranges)));
+}
+
+// A node that came up during the probe gets the incarnation 0, so its answer is obsolete at once.
+void keep_answering_nodes(const SegmentSnapshot& snapshot, CheckedRedundancy& redundancy) {
+  const auto earlier = std::exchange(redundancy.incarnations, {});
+  for (const FragmentState& fragment : snapshot.get_fragments()) {
+    if (!fragment.ranges) continue;
+    const NodeId node_id = fragment.location.node_id();
+    const auto entry = std::ranges::find(earlier, node_id, &std::pair<NodeId, uint64_t>::first);
+    redundancy.incarnations.emplace_back(node_id, entry != earlier.end() ? entry->second : 0);
+  }
+}
+}  // namespace
+
+SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epochs,
+                               FragmentSweeper& sweeper)
+    : context_(context),
+      epochs_(epochs),
+      sweeper_(sweeper),
+      prober_(context.rpc_client, context.view),
+      reference_batcher_(context.runtime, kMaxReferenceBatchLength, kReferenceBatchDelay,
+                         [&context](int, std::vector<SegmentId> segment_ids) {
+                           return collect_references(context.group_client, context.view,
+                                                     std::move(segment_ids));
+                         }),
+      retention_batcher_(context.runtime, kMaxReferenceBatchLength, kReferenceBatchDelay,
+                         [&context](int, auto records) {
+                           return query_backup_coverage(context.group_client, std::move(records));
+                         }),
+      tick_origin_(context.runtime.get_time()),
+      scheduler_(context, prober_, sweeper,
+                 std::bind_front(&SegmentMonitor::handle_job_completion, this)),
+      planner_(context, epochs, prober_, scheduler_),
+      tasks_(context.runtime) {
+  context_.table.set_pending_observer(
+      std::bind_front(&SegmentMonitor::handle_pending_segment, this));
+  tasks_.spawn(load_pending_segments());
+  tasks_.spawn(dispatch_checks());
+  tasks_.spawn(check_closed_segments());
+}
+
+SegmentMonitor::~SegmentMonitor() { context_.table.set_pending_observer(nullptr); }
+
+void SegmentMonitor::request_check(SegmentId segment_id) {
+  TrackedSegment* segment = track_segment(segment_id);
+  if (segment == nullptr) return waits_.record_deletion(segment_id);
+  segment->is_check_requested = true;
+  schedule_check(segment_id, *segment, context_.runtime.get_time());
+}
+
+Task<void> SegmentMonitor::request_checks(const std::vector<SegmentId>& segment_ids) {
+  for (size_t i = 0; i < segment_ids.size(); ++i) {
+    request_check(segment_ids[i]);
+    if (i % 256 == 255) co_await context_.runtime.yield();
+  }
+}
+
+void SegmentMonitor::check_unsealed_segments() {
+  for (auto& [segment_id, segment] : segments_) {
+    if (segment.health.is_sealed) continue;
+    segment.is_report_outdated = true;
+    request_check(segment_id);
+  }
+}
+
+void SegmentMonitor::request_move(SegmentId segment_id, const proto::FragmentLocation& target) {
+  if (TrackedSegment* segment = track_segment(segment_id)) segment->health.move_target = target;
+  request_check(segment_id);
+}
+
+void SegmentMonitor::check_incomplete_segments(NodeId node_id) {
+  for (auto& [segment_id, segment] : segments_) {
+    if (segment.health.unavailable_bytes > 0) {
+      schedule_check(segment_id, segment, context_.runtime.get_time());
+    }
+    for (const auto& [shard_index, fragment] : segment.health.incomplete_fragments) {
+      if (fragment.node_id == node_id)
+        schedule_check(segment_id, segment, context_.runtime.get_time());
+    }
+  }
+}
+
+bool SegmentMonitor::is_check_settled(SegmentId segment_id) const {
+  const auto entry = segments_.find(segment_id);
+  if (entry == segments_.end()) return true;
+  const TrackedSegment& segment = entry->second;
+  return !segment.health.is_sealed && !segment.is_check_requested && !segment.is_checking;
+}
+
+bool SegmentMonitor::has_segments_to_seal() const {
+  return std::ranges::any_of(segments_, [&](const auto& entry) {
+    const SegmentHealth& health = entry.second.health;
+    return !health.is_sealed && epochs_.is_segment_closed(entry.first) &&
+           health.unavailable_bytes == 0 &&
+           std::ranges::all_of(health.incomplete_fragments,
+                               [](const auto& fragment) { return fragment.second.is_payable; });
+  });
+}
+
+Result<proto::WaitForBackfillResponse> SegmentMonitor::poll_wait(uint64_t wait_id) {
+  waits_.remove_expired_waits(context_.runtime.get_time());
+  QFS_ASSIGN_OR_RETURN(const bool is_new, waits_.renew_wait(wait_id, context_.runtime.get_time()));
+  if (is_new) tasks_.spawn(start_wait(wait_id));
+  proto::WaitForBackfillResponse progress = waits_.get_progress(wait_id);
+  if (const std::optional<SegmentId> segment_id = waits_.find_remaining_segment(wait_id)) {
+    progress.set_reason(
+        fmt::format("segment {:016x} {}", *segment_id, describe_health(*segment_id)));
+  }
+  return progress;
+}
+
+SegmentMonitor::TrackedSegment* SegmentMonitor::track_segment(SegmentId segment_id) {
+  if (const auto entry = segments_.find(segment_id); entry != segments_.end())
+    return &entry->second;
+  const auto record = context_.table.find_segment(segment_id);
+  if (!record) return nullptr;
+  TrackedSegment& segment = segments_[segment_id];
+  segment.health.is_sealed = record->is_sealed();
+  segment.health.is_redundancy_known = !is_segment_pending(*record);
+  segment.due_time = kNoDeadline;
+  return &segment;
+}
+
+void SegmentMonitor::handle_pending_segment(SegmentId segment_id, bool is_new) {
+  TrackedSegment* segment = track_segment(segment_id);
+  const std::optional<proto::SegmentRecord> record = context_.table.find_segment(segment_id);
+  if (segment == nullptr || !record) return;
+  segment->health.is_redundancy_known = is_new;
+  if (is_new) segment->health.redundancy = get_best_redundancy(record->layout());
+  segment->is_check_requested = true;
+  schedule_check(segment_id, *segment, get_next_tick(is_new ? Duration::zero() : kImmediateDelay));
+}
+
+CheckedRedundancy SegmentMonitor::get_best_redundancy(const proto::SegmentLayout& layout) const {
+  CheckedRedundancy redundancy;
+  std::bitset<kShardCount> shards;
+  for (const proto::FragmentLocation& location : layout.locations()) {
+    const NodeId node_id = location.node_id();
+    if (location.shard_index() >= kShardCount || !context_.is_node_up(node_id)) continue;
+    redundancy.incarnations.emplace_back(node_id, context_.view.find_node(node_id)->incarnation());
+    shards.set(location.shard_index());
+  }
+  redundancy.shard_count = static_cast<int>(shards.count());
+  return redundancy;
+}
+
+void SegmentMonitor::schedule_check(SegmentId segment_id, TrackedSegment& segment,
+                                    TimePoint due_time) {
+  if (due_time >= segment.due_time) return;
+  if (!segment.is_checking) {
+    CheckQueue& queue = queues_[segment.health.is_sealed];
+    queue.due_checks.erase({segment.due_time, segment_id});
+    queue.due_checks.insert({due_time, segment_id});
+    queues_changed_.notify_all();
+  }
+  segment.due_time = due_time;
+}
+
+TimePoint SegmentMonitor::get_next_tick(Duration delay) const {
+  const Duration interval = context_.options.check_interval;
+  const TimePoint now = context_.runtime.get_time();
+  if (delay > Duration::zero() && delay < interval) return now + delay;
+  return now - (now - tick_origin_) % interval + std::max(delay, interval);
+}
+
+void SegmentMonitor::handle_job_completion(const RebuildJob& job, const Result<void>& result) {
+  const auto entry = segments_.find(job.segment_id);
+  if (entry == segments_.end()) return;
+  TrackedSegment& segment = entry->second;
+  if (!result) segment.health.move_target.reset();
+  const auto fragment = segment.health.incomplete_fragments.find(job.target.shard_index());
+  if (fragment != segment.health.incomplete_fragments.end() &&
+      fragment->second.node_id == job.target.node_id()) {
+    fragment->second.rebuild_error = result ? std::nullopt : std::optional(result.error());
+    if (result) fragment->second.rebuild_success_time = context_.runtime.get_time();
+  }
+  // The next regular check of an open segment is soon enough, and covers more new writes.
+  const bool is_urgent = result && (job.is_repair || epochs_.is_segment_closed(job.segment_id) ||
+                                    waits_.is_segment_awaited(job.segment_id));
+  schedule_check(job.segment_id, segment,
+                 get_next_tick(is_urgent ? kImmediateDelay : context_.options.check_interval));
+}
+
+Task<void> SegmentMonitor::load_pending_segments() {
+  co_await request_checks(co_await context_.list_all_segments(
+      std::bind_front(&SegmentTable::list_pending_segments, &context_.table)));
+  has_loaded_pending_segments_ = true;
+}
+
+Task<void> SegmentMonitor::dispatch_checks() {
+  while (true) {
+    const TimePoint now = context_.runtime.get_time();
+    waits_.remove_expired_waits(now);
+    Deadline wakeup_time = kNoDeadline;
+    for (size_t i = 0; i < queues_.size(); ++i) {
+      CheckQueue& queue = queues_[i];
+      while (!queue.due_checks.empty() && queue.running_count < kMaxRunningChecks[i]) {
+        const auto [due_time, segment_id] = *queue.due_checks.begin();
+        if (due_time > now) {
+          wakeup_time = std::min(wakeup_time, due_time);
+          break;
+        }
+        queue.due_checks.erase(queue.due_checks.begin());
+        ++queue.running_count;
+        segments_.at(segment_id).is_checking = true;
+        tasks_.spawn(run_check(segment_id, queue));
+      }
+    }
+    co_await queues_changed_.wait(wakeup_time);
+  }
+}
+
+Task<void> SegmentMonitor::check_closed_segments() {
+  while (true) {
+    co_await epochs_.get_closure_queue().wait();
+    for (auto& [segment_id, segment] : segments_) {
+      if (!segment.health.is_sealed && epochs_.is_segment_closed(segment_id)) {
+        schedule_check(segment_id, segment, context_.runtime.get_time());
+      }
+    }
+  }
+}
+
+Task<void> SegmentMonitor::start_wait(uint64_t wait_id) {
+  while (!co_await context_.replica.wait_for_read_barrier(context_.runtime.get_time() +
+                                                          kPartitionCallTimeout)) {
+    co_await context_.runtime.sleep_for(kAwaitedCheckInterval);
+    if (!waits_.has_wait(wait_id)) co_return;
+  }
+  const std::vector<SegmentId> segment_ids = co_await context_.list_all_segments(
+      std::bind_front(&SegmentTable::list_segments, &context_.table));
+  waits_.set_segments(wait_id, segment_ids);
+  co_await request_checks(segment_ids);
+}
+
+// Hundreds of checks start together and get their answers together. They share one flow, so they
+// delay a client's request by one turn.
+AdmissionQueue::TurnAwaiter SegmentMonitor::wait_for_turn() {
+  return context_.runtime.get_request_queue().wait_for_turn(/*flow=*/{}, kNoDeadline);
+}
+
+Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {
+  co_await wait_for_turn();
+  TrackedSegment& segment = segments_.at(segment_id);
+  segment.is_check_requested = false;
+  segment.due_time = kNoDeadline;
+  if (check_observer_) check_observer_(segment_id);
+  const std::optional<Duration> delay = co_await check_segment(segment_id, segment.health);
+  --queue.running_count;
+  queues_changed_.notify_all();
+  segment.is_checking = false;
+  if (!segment.is_check_requested) segment.is_report_outdated = false;
+  TimePoint due_time = std::exchange(segment.due_time, kNoDeadline);
+  if (delay) due_time = std::min(due_time, get_next_tick(*delay));
+  if (delay || segment.is_check_requested) {
+    schedule_check(segment_id, segment, due_time);
+  } else {
+    segments_.erase(segment_id);
+  }
+}
+
+Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id,
+                                                            SegmentHealth& health) {
+  const std::optional<proto::SegmentRecord> record = context_.table.find_segment(segment_id);
+  if (!record) {
+    for (const auto& entry : health.incomplete_fragments)
+      scheduler_.cancel_job(segment_id, entry.first);
+    waits_.record_deletion(segment_id);
+    co_return std::nullopt;
+  }
+  // Both are read before the probe: it then sees every write that the seal or the wait covers.
+  const bool is_closed = record->is_sealed() || epochs_.is_segment_closed(segment_id);
+  const uint64_t wait_generation = waits_.get_generation();
+  CheckedRedundancy redundancy = get_best_redundancy(record->layout());
+  SegmentSnapshot snapshot = co_await prober_.probe_segment(record->layout());
+  keep_answering_nodes(snapshot, redundancy);
+  co_await wait_for_turn();
+  SegmentAssessment assessment(*record, std::move(snapshot));
+  // Unless the same processes answered the last check, a range with few shards may be a loss
+  // instead of a stripe in flight.
+  const bool may_have_lost_shards = !health.is_redundancy_known || !health.redundancy ||
+                                    health.redundancy->incarnations != redundancy.incarnations;
+  if (may_have_lost_shards &&
+      count_lowest_redundancy(assessment, is_closed, health.settled_ranges) >
+          assessment.snapshot->get_lowest_shard_count(assessment.recoverable_ranges)) {
+    co_await settle_referenced_ranges(*record, assessment, health);
+  }
+  keep_answering_nodes(*assessment.snapshot, redundancy);
+  std::optional<proto::SegmentRecord> current = context_.table.find_segment(segment_id);
+  if (!current || !has_same_locations(*record, *current)) co_return kImmediateDelay;
+
+  const uint64_t recoverable_bytes = assessment.recoverable_ranges.get_total_length();
+  const bool has_changed =
+      std::exchange(health.recoverable_bytes, recoverable_bytes) != recoverable_bytes;
+  health.found_ranges.add(assessment.recoverable_ranges);
+  health.are_fragments_deleted = is_closed && assessment.snapshot->are_fragments_deleted() &&
+                                 !context_.table.get_header().has_stale_locations();
+  health.is_sealed = record->is_sealed();
+  update_observed_ranges(*assessment.snapshot, is_closed, context_.runtime.get_time(),
+                         context_.options.check_interval / 2, health);
+  health.lowest_shard_count = count_lowest_redundancy(assessment, is_closed, health.settled_ranges);
+  const bool is_awaited = waits_.is_segment_awaited(segment_id);
+  auto updates = planner_.plan_rebuilds(*record, assessment, is_awaited, health);
+  health.has_been_checked = true;
+  (void)co_await context_.propose_updates(std::move(updates));
+
+  if (may_have_lost_shards || is_awaited || (is_closed && is_complete(assessment))) {
+    health.needs_reference_check = !record->is_sealed();
+  }
+  co_await resolve_undecided_ranges(*record, is_closed, assessment, health);
+  redundancy.shard_count = health.lowest_shard_count;
+  health.redundancy = std::move(redundancy);
+  current = context_.table.find_segment(segment_id);
+  health.is_redundancy_known = !current || current->damage_stamp() == record->damage_stamp();
+  waits_.record_check(segment_id, wait_generation, assessment);
+  if (is_closed && (is_complete(assessment) || can_retire_locations(*record, assessment))) {
+    co_await seal_segment(*record, assessment);
+    current = context_.table.find_segment(segment_id);
+    health.is_sealed = current && current->is_sealed();
+    // The marker reads this from the tracked segment.
+    const bool awaits_deletion =
+        health.are_fragments_deleted && record->is_retained() && get_stored_bytes(*record) > 0;
+    if (current && !is_segment_pending(*current) && health.incomplete_fragments.empty() &&
+        !waits_.is_segment_awaited(segment_id) && !awaits_deletion) {
+      co_return std::nullopt;
+    }
+  }
+
+  const Duration interval = context_.options.check_interval;
+  const bool has_job = std::ranges::any_of(health.incomplete_fragments, [&](const auto& entry) {
+    return scheduler_.find_job(segment_id, entry.first) != nullptr;
+  });
+  if (waits_.is_segment_awaited(segment_id)) {
+    co_return health.is_sealed&& has_job ? interval : std::min(interval, kAwaitedCheckInterval);
+  }
+  if (health.is_sealed)
+    co_return interval*(has_job ? kQueuedIntervalFactor : kStalledIntervalFactor);
+  const bool has_payable_debt = std::ranges::any_of(
+      health.incomplete_fragments, [](const auto& entry) { return entry.second.is_payable; });
+  co_return has_changed || has_payable_debt ? interval : interval* kIdleIntervalFactor;
+}
+
+Task<void> SegmentMonitor::settle_referenced_ranges(const proto::SegmentRecord& record,
+                                                    SegmentAssessment& assessment,
+                                                    SegmentHealth& health) {
+  const Result<SegmentReferences> references =
+      co_await reference_batcher_.submit_item(0, record.layout().segment_id()).take_answer();
+  const RangeSet ranges = references ? references->ranges : assessment.recoverable_ranges;
+  health.settled_ranges.add(ranges);
+  health.observed_ranges.add(ranges);
+  // A stripe can have been committed since the probe.
+  assessment = SegmentAssessment(record, co_await prober_.probe_segment(record.layout()));
+}
+
+Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& record,
+                                                    bool is_answer_needed,
+                                                    SegmentAssessment& assessment,
+                                                    SegmentHealth& health) {
+  // In an open segment, most undecided ranges are writes in progress, and gone by the next check.
+  const RangeSet lasting_ranges = assessment.undecided_ranges.get_intersection(
+      std::exchange(health.undecided_ranges, assessment.undecided_ranges));
+  health.unreferenced_ranges = health.unreferenced_ranges.get_intersection(lasting_ranges);
+  const bool is_urgent = is_answer_needed && (!assessment.undecided_ranges.empty() ||
+                                              assessment.may_have_invisible_writes);
+  if (!is_urgent && !health.needs_reference_check && health.unavailable_bytes == 0 &&
+      lasting_ranges == health.unreferenced_ranges) {
+    co_return;
+  }
+
+  const SegmentId segment_id = record.layout().segment_id();
+  const Result<SegmentReferences> references =
+      co_await reference_batcher_.submit_item(0, segment_id).take_answer();
+  if (!references) {
+    // Unknown counts as missing (B2).
+    RangeSet unknown_ranges =
+        assessment.undecided_ranges.get_difference(health.unreferenced_ranges);
+    unknown_ranges.add(health.found_ranges.get_difference(assessment.recoverable_ranges));
+    health.unavailable_bytes = unknown_ranges.get_total_length();
+    health.unavailable_backup_bytes = 0;
+    health.lowest_shard_count = std::min(
+        health.lowest_shard_count, assessment.snapshot->get_lowest_shard_count(unknown_ranges));
+    assessment.leave_ranges_undecided();
+    co_return;
+  }
+  health.unreferenced_ranges = lasting_ranges.get_difference(references->ranges);
+  if (!references->ranges.get_difference(assessment.recoverable_ranges).empty()) {
+    assessment = SegmentAssessment(record, co_await prober_.probe_segment(record.layout()));
+  }
+  assessment.resolve_ranges(*references);
+  health.needs_reference_check = false;
+  health.found_ranges.add(references->ranges);
+  co_await resolve_backup_ranges(record, assessment, health);
+  const uint64_t unavailable_bytes = assessment.unavailable_ranges.get_total_length();
+  if (std::exchange(health.unavailable_bytes, unavailable_bytes) == 0 && unavailable_bytes > 0) {
+    QFS_LOG_WARNING(
+        "segment_id={:016x}: {} bytes of files or backups have fewer than {} reachable shards",
+        segment_id, unavailable_bytes, kDataShardCount);
+  }
+  health.lowest_shard_count =
+      std::min(health.lowest_shard_count,
+               assessment.snapshot->get_lowest_shard_count(assessment.unavailable_ranges));
+}
+
+// The cluster lacks a backup's references, so any range that was committed may be one of them.
+Task<void> SegmentMonitor::resolve_backup_ranges(const proto::SegmentRecord& record,
+                                                 SegmentAssessment& assessment,
+                                                 SegmentHealth& health) {
+  const SegmentId segment_id = record.layout().segment_id();
+  RangeSet ranges = health.found_ranges.get_difference(assessment.recoverable_ranges);
+  ranges.add(assessment.possibly_committed_ranges);
+  ranges.remove(assessment.unavailable_ranges);
+
+  // Each new backup covers the segment again, so the report of a loss ends only with the segment.
+  const RangeSet lost_ranges =
+      ranges.get_difference(assessment.snapshot->get_ranges_with_possible_shards(kDataShardCount));
+  if (!lost_ranges.empty() && assessment.unavailable_ranges.empty() && !record.is_retained() &&
+      !record.needs_rewrite()) {
+    proto::SegmentUpdate update = make_segment_update(segment_id);
+    update.mutable_request_rewrite();
+    (void)co_await context_.propose_update(std::move(update));
+  }
+
+  bool is_retained = false;
+  if (!ranges.empty() || assessment.may_have_invisible_writes) {
+    is_retained =
+        (co_await retention_batcher_.submit_item(0, std::pair(record, health.are_fragments_deleted))
+             .take_answer())
+            .value_or(true);
+  }
+  health.unavailable_backup_bytes = is_retained ? ranges.get_total_length() : 0;
+  health.may_have_invisible_backup_data = is_retained && assessment.may_have_invisible_writes;
+  if (is_retained) assessment.unavailable_ranges.add(ranges);
+  if (health.may_have_invisible_backup_data) assessment.leave_ranges_undecided();
+}
+
+Task<void> SegmentMonitor::seal_segment(const proto::SegmentRecord& record,
+                                        const SegmentAssessment& assessment) {
+  const RangeSet sealed_ranges = RangeSet::from_proto(record.sealed_ranges()).value_or(RangeSet());
+  RangeSet ranges = assessment.recoverable_ranges;
+  ranges.add(sealed_ranges);
+  if (!is_segment_pending(record) && ranges == sealed_ranges) co_return;
+  const SegmentId segment_id = record.layout().segment_id();
+  proto::SegmentUpdate update = make_segment_update(segment_id);
+  *update.mutable_seal()->mutable_ranges() = ranges.to_proto();
+  *update.mutable_seal()->mutable_checked_locations() = record.layout().locations();
+  update.mutable_seal()->set_resolved_damage_stamp(record.damage_stamp());
+  std::vector<proto::SegmentUpdate> updates{std::move(update)};
+  // An incomplete segment must stay pending for the next leader.
+  if (!is_complete(assessment)) {
+    updates.emplace_back(make_segment_update(segment_id)).mutable_report_damage();
+  }
+  (void)co_await context_.propose_updates(std::move(updates));
+  if (record.layout().locations_size() == kShardCount) co_return;
+  for (const proto::FragmentLocation& location : record.layout().locations()) {
+    sweeper_.delete_orphan(segment_id, location);
+  }
+}
+
+std::string SegmentMonitor::describe_health(SegmentId segment_id) const {
+  const auto entry = segments_.find(segment_id);
+  if (entry == segments_.end() || !entry->second.health.has_been_checked)
+    return "is not checked yet";
+  const SegmentHealth& health = entry->second.health;
+  if (health.unavailable_backup_bytes > 0 &&
+      health.unavailable_backup_bytes == health.unavailable_bytes) {
+    return fmt::format("has {} bytes of a retained backup with fewer than {} reachable shards",
+                       health.unavailable_bytes, kDataShardCount);
+  }
+  if (health.unavailable_bytes > 0) {
+    return fmt::format("has {} bytes with fewer than {} reachable shards", health.unavailable_bytes,
+                       kDataShardCount);
+  }
+  if (health.may_have_invisible_backup_data) {
+    return "may have data of a retained backup on nodes or disks that are unavailable";
+  }
+  if (health.incomplete_fragments.empty()) return "is being checked";
+  const auto& [shard_index, fragment] = *health.incomplete_fragments.begin();
+  const proto::NodeRecord* node = context_.view.find_node(fragment.node_id);
+  std::string state = "is being rebuilt";
+  if (fragment.rebuild_error)
+    state = "failed with " + std::string(get_error_name(fragment.rebuild_error->code));
+  if (!fragment.has_node_answered) state = "does not answer";
+  return fmt::format("lacks {} bytes of shard {} on {}, which {}",
+                     fragment.debt.get_missing_ranges().get_total_length(), shard_index,
+                     node != nullptr ? node->name() : "a removed node", state);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "io/runtime/admission_queue.h"
+#include "maintenance/repair/backfill_waits.h"
+#include "maintenance/repair/rebuild_planner.h"
+
+namespace quorumfs {
+
+// Checks the partition's pending segments, and others on request, until each is sealed and has 14
+// durable shards. Every check is a task of its own, so no segment waits for another.
+class SegmentMonitor {
+ public:
+  using CheckObserver = std::function<void(SegmentId)>;
+
+  struct TrackedSegment {
+    SegmentHealth health;
+    // While `is_checking`: the earliest time that was requested for the next check.
+    TimePoint due_time;
+    bool is_checking = false;
+    // No check has started since the last request_check().
+    bool is_check_requested = false;
+    // No check has started and ended since the last check_unsealed_segments().
+    bool is_report_outdated = false;
+  };
+
+  SegmentMonitor(const LeaderContext& context, EpochTracker& epochs, FragmentSweeper& sweeper);
+  ~SegmentMonitor();
+
+  // Checks the segment as soon as possible. Does nothing if it is absent.
+  void request_check(SegmentId segment_id);
+  // Like request_check(), without blocking the event loop.
+  Task<void> request_checks(const std::vector<SegmentId>& segment_ids);
+  // Makes the next complete report cover the writes that were acknowledged before the call.
+  void check_unsealed_segments();
+  // Like request_check(). If that check finds the segment complete, the fragment with the
+  // shard index of `target` is relocated there.
+  void request_move(SegmentId segment_id, const proto::FragmentLocation& target);
+  // Checks the segments whose last check had no answer from `node_id`, which is up again.
+  void check_incomplete_segments(NodeId node_id);
+  // True if the segment was checked after the last request, and any leader knows what it lacks.
+  bool is_check_settled(SegmentId segment_id) const;
+  // True while a closed segment is neither sealed nor known to lack shards.
+  bool has_segments_to_seal() const;
+
+  // Until this is true, a segment that is not tracked may be open or damaged.
+  bool has_loaded_pending_segments() const { return has_loaded_pending_segments_; }
+  const std::map<SegmentId, TrackedSegment>& get_tracked_segments() const { return segments_; }
+
+  // `observer`, unless it is null, is called at the start of each check. Every change of a layout
+  // is followed by a check.
+  void set_check_observer(CheckObserver observer) { check_observer_ = std::move(observer); }
+
+  // Starts or continues a `backfill wait`. Errors: kBusy.
+  Result<proto::WaitForBackfillResponse> poll_wait(uint64_t wait_id);
+
+ private:
+  // Open and sealed segments have a queue each, so that a check of all segments does not delay
+  // backfill.
+  struct CheckQueue {
+    std::set<std::pair<TimePoint, SegmentId>> due_checks;
+    size_t running_count = 0;
+  };
+
+  TrackedSegment* track_segment(SegmentId segment_id);
+  void handle_pending_segment(SegmentId segment_id, bool is_new);
+  // Returns the redundancy of `layout` if every node that is up holds everything.
+  CheckedRedundancy get_best_redundancy(const proto::SegmentLayout& layout) const;
+  void schedule_check(SegmentId segment_id, TrackedSegment& segment, TimePoint due_time);
+  TimePoint get_next_tick(Duration delay) const;
+  void handle_job_completion(const RebuildJob& job, const Result<void>& result);
+
+  Task<void> load_pending_segments();
+  Task<void> dispatch_checks();
+  Task<void> check_closed_segments();
+  Task<void> start_wait(uint64_t wait_id);
+
+  AdmissionQueue::TurnAwaiter wait_for_turn();
+  Task<void> run_check(SegmentId segment_id, CheckQueue& queue);
+  // Returns the delay until the next check, or nullopt if the segment needs none.
+  Task<std::optional<Duration>> check_segment(SegmentId segment_id, SegmentHealth& health);
+  Task<void> settle_referenced_ranges(const proto::SegmentRecord& record,
+                                      SegmentAssessment& assessment, SegmentHealth& health);
+  Task<void> resolve_undecided_ranges(const proto::SegmentRecord& record, bool is_answer_needed,
+                                      SegmentAssessment& assessment, SegmentHealth& health);
+  Task<void> resolve_backup_ranges(const proto::SegmentRecord& record,
+                                   SegmentAssessment& assessment, SegmentHealth& health);
+  Task<void> seal_segment(const proto::SegmentRecord& record, const SegmentAssessment& assessment);
+  std::string describe_health(SegmentId segment_id) const;
+
+  const LeaderContext& context_;
+  EpochTracker& epochs_;
+  FragmentSweeper& sweeper_;
+  FragmentProber prober_;
+  RequestBatcher<int, SegmentId, SegmentReferences> reference_batcher_;
+  // Evaluates is_needed_by_backup() for a record and its `are_fragments_deleted`.
+  RequestBatcher<int, std::pair<proto::SegmentRecord, bool>, bool> retention_batcher_;
+  CheckObserver check_observer_;
+  BackfillWaits waits_;
+  std::map<SegmentId, TrackedSegment> segments_;
+  bool has_loaded_pending_segments_ = false;
+  // Indexed by SegmentHealth::is_sealed.
+  std::array<CheckQueue, 2> queues_;
+  WaitQueue queues_changed_;
+  // Checks are due at multiples of the interval from here, so that they share requests.
+  TimePoint tick_origin_;
+  RebuildScheduler scheduler_;
+  RebuildPlanner planner_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,210 @@
+#include "metadata/operations/reclamation_operations.h"
+
+#include <algorithm>
+
+#include "common/stripe_geometry.h"
+#include "protocol/metadata_methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr int64_t kMaxScannedReferenceCount = 8192;
+constexpr int kMaxComparedExtentCount = 2 * kMaxSwapExtentCount;
+
+// Returns where to resume if `budget` or the time ran out. A stripe's extents are never divided.
+std::optional<uint32_t> collect_usage(const PartitionTables& tables, uint32_t start_offset,
+                                      bool includes_extents, const TimeSlice& time_slice,
+                                      int64_t& budget, proto::SegmentUsage& usage) {
+  RangeSet ranges;
+  uint32_t previous_offset = start_offset;
+  std::optional<uint32_t> next_offset;
+  const auto should_continue = [&](uint32_t fragment_offset) {
+    if (fragment_offset > previous_offset && (budget <= 0 || time_slice.has_ended())) {
+      next_offset = fragment_offset;
+    }
+    return !next_offset;
+  };
+  tables.extents.scan_references(
+      {usage.segment_id(), start_offset}, usage.segment_id(),
+      [&](InodeId inode_id, const FileExtent& extent) {
+        if (!should_continue(extent.fragment_offset)) return false;
+        --budget;
+        previous_offset = extent.fragment_offset;
+        ranges.add(extent.get_stripe_range());
+        usage.set_live_bytes(usage.live_bytes() + extent.length);
+        usage.set_extent_count(usage.extent_count() + 1);
+        if (includes_extents) {
+          proto::FileExtent& file_extent = *usage.add_extents();
+          file_extent.set_inode_id(inode_id);
+          extent.copy_to_proto(*file_extent.mutable_extent());
+        }
+        return true;
+      },
+      [&](ReferencePosition position) { return should_continue(position.second); });
+  *usage.mutable_ranges() = ranges.to_proto();
+  return next_offset;
+}
+
+// Returns the file offsets that still map as in `request.expected_extents()`. If that takes too
+// many comparisons, the remaining offsets count as changed.
+RangeSet find_unchanged_ranges(const PartitionTables& tables, const proto::InodeRecord& inode,
+                               const proto::SwapExtentsRequest& request) {
+  std::vector<FileExtent> expected_extents;
+  RangeSet expected_ranges;
+  for (const proto::Extent& extent : request.expected_extents()) {
+    expected_ranges.add(expected_extents.emplace_back(FileExtent::from_proto(extent)).get_range());
+  }
+  RangeSet unchanged_ranges;
+  int compared_count = 0;
+  for (const Range range : expected_ranges) {
+    if (compared_count >= kMaxComparedExtentCount) break;
+    tables.extent_map.scan_range(inode, range, [&](const FileExtent& actual) {
+      auto expected =
+          std::ranges::upper_bound(expected_extents, actual.file_offset, {}, &FileExtent::get_end);
+      for (; expected != expected_extents.end() && expected->file_offset < actual.get_end();
+           ++expected) {
+        const FileExtent overlap = actual.get_slice(expected->get_range());
+        if (overlap == expected->get_slice(actual.get_range())) {
+          unchanged_ranges.add(overlap.get_range());
+        }
+      }
+      return ++compared_count < kMaxComparedExtentCount;
+    });
+  }
+  return unchanged_ranges;
+}
+
+// Returns the number of swapped bytes.
+uint64_t swap_inode_extents(PartitionTables& tables, InodeId inode_id,
+                            const proto::SwapExtentsRequest& request, size_t removal_limit) {
+  proto::InodeRecord* inode = tables.inodes.find_inode_for_update(inode_id);
+  if (inode == nullptr || !S_ISREG(inode->attributes().mode())) return 0;
+
+  uint64_t swapped_bytes = 0;
+  const RangeSet unchanged_ranges = find_unchanged_ranges(tables, *inode, request);
+  for (const proto::Extent& replacement_extent : request.replacement_extents()) {
+    const FileExtent replacement = FileExtent::from_proto(replacement_extent);
+    for (const Range range : unchanged_ranges.get_intersection(replacement.get_range())) {
+      tables.extent_map.clear_range(*inode, range, removal_limit);
+      tables.extent_map.add_extent(*inode, replacement.get_slice(range));
+      swapped_bytes += range.get_length();
+    }
+  }
+  if (swapped_bytes > 0) {
+    proto::InodeAttributes& attributes = *inode->mutable_attributes();
+    attributes.set_version(attributes.version() + 1);
+    attributes.set_rewrite_version(attributes.version());
+  }
+  return swapped_bytes;
+}
+
+}  // namespace
+
+Result<void> check_segments_open(const PartitionTables& tables,
+                                 const google::protobuf::RepeatedPtrField<proto::Extent>& extents) {
+  const Epoch watermark = tables.header.statistics().commit_watermark();
+  for (const proto::Extent& extent : extents) {
+    if (get_segment_epoch(extent.segment_id()) < watermark) {
+      return make_error(ErrorCode::kSegmentClosed,
+                        "segment_id={:x} of epoch {} is below commit_watermark={}",
+                        extent.segment_id(), get_segment_epoch(extent.segment_id()), watermark);
+    }
+  }
+  return {};
+}
+
+proto::GetLiveRangesResponse get_live_ranges(const PartitionTables& tables,
+                                             const proto::GetLiveRangesRequest& request,
+                                             const TimeSlice& time_slice) {
+  proto::GetLiveRangesResponse response;
+  response.set_commit_watermark(tables.header.statistics().commit_watermark());
+  const auto pinned_ids = tables.write_leases.list_pinned_segments(response.commit_watermark());
+  response.mutable_pinned_segment_ids()->Add(pinned_ids.begin(), pinned_ids.end());
+  int64_t budget = request.includes_extents() ? kMaxExtentPageLength : kMaxScannedReferenceCount;
+  uint32_t start_offset = std::min(request.start_fragment_offset(), kMaxFragmentLength);
+  for (const SegmentId segment_id : request.segment_ids()) {
+    proto::SegmentUsage& usage = *response.add_segments();
+    usage.set_segment_id(segment_id);
+    const std::optional<uint32_t> next_offset =
+        collect_usage(tables, std::exchange(start_offset, 0), request.includes_extents(),
+                      time_slice, budget, usage);
+    if (next_offset) response.set_next_fragment_offset(*next_offset);
+    if (next_offset || budget <= 0 || time_slice.has_ended() ||
+        response.segments_size() == kMaxPageLength)
+      break;
+  }
+  return response;
+}
+
+Result<proto::SwapExtentsResponse> swap_extents(PartitionTables& tables,
+                                                const proto::SwapExtentsRequest& request) {
+  QFS_RETURN_IF_ERROR(check_segments_open(tables, request.replacement_extents()));
+  uint64_t swapped_bytes =
+      swap_inode_extents(tables, request.inode_id(), request, ExtentMap::kRemovalLimit);
+  // kMaxComparedExtentCount bounds these removals.
+  for (const InodeId inode_id :
+       tables.retained_files.list_claimed_generations(request.inode_id())) {
+    swapped_bytes += swap_inode_extents(tables, inode_id, request, SIZE_MAX);
+  }
+  proto::SwapExtentsResponse response;
+  response.set_swapped_bytes(swapped_bytes);
+  return response;
+}
+
+void update_file_hint(PartitionTables& tables, proto::InodeRecord& inode,
+                      const FileExtent& committed_extent) {
+  if (committed_extent.length >= kSmallExtentLength) return;
+  if (inode.small_extent_count() == 0 ||
+      committed_extent.file_offset < inode.small_extents_begin()) {
+    inode.set_small_extents_begin(committed_extent.file_offset);
+  }
+  inode.set_small_extents_end(std::max(inode.small_extents_end(), committed_extent.get_end()));
+  inode.set_small_extent_count(inode.small_extent_count() + 1);
+  if (inode.small_extent_count() == kFileHintExtentCount) {
+    tables.store.put(keys::FixedKey(keys::kFileHintTag, inode.attributes().inode_id()), {});
+  }
+}
+
+void clear_file_hint(PartitionTables& tables, proto::InodeRecord& inode) {
+  if (inode.small_extent_count() >= kFileHintExtentCount) {
+    tables.store.erase(keys::FixedKey(keys::kFileHintTag, inode.attributes().inode_id()));
+  }
+  inode.clear_small_extent_count();
+  inode.clear_small_extents_begin();
+  inode.clear_small_extents_end();
+}
+
+proto::HintList list_hints(const PartitionTables& tables, const proto::ListHintsRequest& request) {
+  proto::HintList hints;
+  tables.extents.list_segment_hints(request.start_segment_id(), request.segment_epoch_limit(),
+                                    std::min(request.segment_limit(), kMaxPageLength), hints);
+  const int file_limit = std::min(request.file_limit(), kMaxPageLength);
+  if (file_limit == 0) return hints;
+  tables.store.scan(keys::FixedKey(keys::kFileHintTag, request.start_inode_id()),
+                    keys::get_tag_end(keys::kFileHintTag),
+                    [&](std::string_view key, std::string_view) {
+                      const auto inode_id = keys::KeyParser(key).read_integer<InodeId>();
+                      proto::InodeRecord buffer;
+                      if (const auto* inode = tables.inodes.find_inode(inode_id, buffer)) {
+                        proto::FileHint& hint = *hints.add_files();
+                        hint.set_inode_id(inode_id);
+                        hint.set_generation(inode->attributes().generation());
+                        hint.set_begin(inode->small_extents_begin());
+                        hint.set_end(inode->small_extents_end());
+                        hint.set_small_extent_count(inode->small_extent_count());
+                      }
+                      return hints.files_size() < file_limit;
+                    });
+  return hints;
+}
+
+void clear_hints(PartitionTables& tables, const proto::HintList& hints) {
+  for (const proto::SegmentHint& hint : hints.segments()) tables.extents.clear_segment_hint(hint);
+  for (const proto::FileHint& hint : hints.files()) {
+    if (proto::InodeRecord* inode = tables.inodes.find_inode_for_update(hint.inode_id())) {
+      clear_file_hint(tables, *inode);
+    }
+  }
+}
+
+}  // namespace quorumfs

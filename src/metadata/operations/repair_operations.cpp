@@ -1,0 +1,130 @@
+#include "metadata/operations/repair_operations.h"
+
+#include <sys/stat.h>
+
+#include "cluster/namespace_repair_state.h"
+#include "metadata/operations/entry_errors.h"
+#include "metadata/transactions/transaction_steps.h"
+#include "protocol/repair_methods.h"
+
+namespace quorumfs {
+namespace {
+
+using Request = proto::CorrectNamespaceRequest;
+using Step = proto::TransactionStep;
+
+// Returns a step that has the present entry as `old_entry`.
+// Errors: kUnavailable if a creation has locked the entry.
+Result<Step> read_entry_step(const PartitionTables& tables, InodeId directory_id,
+                             const std::string& name) {
+  const std::string key = keys::make_entry_key(directory_id, name);
+  if (tables.key_locks.find_lock(key) != nullptr) {
+    return make_entry_error(ErrorCode::kUnavailable, directory_id, name, "is locked");
+  }
+  Step step;
+  step.set_inode_id(directory_id);
+  step.set_name(name);
+  if (!tables.store.get_record(key, *step.mutable_old_entry())) step.clear_old_entry();
+  return step;
+}
+
+Result<void> apply_entry_step(PartitionTables& tables, const Step& step, int64_t time_ns) {
+  proto::InodeRecord* directory = tables.inodes.find_inode_for_update(step.inode_id());
+  QFS_RETURN_IF_ERROR(check_directory(directory, step.inode_id()));
+  commit_entry(tables, *directory->mutable_attributes(), step, time_ns);
+  return {};
+}
+
+// Only root may enter it, because the directories that protected the orphans are unknown.
+Result<InodeId> find_or_create_orphan_directory(PartitionTables& tables, uint64_t repair_id,
+                                                int64_t time_ns) {
+  QFS_ASSIGN_OR_RETURN(Step step,
+                       read_entry_step(tables, kRootInodeId, get_orphan_directory_name(repair_id)));
+  if (step.has_old_entry()) return step.old_entry().inode_id();
+  proto::InodeAttributes attributes;
+  attributes.set_generation(1);
+  attributes.set_version(1);
+  attributes.set_mode(S_IFDIR | S_IRWXU);
+  attributes.set_link_count(2);
+  attributes.set_parent_id(kRootInodeId);
+  attributes.set_atime_ns(time_ns);
+  attributes.set_mtime_ns(time_ns);
+  attributes.set_ctime_ns(time_ns);
+  const InodeId directory_id = tables.inodes.create_inode(attributes).attributes().inode_id();
+  step.mutable_new_entry()->set_inode_id(directory_id);
+  step.mutable_new_entry()->set_file_type(S_IFDIR);
+  QFS_RETURN_IF_ERROR(apply_entry_step(tables, step, time_ns));
+  return directory_id;
+}
+
+// Returns the id of the orphan directory.
+Result<InodeId> add_orphan_entry(PartitionTables& tables, const Request& request, int64_t time_ns) {
+  QFS_ASSIGN_OR_RETURN(
+      const InodeId directory_id,
+      find_or_create_orphan_directory(tables, request.state().repair_id(), time_ns));
+  QFS_ASSIGN_OR_RETURN(Step step,
+                       read_entry_step(tables, directory_id, std::to_string(request.inode_id())));
+  if (step.has_old_entry() && step.old_entry().inode_id() != request.inode_id()) {
+    return make_entry_error(ErrorCode::kAlreadyExists, directory_id, step.name(), "exists");
+  }
+  step.mutable_new_entry()->set_inode_id(request.inode_id());
+  step.mutable_new_entry()->set_file_type(request.orphan_file_type());
+  QFS_RETURN_IF_ERROR(apply_entry_step(tables, step, time_ns));
+  return directory_id;
+}
+
+Result<void> remove_surplus_entry(PartitionTables& tables, const Request& request,
+                                  int64_t time_ns) {
+  const proto::SurplusEntry& entry = request.surplus_entry();
+  QFS_ASSIGN_OR_RETURN(const Step step,
+                       read_entry_step(tables, entry.directory_id(), entry.name()));
+  if (step.old_entry().inode_id() != request.inode_id()) return {};
+  return apply_entry_step(tables, step, time_ns);
+}
+
+Result<void> correct_inode(PartitionTables& tables, const Request& request, int64_t time_ns) {
+  proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
+  QFS_RETURN_IF_ERROR(check_writable(inode, request.inode_id(), 0));
+  proto::InodeAttributes& attributes = *inode->mutable_attributes();
+  if (request.has_link_count()) attributes.set_link_count(request.link_count());
+  if (request.has_parent_id()) attributes.set_parent_id(request.parent_id());
+  attributes.set_ctime_ns(time_ns);
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_repair_allows_mutation(const proto::NamespaceRepairState& state,
+                                          const proto::MutationRequest& request) {
+  if (!is_repair_pending(state) || !changes_existing_names(request)) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "removals, renames and hard links are refused until `quorumfs admin recover` "
+                    "has corrected the names and link counts");
+}
+
+Result<proto::CorrectNamespaceResponse> correct_namespace(PartitionTables& tables,
+                                                          const Request& request, int64_t time_ns) {
+  proto::NamespaceRepairState& state = *tables.header.mutable_namespace_repair();
+  merge_repair_state(state, request.state());
+  if (!is_repair_pending(state) || state.repair_id() != request.state().repair_id()) {
+    return make_error(ErrorCode::kConflict, "a later command has superseded repair_id={:x}",
+                      request.state().repair_id());
+  }
+  proto::CorrectNamespaceResponse response;
+  if (request.correction_case() == Request::CORRECTION_NOT_SET) return response;
+  QFS_RETURN_IF_ERROR(
+      tables.read_leases.check_not_leased(request.inode_id()).map_error([](const Error& error) {
+        return Error{ErrorCode::kUnavailable, error.message};
+      }));
+  if (request.has_orphan_file_type()) {
+    QFS_ASSIGN_OR_RETURN(const InodeId directory_id, add_orphan_entry(tables, request, time_ns));
+    response.set_orphan_directory_id(directory_id);
+  } else if (request.has_surplus_entry()) {
+    QFS_RETURN_IF_ERROR(remove_surplus_entry(tables, request, time_ns));
+  } else {
+    QFS_RETURN_IF_ERROR(correct_inode(tables, request, time_ns));
+  }
+  return response;
+}
+
+}  // namespace quorumfs

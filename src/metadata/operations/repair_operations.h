@@ -1,0 +1,21 @@
+// A partition's part of the namespace repair that follows a recovery.
+#pragma once
+
+#include "metadata/state/partition_tables.h"
+
+namespace quorumfs {
+
+// Whether `request` can add or remove a name of an existing inode.
+inline bool changes_existing_names(const proto::MutationRequest& request) {
+  return request.has_remove_entry() || request.has_rename_entry() || request.has_link_inode();
+}
+
+// Errors: kUnavailable if `request` must wait for the repair.
+Result<void> check_repair_allows_mutation(const proto::NamespaceRepairState& state,
+                                          const proto::MutationRequest& request);
+
+// See kCorrectNamespace.
+Result<proto::CorrectNamespaceResponse> correct_namespace(
+    PartitionTables& tables, const proto::CorrectNamespaceRequest& request, int64_t time_ns);
+
+}  // namespace quorumfs

@@ -1,0 +1,219 @@
+#include "metadata/queries/read_handlers.h"
+
+#include <algorithm>
+
+#include "metadata/lease_migration/settled_read.h"
+#include "metadata/operations/extended_attributes.h"
+#include "metadata/operations/reclamation_operations.h"
+#include "metadata/operations/request_validation.h"
+#include "metadata/partition_leader.h"
+#include "metadata/queries/consistency_queries.h"
+#include "metadata/queries/partition_queries.h"
+#include "metadata/sessions/leased_read.h"
+#include "metadata/transactions/key_lock_waits.h"
+#include "protocol/metadata_methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kMaxWaitTime = 30s;
+
+bool is_empty(const proto::ReadDirectoryResponse& page) { return page.entries().empty(); }
+bool is_empty(const proto::ScanInodesResponse& page) { return page.inodes().empty(); }
+
+// Runs `query` for one time slice after another, until its page has an element or is the last.
+template <typename Request, typename Response>
+Task<Result<Response>> read_page(const Partition& partition, const Request& request,
+                                 Result<Response> query(const PartitionTables&, const Request&,
+                                                        TimeSlice&)) {
+  Runtime& runtime = Runtime::get_current();
+  for (TimeSlice time_slice(runtime);; time_slice.renew()) {
+    Result<Response> page = query(partition.get_tables(), request, time_slice);
+    if (!page || !page->has_more() || !is_empty(*page)) co_return page;
+    co_await runtime.yield();
+  }
+}
+
+Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Partition& partition,
+                                                  const proto::LookupRequest& request,
+                                                  Deadline deadline) {
+  const std::string key = keys::make_entry_key(request.directory_id(), request.name());
+  if (partition.get_tables().key_locks.find_lock(key) != nullptr) {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await wait_for_locked_keys(context.runtime, partition, key, key + '\0', deadline));
+  }
+  co_return look_up_entry(partition.get_tables(), request);
+}
+
+Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
+    ServiceContext& context, Partition& partition, const proto::GetAttributesRequest& request,
+    Deadline deadline) {
+  for (const InodeId inode_id : request.inode_ids()) {
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(context.runtime, partition, inode_id,
+                                                             InodeAccess::kRead, deadline));
+  }
+  co_return get_attributes(partition.get_tables(), request);
+}
+
+Task<Result<proto::ReadExtentsResponse>> handle_read_extents(
+    ServiceContext& context, Partition& partition, const proto::ReadExtentsRequest& request,
+    Deadline deadline) {
+  if (request.queries_size() == 1) {
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(
+        context.runtime, partition, request.queries(0).inode_id(), InodeAccess::kRead, deadline));
+  }
+  const PartitionTables& tables = partition.get_tables();
+  QFS_CO_ASSIGN_OR_RETURN(proto::ReadExtentsResponse response,
+                          read_extents(tables, request, TimeSlice(Runtime::get_current())));
+  // The other queries of a batch must not wait, so the client repeats this one.
+  for (proto::ExtentPage& page : *response.mutable_pages()) {
+    if (!are_contents_locked(tables.key_locks, page.attributes().inode_id(), InodeAccess::kRead))
+      continue;
+    page.Clear();
+    *page.mutable_error() = make_error_record(
+        {ErrorCode::kConflict, "an unfinished transaction may truncate the file"});
+  }
+  co_return response;
+}
+
+Task<Result<proto::ReadDirectoryResponse>> read_unlocked_entries(
+    ServiceContext& context, Partition& partition, const proto::ReadDirectoryRequest& request,
+    Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_keys(
+      context.runtime, partition,
+      keys::make_entry_key(request.directory_id(), request.start_after_name()),
+      get_prefix_end(keys::make_entry_key(request.directory_id())), deadline));
+  co_return co_await read_page(partition, request, &read_directory);
+}
+
+Task<Result<proto::ReadDirectoryResponse>> handle_read_directory(
+    ServiceContext& context, Replica& replica, Partition& partition,
+    proto::ReadDirectoryRequest request, Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  co_return co_await run_settled_read<proto::ReadDirectoryResponse>(
+      context, replica, partition, std::move(request), deadline, &read_unlocked_entries);
+}
+
+Task<Result<proto::ScanInodesResponse>> handle_scan_inodes(ServiceContext& context,
+                                                           Replica& replica, Partition& partition,
+                                                           proto::ScanInodesRequest request,
+                                                           Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  co_return co_await read_page(partition, request, &scan_inodes);
+}
+
+Task<Result<proto::TestFileLockResponse>> handle_test_file_lock(ServiceContext& context,
+                                                                Replica& replica,
+                                                                Partition& partition,
+                                                                proto::TestFileLockRequest request,
+                                                                Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(validate_partition(request.inode_id(), replica.get_group_id()));
+  QFS_CO_RETURN_IF_ERROR(validate_file_lock(request.lock()));
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  const Duration wait_time =
+      std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWaitTime);
+  const Deadline wait_deadline = std::min(deadline, context.runtime.get_time() + wait_time);
+  std::optional<proto::FileLock> conflict;
+  while (true) {
+    conflict = partition.get_tables().file_locks.find_conflict(request.inode_id(), request.lock());
+    if (!conflict || context.runtime.get_time() >= wait_deadline) break;
+    co_await partition.get_file_lock_queue().wait_for_change(
+        request.inode_id(), {request.lock().begin(), request.lock().end()}, wait_deadline);
+  }
+  proto::TestFileLockResponse response;
+  if (conflict) *response.mutable_conflicting_lock() = std::move(*conflict);
+  co_return response;
+}
+
+Task<Result<proto::RenewLocksResponse>> handle_renew_locks(ServiceContext& context,
+                                                           Replica& replica, Partition& partition,
+                                                           proto::RenewLocksRequest request,
+                                                           Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
+  PartitionLeader* leader = context.find_leader(replica.get_group_id());
+  if (leader == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
+  leader->renew_file_locks(request.client_id());
+  if (leader->is_releasing_holder(request.client_id())) {
+    co_return make_error(ErrorCode::kUnavailable, "the locks of client_id={:x} are expiring",
+                         request.client_id());
+  }
+  for (const proto::RequiredFileLock& lock : request.required_locks()) {
+    if (partition.get_tables().file_locks.has_lock(request.client_id(), lock)) continue;
+    co_return make_error(
+        ErrorCode::kLockLost,
+        "a lock on inode_id={} has expired; unlock or close that file before changing any other",
+        lock.inode_id());
+  }
+  proto::RenewLocksResponse response;
+  response.set_timeout_ms(context.options.lock_timeout / 1ms);
+  co_return response;
+}
+
+// Registers a function with the signature of those above.
+template <typename Request, typename Response, typename Handler>
+void register_handler(GroupHost& group_host, ServiceContext& context,
+                      GroupMethod<Request, Response> method, Handler handler) {
+  group_host.register_handler<Partition>(
+      method, [&context, handler](Replica& replica, Partition& partition, Request request,
+                                  const RequestContext& request_context) {
+        return handler(context, replica, partition, std::move(request), request_context.deadline);
+      });
+}
+
+// Registers handler(context, partition, request, deadline), which runs as in run_leased_read().
+template <typename Request, typename Response, typename Handler>
+void register_leased_read(GroupHost& group_host, ServiceContext& context,
+                          GroupMethod<Request, Response> method, Handler handler) {
+  group_host.register_handler<Partition>(
+      method, [&context, handler](Replica& replica, Partition& partition, Request request,
+                                  RequestContext request_context) {
+        return run_leased_read<Response>(context, replica, partition, std::move(request),
+                                         std::move(request_context), handler);
+      });
+}
+
+// Answers with query(tables, request[, time_slice]) after a read barrier, on any replica.
+template <typename Request, typename Response, typename Query>
+void register_query(GroupHost& group_host, GroupMethod<Request, Response> method, Query query) {
+  group_host.register_read_handler<Partition>(
+      method,
+      [query](Replica& replica, Partition& partition, Request request,
+              RequestContext) -> Task<Result<Response>> {
+        if constexpr (std::is_invocable_v<Query, const PartitionTables&, Request, TimeSlice>) {
+          co_return query(partition.get_tables(), request, TimeSlice(replica.get_runtime()));
+        } else {
+          co_return query(partition.get_tables(), request);
+        }
+      });
+}
+
+}  // namespace
+
+void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
+  register_leased_read(group_host, context, kLookup, &handle_lookup);
+  register_leased_read(group_host, context, kGetAttributes, &handle_get_attributes);
+  register_handler(group_host, context, kReadDirectory, &handle_read_directory);
+  register_handler(group_host, context, kScanInodes, &handle_scan_inodes);
+  register_handler(group_host, context, kTestFileLock, &handle_test_file_lock);
+  register_handler(group_host, context, kRenewLocks, &handle_renew_locks);
+  register_leased_read(group_host, context, kReadExtents, &handle_read_extents);
+  register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
+  register_query(group_host, kGetLiveRanges, &get_live_ranges);
+  register_query(group_host, kScanReferences, &scan_reverse_index);
+  register_query(group_host, kListHints, &list_hints);
+  register_query(group_host, kGetPartitionStatistics,
+                 [&context](const PartitionTables& tables, const proto::Empty&) {
+                   proto::PartitionStatistics statistics = tables.header.statistics();
+                   statistics.set_unclaimed_file_count(tables.retained_files.get_unclaimed_count());
+                   const auto pinned_ids =
+                       tables.write_leases.list_pinned_segments(statistics.commit_watermark());
+                   statistics.mutable_pinned_segment_ids()->Add(pinned_ids.begin(),
+                                                                pinned_ids.end());
+                   if (PartitionLeader* leader = context.find_leader(tables.partition_id)) {
+                     statistics.set_commit_rate(leader->get_spill_policy().get_commit_rate());
+                   }
+                   return statistics;
+                 });
+}
+
+}  // namespace quorumfs

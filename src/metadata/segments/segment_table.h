@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/ids.h"
+#include "metadata/segments/segment_layout.h"
+#include "proto/segments.pb.h"
+#include "replication/group_store.h"
+#include "replication/state_machine.h"
+
+namespace quorumfs {
+
+// Returns true if `record` needs checks until a seal: it is open, damaged or being relocated.
+bool is_segment_pending(const proto::SegmentRecord& record);
+
+// The segments that one partition owns, with the indexes that maintenance reads. Its commands are
+// serialized proto::SegmentCommand messages, and its keys have lowercase tags.
+//
+// Every list method returns up to `limit` results in id order, from `start_id` on.
+class SegmentTable final : public StateMachine {
+ public:
+  using PendingObserver = std::function<void(SegmentId, bool is_new)>;
+  using LocationObserver = std::function<void(NodeId, SegmentId, bool is_present)>;
+
+  struct MarkRequest {
+    SegmentId segment_id = 0;
+    uint64_t stamp = 0;
+  };
+
+  SegmentTable(PartitionId partition_id, GroupStore& store);
+
+  std::string apply_command(std::string_view command, const ApplyContext& context) override;
+
+  // Part of applying a command: makes every later id have `epoch` or a higher one.
+  void raise_epoch(Epoch epoch);
+  // Part of applying a command: records that fragments may have moved or been lost without a change
+  // of this table.
+  void invalidate_locations();
+
+  // `observer` is called from apply_command() when a segment is opened, which sets `is_new`,
+  // and when it is adopted, reported as damaged or given an adopted location.
+  void set_pending_observer(PendingObserver observer) { pending_observer_ = std::move(observer); }
+  // `observer` is called from apply_command() for every change of the per-node index.
+  void set_location_observer(LocationObserver observer) {
+    location_observer_ = std::move(observer);
+  }
+
+  std::optional<proto::SegmentRecord> find_segment(SegmentId segment_id) const;
+  // True if the segment is absent and its id can never be allocated. Even a lagging replica is
+  // right when it answers true. False after a disk error. Also true for a record that
+  // `admin recover` has lost, so it does not prove that the segment is unreferenced.
+  bool is_reclaimed(SegmentId segment_id) const;
+  proto::SegmentTableHeader get_header() const;
+  proto::StorageNodeRecord get_node(NodeId node_id) const;
+  // Returns the nodes that have fragments.
+  std::map<NodeId, proto::StorageNodeRecord> get_nodes() const;
+
+  std::vector<SegmentId> list_segments(SegmentId start_id, size_t limit) const;
+  std::vector<SegmentId> list_pending_segments(SegmentId start_id, size_t limit) const;
+  std::vector<SegmentId> list_node_segments(NodeId node_id, SegmentId start_id, size_t limit) const;
+  std::vector<SegmentId> list_compaction_candidates(SegmentId start_id, size_t limit) const;
+  // Lists the segments that were never marked or have lost references since their last mark.
+  std::vector<MarkRequest> list_mark_requests(SegmentId start_id, size_t limit) const;
+
+ private:
+  std::vector<SegmentId> list_index(const std::string& prefix, SegmentId start_id,
+                                    size_t limit) const;
+
+  SegmentId open_segment(const proto::OpenSegmentRequest& request, uint64_t log_index);
+  void insert_segment(SegmentId segment_id, const LocationList& locations, uint64_t log_index);
+  void apply_update(const proto::SegmentUpdate& update, uint64_t log_index);
+  void add_location(proto::SegmentRecord& record, const proto::FragmentLocation& location);
+  void adopt_location(proto::SegmentRecord& record, const proto::FragmentLocation& location);
+  // Returns the shard index of the location that `node_id` had, if any.
+  std::optional<uint32_t> drop_location(proto::SegmentRecord& record, NodeId node_id);
+  void seal_segment(proto::SegmentRecord& record, const proto::SegmentUpdate::Seal& seal);
+  void record_usage(proto::SegmentRecord& record, const proto::SegmentUpdate::Usage& usage);
+  void delete_segment(const proto::SegmentRecord& record);
+  void store_segment(const proto::SegmentRecord& record);
+  void add_node_index_entry(NodeId node_id, SegmentId segment_id);
+  void remove_node_index_entry(NodeId node_id, SegmentId segment_id);
+
+  PartitionId partition_id_;
+  GroupStore& store_;
+  PendingObserver pending_observer_;
+  LocationObserver location_observer_;
+};
+
+}  // namespace quorumfs

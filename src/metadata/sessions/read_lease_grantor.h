@@ -1,0 +1,118 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "io/runtime/task_scope.h"
+#include "metadata/sessions/read_lease_holder.h"
+#include "metadata/state/partition.h"
+#include "replication/replica.h"
+
+namespace quorumfs {
+
+// An inode in the response to a read, whose state allows a lease.
+struct LeaseCandidate {
+  InodeId inode_id = 0;
+  bool is_directory = false;
+  // hash_entry_name() of the entry that the read looked up, or 0.
+  uint64_t entry_hash = 0;
+};
+
+uint64_t hash_entry_name(InodeId directory_id, std::string_view name);
+
+// Grants and recalls the read leases of one partition, for one term of its leader. It leases only
+// inodes of the ReadLeaseTable, and removes an inode from the table once its leases have ended.
+class ReadLeaseGrantor {
+ public:
+  ReadLeaseGrantor(Replica& replica, Partition& partition, RpcServer& rpc_server,
+                   Duration directory_lease_duration);
+  ~ReadLeaseGrantor();
+
+  // Recalls the leases of contended and unused inodes, until it is cancelled.
+  Task<void> run_background_work();
+
+  // Adds those of `candidates` to the table that it lacks. Returns true if it has quickly
+  // replicated a new log entry for that, which is equivalent to a read barrier. The task may
+  // outlive the grantor.
+  Task<bool> add_to_table(const std::vector<LeaseCandidate>& candidates);
+  // Call it after a read barrier that started at `start_time`.
+  void record_barrier(TimePoint start_time);
+  // Returns whether no leader can have changed any of `candidates`, because they are in the table
+  // and a barrier has just passed.
+  bool are_current(const std::vector<LeaseCandidate>& candidates) const;
+  // Renews the client's leases, and grants those of `candidates` that are in the table. Requires
+  // are_current() or a read barrier since the arrival of `request`. Returns nullopt if the client
+  // has no session.
+  std::optional<proto::ReadLeaseStatus> grant_leases(const proto::ReadLeaseRequest& request,
+                                                     const std::vector<LeaseCandidate>& candidates,
+                                                     uint64_t connection_id);
+  void record_release(const proto::ReadLeaseRequest& request);
+
+  // Returns the leased inode that the entry probably names, or 0.
+  InodeId find_entry_inode(InodeId directory_id, std::string_view name) const;
+  // Starts to end the inode's leases, if it has any. Returns true if a command that is proposed now
+  // follows their end. Partition::get_read_lease_queue() is notified when that may have changed.
+  bool recall_leases(InodeId inode_id);
+
+ private:
+  struct LeasedInode {
+    enum class State { kGranting, kRecalling, kRemoving };
+
+    State state = State::kGranting;
+    TimePoint grant_time;
+    uint64_t entry_hash = 0;
+    absl::btree_set<uint64_t> client_ids;
+  };
+  struct Addition {
+    absl::flat_hash_set<InodeId> inode_ids;
+    proto::PartitionCommand command;
+    bool is_applied = false;
+    Event finished;
+  };
+
+  const ReadLeaseTable& get_table() const { return partition_.get_tables().read_leases; }
+  Duration get_lease_duration(bool is_directory) const;
+  // Returns the fraction of the memory limits that is in use.
+  double get_utilization() const;
+  bool may_grant(const LeaseCandidate& candidate) const;
+  bool is_grantable(const LeaseCandidate& candidate) const;
+  // The inode must be in the table.
+  LeasedInode& get_leased_inode(InodeId inode_id);
+  void add_lease(const LeaseCandidate& candidate, uint64_t client_id);
+
+  static Task<bool> wait_for_addition(std::shared_ptr<Addition> addition, Deadline deadline);
+  Task<void> propose_additions();
+  Task<void> wait_for_holders(InodeId inode_id, Duration lease_duration);
+  Task<void> propose_removals();
+  Task<void> expire_unused_state();
+
+  Runtime& runtime_;
+  Replica& replica_;
+  Partition& partition_;
+  RpcServer& rpc_server_;
+  const Duration directory_lease_duration_;
+  const uint64_t term_;
+  // Every renewal by an earlier leader counts from before this time.
+  const TimePoint start_time_;
+  // No later leader had started by then.
+  TimePoint barrier_time_;
+  prometheus::Counter& grant_counter_;
+  prometheus::Counter& recall_counter_;
+  prometheus::Counter& timeout_counter_;
+
+  // By client id.
+  absl::flat_hash_map<uint64_t, std::shared_ptr<ReadLeaseHolder>> holders_;
+  absl::flat_hash_map<InodeId, LeasedInode> inodes_;
+  // The sum of the sizes of LeasedInode::client_ids.
+  size_t lease_count_ = 0;
+  absl::flat_hash_map<uint64_t, InodeId> inode_ids_by_entry_hash_;
+  absl::flat_hash_map<InodeId, TimePoint> backoff_end_times_;
+  // One addition is in the log at a time, so that batches grow with the load.
+  std::shared_ptr<Addition> proposed_addition_;
+  std::shared_ptr<Addition> next_addition_;
+  std::vector<InodeId> released_inode_ids_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,218 @@
+#include "metadata/state/extent_map.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "metadata/state/keys.h"
+#include "metadata/state/varint_codec.h"
+
+namespace quorumfs {
+namespace {
+
+// Returns the first region that begins after `offset`.
+auto find_next_region(const proto::InodeRecord& inode, uint64_t offset) {
+  return std::upper_bound(
+      inode.regions().begin(), inode.regions().end(), offset,
+      [](uint64_t value, const proto::ExtentRegion& region) { return value < region.begin(); });
+}
+
+uint32_t get_layer_index(const proto::InodeRecord& inode, uint64_t offset) {
+  const auto next_region = find_next_region(inode, offset);
+  return next_region == inode.regions().begin() ? 0 : (next_region - 1)->layer();
+}
+
+void subtract_allocated_bytes(proto::InodeRecord& inode, uint64_t length) {
+  inode.mutable_attributes()->set_allocated_bytes(inode.attributes().allocated_bytes() - length);
+}
+
+}  // namespace
+
+ExtentMap::ExtentMap(GroupStore& store, ExtentStore& extents,
+                     proto::PartitionStatistics& statistics)
+    : store_(store), extents_(extents), statistics_(statistics) {
+  store_.scan(keys::get_tag_begin(keys::kGarbageTag), keys::get_tag_end(keys::kGarbageTag),
+              [&](std::string_view key, std::string_view value) {
+                keys::KeyParser parser(key);
+                garbage_[{parser.read_integer<InodeId>(), parser.read_integer<uint32_t>(),
+                          parser.read_integer<uint64_t>()}] = VarintReader(value).read_varint();
+                return true;
+              });
+}
+
+ExtentMap::SectionList ExtentMap::list_sections(const proto::InodeRecord& inode, Range range) {
+  SectionList sections;
+  ExtentLayer layer{get_original_inode_id(inode), get_layer_index(inode, range.begin)};
+  for (auto next_region = find_next_region(inode, range.begin); range.begin < range.end;
+       ++next_region) {
+    const bool is_last = next_region == inode.regions().end();
+    const uint64_t region_end = is_last ? UINT64_MAX : next_region->begin();
+    sections.push_back({layer, {range.begin, std::min(range.end, region_end)}, region_end});
+    if (is_last) break;
+    range.begin = region_end;
+    layer.index = next_region->layer();
+  }
+  return sections;
+}
+
+void ExtentMap::assign_layer(proto::InodeRecord& inode, Range range, uint32_t layer_index) {
+  const uint32_t preceding_layer = range.begin == 0 ? 0 : get_layer_index(inode, range.begin - 1);
+  const uint32_t following_layer = get_layer_index(inode, range.end);
+  auto& regions = *inode.mutable_regions();
+  const auto first_replaced =
+      range.begin == 0 ? regions.cbegin() : find_next_region(inode, range.begin - 1);
+  const int insertion_index = first_replaced - regions.cbegin();
+  regions.erase(first_replaced, find_next_region(inode, range.end));
+
+  const int kept_count = regions.size();
+  const auto add_region = [&](uint64_t begin, uint32_t layer) {
+    proto::ExtentRegion& region = *regions.Add();
+    region.set_begin(begin);
+    region.set_layer(layer);
+  };
+  if (layer_index != preceding_layer) add_region(range.begin, layer_index);
+  if (layer_index != following_layer && range.end != UINT64_MAX) {
+    add_region(range.end, following_layer);
+  }
+  std::rotate(regions.pointer_begin() + insertion_index, regions.pointer_begin() + kept_count,
+              regions.pointer_end());
+}
+
+void ExtentMap::scan_range(const proto::InodeRecord& inode, Range range,
+                           absl::FunctionRef<bool(const FileExtent&)> visitor) const {
+  const uint64_t size = inode.attributes().size();
+  bool should_continue = true;
+  for (const Section& section : list_sections(inode, {range.begin, std::min(range.end, size)})) {
+    extents_.scan_extents(section.layer, section.range, std::min(section.region_end, size),
+                          [&](const FileExtent& extent) {
+                            return should_continue = visitor(extent.get_slice(range));
+                          });
+    if (!should_continue) return;
+  }
+}
+
+void ExtentMap::add_extent(proto::InodeRecord& inode, const FileExtent& extent) {
+  for (const Section& section : list_sections(inode, extent.get_range())) {
+    extents_.insert_extent(section.layer, extent.get_slice(section.range));
+  }
+  inode.mutable_attributes()->set_allocated_bytes(inode.attributes().allocated_bytes() +
+                                                  extent.length);
+}
+
+void ExtentMap::clear_range(proto::InodeRecord& inode, Range range, size_t removal_limit) {
+  if (const auto& attributes = inode.attributes(); range.begin < attributes.size()) {
+    rewrite_history_.record_rewrite(attributes.inode_id(), attributes.rewrite_version(), range);
+  }
+  const uint64_t size = inode.attributes().size();
+  if (range.begin >= size || inode.attributes().allocated_bytes() == 0) return;
+  // Everything beyond the size is a hole already. Including it keeps the regions few.
+  if (range.end >= size) range.end = UINT64_MAX;
+  const SectionList sections = list_sections(inode, range);
+  if (try_remove_extents(inode, sections, removal_limit)) return;
+
+  split_extent(sections.front(), range.begin);
+  if (range.end != UINT64_MAX) split_extent(sections.back(), range.end);
+  assign_layer(inode, range, choose_empty_layer(inode, sections));
+  for (const Section& section : sections) store_garbage(section.layer, section.range);
+}
+
+void ExtentMap::move_layers(proto::InodeRecord& source, proto::InodeRecord& target) {
+  target.mutable_regions()->Swap(source.mutable_regions());
+  source.set_highest_layer(source.highest_layer() + 1);
+  source.set_lowest_layer(source.highest_layer());
+  assign_layer(source, {0, UINT64_MAX}, source.highest_layer());
+  source.mutable_attributes()->set_allocated_bytes(0);
+}
+
+bool ExtentMap::try_remove_extents(proto::InodeRecord& inode, const SectionList& sections,
+                                   size_t removal_limit) {
+  if (sections.size() > removal_limit) return false;
+  absl::InlinedVector<std::pair<const Section*, FileExtent>, 8> removals;
+  for (const Section& section : sections) {
+    const uint64_t end_limit = std::min(section.region_end, inode.attributes().size());
+    if (section.range.begin >= end_limit) break;
+    extents_.scan_extents(section.layer,
+                          {section.range.begin, std::min(section.range.end, end_limit)}, end_limit,
+                          [&](const FileExtent& extent) {
+                            removals.emplace_back(&section, extent);
+                            return removals.size() <= removal_limit;
+                          });
+    if (removals.size() > removal_limit) return false;
+  }
+  for (const auto& [section, extent] : removals) {
+    extents_.remove_extent_part(section->layer, extent, section->range);
+    subtract_allocated_bytes(inode, extent.get_slice(section->range).length);
+  }
+  return true;
+}
+
+void ExtentMap::split_extent(const Section& section, uint64_t offset) {
+  if (offset >= section.region_end) return;
+  std::optional<FileExtent> found;
+  extents_.scan_extents(section.layer, {offset, offset + 1}, section.region_end,
+                        [&](const FileExtent& extent) {
+                          found = extent;
+                          return false;
+                        });
+  if (found && found->file_offset < offset) {
+    extents_.remove_extent_part(section.layer, *found, {offset, offset});
+  }
+}
+
+// Prefers the layer of an adjacent region, so that sequential overwrites do not add regions.
+uint32_t ExtentMap::choose_empty_layer(proto::InodeRecord& inode,
+                                       const SectionList& sections) const {
+  const Range range{sections.front().range.begin, sections.back().range.end};
+  for (const uint64_t offset : {std::max<uint64_t>(range.begin, 1) - 1, range.end}) {
+    const ExtentLayer layer{get_original_inode_id(inode), get_layer_index(inode, offset)};
+    const bool has_live_extents = std::ranges::any_of(
+        sections, [&](const Section& section) { return section.layer.index == layer.index; });
+    if (!has_live_extents && !has_garbage(layer, range)) return layer.index;
+  }
+  inode.set_highest_layer(inode.highest_layer() + 1);
+  return inode.highest_layer();
+}
+
+bool ExtentMap::has_garbage(ExtentLayer layer, Range range) const {
+  const auto found = garbage_.upper_bound({layer.inode_id, layer.index, range.begin});
+  return found != garbage_.upper_bound({layer.inode_id, layer.index, UINT64_MAX}) &&
+         found->second < range.end;
+}
+
+void ExtentMap::store_garbage(ExtentLayer layer, Range range) {
+  const keys::FixedKey key(keys::kGarbageTag, layer.inode_id, layer.index, range.end);
+  if (range.get_length() == 0) {
+    store_.erase(key);
+    garbage_.erase({layer.inode_id, layer.index, range.end});
+  } else {
+    store_.put(key, encode_varints(range.begin));
+    garbage_[{layer.inode_id, layer.index, range.end}] = range.begin;
+  }
+  statistics_.set_garbage_range_count(garbage_.size());
+}
+
+void ExtentMap::collect_garbage(InodeTable& inodes, size_t removal_limit) {
+  // Starting the scan of a range costs about as much as removing this many extents.
+  constexpr size_t kRangeCost = 4;
+  while (removal_limit > 0 && !garbage_.empty()) {
+    const auto [inode_id, layer_index, end] = garbage_.begin()->first;
+    const ExtentLayer layer{inode_id, layer_index};
+    const Range range{garbage_.begin()->second, end};
+    std::vector<FileExtent> removals;
+    extents_.scan_extents(layer, range, end, [&](const FileExtent& extent) {
+      removals.push_back(extent);
+      return removals.size() < removal_limit;
+    });
+    proto::InodeRecord* inode = inodes.find_inode_for_update(inode_id);
+    for (const FileExtent& extent : removals) {
+      extents_.remove_extent_part(layer, extent, range);
+      if (inode != nullptr && layer_index >= inode->lowest_layer()) {
+        subtract_allocated_bytes(*inode, extent.length);
+      }
+    }
+    store_garbage(layer, {removals.size() == removal_limit ? removals.back().get_end() : end, end});
+    removal_limit -= std::min(removal_limit, removals.size() + kRangeCost);
+  }
+}
+
+}  // namespace quorumfs

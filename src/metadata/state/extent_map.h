@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <tuple>
+
+#include "metadata/state/extent_store.h"
+#include "metadata/state/inode_table.h"
+#include "metadata/state/rewrite_history.h"
+
+namespace quorumfs {
+
+// Maps the offsets of files to extents, with bounded work per change.
+//
+// A file's offsets are divided into regions, each of which takes its extents from one layer.
+// Nearly every file has a single region. When a change would remove too many extents, the range
+// moves to a layer that is empty there, and the old extents become garbage, which
+// collect_garbage() removes in batches. No extent crosses the bounds of a region or garbage range.
+//
+// The methods maintain the inode's regions and `allocated_bytes`, and no other attribute. They
+// rely on the file having no live extent beyond its `size`.
+class ExtentMap {
+ public:
+  // The most extents that a change removes at once. Part of the replicated logic.
+  static constexpr size_t kRemovalLimit = 256;
+
+  ExtentMap(GroupStore& store, ExtentStore& extents, proto::PartitionStatistics& statistics);
+
+  // Visits the extents in `range`, in order and trimmed to it, until `visitor` returns false.
+  void scan_range(const proto::InodeRecord& inode, Range range,
+                  absl::FunctionRef<bool(const FileExtent&)> visitor) const;
+
+  const RewriteHistory& get_rewrite_history() const { return rewrite_history_; }
+
+  // Makes `range` a hole. Call it before raising the inode's `rewrite_version`.
+  void clear_range(proto::InodeRecord& inode, Range range, size_t removal_limit = kRemovalLimit);
+  // The extent's range must be a hole.
+  void add_extent(proto::InodeRecord& inode, const FileExtent& extent);
+  // Gives all extents of `source` to the new inode `target`, whose `original_inode_id` is its id.
+  // New layers belong to `source`, so `target` may gain extents only where clear_range() had no
+  // limit.
+  static void move_layers(proto::InodeRecord& source, proto::InodeRecord& target);
+
+  // Removes up to `removal_limit` dead extents.
+  void collect_garbage(InodeTable& inodes, size_t removal_limit);
+
+ private:
+  // The part of a range that lies in one region.
+  struct Section {
+    ExtentLayer layer;
+    Range range;
+    uint64_t region_end = 0;
+  };
+  using SectionList = absl::InlinedVector<Section, 2>;
+  // The inode, layer index and end of a garbage range.
+  using GarbageKey = std::tuple<InodeId, uint32_t, uint64_t>;
+
+  static SectionList list_sections(const proto::InodeRecord& inode, Range range);
+  static void assign_layer(proto::InodeRecord& inode, Range range, uint32_t layer_index);
+
+  // Returns false, without a change, if the sections have more than `removal_limit` extents.
+  bool try_remove_extents(proto::InodeRecord& inode, const SectionList& sections,
+                          size_t removal_limit);
+  void split_extent(const Section& section, uint64_t offset);
+  uint32_t choose_empty_layer(proto::InodeRecord& inode, const SectionList& sections) const;
+  bool has_garbage(ExtentLayer layer, Range range) const;
+  // Sets the begin of the garbage range that ends at `range.end`. An empty range removes it.
+  void store_garbage(ExtentLayer layer, Range range);
+
+  GroupStore& store_;
+  ExtentStore& extents_;
+  proto::PartitionStatistics& statistics_;
+  // The begin of every garbage range. A scan of the store would pass over all finished ranges.
+  std::map<GarbageKey, uint64_t> garbage_;
+  RewriteHistory rewrite_history_;
+};
+
+}  // namespace quorumfs

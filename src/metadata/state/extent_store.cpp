@@ -1,0 +1,146 @@
+#include "metadata/state/extent_store.h"
+
+#include "common/stripe_geometry.h"
+#include "metadata/state/keys.h"
+#include "metadata/state/varint_codec.h"
+
+namespace quorumfs {
+namespace {
+
+// Keyed by the extent's end, so that a forward scan finds the extent that contains an offset.
+auto make_extent_key(ExtentLayer layer, uint64_t end) {
+  return keys::FixedKey(keys::kExtentTag, layer.inode_id, layer.index, end);
+}
+
+auto make_reference_key(ExtentLayer layer, const FileExtent& extent) {
+  return keys::FixedKey(keys::kReferenceTag, extent.segment_id, extent.fragment_offset,
+                        layer.inode_id, layer.index, extent.get_end());
+}
+
+auto make_hint_key(SegmentId segment_id) {
+  return keys::FixedKey(keys::kSegmentHintTag, get_segment_epoch(segment_id), segment_id);
+}
+
+// Both values start with these fields. Usually two of them are 0.
+void read_lengths(VarintReader& reader, uint64_t end, FileExtent& extent) {
+  extent.length = reader.read_varint();
+  extent.stripe_length = extent.length + reader.read_varint();
+  extent.stripe_data_offset = reader.read_varint();
+  extent.file_offset = end - extent.length;
+}
+
+FileExtent decode_extent(std::string_view key, std::string_view value) {
+  FileExtent extent;
+  VarintReader reader(value);
+  read_lengths(reader, decode_key_integer<uint64_t>(key, key.size() - sizeof(uint64_t)), extent);
+  const PartitionId owner = reader.read_varint();
+  const Epoch epoch = reader.read_varint();
+  extent.segment_id = make_segment_id(owner, epoch, reader.read_varint());
+  extent.fragment_offset = reader.read_varint();
+  return extent;
+}
+
+}  // namespace
+
+void ExtentStore::insert_extent(ExtentLayer layer, const FileExtent& extent) {
+  const std::string lengths = encode_varints(extent.length, extent.stripe_length - extent.length,
+                                             extent.stripe_data_offset);
+  store_.put(
+      make_extent_key(layer, extent.get_end()),
+      lengths + encode_varints(get_segment_owner(extent.segment_id),
+                               get_segment_epoch(extent.segment_id),
+                               extent.segment_id & kMaxSegmentCounter, extent.fragment_offset));
+  store_.put(make_reference_key(layer, extent), lengths);
+  statistics_.set_extent_count(statistics_.extent_count() + 1);
+  statistics_.set_extent_bytes(statistics_.extent_bytes() + extent.length);
+}
+
+void ExtentStore::erase_extent(ExtentLayer layer, const FileExtent& extent) {
+  store_.erase(make_extent_key(layer, extent.get_end()));
+  store_.erase(make_reference_key(layer, extent));
+  statistics_.set_extent_count(statistics_.extent_count() - 1);
+  statistics_.set_extent_bytes(statistics_.extent_bytes() - extent.length);
+}
+
+void ExtentStore::remove_extent_part(ExtentLayer layer, const FileExtent& extent, Range range) {
+  erase_extent(layer, extent);
+  for (const Range kept_range : {Range{0, range.begin}, Range{range.end, UINT64_MAX}}) {
+    const FileExtent remainder = extent.get_slice(kept_range);
+    if (remainder.length > 0) insert_extent(layer, remainder);
+  }
+  if (range.get_length() > 0) {
+    store_.put(make_hint_key(extent.segment_id), encode_varints(log_index_));
+  }
+}
+
+void ExtentStore::scan_extents(ExtentLayer layer, Range range, uint64_t end_limit,
+                               absl::FunctionRef<bool(const FileExtent&)> visitor) const {
+  const uint64_t last_end =
+      end_limit - range.end > kMaxStripeLength ? range.end + kMaxStripeLength : end_limit;
+  // No extent ends at UINT64_MAX.
+  const uint64_t scan_end = last_end == UINT64_MAX ? last_end : last_end + 1;
+  store_.scan(make_extent_key(layer, range.begin + 1), make_extent_key(layer, scan_end),
+              [&](std::string_view key, std::string_view value) {
+                const FileExtent extent = decode_extent(key, value);
+                return extent.file_offset < range.end && visitor(extent) &&
+                       extent.get_end() < range.end;
+              });
+}
+
+void ExtentStore::scan_inode_extents(
+    InodeId first_id, InodeId last_id,
+    absl::FunctionRef<bool(ExtentLayer, const FileExtent&)> visitor,
+    absl::FunctionRef<bool(InodeId)> gap_handler) const {
+  store_.scan_interruptibly(
+      make_extent_key({first_id, 0}, 0), make_extent_key({last_id, UINT32_MAX}, UINT64_MAX),
+      [&](std::string_view key, std::string_view value) {
+        keys::KeyParser parser(key);
+        return visitor({parser.read_integer<InodeId>(), parser.read_integer<uint32_t>()},
+                       decode_extent(key, value));
+      },
+      [&](std::string_view resume_key) {
+        return gap_handler(keys::KeyParser(resume_key).read_integer<InodeId>());
+      });
+}
+
+void ExtentStore::scan_references(ReferencePosition start, SegmentId last_segment_id,
+                                  absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor,
+                                  absl::FunctionRef<bool(ReferencePosition)> gap_handler) const {
+  store_.scan_interruptibly(
+      keys::FixedKey(keys::kReferenceTag, start.first, start.second),
+      keys::FixedKey(keys::kReferenceTag, last_segment_id, UINT32_MAX),
+      [&](std::string_view key, std::string_view value) {
+        keys::KeyParser parser(key);
+        FileExtent extent;
+        extent.segment_id = parser.read_integer<SegmentId>();
+        extent.fragment_offset = parser.read_integer<uint32_t>();
+        const auto inode_id = parser.read_integer<InodeId>();
+        parser.read_integer<uint32_t>();
+        VarintReader reader(value);
+        read_lengths(reader, parser.read_integer<uint64_t>(), extent);
+        return visitor(inode_id, extent);
+      },
+      [&](std::string_view resume_key) {
+        keys::KeyParser parser(resume_key);
+        return gap_handler({parser.read_integer<SegmentId>(), parser.read_integer<uint32_t>()});
+      });
+}
+
+void ExtentStore::list_segment_hints(SegmentId start_id, Epoch epoch_limit, uint32_t limit,
+                                     proto::HintList& hints) const {
+  if (limit == 0 || get_segment_epoch(start_id) >= epoch_limit) return;
+  store_.scan(make_hint_key(start_id), keys::FixedKey(keys::kSegmentHintTag, epoch_limit),
+              [&](std::string_view key, std::string_view value) {
+                proto::SegmentHint& hint = *hints.add_segments();
+                hint.set_segment_id(decode_key_integer<SegmentId>(key, 1 + sizeof(Epoch)));
+                hint.set_stamp(VarintReader(value).read_varint());
+                return static_cast<uint32_t>(hints.segments_size()) < limit;
+              });
+}
+
+void ExtentStore::clear_segment_hint(const proto::SegmentHint& hint) {
+  const auto key = make_hint_key(hint.segment_id());
+  if (store_.get_view(key) == encode_varints(hint.stamp())) store_.erase(key);
+}
+
+}  // namespace quorumfs

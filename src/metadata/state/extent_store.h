@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "proto/partition.pb.h"
+#include "protocol/file_extent.h"
+#include "replication/group_store.h"
+
+namespace quorumfs {
+
+// A set of extents of one file that do not overlap. ExtentMap explains why a file has several.
+struct ExtentLayer {
+  InodeId inode_id = 0;
+  uint32_t index = 0;
+};
+
+// A segment and a fragment offset.
+using ReferencePosition = std::pair<SegmentId, uint32_t>;
+
+// Stores every extent twice, by file and by segment, and notes which segments lose extents.
+class ExtentStore {
+ public:
+  ExtentStore(GroupStore& store, proto::PartitionStatistics& statistics)
+      : store_(store), statistics_(statistics) {}
+
+  // Stamps the segment hints of later removals.
+  void set_log_index(uint64_t log_index) { log_index_ = log_index; }
+
+  // `extent` must not overlap another one of the layer.
+  void insert_extent(ExtentLayer layer, const FileExtent& extent);
+  // Removes the part of the stored `extent` that lies in `range`. With an empty `range` inside
+  // `extent`, this splits it there.
+  void remove_extent_part(ExtentLayer layer, const FileExtent& extent, Range range);
+
+  // Visits the extents that overlap `range`, in order and untrimmed, until `visitor` returns false.
+  // None of them may end after `end_limit`; a tight limit avoids a scan over deleted keys.
+  void scan_extents(ExtentLayer layer, Range range, uint64_t end_limit,
+                    absl::FunctionRef<bool(const FileExtent&)> visitor) const;
+  // Visits the live and dead extents of the inodes `first_id` to `last_id`, in order. Within a long
+  // run of deleted ones it calls `gap_handler` with the inode that it has reached, and stops if
+  // that returns false.
+  void scan_inode_extents(InodeId first_id, InodeId last_id,
+                          absl::FunctionRef<bool(ExtentLayer, const FileExtent&)> visitor,
+                          absl::FunctionRef<bool(InodeId)> gap_handler) const;
+  // Visits the extents that refer to the positions from `start` to the end of `last_segment_id`, in
+  // that order. `gap_handler` is as above.
+  void scan_references(ReferencePosition start, SegmentId last_segment_id,
+                       absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor,
+                       absl::FunctionRef<bool(ReferencePosition)> gap_handler) const;
+
+  // In order of epoch, and then of id.
+  void list_segment_hints(SegmentId start_id, Epoch epoch_limit, uint32_t limit,
+                          proto::HintList& hints) const;
+  // Does nothing if the hint has been renewed.
+  void clear_segment_hint(const proto::SegmentHint& hint);
+
+ private:
+  void erase_extent(ExtentLayer layer, const FileExtent& extent);
+
+  GroupStore& store_;
+  proto::PartitionStatistics& statistics_;
+  uint64_t log_index_ = 0;
+};
+
+}  // namespace quorumfs

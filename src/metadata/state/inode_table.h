@@ -1,0 +1,71 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <functional>
+
+#include "common/result.h"
+#include "metadata/state/record_cache.h"
+#include "proto/partition.pb.h"
+
+namespace quorumfs {
+
+inline bool is_directory(const proto::InodeRecord& inode) {
+  return S_ISDIR(inode.attributes().mode());
+}
+
+// Returns the id that the inode has in its readers' handles and in the keys of its extents.
+inline InodeId get_original_inode_id(const proto::InodeRecord& inode) {
+  return inode.original_inode_id() != 0 ? inode.original_inode_id() : inode.attributes().inode_id();
+}
+
+// Returns the attributes as clients see them.
+proto::InodeAttributes export_attributes(const proto::InodeRecord& inode);
+
+// Checks that `inode`, which is null if it is absent, has `generation`. 0 accepts any.
+// Errors: kFileGone.
+Result<void> check_readable(const proto::InodeRecord* inode, InodeId inode_id, uint64_t generation);
+// Also refuses a file that is only retained for its readers.
+Result<void> check_writable(const proto::InodeRecord* inode, InodeId inode_id, uint64_t generation);
+// Errors: kIsDirectory, kInvalidArgument.
+Result<void> check_regular_file(const proto::InodeRecord& inode);
+// Errors: kNotFound (`inode` is null), kNotDirectory.
+Result<void> check_directory(const proto::InodeRecord* inode, InodeId inode_id);
+
+// The inodes of one partition. Pointers to records are valid until the end of the command.
+class InodeTable {
+ public:
+  InodeTable(PartitionId partition_id, GroupStore& store, proto::PartitionHeader& header);
+
+  // Returns null if the inode is absent. The result may point to `buffer`.
+  const proto::InodeRecord* find_inode(InodeId inode_id, proto::InodeRecord& buffer) const;
+  proto::InodeRecord* find_inode_for_update(InodeId inode_id);
+  // True if the generation has ended. Even a lagging replica is right when it answers true.
+  bool is_known_gone(FileHandle handle) const;
+  // Visits the inodes in id order from `start_id` on, until `visitor` returns false.
+  void scan_inodes(InodeId start_id, TimeSlice& time_slice,
+                   const std::function<bool(const proto::InodeRecord&)>& visitor) const;
+
+  // Allocates an id, which replaces that of `attributes`.
+  proto::InodeRecord& create_inode(const proto::InodeAttributes& attributes);
+  void erase_inode(const proto::InodeRecord& inode);
+
+  void trim_cache() { inodes_.trim(); }
+  void flush_cache() { inodes_.flush(); }
+
+ private:
+  struct InodeCodec {
+    static std::string encode(const proto::InodeRecord& inode);
+    static void decode(std::string_view bytes, proto::InodeRecord& inode);
+  };
+
+  // The root exists without a record until its first change.
+  bool is_local_root(InodeId inode_id) const;
+  void add_to_inode_count(const proto::InodeRecord& inode, int difference);
+
+  PartitionId partition_id_;
+  proto::PartitionHeader& header_;
+  RecordCache<proto::InodeRecord, InodeCodec> inodes_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,290 @@
+#include "metadata/state/partition.h"
+
+#include <google/protobuf/arena.h>
+
+#include <algorithm>
+#include <array>
+
+#include "cluster/namespace_repair_state.h"
+#include "metadata/lease_migration/write_lease_operations.h"
+#include "metadata/operations/extended_attributes.h"
+#include "metadata/operations/inode_operations.h"
+#include "metadata/operations/reclamation_operations.h"
+#include "metadata/operations/repair_operations.h"
+#include "metadata/operations/retention_operations.h"
+#include "protocol/metadata_methods.h"
+
+namespace quorumfs {
+namespace {
+
+using Command = proto::PartitionCommand;
+using Request = proto::MutationRequest;
+
+constexpr size_t kGarbageBatchLength = 512;
+
+std::string encode_empty_success() { return encode_success(proto::Empty()); }
+
+// Assumes fewer than 2^24 inodes and 2^32 transactions per epoch, on average since the last fence.
+void fence_earlier_epochs(proto::PartitionHeader& header, Epoch epoch) {
+  header.set_next_inode_counter(std::max(header.next_inode_counter(), uint64_t{epoch} << 24));
+  header.set_next_transaction_id(std::max(header.next_transaction_id(), uint64_t{epoch} << 32));
+  header.set_session_watermark(std::max(header.session_watermark(), epoch));
+  proto::PartitionStatistics& statistics = *header.mutable_statistics();
+  statistics.set_commit_watermark(std::max(statistics.commit_watermark(), epoch));
+}
+
+// Errors: kConflict.
+Result<void> check_not_leased(PartitionTables& tables, const Request& request) {
+  const std::optional<FileHandle> handle = find_mutated_handle(request);
+  if (!handle) return {};
+  QFS_RETURN_IF_ERROR(tables.write_leases.check_not_leased(handle->inode_id));
+  if (request.has_set_file_lock()) return {};
+  return tables.read_leases.check_not_leased(handle->inode_id);
+}
+
+}  // namespace
+
+Partition::Partition(PartitionId partition_id, GroupStore& store)
+    : state_(std::make_unique<State>(partition_id, store)), segment_table_(partition_id, store) {}
+
+std::string Partition::apply_command(std::string_view command, const ApplyContext& context) {
+  if (command.starts_with(kSegmentCommandFormat)) {
+    return segment_table_.apply_command(command.substr(1), context);
+  }
+  // A usual command is parsed without a heap allocation.
+  alignas(std::max_align_t) std::array<char, 2048> arena_block;
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+  Command& parsed = *google::protobuf::Arena::CreateMessage<Command>(&arena);
+  PartitionTables& tables = state_->tables;
+  if (!command.starts_with(kPartitionCommandFormat) ||
+      !parsed.ParseFromArray(command.data() + 1, static_cast<int>(command.size() - 1)) ||
+      parsed.command_case() == Command::COMMAND_NOT_SET) {
+    exit_on_unsupported_format(
+        tables.partition_id,
+        fmt::format("the command at log_index={} is unknown", context.log_index));
+  }
+
+  has_unflushed_changes_ = true;
+  tables.extents.set_log_index(context.log_index);
+  tables.write_leases.set_log_index(context.log_index);
+  const size_t contended_count = tables.write_leases.get_contended_inodes().size();
+  const size_t contended_read_count = tables.read_leases.get_contended_inodes().size();
+  std::string result = apply_partition_command(parsed);
+  if (tables.read_leases.get_contended_inodes().size() > contended_read_count) {
+    read_leases_changed_.notify_all();
+  }
+  if (tables.write_leases.get_contended_inodes().size() > contended_count) {
+    write_leases_changed_.notify_all();
+  }
+  tables.trim_caches();
+  if (tables.get_statistics().garbage_range_count() > 0) has_garbage_.notify_all();
+  return result;
+}
+
+void Partition::flush_to_store() {
+  if (std::exchange(has_unflushed_changes_, false)) state_->tables.flush_caches();
+  segment_table_.flush_to_store();
+}
+
+void Partition::handle_snapshot_installed() {
+  state_ = std::make_unique<State>(state_->tables.partition_id, state_->tables.store);
+  has_unflushed_changes_ = false;
+  segment_table_.handle_snapshot_installed();
+  transaction_progressed_.notify_all();
+  file_locks_changed_.notify_all();
+  write_leases_changed_.notify_all();
+}
+
+const proto::Transaction* Partition::find_continued_transaction(const Command& command) const {
+  if (command.has_prepare_branch()) return &command.prepare_branch().transaction();
+  if (!command.has_advance_transaction() || command.advance_transaction().has_error())
+    return nullptr;
+  const TransactionCoordinator::Records& records = get_coordinator().get_records();
+  const auto record = records.find(command.advance_transaction().transaction_id());
+  return record == records.end() ? nullptr : &record->second.transaction();
+}
+
+std::string Partition::apply_partition_command(const Command& command) {
+  PartitionTables& tables = state_->tables;
+  if (command.has_namespace_repair()) {
+    merge_repair_state(*tables.header.mutable_namespace_repair(), command.namespace_repair());
+  }
+  switch (command.command_case()) {
+    case Command::kMutation:
+      return apply_mutation(command);
+    case Command::kCommitLeasedWrites:
+      ++applied_commit_count_;
+      if (command.commit_leased_writes().ends_lease()) write_leases_changed_.notify_all();
+      return encode_success(
+          commit_leased_writes(tables, command.commit_leased_writes(), command.time_ns()));
+    case Command::kRevokeWriteLease:
+      revoke_write_lease(tables, command.revoke_write_lease());
+      return encode_empty_success();
+    case Command::kUpdateReadLeases:
+      tables.read_leases.update_inodes(command.update_read_leases());
+      return encode_empty_success();
+    case Command::kExpireSessions:
+      tables.write_leases.erase_final_sizes_below(command.expire_sessions().watermark());
+      return encode_success(tables.sessions.expire_sessions(command.expire_sessions()));
+    case Command::kDeleteRetainedBeforeNs:
+      delete_files_retained_before(tables, command.delete_retained_before_ns());
+      return encode_empty_success();
+    case Command::kUpdateClaims:
+      tables.claims.update_claims(command.update_claims());
+      return encode_success(tables.claims.make_response(command.update_claims()));
+    case Command::kReleaseClaimsHolderId:
+      tables.claims.release_claims(command.release_claims_holder_id());
+      return encode_empty_success();
+    case Command::kDeleteUnclaimedFiles:
+      delete_unclaimed_files(tables, command.delete_unclaimed_files());
+      return encode_empty_success();
+    case Command::kReleaseLocksClientId:
+      tables.file_locks.release_client_locks(tables.inodes, command.release_locks_client_id());
+      file_locks_changed_.notify_all();
+      return encode_empty_success();
+    case Command::kCollectGarbage:
+      tables.extent_map.collect_garbage(tables.inodes, kGarbageBatchLength);
+      return encode_empty_success();
+    case Command::kRaiseCommitWatermark:
+      tables.get_statistics().set_commit_watermark(
+          std::max(get_commit_watermark(), command.raise_commit_watermark()));
+      tables.write_leases.mark_leases_below(get_commit_watermark());
+      return encode_success(tables.get_statistics());
+    case Command::kFenceEpoch:
+      fence_earlier_epochs(tables.header, command.fence_epoch());
+      segment_table_.raise_epoch(command.fence_epoch());
+      if (command.discards_write_leases()) tables.write_leases.erase_all_records();
+      tables.write_leases.mark_leases_below(command.fence_epoch());
+      if (command.is_complete_fence()) {
+        tables.file_locks.release_all_locks(tables.inodes);
+        tables.header.set_generation_floor(uint64_t{command.fence_epoch()} << 24);
+        segment_table_.invalidate_locations();
+      }
+      return encode_empty_success();
+    case Command::kSwapExtents:
+      return encode_result(swap_extents(tables, command.swap_extents()));
+    case Command::kCorrectNamespace:
+      return encode_result(
+          correct_namespace(tables, command.correct_namespace(), command.time_ns()));
+    case Command::kClearHints:
+      clear_hints(tables, command.clear_hints());
+      return encode_empty_success();
+    default:
+      return apply_transaction_command(command);
+  }
+}
+
+std::string Partition::apply_transaction_command(const Command& command) {
+  if (command.has_prepare_branch()) {
+    return encode_result(state_->participant.prepare_branch(command.prepare_branch()));
+  }
+  transaction_progressed_.notify_all();
+  if (command.has_finish_branch()) {
+    return encode_success(state_->participant.finish_branch(command.finish_branch()));
+  }
+  if (command.has_advance_transaction()) {
+    state_->coordinator.advance_transaction(command.advance_transaction());
+  } else if (command.has_commit_transaction_id()) {
+    state_->coordinator.commit_after_leases(command.commit_transaction_id());
+  } else {
+    state_->coordinator.complete_transaction(command.complete_transaction());
+  }
+  return encode_empty_success();
+}
+
+std::string Partition::apply_mutation(const Command& command) {
+  const Request& request = command.mutation();
+  const Result<std::string*> reserved = state_->tables.sessions.reserve_result(request.session());
+  if (!reserved) return encode_failure(reserved.error());
+  std::string& result = **reserved;
+  if (request.has_abort_mutation() && result == TransactionCoordinator::get_pending_result()) {
+    state_->coordinator.abort_mutation(request.session());
+    transaction_progressed_.notify_all();
+  }
+  if (!result.empty()) return result;
+  if (command.lacks_space()) {
+    return result = encode_failure({ErrorCode::kNoSpace, "the metadata disks are nearly full"});
+  }
+  if (const Result<void> allowed =
+          check_repair_allows_mutation(state_->tables.header.namespace_repair(), request);
+      !allowed) {
+    state_->tables.sessions.erase_result(request.session());
+    return encode_failure(allowed.error());
+  }
+  if (needs_transaction(request)) return begin_transaction(command);
+  if (const Result<void> unleased = check_not_leased(state_->tables, request); !unleased) {
+    state_->tables.sessions.erase_result(request.session());
+    return encode_failure(unleased.error());
+  }
+  const Result<proto::MutationResponse> response = apply_inode_mutation(request, command.time_ns());
+  if (response && state_->tables.file_change_handler &&
+      (request.has_commit_write() || request.has_set_attributes() ||
+       request.has_allocate_range())) {
+    state_->tables.file_change_handler(find_mutated_handle(request)->inode_id, request);
+  }
+  return result = encode_result(response);
+}
+
+bool Partition::needs_transaction(const Request& request) {
+  if (!request.has_set_attributes()) {
+    return request.has_create_inode() || request.has_remove_entry() || request.has_rename_entry() ||
+           request.has_link_inode();
+  }
+  // A change of a directory's attributes conflicts with its prepared move or removal. Its size
+  // cannot be changed.
+  const proto::InodeRecord* inode =
+      state_->tables.inodes.find_inode_for_update(request.set_attributes().inode_id());
+  return inode != nullptr && is_directory(*inode) && !request.set_attributes().has_size() &&
+         request.set_attributes().generation() <= inode->attributes().generation();
+}
+
+std::string Partition::begin_transaction(const Command& command) {
+  proto::Transaction transaction;
+  *transaction.mutable_request() = command.mutation();
+  transaction.set_time_ns(command.time_ns());
+  transaction.set_inode_partition_id(command.inode_partition_id());
+  const size_t record_count = get_coordinator().get_records().size();
+  std::string result = state_->coordinator.begin_transaction(std::move(transaction));
+  if (get_coordinator().get_records().size() > record_count) transaction_started_.notify_all();
+  return result;
+}
+
+Result<proto::MutationResponse> Partition::apply_inode_mutation(const Request& request,
+                                                                int64_t time_ns) {
+  PartitionTables& tables = state_->tables;
+  QFS_RETURN_IF_ERROR(check_required_locks(tables, request));
+  switch (request.operation_case()) {
+    case Request::kCommitWrite: {
+      ++applied_commit_count_;
+      auto response = commit_write(tables, request.commit_write(), time_ns);
+      const InodeId inode_id = request.commit_write().inode_id();
+      if (response && grant_write_lease(tables, request, inode_id)) {
+        *response->mutable_attributes() =
+            export_attributes(*tables.inodes.find_inode_for_update(inode_id));
+        response->mutable_attributes()->set_write_lease_id(request.requested_lease().lease_id());
+      }
+      return response;
+    }
+    case Request::kSetAttributes:
+      return set_attributes(tables, request.set_attributes(), time_ns);
+    case Request::kAllocateRange:
+      return allocate_range(tables, request.allocate_range(), time_ns);
+    case Request::kSetExtendedAttribute:
+      return set_extended_attribute(tables, request.set_extended_attribute(), time_ns);
+    case Request::kSetFileLock: {
+      const auto& change = request.set_file_lock();
+      auto response = set_file_lock(tables, change, request.session().client_id());
+      if (response) {
+        file_locks_changed_.notify_range(change.inode_id(),
+                                         {change.lock().begin(), change.lock().end()});
+      }
+      return response;
+    }
+    case Request::kAbortMutation:
+      return make_error(ErrorCode::kAborted, "the client aborted the mutation");
+    default:
+      exit_on_unsupported_format(tables.partition_id, "a mutation has an unknown operation");
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,115 @@
+#include "metadata/transactions/transaction_participant.h"
+
+#include "metadata/state/varint_codec.h"
+#include "metadata/transactions/transaction_steps.h"
+
+namespace quorumfs {
+namespace {
+
+auto make_branch_key(LockOwner owner) {
+  return keys::FixedKey(keys::kBranchTag, owner.coordinator_id, owner.id);
+}
+
+proto::BranchResponse make_response(const proto::BranchRecord& record) {
+  proto::BranchResponse response;
+  *response.mutable_steps() = record.steps();
+  return response;
+}
+
+// Only a recovery leaves a branch unfinished, and its transaction may have committed. A new inode
+// may thus be in use, so it stays; the repair names it if it has no entry. The log entries of
+// version 0.4.0, which precede any `namespace_repair`, delete it.
+void abort_orphaned_steps(PartitionTables& tables, const StepList& steps) {
+  StepList aborted_steps;
+  for (const proto::TransactionStep& step : steps) {
+    if (step.kind() != proto::TransactionStep::NEW_INODE || !tables.header.has_namespace_repair()) {
+      *aborted_steps.Add() = step;
+    }
+  }
+  abort_steps(tables, aborted_steps);
+}
+
+}  // namespace
+
+TransactionParticipant::TransactionParticipant(PartitionTables& tables) : tables_(tables) {
+  tables_.store.scan(keys::get_tag_begin(keys::kBranchTag), keys::get_tag_end(keys::kBranchTag),
+                     [&](std::string_view key, std::string_view value) {
+                       keys::KeyParser parser(key);
+                       const LockOwner owner{parser.read_integer<PartitionId>(),
+                                             parser.read_integer<uint64_t>()};
+                       proto::BranchRecord& record = records_[owner];
+                       QFS_CHECK(record.ParseFromArray(value.data(), value.size()));
+                       if (!record.is_finished()) lock_steps(tables_, record.steps(), owner, true);
+                       return true;
+                     });
+  tables_.store.scan(keys::get_tag_begin(keys::kBranchWatermarkTag),
+                     keys::get_tag_end(keys::kBranchWatermarkTag),
+                     [&](std::string_view key, std::string_view value) {
+                       watermarks_[keys::KeyParser(key).read_integer<PartitionId>()] =
+                           VarintReader(value).read_varint();
+                       return true;
+                     });
+}
+
+Result<proto::BranchResponse> TransactionParticipant::prepare_branch(
+    const proto::PrepareBranchRequest& request) {
+  const LockOwner owner{request.header().coordinator_id(), request.header().branch_id()};
+  const bool is_active = raise_watermark(request.header());
+  const auto found = records_.find(owner);
+  if (!is_active || (found != records_.end() && found->second.is_finished())) {
+    return make_error(ErrorCode::kConflict, "branch_id={} has finished", owner.id);
+  }
+  if (found != records_.end()) return make_response(found->second);
+
+  proto::Transaction transaction = request.transaction();
+  QFS_RETURN_IF_ERROR(prepare_steps(tables_, transaction, owner.id));
+  transaction.mutable_steps()->DeleteSubrange(0, request.transaction().steps_size());
+  proto::BranchRecord& record = records_[owner];
+  *record.mutable_steps() = std::move(*transaction.mutable_steps());
+  lock_steps(tables_, record.steps(), owner, true);
+  save_record(owner, record);
+  return make_response(record);
+}
+
+proto::BranchResponse TransactionParticipant::finish_branch(
+    const proto::FinishBranchRequest& request) {
+  const LockOwner owner{request.header().coordinator_id(), request.header().branch_id()};
+  if (!raise_watermark(request.header())) return {};
+  proto::BranchRecord& record = records_[owner];
+  if (record.is_finished()) return make_response(record);
+
+  if (request.is_committed()) {
+    proto::Transaction transaction = request.transaction();
+    commit_steps(tables_, transaction);
+    *record.mutable_steps() = std::move(*transaction.mutable_steps());
+  } else {
+    abort_steps(tables_, record.steps());
+    record.clear_steps();
+  }
+  record.set_is_finished(true);
+  save_record(owner, record);
+  return make_response(record);
+}
+
+bool TransactionParticipant::raise_watermark(const proto::BranchHeader& header) {
+  const PartitionId coordinator_id = header.coordinator_id();
+  uint64_t& watermark = watermarks_[coordinator_id];
+  if (header.lowest_active_branch_id() > watermark) {
+    watermark = header.lowest_active_branch_id();
+    tables_.store.put(keys::FixedKey(keys::kBranchWatermarkTag, coordinator_id),
+                      encode_varints(watermark));
+    const auto end = records_.lower_bound({coordinator_id, watermark});
+    for (auto record = records_.lower_bound({coordinator_id, 0}); record != end;) {
+      if (!record->second.is_finished()) abort_orphaned_steps(tables_, record->second.steps());
+      tables_.store.erase(make_branch_key(record->first));
+      record = records_.erase(record);
+    }
+  }
+  return header.branch_id() >= watermark;
+}
+
+void TransactionParticipant::save_record(LockOwner owner, const proto::BranchRecord& record) {
+  tables_.store.put_record(make_branch_key(owner), record);
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,1 @@
+add_quorumfs_module(protocol quorumfs_cluster)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "proto/common.pb.h"
+#include "proto/controller.pb.h"
+#include "protocol/group_method.h"
+
+namespace quorumfs {
+
+// Methods of the group kControllerGroupId, called through GroupClient.
+
+// Registers the node or keeps it up.
+// Errors: kConflict (another cluster, or a clone); kNotPermitted (the node was removed);
+// kAlreadyExists (a process at another address has the same id); kInvalidArgument.
+inline constexpr GroupMethod<proto::HeartbeatRequest, proto::ClusterMapUpdate> kHeartbeat{
+    {600, "heartbeat", Access::kNode}, Routing::kLeader};
+// Returns an epoch above every epoch that was announced before the call.
+inline constexpr GroupMethod<proto::Empty, proto::RaiseEpochResponse> kRaiseEpoch{
+    {601, "raise_epoch", Access::kNode}, Routing::kLeader};
+// Errors: kNotFound; kInvalidArgument if too few nodes would remain.
+inline constexpr GroupMethod<proto::DrainNodeRequest, proto::MapVersionResponse> kDrainNode{
+    {602, "drain_node", Access::kNode}, Routing::kLeader};
+// Succeeds if the node is absent.
+// Errors: kBusy if the node is up and not drained, or a group needs it to regain its quorum.
+inline constexpr GroupMethod<proto::RemoveNodeRequest, proto::MapVersionResponse> kRemoveNode{
+    {603, "remove_node", Access::kNode}, Routing::kLeader};
+// Starts to move replicas away from the nodes that are down, as if they were dead, up to
+// `max_replica_moves` at a time. Repeat it to start the remaining moves.
+inline constexpr GroupMethod<proto::Empty, proto::MapVersionResponse> kReplaceDownVoters{
+    {612, "replace_down_voters", Access::kClient}, Routing::kLeader};
+// Returns the sums over the storage nodes that are not dead, in raw bytes, about a second old.
+inline constexpr GroupMethod<proto::Empty, proto::StorageUsage> kGetClusterUsage{
+    {604, "get_cluster_usage", Access::kClient}, Routing::kLeader};
+
+// Adds, updates or removes a record of ClusterMap.backup_retention.
+// Errors: kInvalidArgument (the duration, or too many backups); kConflict (the record is gone).
+inline constexpr GroupMethod<proto::RetainDataRequest, proto::MapVersionResponse> kRetainData{
+    {605, "retain_data", Access::kNode}, Routing::kLeader};
+// Linearizable.
+inline constexpr GroupMethod<proto::Empty, proto::DeletionConstraints> kGetDeletionConstraints{
+    {607, "get_deletion_constraints", Access::kNode}, Routing::kAnyReplica};
+// Starts an epoch that no segment has, makes it ClusterMap.rollback_epoch, assigns the
+// partition a new lineage, and makes a namespace repair pending.
+// Errors: kConflict if its record has changed; kNotPermitted during a restore; kInvalidArgument.
+inline constexpr GroupMethod<proto::AnnounceRecoveryRequest, proto::MapVersionResponse>
+    kAnnounceRecovery{{608, "announce_recovery", Access::kNode}, Routing::kLeader};
+// Sets ClusterMap.are_partitions_suspended. Suspending starts a rollback_epoch too, and naming a
+// backup assigns all partitions a new lineage.
+// Errors: kConflict if another restore owns the suspension, or a cancellation follows a switch.
+inline constexpr GroupMethod<proto::SuspendPartitionsRequest, proto::MapVersionResponse>
+    kSuspendPartitions{{606, "suspend_partitions", Access::kNode}, Routing::kLeader};
+// Starts or completes a repair in ClusterMap.namespace_repair.
+// Errors: kConflict if the map has a higher repair_id; kNotPermitted during a restore.
+inline constexpr GroupMethod<proto::NamespaceRepairState, proto::MapVersionResponse>
+    kUpdateNamespaceRepair{{613, "update_namespace_repair", Access::kNode}, Routing::kLeader};
+
+}  // namespace quorumfs

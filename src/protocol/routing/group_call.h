@@ -1,0 +1,60 @@
+// The two ways in which GroupClient runs a call, and what they share.
+#pragma once
+
+#include "common/hedge_policy.h"
+#include "common/latency_estimate.h"
+#include "protocol/routing/group_client.h"
+#include "protocol/routing/leader_locator.h"
+
+namespace quorumfs {
+
+// The state of one client. The latencies cover all groups, because a client can have too few calls
+// per group to notice that all of them have become slow.
+struct GroupCallContext {
+  // Returns the delay before the retry that follows one of `previous_delay`, which starts at 0.
+  Duration get_retry_delay(Duration previous_delay) const {
+    constexpr Duration kMinRetryDelay = 1ms;
+    constexpr Duration kMaxRetryDelay = 100ms;
+    return std::clamp(4 * previous_delay, kMinRetryDelay,
+                      options.is_retry_budget_enabled ? kMaxRetryDelay : kMinRetryDelay);
+  }
+
+  // Returns how long an attempt may be unanswered before another member is asked.
+  Duration get_silence_timeout(const LatencyEstimate& latency, const GroupCallOptions& call) const {
+    constexpr Duration kMinSilenceTimeout = 15ms;
+    if (call.is_long_running || !options.is_hedging_enabled) return options.attempt_timeout;
+    return std::max({kMinSilenceTimeout, 2 * latency.get_mean(), latency.get_upper_bound()});
+  }
+
+  RpcClient& rpc_client;
+  ClusterView& cluster_view;
+  const GroupClientOptions options;
+  Runtime& runtime = rpc_client.get_runtime();
+  ReplicaSelector selector{runtime, cluster_view};
+  LatencyEstimate leader_latency{LeaderLocator::kQueryInterval / 2};
+  LatencyEstimate replica_latency{LeaderLocator::kQueryInterval / 2};
+  // A read on a follower has no failover that bounds its delay, so its first hedge comes earlier.
+  HedgePolicy follower_read_policy;
+  prometheus::Counter& retry_counter = runtime.get_metrics().get_counter(
+      "group_call_retries_total", "Retries and hedges of requests to Raft groups");
+};
+
+struct GroupCall {
+  GroupCallContext& context;
+  LeaderLocator& locator;
+  const GroupClient::Attempt& send_attempt;
+  Deadline deadline;
+  GroupCallOptions options;
+};
+
+// Returns the error of a call without a result.
+Failure make_group_call_error(const GroupCall& call, bool may_have_effect,
+                              const std::optional<Error>& last_error);
+
+// Has one attempt outstanding at a time, addressed to one term. A refusal is therefore definite,
+// unless an earlier attempt was unanswered.
+Task<Result<void>> run_leader_call(GroupCall call);
+// Asks further members while the attempts are unanswered.
+Task<Result<void>> run_replica_call(GroupCall call);
+
+}  // namespace quorumfs

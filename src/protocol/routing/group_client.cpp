@@ -1,0 +1,73 @@
+#include "protocol/routing/group_client.h"
+
+#include <map>
+
+#include "protocol/routing/group_call.h"
+
+namespace quorumfs {
+
+AttemptOutcome classify_attempt_error(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kOverloaded:
+    case ErrorCode::kNotLeader:
+    case ErrorCode::kNotSent:
+      return AttemptOutcome::kNoEffect;
+    case ErrorCode::kOutcomeUnknown:
+    case ErrorCode::kNoResponse:
+    case ErrorCode::kDeadlineExceeded:
+      return AttemptOutcome::kUnknown;
+    case ErrorCode::kSessionExpired:
+    case ErrorCode::kProtocolError:
+    case ErrorCode::kUnsupportedVersion:
+    case ErrorCode::kUnauthenticated:
+      return AttemptOutcome::kFinalForAttempt;
+    default:
+      return AttemptOutcome::kFinal;
+  }
+}
+
+Failure make_group_call_error(const GroupCall& call, bool may_have_effect,
+                              const std::optional<Error>& last_error) {
+  ErrorCode code = ErrorCode::kUnavailable;
+  if (last_error && last_error->code == ErrorCode::kOverloaded) code = ErrorCode::kOverloaded;
+  if (may_have_effect && !call.options.is_read_only) code = ErrorCode::kOutcomeUnknown;
+  return make_error(code, "group_id={}: no result before the deadline{}",
+                    call.locator.get_group_id(),
+                    last_error ? "; last error: " + format_error(*last_error) : "");
+}
+
+struct GroupClient::State {
+  GroupCallContext context;
+  std::map<GroupId, LeaderLocator> locators;
+};
+
+GroupClient::GroupClient(RpcClient& rpc_client, ClusterView& cluster_view,
+                         GroupClientOptions options)
+    : rpc_client_(rpc_client), state_(new State{{rpc_client, cluster_view, options}}) {}
+
+GroupClient::~GroupClient() = default;
+
+NodeId GroupClient::get_presumed_leader(GroupId group_id) const {
+  const auto found = state_->locators.find(group_id);
+  return found == state_->locators.end() ? 0 : found->second.get_leadership().leader_id;
+}
+
+void GroupClient::monitor_leader(GroupId group_id) {
+  const auto found = state_->locators.find(group_id);
+  if (found != state_->locators.end()) found->second.monitor_leader();
+}
+
+Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& attempt,
+                                             Deadline deadline, GroupCallOptions options,
+                                             Routing routing) {
+  LeaderLocator& locator =
+      state_->locators.try_emplace(group_id, rpc_client_, state_->context.selector, group_id)
+          .first->second;
+  const GroupCall call{state_->context, locator, attempt, deadline, options};
+  return routing == Routing::kLeader || routing == Routing::kLeaderEvenIfSuspended
+             ? run_leader_call(call)
+             : run_replica_call(call);
+}
+
+}  // namespace quorumfs
