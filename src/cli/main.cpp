@@ -22,7 +22,7 @@ void raise_open_file_limit() {
 }
 
 // By default mimalloc returns freed memory to the kernel after 25 ms, so every checkpoint and
-// large transfer would fault its buffers in again. See journal/small-write-path.md.
+// large transfer would fault its buffers in again. See journal/decisions/small-write-path.md.
 void retain_freed_memory() {
 #ifdef QUORUMFS_USES_MIMALLOC
   constexpr long kDecommitDelayMs = 2000;

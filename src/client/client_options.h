@@ -28,7 +28,7 @@ struct ClientOptions {
   uint32_t network_thread_count = 4;
   // Moves all other connections to those threads too. That gains 8 to 100% where the event loop is
   // the limit, but costs a single writer 5 to 13%. Turn it on for a mount with dozens of concurrent
-  // writers. See journal/mount-throughput.md.
+  // writers. See journal/experiments/mount-throughput.md.
   bool use_threads_for_small_requests = false;
   // Defence: writes to a generation that is known to have ended fail without a request.
   bool remember_file_gone = true;
@@ -40,7 +40,7 @@ struct ClientOptions {
   // With `use_read_leases`, also caches files that are not being written, so that a repeated read
   // or stat takes no request. It is off because all leases then expire by this machine's clock
   // alone: if that stops during a pause, as in some virtual machines, reads and paths are stale.
-  // Turn it on for physical machines. See journal/bug-stopped-clock-stale-read.md.
+  // Turn it on for physical machines. See journal/bugs/stopped-clock-stale-read.md.
   bool use_file_read_leases = false;
   // Spreads the reads of unleased files over a partition's replicas. Off, the leader serves them.
   bool validate_on_followers = true;
@@ -48,7 +48,7 @@ struct ClientOptions {
   // their latency, and lets buffered trees buffer. It is off because such an acknowledgement
   // depends on lease recovery: an append in an outage is unknown instead of refused, and a third
   // loss before backfill can shorten a file. Turn it on for data that a job can write again. See
-  // journal/bug-write-lease-default.md.
+  // journal/bugs/write-lease-default.md.
   bool use_write_leases = false;
   // A mutation whose outcome is unknown at its deadline waits, without a limit, until its partition
   // reports whether it was applied. Set by the mount option `hard`; not a configuration key.

@@ -17,15 +17,16 @@ struct MountOptions {
 
   // write(2) returns once the data is buffered, which makes tiny writes far faster. Off, because
   // the acknowledgement then moves to fsync and close. Turn it on for programs that issue very
-  // many tiny writes. See journal/writeback.md.
+  // many tiny writes. See journal/decisions/writeback.md.
   bool is_writeback = false;
   // Calls wait out an outage or overload instead of failing. Off, because a write then has no
   // deadline. Turn it on for programs that one EIO ends. The Client needs
-  // ClientOptions::waits_for_settlement. See journal/mount-retries.md.
+  // ClientOptions::waits_for_settlement. See journal/decisions/mount-retries.md.
   bool is_hard = false;
   // Lets the kernel cache files' entries and attributes, and fill them from readdirplus, which
   // saves a metadata request per stat or open. 0, because other mounts' changes stay invisible
-  // for this long. Raise it for trees that are only read. See journal/mount-round-trips.md.
+  // for this long. Raise it for trees that are only read. See
+  // journal/decisions/mount-round-trips.md.
   Duration attribute_timeout{0};
   // Polls for input around reads, lookups and opens while cores are idle, instead of sleeping.
   bool is_polling_enabled = true;

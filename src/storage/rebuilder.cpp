@@ -13,7 +13,7 @@ constexpr uint64_t kMaxDecodedLength = 2 << 20;
 // No further part of a piece starts after this time, so slow sources leave time for the write.
 constexpr Duration kDecodingTimeout = 1s;
 // A copy occupies the event loops of its source and its target for one piece at a time, which
-// delays their Raft replicas. See journal/rebalancing.md.
+// delays their Raft replicas. See journal/decisions/rebalancing.md.
 constexpr uint64_t kMaxCopiedPieceLength = 256 << 10;
 constexpr size_t kMaxRangesPerPiece = 1024;
 // Limits on the total length of a disk's pieces in progress. Their sources use ten times as much

@@ -17,7 +17,7 @@ struct StorageOptions {
   // Mean time between checkpoints while the journal is less than a third full.
   Duration checkpoint_interval = 10s;
   // A shard of this length or more is written once, to its fragment file. 0 journals every shard.
-  // See journal/storage-large-shards.md.
+  // See journal/decisions/storage-large-shards.md.
   uint64_t min_direct_write_bytes = kLargeShardBytes;
   // Writes are refused with kOverloaded while this many bytes wait for the disk.
   uint64_t max_queued_bytes = 64 << 20;

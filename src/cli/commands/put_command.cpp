@@ -80,7 +80,7 @@ class PutCommand final : public FileCommand {
   std::string source_path_;
   std::string path_;
   // A small file takes three log entries in sequence, and the nodes' cost is mostly per batch of
-  // entries. See journal/tree-copy.md.
+  // entries. See journal/decisions/tree-copy.md.
   TreeOptions options_{.file_concurrency = 512};
 };
 

@@ -24,7 +24,7 @@ struct DataPathOptions {
   Duration congestion_latency = 350ms;
 
   // Sends shards that fit in one packet as UDP datagrams. Turn it off if the network blocks UDP, or
-  // for forward secrecy. See journal/datagrams.md.
+  // for forward secrecy. See journal/decisions/datagrams.md.
   bool use_datagrams = true;
   // Stripes of one iteration of the event loop share one request per node, up to this size.
   uint64_t max_coalesced_shard_bytes = 128 << 10;

@@ -41,7 +41,7 @@ struct SystemCall {
 };
 
 // Reads from /proc what FUSE requests leave out: the system call that caused them.
-// See journal/mount-system-calls.md.
+// See journal/decisions/mount-system-calls.md.
 class CallerInspector {
  public:
   explicit CallerInspector(EventLoop& loop);

@@ -13,7 +13,7 @@ namespace quorumfs {
 // size that it last saw, which would delete the appends of other clients. The two requests are
 // identical. But before ftruncate(2), the kernel asks for the length of security.capability. If
 // that is not 0, it removes the attribute, under the same hold of the inode's lock as the
-// truncation. See journal/bug-failed-aio-truncation.md.
+// truncation. See journal/bugs/failed-aio-truncation.md.
 class TruncationFilter {
  public:
   void record_capability_removal(pid_t thread_id) { remover_id_ = thread_id; }

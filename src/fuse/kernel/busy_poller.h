@@ -11,7 +11,7 @@ bool has_idle_cores();
 
 // Keeps an event loop from sleeping for a short period. A serial reader wakes the mount several
 // times per call, and waking a halted core takes longer than handling the request. It polls only
-// while cores are idle. See journal/read-validation.md.
+// while cores are idle. See journal/decisions/read-validation.md.
 class BusyPoller {
  public:
   // A `period` of 0 never polls. `check_idle_cores` is called at most ten times a second.

@@ -9,7 +9,7 @@ namespace quorumfs {
 
 // Spaces the writes of a busy journal on a machine with few cores. Back to back, their fixed cost
 // takes most of a core, and lengthens every other queue. Counting a write as occupying one core, it
-// limits them to an eighth of the machine. See journal/journal-pacing.md.
+// limits them to an eighth of the machine. See journal/decisions/journal-pacing.md.
 class WritePacer {
  public:
   explicit WritePacer(int core_count) : core_count_(core_count) {}

@@ -19,7 +19,7 @@ enum class ThreadedStreams { kBulk, kAll };
 // large transfers run in parallel. A thread starts with its first stream. All other streams stay on
 // `loop`, as do all streams if `thread_count` is 0. Each listener has a further thread, so that
 // accepting and authenticating connections does not delay `loop`. The result must outlive its
-// streams. See journal/large-transfers.md and journal/connection-setup.md.
+// streams. See journal/decisions/large-transfers.md and journal/decisions/connection-setup.md.
 std::unique_ptr<Network> create_threaded_network(
     EventLoop& loop, size_t thread_count, NetworkFactory create_network,
     ThreadedStreams threaded_streams = ThreadedStreams::kBulk);

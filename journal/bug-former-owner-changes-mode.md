@@ -1,19 +1,0 @@
-# A former owner could change the mode, and some changes kept a setuid bit
-
-**Found by** a model testing the mount. A model testing the clients found the restored mode.
-
-**How it showed.** After root had given a file or directory to another user on one mount, the old owner's `fchmod(04777)` succeeded on another. `ftruncate`, `fallocate` and `copy_file_range`
-kept a setuid bit that another mount had set. With `attribute_timeout_ms`, `O_TRUNC` wrote a cached mode back, which undid a `chmod 600`.
-
-**Cause.** The kernel checks a SETATTR, and decides whether to clear the bits, from its cached inode. It clears them by sending the whole mode that it knows.
-
-**Fix.** The partition does both. A change that the kernel may have admitted by ownership requires that owner, and a setgid bit also the group that the mount last saw. A flag replaces the mode that the kernel computed.
-Requiring ownership of every caller other than root would refuse callers with `CAP_FOWNER`, such as root in a rootless container, so each node records the owners that the kernel has been told of.
-
-**A wrong guess.** The first version checked in `set_attributes` only. Changes of directories are transactions, whose commit ignores that result, so the call succeeded without effect. The check is now also part of the prepare step.
-
-**Cost.** A caller other than root loses set-id bits on those calls even with `CAP_FSETID`, and as a former owner can get `EPERM` even with `CAP_FOWNER`.
-
-**Still open.** The kernel refuses a new owner's `fchmod` by its cached owner, without a request. An `fstat` ends that. [File watches](bug-reads-without-a-request.md) prevent it for files that are open for reading, but not for directories and write-only descriptors.
-
-**Tests.** `tests/cluster/test_permissions.py`, from `test_former_owner_cannot_change_attributes` on, and `FileTest.SetAttributesFailsIfTheRequiredOwnerOrGroupDiffers`.
