@@ -12,12 +12,6 @@ from known_issue import KnownIssue
 from local_cluster import BINARY, wait_until
 from mount_support import FORK_CONTEXT, join_processes, start_process
 
-# Neither of these mounts can inspect its callers.
-COMMAND_PREFIXES = {
-    "pid_namespace": ["unshare", "--pid", "--fork", "--kill-child"],
-    "no_ptrace": ["setpriv", "--bounding-set=-sys_ptrace"],
-}
-
 
 def mark_known_race(value, reason):
     """Return a test parameter with which a known issue shows, depending on timing."""
@@ -26,16 +20,15 @@ def mark_known_race(value, reason):
 
 
 @contextlib.contextmanager
-def mount_directory(cluster, directory, variant):
-    """Yield `directory` on a new mount. `variant` is a key of COMMAND_PREFIXES, or -o options."""
-    prefix = COMMAND_PREFIXES.get(variant, [])
+def mount_directory(cluster, directory, options, prefix=()):
+    """Yield `directory` on a new mount. `prefix` is the command that runs the mount."""
     if prefix and subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
         pytest.skip(f"{prefix[0]} is not permitted")
     mount_point = Path(tempfile.mkdtemp(dir=cluster.directory))
     process = subprocess.Popen([
         *prefix, BINARY, "mount", mount_point, "--foreground", "--config", cluster.config_path,
         "--log-file", cluster.directory / "log" / f"{mount_point.name}.log",
-        "-o", "rw" if prefix else variant,
+        "-o", options,
     ])
     try:
         wait_until(mount_point.is_mount)

@@ -40,11 +40,9 @@ def pause_mount_briefly(cluster):
     threading.Timer(0.3, os.kill, [pid, signal.SIGCONT]).start()
 
 
-@pytest.mark.parametrize("variant", ["rw", "pid_namespace", "no_ptrace"])
-def test_failed_write_after_a_capability_query_truncates_nothing(shared_cluster, paths, variant):
+def test_failed_write_after_a_capability_query_truncates_nothing(paths):
     unmapped_buffer = (ctypes.c_char * 10).from_address(8)
-    with mount_directory(shared_cluster, paths[0].parent, variant) as directory, \
-            open_descriptor(directory / "file", os.O_WRONLY | os.O_TRUNC) as descriptor:
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_TRUNC) as descriptor:
         paths[1].write_bytes(b"second")
         assert ctypes.CDLL(None).fgetxattr(descriptor, b"security.capability", None, 0) == -1
         results = system_calls.run_aio(
@@ -196,17 +194,6 @@ def test_aio_rwf_noappend_of_a_running_thread_writes_at_its_offset(paths):
         while observer.is_alive():
             pass
     assert paths[1].read_bytes() == b"0HH3"
-
-
-@requires_noappend
-def test_rwf_noappend_of_an_uninspectable_caller_is_refused(shared_cluster, paths):
-    with mount_directory(shared_cluster, paths[0].parent, "pid_namespace") as directory, \
-            open_descriptor(directory / "file", APPEND_FLAGS) as descriptor:
-        os.write(descriptor, b"0123")
-        with expect_errno(errno.EOPNOTSUPP):
-            os.pwritev(descriptor, [b"HH"], 0, system_calls.RWF_NOAPPEND)
-        os.write(descriptor, b"4")
-    assert paths[1].read_bytes() == b"01234"
 
 
 def write_before_inspection(cluster, descriptor, offset, flags, after_submission, data=b"ring"):

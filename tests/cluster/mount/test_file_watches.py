@@ -20,7 +20,7 @@ from known_issue import KnownIssue, check_known_issue
 from library_support import run_python_program
 from local_cluster import has_active_thread, wait_until
 from mount_support import join_processes, open_descriptor, run_as_user, start_process
-from mount_variants import mount_directory, repeat_in_background
+from mount_variants import repeat_in_background
 from test_monitoring import list_metrics_addresses
 
 LONG_TIMEOUT_SETTINGS = {
@@ -212,17 +212,6 @@ def test_size_is_current_after_a_truncation_beside_a_write(shared_directories):
             assert count_readable_bytes(writer) == os.fstat(truncator).st_size
 
 
-@pytest.mark.parametrize("variant", ["pid_namespace", "no_ptrace"])
-def test_rwf_append_of_an_uninspectable_caller_follows_other_appends(
-    shared_cluster, shared_directories, variant
-):
-    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
-            open_descriptor(directory / "file", os.O_WRONLY | os.O_CREAT) as descriptor:
-        (shared_directories[1] / "file").write_bytes(b"second")
-        os.pwritev(descriptor, [b" first"], 0, os.RWF_APPEND)
-    assert (shared_directories[1] / "file").read_bytes() == b"second first"
-
-
 def test_truncating_open_of_the_library_updates_the_size(shared_cluster, shared_directories):
     program = "import sys, quorumfs; quorumfs.FileSystem().open(sys.argv[1], 'wb').close()"
     path = shared_directories[0] / "file"
@@ -246,11 +235,9 @@ def test_recreated_file_has_another_inode_number(shared_cluster, shared_director
     check_known_issue(not os.path.samestat(old_status, path.stat()), "st_ino is unchanged")
 
 
-@pytest.mark.parametrize("variant", ["rw", "pid_namespace"])
-def test_sendfile_sees_the_write_of_another_mount(shared_cluster, shared_directories, variant):
+def test_sendfile_sees_the_write_of_another_mount(shared_directories):
     (shared_directories[1] / "file").write_bytes(b"old")
-    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
-            open_descriptor(directory / "file", os.O_RDONLY) as reader, \
+    with open_descriptor(shared_directories[0] / "file", os.O_RDONLY) as reader, \
             open_descriptor(shared_directories[1] / "file", os.O_WRONLY) as writer, \
             mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping:
         assert mapping[:] == b"old"

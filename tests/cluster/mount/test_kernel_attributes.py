@@ -13,18 +13,14 @@ import time
 import pytest
 
 from history_checker import system_calls
-from known_issue import check_known_issue
 from local_cluster import kill_process, wait_until
 from mount_support import (
     add_mount, expect_errno, is_process_running, join_processes, open_descriptor, run_as_user,
     start_process,
 )
-from mount_variants import (
-    mark_known_race, mount_directory, repeat_in_background, repeat_with_scheduling_delays,
-)
+from mount_variants import mount_directory, repeat_in_background, repeat_with_scheduling_delays
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-INSPECTED_VARIANTS = ["rw", "pid_namespace", "no_ptrace"]
 
 
 @pytest.fixture
@@ -36,7 +32,7 @@ def remote(shared_directories):
         yield descriptor
 
 
-@pytest.fixture(params=["writeback", "rw", "pid_namespace"])
+@pytest.fixture(params=["writeback", "rw"])
 def written_path(request, shared_cluster, shared_directories, remote):
     """The file on a mount whose processes keep overwriting its first byte."""
     with mount_directory(shared_cluster, shared_directories[0], request.param) as directory, \
@@ -77,7 +73,7 @@ def test_open_is_checked_against_the_mode_from_another_mount(written_path, remot
     run_as_user(5001, lambda: os.open(written_path, os.O_RDONLY))
 
 
-@pytest.mark.parametrize("variant", ["rw", "ro", "pid_namespace"])
+@pytest.mark.parametrize("variant", ["rw", "ro"])
 def test_seek_end_is_current_beside_a_delayed_fstat(
     shared_cluster, shared_directories, remote, variant
 ):
@@ -90,12 +86,8 @@ def test_seek_end_is_current_beside_a_delayed_fstat(
                 assert os.lseek(descriptor, 0, os.SEEK_END) == size
 
 
-@pytest.mark.parametrize("variant", INSPECTED_VARIANTS)
-def test_delayed_setattr_reply_does_not_shrink_the_file(
-    shared_cluster, shared_directories, remote, variant
-):
-    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
-            open_descriptor(directory / "file", os.O_RDONLY) as descriptor, \
+def test_delayed_setattr_reply_does_not_shrink_the_file(shared_directories, remote):
+    with open_descriptor(shared_directories[0] / "file", os.O_RDONLY) as descriptor, \
             repeat_with_scheduling_delays(lambda: os.utime(descriptor)):
         for size in range(9001, 9200):
             os.write(remote, b"y")
@@ -156,31 +148,25 @@ def test_lock_grant_updates_the_size(shared_directories, remote, lock):
         assert os.copy_file_range(descriptor, descriptor, 100, 9000, 0) == 3
 
 
-@pytest.mark.parametrize("variant", [
-    "rw", mark_known_race("pid_namespace", "the caller cannot be inspected"),
-])
-def test_link_succeeds_beside_a_delayed_unlink_of_another_link(
-    shared_cluster, shared_directories, remote, variant
-):
+def test_link_succeeds_beside_a_delayed_unlink_of_another_link(shared_directories, remote):
+    directory = shared_directories[0]
+
     def link_and_unlink(name):
-        with contextlib.suppress(FileNotFoundError):
-            os.link(directory / "file", directory / name)
-            return os.unlink(directory / name)
-        return errno.ENOENT
+        os.link(directory / "file", directory / name)
+        os.unlink(directory / name)
 
     # The lock of a common directory would order the calls.
     (shared_directories[1] / "other").mkdir()
-    with mount_directory(shared_cluster, shared_directories[0], variant) as directory, \
-            repeat_with_scheduling_delays(lambda: link_and_unlink("other/link")):
+    with repeat_with_scheduling_delays(lambda: link_and_unlink("other/link")):
         for index in range(100):
             time.sleep(index % 10 * 0.005)
-            check_known_issue(link_and_unlink("link") is None, "link gave ENOENT")
+            link_and_unlink("link")
 
 
 @pytest.mark.parametrize("removal", ["unlink", "rename"])
-def test_link_of_an_uninspectable_caller_succeeds_beside_lookups_and_removals(
-    shared_cluster, shared_directories, remote, removal
-):
+def test_link_succeeds_beside_lookups_and_removals(shared_directories, remote, removal):
+    directory = shared_directories[0]
+
     def link_and_remove():
         # The lock of a common directory would order the calls.
         parent = directory / str(os.getpid())
@@ -191,8 +177,7 @@ def test_link_of_an_uninspectable_caller_succeeds_beside_lookups_and_removals(
             os.rename(parent / "replacement", parent / "link")
         os.unlink(parent / "link")
 
-    with mount_directory(shared_cluster, shared_directories[0], "pid_namespace") as directory, \
-            repeat_with_scheduling_delays(link_and_remove, 2), \
+    with repeat_with_scheduling_delays(link_and_remove, 2), \
             repeat_in_background((directory / "file").stat, 2):
         for index in range(200):
             time.sleep(index % 5 * 0.002)

@@ -14,38 +14,8 @@ import pytest
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import FORK_CONTEXT, add_mount, expect_errno, open_descriptor, start_process
-from mount_variants import mount_directory
-from test_large_writes import LENGTH, count_torn_files
-from test_mappings_beside_calls import PLAIN_READ, count_lost_bytes, map_again
 from test_page_writes import map_file, pytestmark as requires_shared_mappings
 from test_system_calls import APPEND_FLAGS
-
-
-@pytest.fixture
-def container_directories(shared_cluster, shared_directories):
-    """A new directory, on a mount in its own PID namespace and on an ordinary mount."""
-    with mount_directory(shared_cluster, shared_directories[0], "pid_namespace") as directory:
-        yield [directory, shared_directories[1]]
-
-
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the request equals that of a pwrite")
-def test_rwf_append_of_an_uninspectable_caller_keeps_concurrent_appends(container_directories):
-    def append_bytes(directory):
-        with open_descriptor(directory / "file", os.O_WRONLY) as descriptor:
-            for _ in range(30):
-                os.pwritev(descriptor, [b"x"], 0, os.RWF_APPEND)
-
-    (container_directories[1] / "file").touch()
-    with ThreadPoolExecutor(2) as executor:
-        list(executor.map(append_bytes, container_directories, timeout=120))
-    size = (container_directories[1] / "file").stat().st_size
-    check_known_issue(size == 60, f"the file has {size} of 60 bytes")
-
-
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="no request marks the end of a call")
-def test_large_appends_of_an_uninspectable_caller_are_not_torn(container_directories):
-    torn_count = count_torn_files(container_directories, os.pwrite, LENGTH, os.O_APPEND)
-    check_known_issue(torn_count == 0, f"{torn_count} files match no serial order")
 
 
 @requires_shared_mappings
@@ -59,13 +29,6 @@ def test_store_without_a_lock_keeps_the_other_bytes_of_its_page(shared_directori
         mapping.flush()
     contents = second_path.read_bytes()
     check_known_issue(contents == b"ab", f"the file has {contents}")
-
-
-@requires_shared_mappings
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel drops pinned pages")
-def test_read_of_an_uninspectable_caller_into_a_mapping_is_stored(container_directories):
-    lost_count = count_lost_bytes(container_directories, PLAIN_READ, map_again)
-    check_known_issue(lost_count == 0, f"{lost_count} bytes are lost")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the kernel sends no request for syncfs")

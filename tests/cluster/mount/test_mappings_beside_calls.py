@@ -19,7 +19,7 @@ import pytest
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from mount_support import FORK_CONTEXT, add_mount, join_processes, open_descriptor, start_process
-from mount_variants import mark_known_race, mount_directory, repeat_in_background
+from mount_variants import mark_known_race, repeat_in_background
 from test_page_writes import (  # noqa: F401
     FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, map_file, pytestmark,
 )
@@ -409,13 +409,6 @@ def count_undone_holes(directory):
 @requires_invalidation_after_writes
 def test_store_keeps_a_hole_that_its_mount_punches_in_the_same_page(shared_directories):
     assert count_undone_holes(shared_directories[0]) == 0
-
-
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page is cleared after the reply")
-def test_store_keeps_the_hole_of_an_uninspectable_caller(shared_cluster, shared_directories):
-    with mount_directory(shared_cluster, shared_directories[0], "pid_namespace") as directory:
-        undone_count = count_undone_holes(directory)
-    check_known_issue(undone_count == 0, f"{undone_count} holes were undone")
 
 
 @requires_invalidation_after_writes

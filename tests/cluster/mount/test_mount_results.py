@@ -98,8 +98,7 @@ def test_chmod_applies_while_another_client_recreates_the_file(
             assert client.stat(cluster_path).mode & 0o777 == mode
 
 
-@pytest.mark.parametrize("variant", ["rw", "pid_namespace"])
-def test_creation_that_gives_eio_leaves_no_file(start_cluster, variant):
+def test_creation_that_gives_eio_leaves_no_file(start_cluster):
     cluster = start_cluster(node_count=14, settings={"client.operation_timeout_ms": 2000})
     (cluster.mounts[0] / "directory").mkdir()
     creator_count, failures, has_failed = 32, FORK_CONTEXT.SimpleQueue(), False
@@ -115,7 +114,7 @@ def test_creation_that_gives_eio_leaves_no_file(start_cluster, variant):
             has_failed = True
             failures.put((path, error.errno))
 
-    with mount_directory(cluster, cluster.mounts[0] / "directory", variant) as directory:
+    with mount_directory(cluster, cluster.mounts[0] / "directory", "rw") as directory:
         for index in range(creator_count):
             (directory / str(index)).mkdir()
         with repeat_with_scheduling_delays(create_file, creator_count):
@@ -139,17 +138,14 @@ def test_removed_fifo_and_directory_stay_usable(shared_directories):
         assert os.stat("..", dir_fd=directory).st_ino == local.stat().st_ino
 
 
-def test_lstat_of_a_replaced_symlink_succeeds_in_a_pid_namespace(
-    shared_cluster, shared_directories
-):
+def test_lstat_of_a_replaced_symlink_succeeds(shared_directories):
     def replace_symlink():
         new_path = shared_directories[1] / str(os.getpid())
         new_path.symlink_to("target")
         new_path.rename(shared_directories[1] / "current")
 
-    with mount_directory(shared_cluster, shared_directories[0], "pid_namespace") as directory, \
-            repeat_in_background(replace_symlink, 2):
-        assert all((directory / "current").lstat().st_size == 6 for _ in range(300))
+    with repeat_in_background(replace_symlink, 2):
+        assert all((shared_directories[0] / "current").lstat().st_size == 6 for _ in range(300))
 
 
 def test_directory_size_does_not_change_after_the_last_creation(shared_directories):

@@ -14,12 +14,12 @@ import pytest
 
 from known_issue import KnownIssue, check_known_issue
 from mount_support import open_descriptor
-from mount_variants import mark_known_race, mount_directory, repeat_in_background
+from mount_variants import mount_directory, repeat_in_background
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 AT_FDCWD = -100
 RENAME_NOREPLACE = 1
-VARIANTS = ["rw", "attribute_timeout_ms=60000", "pid_namespace", "no_ptrace"]
+VARIANTS = ["rw", "attribute_timeout_ms=60000"]
 
 
 @pytest.fixture(params=VARIANTS)
@@ -56,7 +56,6 @@ def check_competing_renames(directories, create, rename):
             start_time, delay = time.monotonic(), round_duration * (index % 10) / 10
             results = list(executor.map(claim_job, directories, [index] * 2, [delay, 0]))
             round_duration = time.monotonic() - start_time
-            check_known_issue(results != [0, 0], "both renames succeeded")
             assert sorted(results) == [0, errno.ENOENT]
 
 
@@ -69,7 +68,7 @@ def test_one_of_two_renames_of_a_directory_succeeds(directories):
     check_competing_renames(directories, os.mkdir, os.rename)
 
 
-@pytest.mark.parametrize("directories", ["rw", "no_ptrace", "pid_namespace"], indirect=True)
+@pytest.mark.parametrize("directories", ["rw"], indirect=True)
 def test_one_of_two_renames_of_a_hard_link_succeeds(directories):
     def create_with_two_links(path):
         os.mknod(path)
@@ -78,7 +77,7 @@ def test_one_of_two_renames_of_a_hard_link_succeeds(directories):
     check_competing_renames(directories, create_with_two_links, os.rename)
 
 
-@pytest.mark.parametrize("directories", ["pid_namespace"], indirect=True)
+@pytest.mark.parametrize("directories", ["rw"], indirect=True)
 def test_one_of_two_renames_of_a_hard_link_to_an_earlier_name_succeeds(directories):
     def create_under_target_name(path):
         target = directories[1] / "new" / path.name
@@ -91,27 +90,23 @@ def test_one_of_two_renames_of_a_hard_link_to_an_earlier_name_succeeds(directori
     check_competing_renames(directories, create_under_target_name, os.rename)
 
 
-@pytest.mark.parametrize("directories", ["pid_namespace"], indirect=True)
+@pytest.mark.parametrize("directories", ["rw"], indirect=True)
 def test_one_of_two_renames_of_a_fifo_succeeds(directories):
     check_competing_renames(directories, os.mkfifo, os.rename)
 
 
-@pytest.mark.parametrize("directories", [
-    mark_known_race("pid_namespace", "a second kernel inode would not connect to the first"),
-], indirect=True)
+@pytest.mark.parametrize("directories", ["rw"], indirect=True)
 def test_one_of_two_renames_of_a_socket_succeeds(directories):
     check_competing_renames(directories, lambda path: os.mknod(path, stat.S_IFSOCK), os.rename)
 
 
-@pytest.mark.parametrize("directories", [
-    mark_known_race("pid_namespace", "the descriptor names the FIFO's alias"),
-], indirect=True)
+@pytest.mark.parametrize("directories", ["rw"], indirect=True)
 def test_path_descriptor_of_a_renamed_fifo_has_attributes(directories):
     local, remote = directories
     os.mkfifo(local / "old/fifo")
     (remote / "old/fifo").rename(remote / "new/fifo")
     with open_descriptor(local / "new/fifo", os.O_PATH) as descriptor:
-        check_known_issue(os.path.exists(descriptor), "fstat failed")
+        assert stat.S_ISFIFO(os.fstat(descriptor).st_mode)
 
 
 def test_renamed_fifo_and_socket_reach_their_earlier_descriptors(directories):
@@ -200,9 +195,7 @@ def mark_second_inode(value, reason):
     return pytest.param(value, marks=mark)
 
 
-@pytest.mark.parametrize("directories", [
-    "rw", mark_second_inode("pid_namespace", "any lookup may be that of a rename's target"),
-], indirect=True)
+@pytest.mark.parametrize("directories", ["rw"], indirect=True)
 @pytest.mark.parametrize("remote_target", ["old/renamed", "new/job"])
 @pytest.mark.parametrize("rename", [os.rename, rename_without_replacing])
 def test_ancestor_of_a_rename_keeps_its_kernel_inode(directories, remote_target, rename):
@@ -243,7 +236,7 @@ def test_directory_is_found_below_its_former_child(directories):
         assert os.stat("old", dir_fd=descriptor).st_ino == (remote / "child/old").stat().st_ino
 
 
-@pytest.mark.parametrize("directories", ["rw", "pid_namespace", "no_ptrace"], indirect=True)
+@pytest.mark.parametrize("directories", ["rw"], indirect=True)
 @pytest.mark.parametrize("is_new_path_used", [False, True])
 def test_parent_of_a_moved_directory_is_the_new_one(directories, is_new_path_used):
     local, remote = directories

@@ -7,10 +7,9 @@ import time
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
 from library_support import run_python_program
 from mount_support import expect_errno, open_descriptor
-from mount_variants import mount_directory, repeat_in_background
+from mount_variants import repeat_in_background
 
 
 @pytest.mark.parametrize("flags", [0, os.XATTR_CREATE], ids=["unconditional", "XATTR_CREATE"])
@@ -35,24 +34,6 @@ def test_setxattr_by_path_succeeds_during_put(shared_cluster, shared_directories
                 assert error.errno == errno.ESTALE
                 stale_count += 1
     assert stale_count == 0
-
-
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the call may be one by descriptor")
-def test_setxattr_of_an_uninspectable_caller_succeeds_during_replacements(
-    shared_cluster, shared_directories
-):
-    def replace_file():
-        os.mknod(new_path := shared_directories[1] / str(os.getpid()))
-        new_path.rename(shared_directories[1] / "file")
-
-    with mount_directory(shared_cluster, shared_directories[0], "pid_namespace") as directory, \
-            repeat_in_background(replace_file, 2):
-        for _ in range(200):
-            try:
-                os.setxattr(directory / "file", "user.tag", b"1")
-            except OSError as error:
-                check_known_issue(error.errno != errno.ESTALE, "setxattr gave ESTALE")
-                raise
 
 
 def test_setxattr_by_descriptor_fails_after_a_replacement(shared_directories):

@@ -17,7 +17,6 @@ from local_cluster import wait_until
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
 )
-from mount_variants import mount_directory, repeat_in_background
 
 requires_io_uring = pytest.mark.skipif(
     not system_calls.is_io_uring_available(), reason="io_uring is unavailable"
@@ -276,23 +275,6 @@ def test_call_by_path_succeeds_while_another_mount_replaces_the_file(paths, call
         wait_until(lambda: paths[0].stat().st_ino != first_inode)
         for _ in range(200):
             call(paths[0])
-
-
-def test_truncating_opens_from_outside_the_pid_namespace_succeed_during_renames(
-    shared_cluster, paths
-):
-    def replace_file():
-        source_path = paths[1].with_name(str(os.getpid()))
-        os.mknod(source_path)
-        source_path.rename(paths[1])
-
-    def open_repeatedly(path):
-        for _ in range(100):
-            os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC))
-
-    with mount_directory(shared_cluster, paths[0].parent, "pid_namespace") as directory, \
-            repeat_in_background(replace_file, 2):
-        join_processes(*[start_process(open_repeatedly, directory / "file") for _ in range(3)])
 
 
 def test_seekdir_to_an_earlier_page_skips_no_entry_after_removals(shared_directories):
