@@ -21,13 +21,6 @@ FileClaim ClaimReporter::claim_file(FileHandle handle) {
   return claim;
 }
 
-FileClaim ClaimReporter::find_claim(FileHandle handle) const {
-  const auto partition = partitions_.find(get_inode_partition(handle.inode_id));
-  if (partition == partitions_.end()) return nullptr;
-  const auto file = partition->second.find(handle);
-  return file == partition->second.end() ? nullptr : file->second.claim.lock();
-}
-
 Task<bool> ClaimReporter::release_claims(Deadline deadline) {
   claims_released_.set();
   return scope_.join(deadline);

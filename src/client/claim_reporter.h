@@ -19,8 +19,6 @@ class ClaimReporter {
   // See Client::claim_file() and Client::shut_down().
   FileClaim claim_file(FileHandle handle);
   Task<bool> release_claims(Deadline deadline);
-  // Returns null unless the file is open.
-  FileClaim find_claim(FileHandle handle) const;
 
  private:
   struct OpenFile {

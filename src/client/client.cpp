@@ -35,9 +35,8 @@ Client::Components::Components(Runtime& runtime, Network& network,
       lock_manager(runtime, session, options),
       claim_reporter(runtime, session),
       activity_reporter(rpc_client, cluster_view, session.get_client_id(), options.name),
-      write_leases(rpc_client, group_client, data_path, claim_reporter, options.use_write_leases),
-      writer(runtime, session, data_path, lock_manager, write_leases, options),
-      reader(runtime, session, cache, data_path, write_leases, options) {}
+      writer(runtime, session, data_path, lock_manager, options),
+      reader(runtime, session, data_path, options) {}
 
 Client::Client(Runtime& runtime, Network& network, std::vector<std::string> seed_addresses,
                ClientOptions options)
@@ -73,17 +72,10 @@ Task<Result<Buffer>> Client::read_file(FileHandle handle, uint64_t offset, uint6
 }
 
 FileClaim Client::claim_file(FileHandle handle) {
-  FileClaim claim = components_->claim_reporter.claim_file(handle);
-  components_->write_leases.record_claim(claim);
-  return claim;
-}
-
-void Client::close_file(FileHandle handle) {
-  components_->write_leases.close_file(handle.inode_id);
+  return components_->claim_reporter.claim_file(handle);
 }
 
 Task<bool> Client::shut_down(Deadline deadline) {
-  co_await components_->write_leases.release_leases(deadline);
   co_await components_->cache.release_leases(deadline);
   const bool is_released = co_await components_->claim_reporter.release_claims(deadline);
   const bool is_delivered = co_await wait_for_late_shards(deadline);

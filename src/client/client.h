@@ -6,7 +6,6 @@
 
 #include "client/client_options.h"
 #include "client/file_types.h"
-#include "client/write_lease_hold.h"
 #include "cluster/cluster_view.h"
 #include "common/buffer.h"
 #include "common/result.h"
@@ -56,12 +55,6 @@ class Client {
   // directly after the lookup or creation. It sends no request. A client that is paused or cut off
   // for too long can lose the contents; its reads then fail with kFileGone.
   FileClaim claim_file(FileHandle handle);
-  // Starts the release of the file's write lease, so that its next user need not recall it. The end
-  // of the file's claim does the same, slightly later.
-  void close_file(FileHandle handle);
-  // Returns null unless this client has a write lease on the file that is not about to end, and
-  // `offset` is kAppendOffset or the end of the file.
-  std::unique_ptr<WriteLeaseHold> hold_write_lease(FileHandle handle, uint64_t offset);
   // Extends the file or makes a hole. Reserves no space.
   Task<Result<FileAttributes>> allocate_range(FileHandle handle, uint64_t offset, uint64_t length,
                                               AllocationMode mode);
@@ -81,8 +74,6 @@ class Client {
   // Returns a `start_index` for the lookups of one path. They see the changes that precede this
   // call, and share one confirmation of the cached directories.
   uint64_t start_path_resolution();
-  // Does not wait for the end of a write lease, so the size and times can lack acknowledged writes.
-  Task<Result<FileAttributes>> look_up_committed_entry(InodeId directory_id, std::string name);
   // A `handle.generation` of 0 selects the current generation. Errors: kFileGone.
   Task<Result<FileAttributes>> get_attributes(FileHandle handle);
   Task<Result<FileAttributes>> set_attributes(FileHandle handle, AttributeChanges changes);

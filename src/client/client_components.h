@@ -40,7 +40,6 @@ struct Client::Components {
   LockManager lock_manager;
   ClaimReporter claim_reporter;
   ActivityReporter activity_reporter;
-  WriteLeaseSet write_leases;
   FileWriter writer;
   FileReader reader;
   std::optional<FileSystemUsage> usage;

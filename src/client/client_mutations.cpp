@@ -91,12 +91,8 @@ Task<Result<void>> discard_response(Task<Result<proto::MutationResponse>> mutati
 
 Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
     proto::MutationRequest request) {
-  const Deadline deadline = get_operation_deadline();
-  const auto send_mutation = [&](proto::MutationRequest mutation) {
-    return lock_manager.send_mutation(std::move(mutation), deadline, {});
-  };
   Result<proto::MutationResponse> response =
-      co_await write_leases.send_mutation(request, deadline, send_mutation);
+      co_await lock_manager.send_mutation(request, get_operation_deadline(), {});
   if (response) {
     update_parent_directories(cache, request, *response);
     record_ended_generations(writer.get_gone_files(), *response);

@@ -37,19 +37,6 @@ struct ClientOptions {
   bool refuse_unreachable_targets = true;
   // Caches directories. Off, every path component takes a request.
   bool use_read_leases = true;
-  // With `use_read_leases`, also caches files that are not being written, so that a repeated read
-  // or stat takes no request. It is off because all leases then expire by this machine's clock
-  // alone: if that stops during a pause, as in some virtual machines, reads and paths are stale.
-  // Turn it on for physical machines. See journal/bugs/stopped-clock-stale-read.md.
-  bool use_file_read_leases = false;
-  // Spreads the reads of unleased files over a partition's replicas. Off, the leader serves them.
-  bool validate_on_followers = true;
-  // Acknowledges the appends of a file's only writer after one round instead of two, which halves
-  // their latency, and lets buffered trees buffer. It is off because such an acknowledgement
-  // depends on lease recovery: an append in an outage is unknown instead of refused, and a third
-  // loss before backfill can shorten a file. Turn it on for data that a job can write again. See
-  // journal/bugs/write-lease-default.md.
-  bool use_write_leases = false;
   // A mutation whose outcome is unknown at its deadline waits, without a limit, until its partition
   // reports whether it was applied. Set by the mount option `hard`; not a configuration key.
   bool waits_for_settlement = false;
@@ -71,9 +58,6 @@ struct ClientOptions {
     visit("remember_file_gone", remember_file_gone);
     visit("refuse_unreachable_targets", refuse_unreachable_targets);
     visit("use_read_leases", use_read_leases);
-    visit("use_file_read_leases", use_file_read_leases);
-    visit("validate_on_followers", validate_on_followers);
-    visit("use_write_leases", use_write_leases);
     data_path.visit_fields(visit);
     group_client.visit_fields(visit);
   }

@@ -1,32 +1,12 @@
 // Client's operations that read the namespace.
 #include "client/attribute_conversion.h"
 #include "client/client_components.h"
-#include "protocol/response_attributes.h"
 
 namespace quorumfs {
 namespace {
 
 // Bounds the repetitions of a lookup whose entry keeps changing before its inode is read.
 constexpr int kMaxLookupAttemptCount = 100;
-
-// Like MetadataCache::send_query(). It recalls only the write leases of other clients.
-template <typename Request, typename Response>
-Task<Result<Response>> query_attributes(MetadataCache& cache, const WriteLeaseSet& leases,
-                                        PartitionId partition_id,
-                                        GroupMethod<Request, Response> method, Request request,
-                                        Deadline deadline) {
-  request.set_ignores_write_leases(leases.has_lease_in_partition(partition_id));
-  Result<Response> response = co_await cache.send_query(partition_id, method, request, deadline);
-  const auto complete_attributes = [&](proto::InodeAttributes* attributes) {
-    return leases.complete_attributes(*attributes);
-  };
-  if (!response || !request.ignores_write_leases() ||
-      std::ranges::all_of(list_attributes(*response), complete_attributes)) {
-    co_return response;
-  }
-  request.set_ignores_write_leases(false);
-  co_return co_await cache.send_query(partition_id, method, std::move(request), deadline);
-}
 
 Result<FileAttributes> parse_attributes(const proto::GetAttributesResponse& response,
                                         InodeId inode_id) {
@@ -36,40 +16,37 @@ Result<FileAttributes> parse_attributes(const proto::GetAttributesResponse& resp
   return to_file_attributes(response.attributes(0));
 }
 
-Task<Result<FileAttributes>> fetch_attributes(MetadataCache& cache, const WriteLeaseSet& leases,
-                                              FileHandle handle, EventIndex start_index,
-                                              Deadline deadline) {
+Task<Result<FileAttributes>> fetch_attributes(MetadataCache& cache, FileHandle handle,
+                                              EventIndex start_index, Deadline deadline) {
   std::optional<FileAttributes> cached = co_await cache.find_attributes(handle, start_index);
   if (cached) co_return std::move(*cached);
   proto::GetAttributesRequest request;
   request.add_inode_ids(handle.inode_id);
   request.set_generation(handle.generation);
-  QFS_CO_ASSIGN_OR_RETURN(
-      const proto::GetAttributesResponse response,
-      co_await query_attributes(cache, leases, get_inode_partition(handle.inode_id), kGetAttributes,
-                                std::move(request), deadline));
+  QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
+                          co_await cache.send_query(get_inode_partition(handle.inode_id),
+                                                    kGetAttributes, std::move(request), deadline));
   co_return parse_attributes(response, handle.inode_id);
 }
 
-Task<Result<FileAttributes>> fetch_entry(MetadataCache& cache, const WriteLeaseSet& leases,
-                                         InodeId directory_id, const std::string& name,
-                                         EventIndex start_index, Deadline deadline) {
+Task<Result<FileAttributes>> fetch_entry(MetadataCache& cache, InodeId directory_id,
+                                         const std::string& name, EventIndex start_index,
+                                         Deadline deadline) {
   for (int attempt = 0; attempt < kMaxLookupAttemptCount; ++attempt) {
     std::optional<InodeId> inode_id = co_await cache.find_entry(directory_id, name, start_index);
     if (!inode_id) {
       proto::LookupRequest request;
       request.set_directory_id(directory_id);
       request.set_name(name);
-      QFS_CO_ASSIGN_OR_RETURN(
-          const proto::LookupResponse response,
-          co_await query_attributes(cache, leases, get_inode_partition(directory_id), kLookup,
-                                    std::move(request), deadline));
+      QFS_CO_ASSIGN_OR_RETURN(const proto::LookupResponse response,
+                              co_await cache.send_query(get_inode_partition(directory_id), kLookup,
+                                                        std::move(request), deadline));
       if (response.entry().has_attributes())
         co_return to_file_attributes(response.entry().attributes());
       inode_id = response.entry().inode_id();
     }
     Result<FileAttributes> attributes =
-        co_await fetch_attributes(cache, leases, {*inode_id, 0}, start_index, deadline);
+        co_await fetch_attributes(cache, {*inode_id, 0}, start_index, deadline);
     if (attributes ? attributes->link_count > 0 : !has_error(attributes, ErrorCode::kFileGone))
       co_return attributes;
   }
@@ -85,40 +62,17 @@ Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::st
                                                    std::optional<uint64_t> start_index) {
   Components& client = *components_;
   if (!start_index) start_index = client.cache.start_operation();
-  Result<FileAttributes> attributes =
-      co_await fetch_entry(client.cache, client.write_leases, directory_id, name, *start_index,
-                           client.get_operation_deadline());
+  Result<FileAttributes> attributes = co_await fetch_entry(
+      client.cache, directory_id, name, *start_index, client.get_operation_deadline());
   if (attributes) client.cache.pin_entry(directory_id, name, *attributes, *start_index);
   co_return attributes;
-}
-
-Task<Result<FileAttributes>> Client::look_up_committed_entry(InodeId directory_id,
-                                                             std::string name) {
-  MetadataSession& session = components_->session;
-  const Deadline deadline = components_->get_operation_deadline();
-  proto::LookupRequest lookup;
-  lookup.set_directory_id(directory_id);
-  lookup.set_name(std::move(name));
-  lookup.set_ignores_write_leases(true);
-  QFS_CO_ASSIGN_OR_RETURN(const proto::LookupResponse found,
-                          co_await session.send_query(get_inode_partition(directory_id), kLookup,
-                                                      std::move(lookup), deadline));
-  if (found.entry().has_attributes()) co_return to_file_attributes(found.entry().attributes());
-  const InodeId inode_id = found.entry().inode_id();
-  proto::GetAttributesRequest request;
-  request.add_inode_ids(inode_id);
-  request.set_ignores_write_leases(true);
-  QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
-                          co_await session.send_query(get_inode_partition(inode_id), kGetAttributes,
-                                                      std::move(request), deadline));
-  co_return parse_attributes(response, inode_id);
 }
 
 Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
   Components& client = *components_;
   const EventIndex start_index = client.cache.start_operation();
-  Result<FileAttributes> attributes = co_await fetch_attributes(
-      client.cache, client.write_leases, handle, start_index, client.get_operation_deadline());
+  Result<FileAttributes> attributes =
+      co_await fetch_attributes(client.cache, handle, start_index, client.get_operation_deadline());
   if (attributes) client.cache.pin_attributes(*attributes, start_index);
   co_return attributes;
 }
@@ -129,11 +83,10 @@ Task<Result<DirectoryPage>> Client::read_directory(InodeId directory_id, std::st
   request.set_directory_id(directory_id);
   request.set_start_after_name(std::move(start_after));
   request.set_includes_attributes(include_attributes);
-  QFS_CO_ASSIGN_OR_RETURN(
-      proto::ReadDirectoryResponse response,
-      co_await query_attributes(components_->cache, components_->write_leases,
-                                get_inode_partition(directory_id), kReadDirectory,
-                                std::move(request), components_->get_operation_deadline()));
+  QFS_CO_ASSIGN_OR_RETURN(proto::ReadDirectoryResponse response,
+                          co_await components_->session.send_query(
+                              get_inode_partition(directory_id), kReadDirectory, std::move(request),
+                              components_->get_operation_deadline()));
   DirectoryPage page{.has_more = response.has_more(), .parent_id = response.parent_id()};
   page.entries.reserve(response.entries_size());
   for (proto::DirectoryEntry& entry : *response.mutable_entries()) {

@@ -1,6 +1,5 @@
 #include "client/extent_query_batcher.h"
 
-#include "protocol/read_lease_methods.h"
 #include "rpc/error_record.h"
 
 namespace quorumfs {
@@ -8,12 +7,9 @@ namespace {
 
 // The queries of a request share one limit on extents, so large batches would need more pages.
 constexpr int kMaxBatchLength = 128;
-
-// Returns whether an uncommitted append could change what `query` reads.
-bool depends_on_write_lease(const proto::ExtentQuery& query, const proto::ExtentPage& page) {
-  return page.attributes().write_lease_id() != 0 &&
-         query.offset() + query.length() > page.attributes().size();
-}
+// The leader answers one round trip sooner than a follower, so it gets a file's first query in each
+// such interval. Further queries are spread over the replicas.
+constexpr Duration kLeaderQueryInterval = 200ms;
 
 Result<proto::ExtentPage> take_page(Result<proto::ReadExtentsResponse>& response, int index) {
   if (!response) return Failure(response.error());
@@ -28,39 +24,13 @@ Result<proto::ExtentPage> take_page(Result<proto::ReadExtentsResponse>& response
 
 }  // namespace
 
-ExtentQueryBatcher::ExtentQueryBatcher(Runtime& runtime, MetadataSession& session,
-                                       MetadataCache& cache, const WriteLeaseSet& write_leases,
-                                       bool prefers_any_replica)
-    : runtime_(runtime),
-      session_(session),
-      cache_(cache),
-      write_leases_(write_leases),
-      prefers_any_replica_(prefers_any_replica),
-      scope_(runtime) {}
+ExtentQueryBatcher::ExtentQueryBatcher(Runtime& runtime, MetadataSession& session)
+    : runtime_(runtime), session_(session), scope_(runtime) {}
 
 Task<Result<proto::ExtentPage>> ExtentQueryBatcher::fetch_page(proto::ExtentQuery query,
                                                                Deadline deadline) {
-  Result<proto::ExtentPage> page = co_await fetch_committed_page(query, deadline);
-  if (!page || !depends_on_write_lease(query, *page)) co_return page;
-  if (const auto lease = write_leases_.find_active_lease(page->attributes())) {
-    if (lease->get_acknowledged_size() <= page->attributes().size()) co_return page;
-    if (co_await lease->commit_acknowledged_writes(deadline)) {
-      co_return co_await fetch_committed_page(std::move(query), deadline);
-    }
-  }
-  // It is sent alone, so that no other query waits for the recall.
-  proto::ReadExtentsRequest request;
-  *request.add_queries() = query;
-  Result<proto::ReadExtentsResponse> response =
-      co_await session_.send_query(get_inode_partition(query.inode_id()), kReadExtents,
-                                   std::move(request), deadline, {.is_long_running = true});
-  co_return take_page(response, 0);
-}
-
-Task<Result<proto::ExtentPage>> ExtentQueryBatcher::fetch_committed_page(proto::ExtentQuery query,
-                                                                         Deadline deadline) {
   const PartitionId partition_id = get_inode_partition(query.inode_id());
-  const Destination destination{partition_id, should_request_read_lease(query.inode_id())};
+  const Destination destination{partition_id, was_recently_queried(query.inode_id())};
   std::shared_ptr<Batch>& open_batch = open_batches_[destination];
   if (!open_batch) open_batch = std::make_shared<Batch>();
   const std::shared_ptr<Batch> batch = open_batch;
@@ -88,30 +58,22 @@ void ExtentQueryBatcher::send_open_batches() {
 }
 
 Task<void> ExtentQueryBatcher::send_batch(Destination destination, std::shared_ptr<Batch> batch) {
-  batch->request.set_ignores_write_leases(true);
-  if (destination.requests_read_leases) {
-    batch->response = co_await cache_.send_query(destination.partition_id, kReadExtents,
-                                                 batch->request, batch->deadline);
-    for (const proto::ExtentQuery& query : batch->request.queries()) {
-      if (batch->response && !is_lease_granted(batch->response->read_leases(), query.inode_id())) {
-        unleased_inode_ids_.insert(query.inode_id());
-      }
-    }
-  } else {
-    batch->response = co_await session_.send_query(destination.partition_id, kReadExtents,
-                                                   std::move(batch->request), batch->deadline,
-                                                   {.prefers_any_replica = prefers_any_replica_});
+  batch->response = co_await session_.send_query(
+      destination.partition_id, kReadExtents, batch->request, batch->deadline,
+      {.prefers_any_replica = destination.prefers_any_replica});
+  if (batch->response && !destination.prefers_any_replica) {
+    for (const proto::ExtentQuery& query : batch->request.queries())
+      queried_inode_ids_.insert(query.inode_id());
   }
   batch->finished.set();
 }
 
-// The readers of a file that is being written ask its leader no more often than holders would.
-bool ExtentQueryBatcher::should_request_read_lease(InodeId inode_id) {
-  if (const TimePoint now = runtime_.get_time(); now >= lease_retry_time_) {
-    lease_retry_time_ = now + kFileLeaseDuration;
-    unleased_inode_ids_.clear();
+bool ExtentQueryBatcher::was_recently_queried(InodeId inode_id) {
+  if (const TimePoint now = runtime_.get_time(); now >= next_reset_time_) {
+    next_reset_time_ = now + kLeaderQueryInterval;
+    queried_inode_ids_.clear();
   }
-  return !unleased_inode_ids_.contains(inode_id);
+  return queried_inode_ids_.contains(inode_id);
 }
 
 }  // namespace quorumfs

@@ -6,8 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "client/metadata_cache.h"
-#include "client/write_lease_set.h"
+#include "client/metadata_session.h"
 
 namespace quorumfs {
 
@@ -15,8 +14,7 @@ namespace quorumfs {
 // partition. A query never joins a request that was sent before it, which could miss a write (P4).
 class ExtentQueryBatcher {
  public:
-  ExtentQueryBatcher(Runtime& runtime, MetadataSession& session, MetadataCache& cache,
-                     const WriteLeaseSet& write_leases, bool prefers_any_replica);
+  ExtentQueryBatcher(Runtime& runtime, MetadataSession& session);
 
   // Returns a page without `error`. Errors: kFileGone, kIsDirectory, kUnavailable.
   Task<Result<proto::ExtentPage>> fetch_page(proto::ExtentQuery query, Deadline deadline);
@@ -24,8 +22,7 @@ class ExtentQueryBatcher {
  private:
   struct Destination {
     PartitionId partition_id = 0;
-    // Only the leader grants them.
-    bool requests_read_leases = false;
+    bool prefers_any_replica = false;
 
     auto operator<=>(const Destination&) const = default;
   };
@@ -36,19 +33,15 @@ class ExtentQueryBatcher {
     Event finished;
   };
 
-  Task<Result<proto::ExtentPage>> fetch_committed_page(proto::ExtentQuery query, Deadline deadline);
   void send_open_batches();
   Task<void> send_batch(Destination destination, std::shared_ptr<Batch> batch);
-  bool should_request_read_lease(InodeId inode_id);
+  bool was_recently_queried(InodeId inode_id);
 
   Runtime& runtime_;
   MetadataSession& session_;
-  MetadataCache& cache_;
-  const WriteLeaseSet& write_leases_;
-  const bool prefers_any_replica_;
-  // The files that recently got no lease, and until when they are not asked for again.
-  absl::flat_hash_set<InodeId> unleased_inode_ids_;
-  TimePoint lease_retry_time_;
+  // The files for which a leader has answered a query, and when the set is next emptied.
+  absl::flat_hash_set<InodeId> queried_inode_ids_;
+  TimePoint next_reset_time_;
   std::map<Destination, std::shared_ptr<Batch>> open_batches_;
   Callback send_callback_{[this] { send_open_batches(); }};
   TaskScope scope_;

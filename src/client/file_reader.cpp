@@ -1,6 +1,9 @@
 #include "client/file_reader.h"
 
+#include <absl/container/btree_map.h>
+
 #include "common/stripe_geometry.h"
+#include "protocol/file_extent.h"
 
 namespace quorumfs {
 namespace {
@@ -42,18 +45,16 @@ Result<void> apply_extent_update(const proto::ExtentPage& page, ExtentsByEnd& ex
 
 }  // namespace
 
-FileReader::FileReader(Runtime& runtime, MetadataSession& session, MetadataCache& cache,
-                       DataPath& data_path, const WriteLeaseSet& write_leases,
+FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
                        const ClientOptions& options)
     : runtime_(runtime),
-      cache_(cache),
       data_path_(data_path),
       options_(options),
       latency_histogram_(runtime.get_metrics().get_latency_histogram(
           "client_read_seconds", "Duration of successful reads")),
       read_bytes_counter_(
           runtime.get_metrics().get_counter("client_read_bytes_total", "Bytes returned by reads")),
-      batcher_(runtime, session, cache, write_leases, options.validate_on_followers),
+      batcher_(runtime, session),
       planner_(options.max_read_ahead_bytes, get_read_ahead_budget(options)),
       read_ahead_bytes_(get_read_ahead_budget(options)),
       scope_(runtime) {}
@@ -67,14 +68,12 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
   const Range range{offset, std::min(offset + length, kMaxFileSize)};
   const TimePoint start_time = runtime_.get_time();
   const Deadline deadline = start_time + options_.operation_timeout;
-  if (offset == 0) cache_.record_first_read();
   for (int restart_count = 0;; ++restart_count) {
     Result<Buffer> data = co_await read_one_version(handle, range, deadline);
     if (data) {
       latency_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
       read_bytes_counter_.Increment(static_cast<double>(data->size()));
     }
-    if (!data) cache_.erase_extents(handle.inode_id);
     if (!has_error(data, ErrorCode::kSegmentReclaimed) && !has_error(data, ErrorCode::kConflict)) {
       co_return data;
     }
@@ -88,7 +87,6 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
 }
 
 Task<Result<MappedRange>> FileReader::map_range(FileHandle handle, Range range, Deadline deadline) {
-  if (auto cached = cache_.find_extents(handle, range)) co_return std::move(*cached);
   MappedRange mapped{.range = range};
   std::optional<uint64_t> rewrite_version;
   ExtentsByEnd extents;

@@ -3,16 +3,25 @@
 #include "client/client_options.h"
 #include "client/data/data_path.h"
 #include "client/extent_query_batcher.h"
+#include "client/file_types.h"
 #include "client/read_ahead_planner.h"
 
 namespace quorumfs {
 
-// Implements Client::read_file(). A read takes its extents from the file's partition, or from the
-// cache under a read lease. Segment data is immutable, and cached without a lease.
+// A range of one version of a file.
+struct MappedRange {
+  // Trimmed to `file_size`.
+  Range range;
+  uint64_t file_size = 0;
+  std::vector<proto::Extent> extents;
+};
+
+// Implements Client::read_file(). A read takes its extents from the file's partition. Segment data
+// is immutable, and therefore cached.
 class FileReader {
  public:
-  FileReader(Runtime& runtime, MetadataSession& session, MetadataCache& cache, DataPath& data_path,
-             const WriteLeaseSet& write_leases, const ClientOptions& options);
+  FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
+             const ClientOptions& options);
 
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length);
 
@@ -24,7 +33,6 @@ class FileReader {
   Task<void> fetch_into_cache(FileHandle handle, Range range, Semaphore::Permit permit);
 
   Runtime& runtime_;
-  MetadataCache& cache_;
   DataPath& data_path_;
   const ClientOptions& options_;
   prometheus::Histogram& latency_histogram_;

@@ -47,13 +47,11 @@ void append_extents(std::vector<proto::Extent>& extents, std::vector<proto::Exte
 }  // namespace
 
 FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-                       LockManager& lock_manager, WriteLeaseSet& leases,
-                       const ClientOptions& options)
+                       LockManager& lock_manager, const ClientOptions& options)
     : runtime_(runtime),
       session_(session),
       data_path_(data_path),
       lock_manager_(lock_manager),
-      leases_(leases),
       options_(options),
       latency_histogram_(runtime.get_metrics().get_latency_histogram(
           "client_write_seconds", "Duration of acknowledged writes")),
@@ -141,7 +139,7 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
     co_return WriteResult{.offset = write.offset == kAppendOffset ? 0 : write.offset};
   }
   Target& partition = get_partition(write.handle);
-  if (partition.reachability.is_unreachable() && !can_append_under_lease(write)) {
+  if (partition.reachability.is_unreachable()) {
     QFS_CO_RETURN_IF_ERROR(co_await admit_to_unreachable_partition(write.handle));
   }
   GoneFileTable::UncheckedWrite unchecked_write{.handle = write.handle};
@@ -197,18 +195,11 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
     WriteWindow::Permit permit(window, get_commit_bytes(write.data.size()));
     // No shards are stored for a commit that the partition would refuse. But a write that waited
     // for the storage window with this permit would block the commits of stored ones.
-    if (window.has_late_writes() && !storage_.window.has_late_writes() &&
-        !can_append_under_lease(write)) {
+    if (window.has_late_writes() && !storage_.window.has_late_writes()) {
       QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
       permit.suspend_measurement();
     }
-    std::unique_ptr<WriteLease::Append> append;
-    Result<std::vector<proto::Extent>> extents = co_await store_data(write, append);
-    if (append != nullptr) {
-      QFS_CO_ASSIGN_OR_RETURN(const auto result,
-                              co_await finish_append(write, std::move(append), extents));
-      if (result) co_return *result;
-    }
+    Result<std::vector<proto::Extent>> extents = co_await store_data(write);
     if (!extents) co_return Failure(std::move(extents.error()));
     if (write.stored_extents != nullptr) {
       append_extents(*write.stored_extents, std::move(*extents));
@@ -220,19 +211,6 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
     }
 
     QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
-    // A commit would end a lease that was granted after this write had started.
-    co_await leases_.wait_for_grant(write.handle.inode_id, write.data_deadline);
-    if (write.stored_extents == nullptr) {
-      append = leases_.start_append(write.handle, write.offset, write.data.size());
-    }
-    if (append != nullptr) {
-      QFS_CO_ASSIGN_OR_RETURN(const auto result,
-                              co_await finish_append(write, std::move(append), extents));
-      if (result) {
-        permit.record_success();
-        co_return *result;
-      }
-    }
     const SegmentId oldest_segment_id = get_oldest_segment_id(*extents);
     Result<WriteResult> result = co_await commit_extents(write, std::move(*extents));
     if (result) permit.record_success();
@@ -242,39 +220,13 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
   }
 }
 
-bool FileWriter::can_append_under_lease(const Write& write) const {
-  return write.stored_extents == nullptr &&
-         (write.commit_gate == nullptr || write.commit_gate->is_set()) &&
-         leases_.can_append_in_one_round(write.handle, write.offset, write.data.size());
-}
-
-Task<Result<std::optional<WriteResult>>> FileWriter::finish_append(
-    const Write& write, std::unique_ptr<WriteLease::Append> append,
-    const Result<std::vector<proto::Extent>>& extents) {
-  if (extents) append->record_extent(extents->front());
-  const TimePoint start_time = runtime_.get_time();
-  auto result = co_await append->wait_for_result(write.data_deadline, write.commit_deadline,
-                                                 options_.waits_for_settlement);
-  // A success says nothing about the partition.
-  if (!result)
-    record_outcome(get_partition(write.handle), result, start_time, write.commit_deadline);
-  co_return result;
-}
-
-Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(
-    const Write& write, std::unique_ptr<WriteLease::Append>& append) {
+Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& write) {
   QFS_CO_RETURN_IF_ERROR(co_await storage_.reachability.admit_write());
   WriteWindow::Permit permit(storage_.window, write.data.size() * kShardCount / kDataShardCount +
                                                   WriteWindow::kRequestBytes);
   QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
-  // Only an admitted write gets a file offset, so a refusal before this point needs no log entry.
-  if (can_append_under_lease(write)) {
-    append = leases_.start_append(write.handle, write.offset, write.data.size());
-  }
-  LeasedStripe* leased = append != nullptr ? &append->get_stripe() : nullptr;
   const TimePoint start_time = runtime_.get_time();
-  auto extents =
-      co_await data_path_.write_data(write.data, write.data_deadline, WriteMode::kQuorum, leased);
+  auto extents = co_await data_path_.write_data(write.data, write.data_deadline);
   record_outcome(storage_, extents, start_time, write.data_deadline);
   storage_.window.set_target_latency(compute_storage_target_latency());
   if (extents) permit.record_success();
@@ -292,13 +244,9 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   commit.set_clears_set_id_bits(write.set_id_bits == SetIdBits::kClear);
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
 
-  const auto send_commit = [&](proto::MutationRequest mutation) {
-    return lock_manager_.send_mutation(std::move(mutation), write.commit_deadline,
-                                       {.send_deadline = write.data_deadline});
-  };
   const TimePoint start_time = runtime_.get_time();
-  Result<proto::MutationResponse> response =
-      co_await leases_.send_mutation(std::move(request), write.data_deadline, send_commit);
+  Result<proto::MutationResponse> response = co_await lock_manager_.send_mutation(
+      std::move(request), write.commit_deadline, {.send_deadline = write.data_deadline});
   record_outcome(get_partition(write.handle), response, start_time, write.commit_deadline);
   if (!response) co_return Failure(std::move(response.error()));
   co_return WriteResult{response->offset(), response->size(), response->version()};

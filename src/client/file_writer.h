@@ -9,17 +9,15 @@
 #include "client/lock_manager.h"
 #include "client/metadata_session.h"
 #include "client/reachability_monitor.h"
-#include "client/write_lease_set.h"
 #include "client/write_window.h"
 
 namespace quorumfs {
 
-// Implements Client::write_file(): stripes, then one commit, under one deadline. An append under
-// a write lease needs only its stripe.
+// Implements Client::write_file(): stripes, then one commit, under one deadline.
 class FileWriter {
  public:
   FileWriter(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-             LockManager& lock_manager, WriteLeaseSet& leases, const ClientOptions& options);
+             LockManager& lock_manager, const ClientOptions& options);
 
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
                                        SetIdBits set_id_bits, Event* commit_gate,
@@ -62,14 +60,7 @@ class FileWriter {
   // Errors: kUnavailable, kFileGone.
   Task<Result<void>> admit_to_unreachable_partition(FileHandle handle);
   Task<Result<WriteResult>> store_and_commit(const Write& write);
-  bool can_append_under_lease(const Write& write) const;
-  // Sets `append` if it stores the data under a lease.
-  Task<Result<std::vector<proto::Extent>>> store_data(const Write& write,
-                                                      std::unique_ptr<WriteLease::Append>& append);
-  // Returns nullopt if the lease never applies the write.
-  Task<Result<std::optional<WriteResult>>> finish_append(
-      const Write& write, std::unique_ptr<WriteLease::Append> append,
-      const Result<std::vector<proto::Extent>>& extents);
+  Task<Result<std::vector<proto::Extent>>> store_data(const Write& write);
   Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents);
   Duration compute_storage_target_latency() const;
   Target& get_partition(FileHandle handle);
@@ -82,7 +73,6 @@ class FileWriter {
   MetadataSession& session_;
   DataPath& data_path_;
   LockManager& lock_manager_;
-  WriteLeaseSet& leases_;
   GoneFileTable gone_files_{session_};
   const ClientOptions& options_;
   prometheus::Histogram& latency_histogram_;

@@ -41,7 +41,6 @@ Task<Result<void>> GoneFileTable::query_generation(UncheckedWrite& write, Deadli
     };
     std::vector<FileHandle> handles;
     proto::GetAttributesRequest request;
-    request.set_ignores_write_leases(true);
     while (!partition.unchecked_writes.empty() && handles.size() < kMaxPageLength) {
       UncheckedWrite& next_write = partition.unchecked_writes.front();
       next_write.unlink();

@@ -6,9 +6,6 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxCacheBytes = 32 << 20;
-constexpr int kMaxUnreadLeaseCredit = 64;
-// Programs examine a few files for each one that they read: Python a source for its bytecode.
-constexpr int kUnreadLeaseCreditPerRead = 4;
 
 }  // namespace
 
@@ -18,7 +15,6 @@ MetadataCache::MetadataCache(RpcClient& rpc_client, GroupClient& group_client,
     : runtime_(rpc_client.get_runtime()),
       session_(session),
       options_(options),
-      unread_lease_credit_(kMaxUnreadLeaseCredit),
       leases_(rpc_client, group_client, cluster_view, session.get_client_id(),
               std::bind_front(&MetadataCache::invalidate_inodes, this)) {}
 
@@ -31,10 +27,8 @@ MetadataCache::CachedInode* MetadataCache::find_inode(PartitionId partition_id,
 }
 
 // A mutation with an unknown outcome must be settled before this client's next operation.
-bool MetadataCache::is_leased(PartitionId partition_id, const CachedInode& inode,
-                              EventIndex start_index) const {
-  return runtime_.get_time() <
-             leases_.get_expiry_time(partition_id, inode.is_directory, start_index) &&
+bool MetadataCache::is_leased(PartitionId partition_id, EventIndex start_index) const {
+  return runtime_.get_time() < leases_.get_expiry_time(partition_id, start_index) &&
          session_.is_settled(partition_id);
 }
 
@@ -42,7 +36,7 @@ const MetadataCache::CachedInode* MetadataCache::find_leased_inode(FileHandle ha
                                                                    EventIndex start_index) const {
   const PartitionId partition_id = get_inode_partition(handle.inode_id);
   const CachedInode* inode = find_inode(partition_id, handle.inode_id);
-  if (inode == nullptr || !inode->attributes || !is_leased(partition_id, *inode, start_index) ||
+  if (inode == nullptr || !inode->attributes || !is_leased(partition_id, start_index) ||
       runtime_.get_time() >= inode->attribute_expiry_time) {
     return nullptr;
   }
@@ -54,10 +48,9 @@ std::optional<InodeId> MetadataCache::find_leased_entry(InodeId directory_id,
                                                         EventIndex start_index) const {
   const auto partition = partitions_.find(get_inode_partition(directory_id));
   if (partition == partitions_.end()) return std::nullopt;
-  const auto& [entries, inodes] = partition->second;
+  const auto& entries = partition->second.entries;
   const auto entry = entries.find(EntryKey(directory_id, name));
-  if (entry == entries.end() ||
-      !is_leased(partition->first, *inodes.at(entry->second), start_index)) {
+  if (entry == entries.end() || !is_leased(partition->first, start_index)) {
     return std::nullopt;
   }
   return entry->second;
@@ -82,27 +75,6 @@ Task<std::optional<FileAttributes>> MetadataCache::find_attributes(FileHandle ha
   co_return inode != nullptr ? inode->attributes : std::nullopt;
 }
 
-std::optional<MappedRange> MetadataCache::find_extents(FileHandle handle, Range range) const {
-  const CachedInode* inode = find_leased_inode(handle, kUnconfirmed);
-  if (inode == nullptr || !inode->attributes->is_regular_file()) return std::nullopt;
-  range.end = std::clamp(inode->attributes->size, range.begin, range.end);
-  MappedRange mapped{.range = range, .file_size = inode->attributes->size};
-  if (range.get_length() == 0) return mapped;
-  if (!inode->mapped_ranges.contains(range)) return std::nullopt;
-  for (auto extent = inode->extents.upper_bound(range.begin);
-       extent != inode->extents.end() && extent->second.file_offset < range.end; ++extent) {
-    extent->second.get_slice(range).copy_to_proto(mapped.extents.emplace_back());
-  }
-  return mapped;
-}
-
-void MetadataCache::erase_extents(InodeId inode_id) {
-  if (CachedInode* inode = find_inode(get_inode_partition(inode_id), inode_id)) {
-    inode->mapped_ranges = {};
-    inode->extents.clear();
-  }
-}
-
 void MetadataCache::pin_attributes(FileAttributes& attributes, EventIndex start_index,
                                    TimePoint max_expiry_time) {
   attributes.lease_expiry = {};
@@ -112,8 +84,7 @@ void MetadataCache::pin_attributes(FileAttributes& attributes, EventIndex start_
   // The argument may be from a response that is older than the lease.
   attributes = *inode->attributes;
   const InodeId inode_id = attributes.handle.inode_id;
-  const TimePoint expiry_time =
-      leases_.get_expiry_time(get_inode_partition(inode_id), true, start_index);
+  const TimePoint expiry_time = leases_.get_expiry_time(get_inode_partition(inode_id), start_index);
   attributes.lease_expiry = leases_.pin_directory(
       inode_id, std::min({expiry_time, inode->attribute_expiry_time, max_expiry_time}));
 }
@@ -125,7 +96,7 @@ void MetadataCache::pin_entry(InodeId directory_id, const std::string& name,
       find_leased_entry(directory_id, name, start_index) == attributes.handle.inode_id;
   pin_attributes(attributes, start_index,
                  is_entry_leased
-                     ? leases_.get_expiry_time(get_inode_partition(directory_id), true, start_index)
+                     ? leases_.get_expiry_time(get_inode_partition(directory_id), start_index)
                      : TimePoint());
 }
 
@@ -146,16 +117,11 @@ void MetadataCache::erase_directory_attributes(InodeId directory_id) {
   }
 }
 
-void MetadataCache::record_first_read() {
-  unread_lease_credit_ =
-      std::min(unread_lease_credit_ + kUnreadLeaseCreditPerRead, kMaxUnreadLeaseCredit);
-}
-
 void MetadataCache::insert_response(const Ticket& ticket, const proto::LookupRequest& request,
                                     const proto::LookupResponse& response) {
   const proto::ReadLeaseStatus& status = response.read_leases();
   const proto::DirectoryEntry& entry = response.entry();
-  CachedInode* inode = insert_inode(status, entry.inode_id(), entry.file_type());
+  CachedInode* inode = insert_inode(status, entry.inode_id());
   if (inode == nullptr) return;
   EntryKey key(request.directory_id(), request.name());
   if (partitions_[status.partition_id()].entries.emplace(key, entry.inode_id()).second) {
@@ -163,9 +129,6 @@ void MetadataCache::insert_response(const Ticket& ticket, const proto::LookupReq
     inode->entry_keys.push_back(std::move(key));
   }
   if (entry.has_attributes()) insert_attributes(ticket, status, entry.attributes());
-  if (response.extents().empty()) return;
-  insert_extents(*inode, {0, FileExtent::from_proto(*response.extents().rbegin()).get_end()},
-                 response.extents());
 }
 
 void MetadataCache::insert_response(const Ticket& ticket, const proto::GetAttributesRequest&,
@@ -175,66 +138,30 @@ void MetadataCache::insert_response(const Ticket& ticket, const proto::GetAttrib
   }
 }
 
-void MetadataCache::insert_response(const Ticket& ticket, const proto::ReadExtentsRequest& request,
-                                    const proto::ReadExtentsResponse& response) {
-  for (int i = 0; i < std::min(request.queries_size(), response.pages_size()); ++i) {
-    const proto::ExtentPage& page = response.pages(i);
-    if (CachedInode* inode = insert_attributes(ticket, response.read_leases(), page.attributes())) {
-      insert_extents(*inode, {request.queries(i).offset(), page.end_offset()}, page.extents());
-    }
-  }
-}
-
 MetadataCache::CachedInode* MetadataCache::insert_inode(const proto::ReadLeaseStatus& status,
-                                                        InodeId inode_id, uint32_t mode) {
+                                                        InodeId inode_id) {
   if (!is_lease_granted(status, inode_id)) return nullptr;
   std::unique_ptr<CachedInode>& inode = partitions_[status.partition_id()].inodes[inode_id];
   if (inode == nullptr) {
-    inode = std::make_unique<CachedInode>(CachedInode{.is_directory = S_ISDIR(mode)});
+    inode = std::make_unique<CachedInode>();
     inserted_bytes_ += sizeof(CachedInode);
-    if (!inode->is_directory && unread_lease_credit_ > 0) --unread_lease_credit_;
   }
   return inode.get();
 }
 
-MetadataCache::CachedInode* MetadataCache::insert_attributes(
-    const Ticket& ticket, const proto::ReadLeaseStatus& status,
-    const proto::InodeAttributes& attributes) {
-  // A retained generation has the inode id of the current one, which alone is leased.
-  if (attributes.link_count() == 0) return nullptr;
-  CachedInode* inode = insert_inode(status, attributes.inode_id(), attributes.mode());
-  if (inode == nullptr) return nullptr;
-  if (inode->is_directory && ticket.directory_change_count != directory_change_count_) return inode;
+void MetadataCache::insert_attributes(const Ticket& ticket, const proto::ReadLeaseStatus& status,
+                                      const proto::InodeAttributes& attributes) {
+  CachedInode* inode = insert_inode(status, attributes.inode_id());
+  if (inode == nullptr || ticket.directory_change_count != directory_change_count_) return;
   const auto previous = std::exchange(inode->attributes, to_file_attributes(attributes));
-  if (!previous) inserted_bytes_ += attributes.symlink_target().size();
-  if (!inode->is_directory) return inode;
   inode->attribute_expiry_time =
-      std::min(leases_.get_expiry_time(status.partition_id(), true, kUnconfirmed),
+      std::min(leases_.get_expiry_time(status.partition_id(), kUnconfirmed),
                ticket.lease_ticket.time + status.directory_duration_ms() * 1ms);
   // The response may be older than one of this client's own changes to the directory.
   if (previous && previous->ctime_ns > attributes.ctime_ns() &&
       inode->modification_index > ticket.lease_ticket.event_index) {
     inode->attributes->mtime_ns = inode->attributes->ctime_ns = previous->ctime_ns;
   }
-  return inode;
-}
-
-// Compaction can change extents under a lease, but not the contents that they map.
-void MetadataCache::insert_extents(
-    CachedInode& inode, Range range,
-    const google::protobuf::RepeatedPtrField<proto::Extent>& extents) {
-  if (range.begin >= range.end) return;
-  const RangeSet new_ranges =
-      RangeSet(range).get_difference(inode.mapped_ranges.get_intersection(range));
-  for (const proto::Extent& response_extent : extents) {
-    const FileExtent extent = FileExtent::from_proto(response_extent);
-    for (const Range part : new_ranges.get_intersection(extent.get_range())) {
-      inode.extents.emplace(part.end, extent.get_slice(part));
-      inserted_bytes_ += sizeof part.end + sizeof extent;
-    }
-  }
-  inode.mapped_ranges.add(range);
-  inserted_bytes_ += new_ranges.get_ranges().size() * sizeof range;
 }
 
 void MetadataCache::invalidate_inodes(PartitionId partition_id, std::optional<InodeId> inode_id) {

@@ -1,25 +1,15 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "client/client_options.h"
 #include "client/file_types.h"
 #include "client/metadata_session.h"
 #include "client/read_lease_set.h"
-#include "protocol/file_extent.h"
 
 namespace quorumfs {
 
-// A range of one version of a file.
-struct MappedRange {
-  // Trimmed to `file_size`.
-  Range range;
-  uint64_t file_size = 0;
-  std::vector<proto::Extent> extents;
-};
-
-// The entries, attributes and extents on which a client has read leases. Leaders recall them before
+// The directories on which a client has read leases, and their entries. Leaders recall them before
 // every change, also before one by this client. It returns values only while their leases last.
 class MetadataCache {
  public:
@@ -34,9 +24,6 @@ class MetadataCache {
     Ticket ticket{.directory_change_count = directory_change_count_};
     if (options_.use_read_leases) {
       ticket.lease_ticket = leases_.prepare_request(partition_id, *request.mutable_read_leases());
-      request.mutable_read_leases()->set_includes_files(
-          options_.use_file_read_leases &&
-          (std::is_same_v<Request, proto::ReadExtentsRequest> || unread_lease_credit_ > 0));
     }
     Result<Response> response =
         co_await session_.send_query(partition_id, method, request, deadline);
@@ -47,24 +34,12 @@ class MetadataCache {
     co_return response;
   }
 
-  // Listings are not cached.
-  Task<Result<proto::ReadDirectoryResponse>> send_query(PartitionId partition_id,
-                                                        decltype(kReadDirectory) method,
-                                                        proto::ReadDirectoryRequest request,
-                                                        Deadline deadline) {
-    return session_.send_query(partition_id, method, std::move(request), deadline);
-  }
-
   // Returns the `start_index` of an operation that starts now; see ReadLeaseSet.
-  EventIndex start_operation() {
-    return options_.use_file_read_leases ? kUnconfirmed : leases_.allocate_event_index();
-  }
+  EventIndex start_operation() { return leases_.allocate_event_index(); }
   Task<std::optional<InodeId>> find_entry(InodeId directory_id, const std::string& name,
                                           EventIndex start_index);
   // A `handle.generation` of 0 selects the current generation.
   Task<std::optional<FileAttributes>> find_attributes(FileHandle handle, EventIndex start_index);
-  std::optional<MappedRange> find_extents(FileHandle handle, Range range) const;
-  void erase_extents(InodeId inode_id);
 
   // These set `attributes.lease_expiry` of a leased directory, as the result of an attribute
   // request and of a lookup. They do nothing without ClientOptions::pins_directories.
@@ -78,10 +53,6 @@ class MetadataCache {
   void set_modification_time(InodeId directory_id, int64_t time_ns);
   void erase_directory_attributes(InodeId directory_id);
 
-  // Lookups and attribute requests lease files only while reads follow them. In `ls -l` or `rm -r`,
-  // a lease would only cost log entries.
-  void record_first_read();
-
   // Ends all present and future leases. Returns false if `deadline` passed first.
   Task<bool> release_leases(Deadline deadline) { return leases_.release_leases(deadline); }
 
@@ -93,17 +64,12 @@ class MetadataCache {
     uint64_t directory_change_count = 0;
   };
   struct CachedInode {
-    bool is_directory = false;
     std::vector<EntryKey> entry_keys;
     std::optional<FileAttributes> attributes;
     // Bounds the age of the attributes of a directory that its lease does not cover.
     TimePoint attribute_expiry_time = kNoDeadline;
     // When this client last changed the directory's entries.
     EventIndex modification_index = 0;
-    // The ranges whose extents and holes are known.
-    RangeSet mapped_ranges;
-    // By end offset.
-    absl::btree_map<uint64_t, FileExtent> extents;
   };
   struct CachedPartition {
     absl::flat_hash_map<EntryKey, InodeId> entries;
@@ -115,20 +81,16 @@ class MetadataCache {
   const CachedInode* find_leased_inode(FileHandle handle, EventIndex start_index) const;
   std::optional<InodeId> find_leased_entry(InodeId directory_id, const std::string& name,
                                            EventIndex start_index) const;
-  bool is_leased(PartitionId partition_id, const CachedInode& inode, EventIndex start_index) const;
+  bool is_leased(PartitionId partition_id, EventIndex start_index) const;
 
   void insert_response(const Ticket& ticket, const proto::LookupRequest& request,
                        const proto::LookupResponse& response);
   void insert_response(const Ticket& ticket, const proto::GetAttributesRequest& request,
                        const proto::GetAttributesResponse& response);
-  void insert_response(const Ticket& ticket, const proto::ReadExtentsRequest& request,
-                       const proto::ReadExtentsResponse& response);
-  // These two return null unless `status` grants a lease on the inode.
-  CachedInode* insert_inode(const proto::ReadLeaseStatus& status, InodeId inode_id, uint32_t mode);
-  CachedInode* insert_attributes(const Ticket& ticket, const proto::ReadLeaseStatus& status,
-                                 const proto::InodeAttributes& attributes);
-  void insert_extents(CachedInode& inode, Range range,
-                      const google::protobuf::RepeatedPtrField<proto::Extent>& extents);
+  // Returns null unless `status` grants a lease on the inode.
+  CachedInode* insert_inode(const proto::ReadLeaseStatus& status, InodeId inode_id);
+  void insert_attributes(const Ticket& ticket, const proto::ReadLeaseStatus& status,
+                         const proto::InodeAttributes& attributes);
   void invalidate_inodes(PartitionId partition_id, std::optional<InodeId> inode_id);
   void evict_if_full();
 
@@ -139,7 +101,6 @@ class MetadataCache {
   // An estimate, since the cache was last emptied.
   size_t inserted_bytes_ = 0;
   uint64_t directory_change_count_ = 0;
-  int unread_lease_credit_;
   ReadLeaseSet leases_;
 };
 

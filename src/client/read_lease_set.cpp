@@ -56,11 +56,9 @@ bool ReadLeaseSet::record_response(Ticket ticket, const proto::ReadLeaseStatus& 
     invalidate_(status.partition_id(), std::nullopt);
   }
   handle_recalls(status);
-  session.file_expiry_time =
-      std::max(session.file_expiry_time, ticket.time + get_usable_duration(kFileLeaseDuration));
   if (ticket.event_index > session.renewal_index) {
     const Duration duration = get_usable_duration(status.directory_duration_ms() * 1ms);
-    session.directory_expiry_time = ticket.time + duration;
+    session.expiry_time = ticket.time + duration;
     session.reference_expiry_time = {ticket.reference_time.clock_id,
                                      ticket.reference_time.time + duration};
     session.renewal_index = ticket.event_index;
@@ -70,15 +68,13 @@ bool ReadLeaseSet::record_response(Ticket ticket, const proto::ReadLeaseStatus& 
   return status.recall_count() == session.recall_count;
 }
 
-TimePoint ReadLeaseSet::get_expiry_time(PartitionId partition_id, bool is_directory,
-                                        EventIndex start_index) const {
+TimePoint ReadLeaseSet::get_expiry_time(PartitionId partition_id, EventIndex start_index) const {
   const auto found = sessions_.find(partition_id);
   if (found == sessions_.end()) return {};
   const Session& session = found->second;
-  if (!is_directory) return session.file_expiry_time;
-  if (session.renewal_index > start_index) return session.directory_expiry_time;
-  return std::min(session.directory_expiry_time, reference_clock_.convert_to_local_time(
-                                                     session.reference_expiry_time, start_index));
+  if (session.renewal_index > start_index) return session.expiry_time;
+  return std::min(session.expiry_time, reference_clock_.convert_to_local_time(
+                                           session.reference_expiry_time, start_index));
 }
 
 Task<void> ReadLeaseSet::confirm_leases(EventIndex start_index) {
@@ -101,7 +97,7 @@ Task<bool> ReadLeaseSet::release_leases(Deadline deadline) {
   is_stopped_ = true;
   const TimePoint now = runtime_.get_time();
   for (const auto& [partition_id, session] : std::exchange(sessions_, {})) {
-    if (std::max(session.file_expiry_time, session.directory_expiry_time) <= now) continue;
+    if (session.expiry_time <= now) continue;
     tasks_.spawn(send_release(partition_id, session.session_id, kAllRecalls, now));
   }
   return tasks_.join(deadline);

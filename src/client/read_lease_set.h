@@ -42,8 +42,7 @@ class ReadLeaseSet {
   // Returns whether the leases that `status` grants may be used.
   bool record_response(Ticket ticket, const proto::ReadLeaseStatus& status);
   // Returns until when the unrecalled leases of the partition may be used.
-  TimePoint get_expiry_time(PartitionId partition_id, bool is_directory,
-                            EventIndex start_index) const;
+  TimePoint get_expiry_time(PartitionId partition_id, EventIndex start_index) const;
   EventIndex allocate_event_index() { return reference_clock_.allocate_event_index(); }
   // Samples the reference clock after `start_index`, unless that takes longer than a renewal.
   Task<void> confirm_leases(EventIndex start_index);
@@ -59,8 +58,7 @@ class ReadLeaseSet {
     uint64_t session_id = 0;
     uint64_t recall_count = 0;
     uint64_t released_count = 0;
-    TimePoint file_expiry_time;
-    TimePoint directory_expiry_time;
+    TimePoint expiry_time;
     // The same by the reference clock, and the request that has set it.
     ReferenceClock::Time reference_expiry_time;
     EventIndex renewal_index = 0;

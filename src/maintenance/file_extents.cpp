@@ -13,9 +13,8 @@ Range get_stripe_range(const proto::Extent& extent) {
 }
 
 Task<Result<proto::ExtentPage>> read_extent_page(GroupClient& group_client, FileHandle handle,
-                                                 Range file_range, bool ignores_write_leases) {
+                                                 Range file_range) {
   proto::ReadExtentsRequest request;
-  request.set_ignores_write_leases(ignores_write_leases);
   proto::ExtentQuery& query = *request.add_queries();
   query.set_inode_id(handle.inode_id);
   query.set_generation(handle.generation);

@@ -12,7 +12,6 @@ Range get_stripe_range(const proto::Extent& extent);
 
 // Returns the first page of the extents in `file_range`. Errors: kFileGone, kUnavailable.
 Task<Result<proto::ExtentPage>> read_extent_page(GroupClient& group_client, FileHandle handle,
-                                                 Range file_range,
-                                                 bool ignores_write_leases = false);
+                                                 Range file_range);
 
 }  // namespace quorumfs

@@ -72,9 +72,7 @@ Task<std::vector<std::optional<SegmentReferences>>> query_references(
         SegmentReferences& total = totals[query_indexes[index++]];
         total.ranges.add(ranges);
         total.live_bytes += usage.live_bytes();
-        total.is_closed &=
-            get_segment_epoch(usage.segment_id()) < page.commit_watermark() &&
-            !std::ranges::binary_search(page.pinned_segment_ids(), usage.segment_id());
+        total.is_closed &= get_segment_epoch(usage.segment_id()) < page.commit_watermark();
         total.lowest_watermark = std::min(total.lowest_watermark, page.commit_watermark());
         if (usage.extent_count() > 0) total.referring_partition_ids.insert(partition_id);
       }

@@ -1,1 +1,1 @@
-add_quorumfs_module(metadata quorumfs_replication quorumfs_cluster)
+add_quorumfs_module(metadata quorumfs_replication quorumfs_cluster quorumfs_erasure)

@@ -1,6 +1,6 @@
 #include "metadata/metadata_service.h"
 
-#include "metadata/lease_migration/write_lease_service.h"
+#include "metadata/lease_migration/lease_migrator.h"
 #include "metadata/mutation_handler.h"
 #include "metadata/operations/request_validation.h"
 #include "metadata/partition_leader.h"
@@ -39,8 +39,6 @@ Task<Result<proto::MutationResponse>> serve_mutation(ServiceContext& context,
                                                      RequestContext request_context) {
   QFS_CO_ASSIGN_OR_RETURN(request_context.deadline,
                           get_caller_deadline(request_context, context.runtime.get_time()));
-  QFS_CO_RETURN_IF_ERROR(
-      co_await prepare_leases_for_mutation(context, partition, request, request_context));
   const proto::SessionHeader session = request.session();
   Result<proto::MutationResponse> response = co_await handler.handle_mutation(
       replica, partition, std::move(request), request_context.deadline);
@@ -107,15 +105,12 @@ Task<Result<proto::PartitionStatistics>> handle_raise_commit_watermark(
                                                                  request_context.deadline);
 }
 
-Task<Result<proto::SwapExtentsResponse>> handle_swap_extents(ServiceContext& context,
-                                                             Replica& replica, Partition& partition,
+Task<Result<proto::SwapExtentsResponse>> handle_swap_extents(Replica& replica, Partition& partition,
                                                              proto::SwapExtentsRequest request,
                                                              RequestContext request_context) {
   QFS_CO_RETURN_IF_ERROR(validate_swap(request, replica.get_group_id()));
   proto::PartitionCommand command;
   *command.mutable_swap_extents() = std::move(request);
-  // Readers must drop the old extents before their segments are reclaimed.
-  co_await recall_read_leases(context, partition, command, request_context.deadline);
   co_return co_await propose_command<proto::SwapExtentsResponse>(
       replica, std::move(command), request_context.deadline, Priority::kBackground);
 }
@@ -215,7 +210,7 @@ void MetadataService::register_with(GroupHost& group_host) {
   register_file_watch_service(group_host, context);
   register_read_handlers(group_host, context);
   register_read_lease_service(group_host, context);
-  register_write_lease_service(group_host, context);
+  register_lease_migrator(group_host, context);
   for (const auto& method : {kMutate, kCommit, kRepeatMutation, kAbort}) {
     const auto handler =
         method.id == kRepeatMutation.id ? &serve_repeated_mutation : &serve_mutation;
@@ -228,8 +223,7 @@ void MetadataService::register_with(GroupHost& group_host) {
   group_host.register_handler<Partition>(kFinishBranch,
                                          std::bind_front(&handle_finish_branch, std::ref(context)));
   group_host.register_handler<Partition>(kRaiseCommitWatermark, &handle_raise_commit_watermark);
-  group_host.register_handler<Partition>(kSwapExtents,
-                                         std::bind_front(&handle_swap_extents, std::ref(context)));
+  group_host.register_handler<Partition>(kSwapExtents, &handle_swap_extents);
   group_host.register_handler<Partition>(
       kCorrectNamespace, std::bind_front(&handle_correct_namespace, std::ref(context)));
   group_host.register_read_handler<Partition>(kGetNamespaceStatus, &handle_get_namespace_status);

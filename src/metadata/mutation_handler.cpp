@@ -133,8 +133,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     Replica& replica, Partition& partition, proto::MutationRequest request, Deadline deadline) {
   Runtime& runtime = context_.runtime;
   const PartitionId partition_id = replica.get_group_id();
-  const bool is_throttled =
-      request.has_remove_entry() && context_.options.is_commit_priority_enabled;
+  const bool is_throttled = request.has_remove_entry();
   proto::PartitionCommand command;
   const proto::MutationRequest& mutation = *command.mutable_mutation() = std::move(request);
   if (const auto handle = find_mutated_handle(mutation); handle && !mutation.has_set_file_lock()) {
@@ -248,7 +247,7 @@ RemovalThrottle& MutationHandler::get_removal_throttle(PartitionId partition_id)
 // absence of a result proves that no attempt has succeeded or ever will.
 Result<void> MutationHandler::refuse_dead_commit(const Partition& partition,
                                                  const proto::MutationRequest& request) const {
-  if (!request.has_commit_write() || !context_.options.is_early_file_gone_enabled) return {};
+  if (!request.has_commit_write()) return {};
   const PartitionTables& tables = partition.get_tables();
   const FileHandle handle{request.commit_write().inode_id(), request.commit_write().generation()};
   if (!tables.inodes.is_known_gone(handle)) return {};

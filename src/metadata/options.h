@@ -17,12 +17,8 @@ struct MetadataOptions {
   Duration watch_timeout = 300ms;
   // How long the sessions of an epoch are kept after it has ended.
   Duration session_retention = 15min;
-  // Off: a write to a dead file takes a log entry like any other.
-  bool is_early_file_gone_enabled = true;
-  // Off: unlink competes with commits on equal terms.
-  bool is_commit_priority_enabled = true;
-  // With commit priority, a partition that has commits removes at most this many more entries per
-  // second than it creates. 0 is unlimited.
+  // A partition that has commits removes at most this many more entries per second than it
+  // creates. 0 is unlimited.
   uint64_t bulk_removal_rate = 1000;
   // Above this many commits per second, a partition creates the inodes of new files in less loaded
   // partitions. 0 never does.
@@ -34,8 +30,6 @@ struct MetadataOptions {
     visit("lock_timeout_ms", lock_timeout);
     visit("watch_timeout_ms", watch_timeout);
     visit("session_retention_ms", session_retention);
-    visit("early_file_gone", is_early_file_gone_enabled);
-    visit("commit_priority", is_commit_priority_enabled);
     visit("bulk_removal_rate", bulk_removal_rate);
     visit("spill_commit_rate", spill_commit_rate);
   }

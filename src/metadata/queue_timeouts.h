@@ -4,7 +4,6 @@
 #include <algorithm>
 
 #include "protocol/metadata_methods.h"
-#include "protocol/write_lease_methods.h"
 #include "rpc/rpc_server.h"
 
 namespace quorumfs {
@@ -16,7 +15,7 @@ inline void set_write_queue_timeouts(RpcServer& rpc_server) {
     return std::clamp(timeout - kFailoverReserve, timeout / 8, timeout / 2);
   });
   // A refusal of these decides nothing, and its retry would start at the end of the queue.
-  for (const uint16_t method_id : {kRepeatMutation.id, kAbort.id, kReleaseWriteLease.id})
+  for (const uint16_t method_id : {kRepeatMutation.id, kAbort.id})
     rpc_server.set_queue_timeout(method_id, [](Duration timeout) { return timeout; });
 }
 

@@ -14,7 +14,6 @@ namespace quorumfs {
 class FileWatchTable;
 class PartitionLeader;
 class ReadLeaseGrantor;
-class WriteLeaseRecaller;
 
 // What the handlers and leader tasks of a node's partitions share.
 struct ServiceContext {
@@ -30,7 +29,6 @@ struct ServiceContext {
   MetadataOptions options;
   absl::flat_hash_map<PartitionId, PartitionLeader*> leaders;
   absl::flat_hash_map<PartitionId, ReadLeaseGrantor*> read_lease_grantors;
-  absl::flat_hash_map<PartitionId, WriteLeaseRecaller*> lease_recallers;
   absl::flat_hash_map<PartitionId, FileWatchTable*> file_watch_tables;
   MutationDeadlines mutation_deadlines;
   absl::node_hash_map<PartitionId, DirectoryMoveQueue> directory_move_queues;

@@ -7,12 +7,9 @@
 
 namespace quorumfs {
 
-// A write can wait this long on two successive leaders. Both waits and the election between them
-// fit in ClientOptions::commit_reserve.
-inline constexpr Duration kFileLeaseDuration = 200ms;
 // A client leaves this fraction of a lease unused. It covers clock rate drift.
 inline constexpr int kLeaseMarginDivisor = 10;
-// A file gets no lease for this long after a change, and no inode after a conflict.
+// A directory gets no lease for this long after a conflict.
 inline constexpr Duration kReadLeaseBackoff = 1s;
 // As ReadLeaseRequest::released_count, it ends the session.
 inline constexpr uint64_t kAllRecalls = UINT64_MAX;

@@ -5,7 +5,7 @@
 
 namespace quorumfs {
 
-inline constexpr Method<proto::WriteShardRequest, proto::FenceToken> kWriteShard{
+inline constexpr Method<proto::WriteShardRequest, proto::Empty> kWriteShard{
     .id = 200,
     .name = "write_shard",
     .required_access = Access::kClient,
@@ -27,7 +27,5 @@ inline constexpr Method<proto::GetBlockDigestsRequest, proto::Empty> kGetBlockDi
 // Drops the blocks that overlap the ranges, as if they had failed the node's checksums.
 inline constexpr Method<proto::ReadFragmentRequest, proto::Empty> kDropBlocks{207, "drop_blocks",
                                                                               Access::kNode};
-inline constexpr Method<proto::FenceFragmentRequest, proto::FenceFragmentResponse> kFenceFragment{
-    210, "fence_fragment", Access::kNode};
 
 }  // namespace quorumfs

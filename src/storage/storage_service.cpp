@@ -1,7 +1,5 @@
 #include "storage/storage_service.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <map>
 
 #include "common/log.h"
@@ -10,7 +8,6 @@
 #include "storage/disk_set.h"
 #include "storage/rebuilder.h"
 #include "storage/scrubber.h"
-#include "storage/segment_fence.h"
 
 namespace quorumfs {
 namespace {
@@ -105,7 +102,6 @@ class DiskStorageService final : public StorageService {
     register_method(server, kDropBlocks, &DiskStorageService::handle_drop_blocks);
     register_method(server, kListFragments, &DiskStorageService::handle_list);
     register_method(server, kGetBlockDigests, &DiskStorageService::handle_get_block_digests);
-    register_method(server, kFenceFragment, &DiskStorageService::handle_fence);
     enable_journal_pacing(server);
     // An alert on the increase of a counter needs its initial zero.
     get_parity_mismatch_counter(runtime_.get_metrics());
@@ -171,12 +167,11 @@ class DiskStorageService final : public StorageService {
   }
 
   void handle_damage(SegmentId segment_id, bool needs_rewrite) {
-    fence_.record_damage();
     damage_handler_(segment_id, needs_rewrite);
   }
 
-  Task<Result<proto::FenceToken>> handle_write(proto::WriteShardRequest request,
-                                               RequestContext context) {
+  Task<Result<proto::Empty>> handle_write(proto::WriteShardRequest request,
+                                          RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
     const size_t length = context.payload.size();
     if (request.offset() > kMaxFragmentLength - length) {
@@ -192,14 +187,7 @@ class DiskStorageService final : public StorageService {
                     : disks_.write_bytes(key, std::move(piece), space_class, context.deadline));
     if (space_class == SpaceClass::kClient) pacer_.record_client_write(start_time);
     if (length > 0) (result ? write_counter_ : failed_write_counter_).Increment();
-    co_return result.map([&] { return fence_.get_token(key.segment_id); });
-  }
-
-  Task<Result<proto::FenceFragmentResponse>> handle_fence(proto::FenceFragmentRequest request,
-                                                          RequestContext context) {
-    QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
-    co_return co_await fence_.fence_fragment(key, request.lease_id(), request.start_offset(),
-                                             context.deadline);
+    co_return result.map([] { return proto::Empty(); });
   }
 
   Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request,
@@ -265,6 +253,8 @@ class DiskStorageService final : public StorageService {
     for (const std::optional<RangeSet>& ranges : answers) {
       if (!ranges) response.add_unanswered_indexes(response.ranges_size());
       if (is_partial[response.ranges_size()]) response.add_partial_indexes(response.ranges_size());
+      if (disks_.find_unlisted_ranges(keys[response.ranges_size()]) == UnlistedRanges::kOnDeadDisk)
+        response.add_dead_disk_indexes(response.ranges_size());
       *response.add_ranges() = ranges ? ranges->to_proto() : proto::RangeList();
     }
     co_return response;
@@ -311,11 +301,6 @@ class DiskStorageService final : public StorageService {
       co_return make_error(ErrorCode::kConflict, "partition {} has lineage {}, the request has {}",
                            owner->group_id(), owner->lineage(), request.lineage());
     }
-    const auto record_deletions = [&] {
-      for (const FragmentKey& key : keys) fence_.record_deletion(key.segment_id);
-    };
-    record_deletions();
-    const absl::Cleanup record_end = record_deletions;
     QFS_CO_RETURN_IF_ERROR(co_await disks_.delete_fragments(keys, context.deadline));
     co_return proto::Empty();
   }
@@ -376,7 +361,6 @@ class DiskStorageService final : public StorageService {
   std::function<void(SegmentId)> suspect_segment_handler_ = [](SegmentId) {};
   BackgroundPacer pacer_;
   DiskSet disks_;
-  SegmentFence fence_{disks_, view_, first_incarnation_};
   Rebuilder rebuilder_;
   prometheus::Counter& write_counter_;
   prometheus::Counter& failed_write_counter_;

@@ -31,7 +31,6 @@ Task<void> read_file_repeatedly(Worker& worker, Target& client, const ExpectedFi
   worker.recorder.record_result("open", start_time, file);
   while (file && !worker.load_stopped.is_set()) {
     if (!co_await read_records(worker, **file, expected)) co_await worker.loop.sleep_for(10ms);
-    // A leased read does not suspend, so other readers need this even without a pause.
     co_await worker.loop.sleep_for(worker.loop.add_jitter(pause));
   }
 }

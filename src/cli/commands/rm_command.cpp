@@ -42,7 +42,7 @@ class RemoveCommand final : public FileCommand {
   Task<Result<void>> remove_path(Client& client, TreeOperation& operation, std::string path) {
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
     Result<FileAttributes> lookup = co_await client.look_up_entry(entry.directory_id, entry.name);
-    // A dangling entry or a file with a blocked write lease has no attributes, but can be removed.
+    // A dangling entry or a file with an unmigrated lease has no attributes, but can be removed.
     if (has_error(lookup, ErrorCode::kUnavailable) && !entry.requires_directory) {
       Result<void> result = co_await client.remove_file(entry.directory_id, entry.name);
       if (has_error(result, ErrorCode::kIsDirectory) && options_.is_recursive) {

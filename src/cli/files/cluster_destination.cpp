@@ -88,7 +88,6 @@ Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
       return writer_.write_chunk(write_bytes, offset, std::move(chunk));
     };
     QFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await write_contents(write_chunk));
-    client_.close_file(handle);
     if (size > written_end) {
       QFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(handle, {.size = size}));
     }

@@ -3,9 +3,8 @@
 #include "cli/recovery/group_replicas.h"
 #include "cluster/backup_retention.h"
 #include "maintenance/operations/backup_reference_check.h"
-#include "maintenance/operations/lease_settlement.h"
+#include "maintenance/operations/lease_migration_check.h"
 #include "maintenance/partition_calls.h"
-#include "metadata/state/keys.h"
 #include "protocol/controller_methods.h"
 #include "protocol/replication_methods.h"
 
@@ -16,13 +15,6 @@ constexpr Duration kPauseDuration = 500ms;
 constexpr Duration kResumeTimeout = 2s;
 constexpr Duration kLeaderTimeout = 2s;
 constexpr Duration kRetryDelay = 1s;
-
-// Its holder may have acknowledged appends that the snapshot lacks.
-bool is_active_write_lease(const proto::KeyValueRecord& record) {
-  if (!record.key().starts_with(keys::kWriteLeaseTag)) return false;
-  proto::WriteLeaseRecord lease;
-  return !lease.ParseFromString(record.value()) || !lease.has_final_size();
-}
 
 // One attempt, which fails if a leader changes during the pause or a source loses its replica.
 class BackupCreation {
@@ -58,11 +50,7 @@ class BackupCreation {
         cluster_, kLeaderTimeout, [&](const NodeObservations& observations) {
           return choose_sources(observations, retained.map_version());
         }));
-    // The second round ends the leases whose grants were being proposed during the first.
-    for (int round = 0; round < 2; ++round) {
-      QFS_CO_RETURN_IF_ERROR(co_await settle_write_leases(cluster_.group_client, cluster_.view,
-                                                          /*suspends_grants=*/true));
-    }
+    QFS_CO_RETURN_IF_ERROR(co_await check_leases_migrated(cluster_.group_client, cluster_.view));
     QFS_CO_RETURN_IF_ERROR(co_await create_consistent_snapshots());
     proto::BackupHeader header;
     header.set_cluster_id(cluster_.view.get_map()->cluster_id());
@@ -178,9 +166,6 @@ class BackupCreation {
       page.mutable_records()->Swap(list.mutable_records());
       page.set_is_last(response.next_key().empty());
       page.set_last_index(response.metadata().last_index());
-      if (std::ranges::any_of(page.records(), &is_active_write_lease)) {
-        co_return make_error(ErrorCode::kConflict, "a write lease was granted before the snapshot");
-      }
       QFS_CO_RETURN_IF_ERROR(writer_.write_record(page));
       if (page.is_last()) co_return {};
 

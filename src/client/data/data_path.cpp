@@ -5,7 +5,6 @@
 
 #include "client/data/read_cache.h"
 #include "client/data/stripe_writer.h"
-#include "client/data/token_fetcher.h"
 #include "io/runtime/batch_scheduler.h"
 
 namespace quorumfs {
@@ -23,8 +22,7 @@ struct DataPath::Components {
     return {Lane::kSmallData, context.options.use_write_quorum ? kWriteQuorum : kShardCount};
   }
 
-  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode,
-                                           LeasedStripe* leased);
+  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode);
 
   DataPathContext context;
   const uint64_t placement_seed = context.runtime.get_random();
@@ -34,7 +32,6 @@ struct DataPath::Components {
   WriteAdmission admission{context};
   BatchScheduler small_stripe_scheduler{context.runtime, context.options.max_batch_delay};
   ShardSender sender{context, health, admission};
-  TokenFetcher token_fetcher{context};
   StripeWriter small_writer{context, health, layouts, sender, make_quorum_class(), placement_seed};
   StripeWriter large_writer{context, health, layouts, sender, make_quorum_class(), placement_seed};
   uint64_t large_stripe_bytes = 0;
@@ -48,8 +45,7 @@ struct DataPath::Components {
 };
 
 Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Deadline deadline,
-                                                               WriteMode mode,
-                                                               LeasedStripe* leased) {
+                                                               WriteMode mode) {
   const bool is_small = mode != WriteMode::kCompaction && data.size() < kLargeTransferBytes;
   BatchScheduler::Request request(small_stripe_scheduler);
   if (is_small) co_await request.wait_until_sendable();
@@ -64,7 +60,7 @@ Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Dead
   }
   StripeWriter& quorum_writer = is_small ? small_writer : large_writer;
   co_return co_await (mode == WriteMode::kCompaction ? compaction_writer : quorum_writer)
-      .write_stripe(data, deadline, leased);
+      .write_stripe(data, deadline);
 }
 
 DataPath::DataPath(Runtime& runtime, RpcClient& rpc_client, ClusterView& cluster_view,
@@ -77,8 +73,7 @@ DataPath::~DataPath() = default;
 void DataPath::prepare_for_writes() { components_->small_writer.get_pool().prepare_for_writes(); }
 
 Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadline deadline,
-                                                              WriteMode mode,
-                                                              LeasedStripe* leased) {
+                                                              WriteMode mode) {
   Runtime& runtime = components_->context.runtime;
   if (data.size() > kMaxWriteLength) {
     co_return make_error(ErrorCode::kTooLarge, "a write of {} bytes exceeds the limit of {}",
@@ -93,8 +88,7 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
   const size_t stripe_count = (data.size() + kMaxStripeLength - 1) / kMaxStripeLength;
   std::vector<proto::Extent> extents(stripe_count);
   if (stripe_count == 1) {
-    QFS_CO_ASSIGN_OR_RETURN(extents[0],
-                            co_await components_->write_stripe(data, deadline, mode, leased));
+    QFS_CO_ASSIGN_OR_RETURN(extents[0], co_await components_->write_stripe(data, deadline, mode));
     co_return extents;
   }
 
@@ -103,7 +97,7 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
     const size_t offset = index * kMaxStripeLength;
     const size_t length = std::min<size_t>(kMaxStripeLength, data.size() - offset);
     Result<proto::Extent> extent =
-        co_await components_->write_stripe(data.get_slice(offset, length), deadline, mode, nullptr);
+        co_await components_->write_stripe(data.get_slice(offset, length), deadline, mode);
     if (extent) {
       extents[index] = std::move(*extent);
       extents[index].set_file_offset(offset);
@@ -120,22 +114,6 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
   co_await stripes.join();
   QFS_CO_RETURN_IF_ERROR(std::move(outcome));
   co_return extents;
-}
-
-std::vector<std::shared_ptr<const OpenSegment>> DataPath::list_leasable_segments(
-    bool includes_large) {
-  std::vector<std::shared_ptr<const OpenSegment>> segments;
-  const auto add_segments = [&](const SegmentPool& pool) {
-    for (std::shared_ptr<OpenSegment>& segment : pool.list_segments()) {
-      components_->token_fetcher.request_tokens(segment, pool.get_write_class().lane);
-      if (std::ranges::count(segment->latest_tokens, FenceToken()) <= kShardCount - kWriteQuorum) {
-        segments.push_back(std::move(segment));
-      }
-    }
-  };
-  add_segments(components_->small_writer.get_pool());
-  if (includes_large) add_segments(components_->large_writer.get_pool());
-  return segments;
 }
 
 Duration DataPath::get_first_shard_latency() const {

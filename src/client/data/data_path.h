@@ -11,9 +11,6 @@
 
 namespace quorumfs {
 
-struct LeasedStripe;
-struct OpenSegment;
-
 enum class WriteMode {
   // Succeeds at 12 durable shards; the others are delivered in the background.
   kQuorum,
@@ -38,15 +35,10 @@ class DataPath {
 
   // Makes `data` (at most kMaxWriteLength bytes) durable. Returns one
   // extent per stripe, in order, whose file_offset is its offset in `data`. Nothing refers to the
-  // bytes until the caller commits the extents, so every error is definite. The exception is
-  // `leased`, which requires that `data` fits one stripe.
+  // bytes until the caller commits the extents, so every error is definite.
   // Errors: kUnavailable, kOverloaded, kNoSpace, kTooLarge.
   Task<Result<std::vector<proto::Extent>>> write_data(Buffer data, Deadline deadline,
-                                                      WriteMode mode = WriteMode::kQuorum,
-                                                      LeasedStripe* leased = nullptr);
-  // Returns the segments of small quorum writes, and optionally of large ones, that have a quorum
-  // of known tokens. It fetches the tokens of new segments in the background.
-  std::vector<std::shared_ptr<const OpenSegment>> list_leasable_segments(bool includes_large);
+                                                      WriteMode mode = WriteMode::kQuorum);
 
   // Returns the mean latency of the fastest shard of recent stripes.
   Duration get_first_shard_latency() const;

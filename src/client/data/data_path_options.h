@@ -16,8 +16,6 @@ struct DataPathOptions {
   bool use_hedged_writes = true;
   // Fetches parity when a data shard is late.
   bool use_hedged_reads = true;
-  // Delays or refuses writes when the backfill of this client's missed shards falls behind.
-  bool use_write_admission = true;
   // Defence: while the shards or the commits of writes take longer than this, fewer are sent at
   // once, and those that cannot meet their deadline are refused unsent. 0 turns that off. A Client
   // scales it with a write timeout above the default.
@@ -33,8 +31,6 @@ struct DataPathOptions {
   // The longest that a small stripe waits for others while earlier ones are in flight. 0 sends each
   // in the iteration in which it arrives.
   Duration max_batch_delay = 4ms;
-  // Small reads of one segment in one iteration of the event loop share one request per node.
-  bool use_coalesced_reads = true;
   // A segment is replaced once it holds this much data or has this age.
   uint64_t segment_bytes = uint64_t{1} << 30;
   Duration segment_age = 5min;
@@ -53,13 +49,11 @@ struct DataPathOptions {
     visit("use_avoidance", use_avoidance);
     visit("use_hedged_writes", use_hedged_writes);
     visit("use_hedged_reads", use_hedged_reads);
-    visit("use_write_admission", use_write_admission);
     visit("congestion_latency_ms", congestion_latency);
     visit("use_datagrams", use_datagrams);
     visit("max_coalesced_shard_bytes", max_coalesced_shard_bytes);
     visit("pad_large_shards", pad_large_shards);
     visit("max_batch_delay_ms", max_batch_delay);
-    visit("use_coalesced_reads", use_coalesced_reads);
     visit("segment_bytes", segment_bytes);
     visit("segment_age_ms", segment_age);
     visit("write_buffer_bytes", write_buffer_bytes);

@@ -208,7 +208,7 @@ Task<void> NodeHealthTable::probe_node(NodeHealth& node, Lane lane) {
   auto method = kWriteShard;
   method.allows_datagrams = node.condition != NodeCondition::kUnreachable;
   // A shard without bytes passes through the node's journal and stores nothing.
-  const Result<proto::FenceToken> result = co_await context_.rpc_client.call(
+  const Result<proto::Empty> result = co_await context_.rpc_client.call(
       node.peer, method, proto::WriteShardRequest(), start_time + kProbeTimeout, lane);
   if (!result && !has_error(result, ErrorCode::kOverloaded)) {
     co_return record_failure(node, result.error());

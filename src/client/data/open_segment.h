@@ -6,8 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "client/data/leased_stripe.h"
 #include "client/data/node_health.h"
+#include "common/stripe_geometry.h"
 
 namespace quorumfs {
 
@@ -51,9 +51,6 @@ struct OpenSegment {
   bool has_rack_wait_expired = false;
   // Set once nothing more may be appended.
   bool is_retired = false;
-  // From each member's latest response.
-  FenceTokens latest_tokens;
-  bool has_requested_tokens = false;
 
   // `shards` must be a write quorum.
   bool survives_rack_loss(ShardSet shards) const {

@@ -20,8 +20,7 @@ Task<Result<void>> ReadCoalescer::read_slices(std::vector<StripeSlice> slices, c
     length += slice.data_range.get_length();
     has_one_segment &= slice.segment_id == segment_id;
   }
-  if (!context_.options.use_coalesced_reads || !has_one_segment ||
-      length >= kLargeTransferBytes / 2) {
+  if (!has_one_segment || length >= kLargeTransferBytes / 2) {
     co_return co_await reader_.read_slices(std::move(slices), output, deadline);
   }
 

@@ -25,8 +25,6 @@ constexpr Duration kMeanOverdueLimit = 5s;
 constexpr int kSlowNodeCost = 1;
 constexpr Duration kMinOpenInterval = 5ms;
 constexpr Duration kOpenRetryInterval = 100ms;
-// For the renewals of the write leases, also during a failover.
-constexpr Duration kPredecessorLifetime = 2s;
 constexpr Duration kMaxEpochJitter = 5s;
 // Writes wait for probes during at most kRefusalDelay in each kRefusalDelayInterval, so that a
 // queue of writers is refused in about the time of one.
@@ -74,13 +72,9 @@ void SegmentPool::prepare_for_writes() {
   if (!can_append()) health_.get_change_queue().notify_all();
 }
 
-std::shared_ptr<OpenSegment> SegmentPool::find_segment(const LeasedStripe* leased) {
+std::shared_ptr<OpenSegment> SegmentPool::find_segment() {
   record_use();
   if (!can_append()) return nullptr;
-  if (leased != nullptr && !leased->find_start_offset(segment_->segment_id) &&
-      is_predecessor_usable() && leased->find_start_offset(predecessor_->segment_id)) {
-    return predecessor_;
-  }
   if (segment_->next_fragment_offset >= max_fragment_length_)
     health_.get_change_queue().notify_all();
   return segment_;
@@ -112,15 +106,6 @@ Task<Result<std::shared_ptr<OpenSegment>>> SegmentPool::wait_for_segment(Deadlin
   }
 }
 
-std::vector<std::shared_ptr<OpenSegment>> SegmentPool::list_segments() const {
-  // As in record_use().
-  const Epoch min_epoch =
-      tasks_.get_task_count() > 0 ? 0 : context_.cluster_view.get_map()->epoch();
-  if (!can_append() || get_segment_epoch(segment_->segment_id) < min_epoch) return {};
-  if (is_predecessor_usable()) return {segment_, predecessor_};
-  return {segment_};
-}
-
 void SegmentPool::record_durable_stripe() {
   avoidance_limiter_.add_tokens(1 / kStripesPerAvoidance);
 }
@@ -139,24 +124,13 @@ void SegmentPool::record_use() {
   tasks_.spawn(maintain_segment());
 }
 
-bool SegmentPool::is_predecessor_usable() const {
-  if (context_.runtime.get_time() >= replacement_time_ + kPredecessorLifetime ||
-      !can_append(predecessor_.get()) ||
-      predecessor_->next_fragment_offset >= max_fragment_length_) {
+bool SegmentPool::can_append() const {
+  if (segment_ == nullptr || segment_->is_retired ||
+      get_segment_epoch(segment_->segment_id) < min_epoch_ ||
+      segment_->next_fragment_offset > kFragmentAppendLimit) {
     return false;
   }
-  const ShardSet impaired_members = predecessor_->select_members(
-      [&](const NodeHealth& node) { return write_class_.is_node_impaired(node); });
-  return std::cmp_less_equal(impaired_members.count(), write_class_.get_tolerated_loss_count());
-}
-
-bool SegmentPool::can_append(const OpenSegment* segment) const {
-  if (segment == nullptr || segment->is_retired ||
-      get_segment_epoch(segment->segment_id) < min_epoch_ ||
-      segment->next_fragment_offset > kFragmentAppendLimit) {
-    return false;
-  }
-  const ShardSet lost_members = segment->select_members(
+  const ShardSet lost_members = segment_->select_members(
       [&](const NodeHealth& node) { return write_class_.is_node_lost(node); });
   return std::cmp_less_equal(lost_members.count(), write_class_.get_tolerated_loss_count());
 }
@@ -317,8 +291,7 @@ Task<Result<void>> SegmentPool::replace_segment(SegmentNodes nodes) {
   layouts_.insert_layout(segment->segment_id, nodes);
   // The same 14 nodes could become full before the map shows it, and strand the others' space.
   if (segment_ != nullptr && has_nearly_full_member()) ++placement_seed_;
-  predecessor_ = std::exchange(segment_, std::move(segment));
-  replacement_time_ = runtime.get_time();
+  segment_ = std::move(segment);
   connections_ = hold_connections(*segment_);
   // Between a half of the maximum age and all of it, so that clients do not rotate together.
   rotation_time_ = runtime.get_time() + context_.options.segment_age / 4 +

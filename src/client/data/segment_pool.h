@@ -27,15 +27,11 @@ class SegmentPool {
   // Opens the segment in the background.
   void prepare_for_writes();
   // Returns the segment if it can reach the required shard count, or null. It has room for a
-  // stripe until the caller next suspends. A `leased` stripe gets the predecessor instead, while
-  // its lease is being renewed for the segment.
-  std::shared_ptr<OpenSegment> find_segment(const LeasedStripe* leased = nullptr);
+  // stripe until the caller next suspends.
+  std::shared_ptr<OpenSegment> find_segment();
   // Like find_segment(), but waits while a segment is being opened. Fails within 50 ms if too few
   // nodes are reachable. Errors: kUnavailable, kOverloaded, kNoSpace.
   Task<Result<std::shared_ptr<OpenSegment>>> wait_for_segment(Deadline deadline);
-
-  // Returns the segments that a write could use now. It does not count as a use of the pool.
-  std::vector<std::shared_ptr<OpenSegment>> list_segments() const;
 
   void record_durable_stripe();
   // Retires all segments of `epoch` and earlier.
@@ -45,9 +41,7 @@ class SegmentPool {
   using Connections = std::array<std::shared_ptr<void>, kShardCount>;
 
   void record_use();
-  bool can_append() const { return can_append(segment_.get()); }
-  bool can_append(const OpenSegment* segment) const;
-  bool is_predecessor_usable() const;
+  bool can_append() const;
   bool is_rotation_due();
   // True if a member has room for only a few more segments of this size.
   bool has_nearly_full_member() const;
@@ -77,8 +71,6 @@ class SegmentPool {
 
   std::shared_ptr<OpenSegment> segment_;
   Connections connections_;
-  std::shared_ptr<OpenSegment> predecessor_;
-  TimePoint replacement_time_;
   // From the segment's age, or from a new epoch.
   TimePoint rotation_time_;
   bool has_seen_new_epoch_ = false;

@@ -1,7 +1,6 @@
 #include "client/data/shard_sender.h"
 
 #include "common/checksum.h"
-#include "erasure/lease_header.h"
 #include "protocol/fragment_layout.h"
 #include "protocol/storage_methods.h"
 
@@ -49,26 +48,19 @@ ShardSender::ShardSender(DataPathContext& context, NodeHealthTable& health,
 
 StripeCopy ShardSender::send_stripe(std::shared_ptr<OpenSegment> segment,
                                     const WriteClass& write_class, const Buffer& data,
-                                    LeasedStripe* leased, WaitQueue& writer_queue) {
-  const uint32_t header_length = leased != nullptr ? kLeaseHeaderShardLength : 0;
-  const uint64_t fragment_offset = segment->next_fragment_offset + header_length;
+                                    WaitQueue& writer_queue) {
+  const uint64_t fragment_offset = segment->next_fragment_offset;
   // Compaction is not latency-sensitive and its stripes are long-lived, so they get no padding.
   const uint32_t padding_length =
       context_.options.pad_large_shards && !write_class.may_use_reserve
           ? get_padding_length(fragment_offset, get_shard_length(data.size()))
           : 0;
-  const uint32_t shard_length = header_length + get_shard_length(data.size()) + padding_length;
+  const uint32_t shard_length = get_shard_length(data.size()) + padding_length;
   std::shared_ptr<StripeTransfer> transfer = segment->last_transfer.lock();
   if (!transfer || transfer->unsent_stripes.empty() || transfer->writer_queues.empty() ||
       transfer->shard_length + shard_length >
           std::min<uint64_t>(context_.options.max_coalesced_shard_bytes, kMaxPayloadBytes)) {
     transfer = start_transfer(segment, write_class);
-  }
-  if (leased != nullptr) {
-    leased->was_sent = true;
-    transfer->unsent_stripes.push_back({encode_lease_header(
-        {leased->lease_id, leased->file_offset, static_cast<uint32_t>(data.size()),
-         segment->segment_id, segment->next_fragment_offset})});
   }
   segment->next_fragment_offset += shard_length;
   transfer->shard_length += shard_length;
@@ -202,9 +194,6 @@ Task<void> ShardSender::send_shard(StripeTransfer& transfer, int shard_index, Bu
         node.peer, kWriteShard, request, shard, deadline, write_class.lane);
     if (response) {
       node.last_shard_latency = context_.runtime.get_time() - transfer.start_time;
-      transfer.tokens[shard_index] = {response->message.incarnation(),
-                                      response->message.fence_count()};
-      transfer.segment->latest_tokens[shard_index] = transfer.tokens[shard_index];
       health_.record_response(node, write_class.lane);
       break;
     }

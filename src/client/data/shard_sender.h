@@ -28,8 +28,6 @@ struct StripeTransfer {
   // The members are distinct nodes, and each answers for its own shard index only.
   ShardSet durable_shards;
   ShardSet failed_shards;
-  // Of `durable_shards`.
-  FenceTokens tokens;
   // The latency of the seventh durable shard, with which the later ones are compared.
   std::optional<Duration> median_latency;
   // Of the shard that became durable last. It is a lower bound of a median that is still unknown.
@@ -75,9 +73,9 @@ class ShardSender {
 
   // Appends `data` to `segment` as one stripe, and sends all 14 shards. Small stripes of
   // one iteration of the event loop share a transfer. The caller must call release_transfer()
-  // before it destroys `writer_queue`. With `leased`, a LeaseHeader precedes the stripe.
+  // before it destroys `writer_queue`.
   StripeCopy send_stripe(std::shared_ptr<OpenSegment> segment, const WriteClass& write_class,
-                         const Buffer& data, LeasedStripe* leased, WaitQueue& writer_queue);
+                         const Buffer& data, WaitQueue& writer_queue);
   // Ends a writer's interest. After the last writer, the pending shards become late shards.
   void release_transfer(StripeTransfer& transfer, WaitQueue& writer_queue);
 

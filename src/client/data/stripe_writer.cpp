@@ -83,8 +83,7 @@ StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, La
           "Stripes that were acknowledged before they could survive the loss of a rack")),
       pool_(context, health, layouts, write_class, placement_seed) {}
 
-Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline deadline,
-                                                       LeasedStripe* leased) {
+Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline deadline) {
   Runtime& runtime = context_.runtime;
   const WriteClass& write_class = pool_.get_write_class();
   WaitQueue progress;
@@ -110,7 +109,6 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
       stripe_counter_.Increment();
       pool_.record_durable_stripe();
       if (is_hedged && winner != copies.begin()) winning_hedge_counter_.Increment();
-      if (leased != nullptr) leased->tokens = winner->transfer->tokens;
       co_return make_extent(*winner, data.size());
     }
 
@@ -135,7 +133,7 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
         // More copies would only take the reserve of the other nodes.
         co_return describe_failure(*copies.back().transfer);
       }
-      segment = pool_.find_segment(copies.empty() ? leased : nullptr);
+      segment = pool_.find_segment();
       if (segment == nullptr) {
         QFS_CO_ASSIGN_OR_RETURN(segment, co_await pool_.wait_for_segment(deadline));
       }
@@ -150,8 +148,7 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
       }
     }
     if (segment != nullptr) {
-      copies.push_back(
-          sender_.send_stripe(std::move(segment), write_class, data, leased, progress));
+      copies.push_back(sender_.send_stripe(std::move(segment), write_class, data, progress));
     } else {
       co_await progress.wait(wait_deadline);
     }

@@ -14,7 +14,7 @@ class StripeWriter {
 
   // `data` holds 1 to kMaxStripeLength bytes. Returns an extent for all of it, at file_offset 0.
   // Errors: kUnavailable, kOverloaded, kNoSpace.
-  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, LeasedStripe* leased);
+  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline);
 
   SegmentPool& get_pool() { return pool_; }
 

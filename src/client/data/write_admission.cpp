@@ -8,7 +8,6 @@ constexpr Duration kPollInterval = 2s;
 }
 
 void WriteAdmission::record_missed_shard(SegmentId segment_id) {
-  if (!context_.options.use_write_admission) return;
   const auto [entry, is_new] = owners_.try_emplace(get_segment_owner(segment_id));
   entry->second.has_new_debt = true;
   if (is_new) tasks_.spawn(poll_owner(entry->first));

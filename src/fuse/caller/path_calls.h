@@ -25,13 +25,6 @@ inline std::optional<uint32_t> find_rename_flags(const SystemCall& call) {
   return std::nullopt;
 }
 
-inline bool is_unlink(const SystemCall& call) {
-#ifdef SYS_unlink
-  if (call.number == SYS_unlink) return true;
-#endif
-  return call.number == SYS_unlinkat;
-}
-
 inline bool is_status_by_descriptor(const SystemCall& call) {
   return call.number == SYS_fstat ||
          (call.number == SYS_newfstatat && (call.arguments[3] & AT_EMPTY_PATH) != 0) ||

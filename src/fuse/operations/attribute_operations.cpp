@@ -285,7 +285,7 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
                                                  int flags) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
-  // The change ends the write lease that makes them visible.
+  // A program may set an attribute to mark the file as complete.
   co_await wait_for_buffered_writes(*node);
   if (name == kBufferedAttributeName) {
     co_return co_await change_buffering(request, node_id, value.value_or("0"));

@@ -12,8 +12,6 @@ namespace {
 
 // A faster lookup was answered from a read lease, which can answer the getattr after it too.
 constexpr Duration kMinRequestDuration = 50us;
-// A slower lookup may be waiting for the recovery of a write lease.
-constexpr Duration kUnlinkLookupTimeout = 1s;
 
 Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryKey entry,
                                                   const std::string& name,
@@ -56,31 +54,6 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
                                           : selector.select_node(lookup);
 }
 
-// unlink(2) needs no size, which is unknown until a file's write lease is recovered. Returns
-// nullopt for any other call.
-Task<std::optional<FileAttributes>> look_up_unlinked_file(KernelRequest& request,
-                                                          InodeId directory_id,
-                                                          const std::string& name) {
-  MountContext& context = request.get_context();
-  const SystemCall call =
-      co_await context.caller_inspector.read_system_call(request.get_caller().pid);
-  if (!is_unlink(call)) co_return std::nullopt;
-  const auto attributes =
-      co_await run_with_deadline(context.client.look_up_committed_entry(directory_id, name),
-                                 context.get_time() + kUnlinkLookupTimeout);
-  if (!attributes || !*attributes || !(*attributes)->is_regular_file()) co_return std::nullopt;
-  co_return **attributes;
-}
-
-// The kernel neither caches this reply nor applies it to an inode that is in use.
-Result<void> send_unlinked_entry(KernelRequest& request, EntryKey entry,
-                                 const FileAttributes& attributes) {
-  MountContext& context = request.get_context();
-  const NodeSelector::Selection selection = context.node_selector.select_new_node(
-      {request.get_caller().pid, entry, attributes, context.get_time()});
-  return send_entry(request, {.ino = selection.node_id, .attr = to_stat(attributes)});
-}
-
 KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, std::string name) {
   MountContext& context = request.get_context();
   const TimePoint request_time = context.get_time();
@@ -91,17 +64,8 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
       found != context.stale_opens.end() && found->second.entry == EntryKey(parent, name)) {
     stale_open = context.stale_opens.extract(found);
   }
-  std::optional<Result<FileAttributes>> result;
-  TaskScope scope(context.client.get_runtime());
-  scope.spawn(detail::store_result(context.client.look_up_entry(directory_id, name), result));
-  co_await scope.join(request_time + kUnlinkLookupTimeout);
-  if (!result) {
-    const std::optional<FileAttributes> committed =
-        co_await look_up_unlinked_file(request, directory_id, name);
-    if (committed && !result) co_return send_unlinked_entry(request, {parent, name}, *committed);
-    co_await scope.join();
-  }
-  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, std::move(*result));
+  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
+                          co_await context.client.look_up_entry(directory_id, name));
   std::shared_ptr<MountNode> node = context.nodes.find_node(attributes.handle);
   if (node && !node->write_buffer.expired()) {
     co_await wait_for_buffered_writes(*node);

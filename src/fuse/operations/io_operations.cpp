@@ -105,14 +105,11 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
   WriteSizer& sizer = file.write_buffer ? file.write_buffer->get_sizer() : context.write_sizer;
   if (file.write_buffer && write.may_be_buffered && write.data.size() <= sizer.get_part_length() &&
       !has_lock_on_other_file(request, inode_id)) {
-    QFS_CO_ASSIGN_OR_RETURN(
-        const bool is_buffered,
+    QFS_CO_RETURN_IF_ERROR(
         co_await file.write_buffer->add_write(write.offset, write.data, write.set_id_bits));
-    if (is_buffered) {
-      // The caller's next write follows at once.
-      context.poller.start_polling();
-      co_return Result<void>{};
-    }
+    // The caller's next write follows at once.
+    context.poller.start_polling();
+    co_return Result<void>{};
   }
   if (!file.node->write_buffer.expired()) co_await wait_for_buffered_writes(*file.node);
   // A write after dropped ones would leave a hole.

@@ -56,7 +56,6 @@ void remove_open_file(MountContext& context, uint64_t open_handle) {
   const std::shared_ptr<MountNode> node = context.open_files.extract(open_handle).mapped().node;
   context.session.get_clone().set_open_file_count(context.open_files.size());
   if (--node->open_count > 0) return;
-  context.client.close_file(node->handle);
   node->creator_thread_id.reset();
   node->truncation_filter = {};
   node->write_sequencer.reset();

@@ -48,8 +48,7 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
   FileState& get_file() { return *file_; }
 
   Task<void> handle_registration(const proto::WatchedFileState& state) override {
-    if (state.has_write_lease() || file_->is_partially_updated ||
-        state.version() != file_->attributes.version ||
+    if (file_->is_partially_updated || state.version() != file_->attributes.version ||
         state.ctime_ns() != file_->attributes.ctime_ns) {
       updater_.record_change(file_);
     }
@@ -130,7 +129,7 @@ Task<bool> OpenFileUpdater::verify_cached_pages(const MountNode& node) {
   // A former leader can answer too, and lack this version.
   const uint64_t known_version = node.kernel_attributes.get_latest().version;
   const Result<proto::WatchedFileState> state = co_await watcher_->fetch_file_state(node.handle);
-  const bool is_current = state && !state->has_write_lease() && state->version() >= known_version;
+  const bool is_current = state && state->version() >= known_version;
   co_return is_current && state->last_remote_version() <= watch->get_file().attributes.version;
 }
 

@@ -39,13 +39,11 @@ void WriteBuffer::Run::append_data(Buffer data) {
   std::ranges::copy(data.get_view(), storage.get_mutable_data() + old_length);
 }
 
-Task<Result<bool>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits) {
+Task<Result<void>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits) {
   Run* run = nullptr;
   const auto can_add_write = [&] {
     run = find_extensible_run(offset, data.size(), set_id_bits);
-    const bool must_drain = lease_hold_ && (lease_hold_->is_release_requested() ||
-                                            offset != runs_.back().get_next_offset());
-    return !must_drain && (run != nullptr || runs_.size() < kMaxRunCount);
+    return run != nullptr || runs_.size() < kMaxRunCount;
   };
   co_await progressed_.wait_until(can_add_write);
   const uint64_t reserved_bytes = std::max(data.size(), kMinReservationBytes);
@@ -55,11 +53,7 @@ Task<Result<bool>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBit
     co_await progressed_.wait_until(can_add_write);
   }
   if (error_) co_return Failure(*error_);
-  if (runs_.empty()) {
-    lease_hold_ = client_.hold_write_lease(handle_, offset);
-    if (!lease_hold_ && !options_.is_writeback) co_return false;
-    scope_.spawn(commit_runs());
-  }
+  if (runs_.empty()) scope_.spawn(commit_runs());
   if (run == nullptr) run = &runs_.emplace_back(client_.get_runtime(), offset, set_id_bits);
   if (permit) {
     run->permits.push_back(std::move(*permit));
@@ -67,7 +61,7 @@ Task<Result<bool>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBit
   }
   run->append_data(std::move(data));
   start_pipelined_attempts();
-  co_return true;
+  co_return {};
 }
 
 Task<void> WriteBuffer::wait_for_writes() {
@@ -146,7 +140,6 @@ Task<void> WriteBuffer::commit_runs() {
     ++committed_run_count_;
     progressed_.notify_all();
   }
-  lease_hold_.reset();
 }
 
 }  // namespace quorumfs

@@ -15,18 +15,14 @@ namespace quorumfs {
 // commit at a time; adjacent writes that arrive meanwhile share the next, and the stripes of later
 // commits are stored ahead. A commit that was not applied is repeated until
 // MountOptions::get_retry_deadline(). After that, the first failure drops the rest and is final.
-//
-// Appends hold the file's write lease until they are written, so other clients see them. Only with
-// -o writeback does it accept writes that no lease covers.
 class WriteBuffer {
  public:
   // `memory` has one unit per byte that the mount's buffers may hold.
   WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory, FileHandle handle,
               std::function<void(const Error&)> failure_handler);
 
-  // Waits while the limits on memory are reached, or while a held lease cannot cover the write.
-  // Returns false if the caller must write the data itself. Errors: that of an earlier write.
-  Task<Result<bool>> add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits);
+  // Waits while the limits on memory are reached. Errors: that of an earlier write.
+  Task<Result<void>> add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits);
   // Waits until the writes added so far are acknowledged or have failed.
   Task<void> wait_for_writes();
   // The same, but all of those writes share one retry deadline, which bounds the wait.
@@ -73,8 +69,6 @@ class WriteBuffer {
   const std::function<void(const Error&)> failure_handler_;
   // The first is being committed.
   std::list<Run> runs_;
-  // If present, it covers all of `runs_`.
-  std::unique_ptr<WriteLeaseHold> lease_hold_;
   WriteSizer sizer_{client_.get_runtime()};
   uint64_t committed_run_count_ = 0;
   std::optional<Error> error_;

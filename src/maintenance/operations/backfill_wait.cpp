@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "maintenance/operations/lease_settlement.h"
+#include "maintenance/operations/lease_migration_check.h"
 #include "maintenance/operations/voter_wait.h"
 #include "maintenance/partition_calls.h"
 #include "protocol/maintenance_methods.h"
@@ -32,7 +32,7 @@ class BackfillWait {
       : group_client_(group_client), view_(view), report_progress_(std::move(report_progress)) {}
 
   Task<bool> run() {
-    co_await wait_for_leased_writes();
+    co_await wait_for_lease_migration();
     // A segment or group that was complete early in a long wait may have lost a node since.
     std::shared_ptr<const proto::ClusterMap> map;
     do {
@@ -50,9 +50,9 @@ class BackfillWait {
   const BackfillProgress& get_progress() const { return progress_; }
 
  private:
-  Task<void> wait_for_leased_writes() {
+  Task<void> wait_for_lease_migration() {
     while (true) {
-      const Result<void> result = co_await settle_write_leases(group_client_, view_);
+      const Result<void> result = co_await check_leases_migrated(group_client_, view_);
       if (result) co_return;
       progress_ = {0, result.error().message};
       report_progress_(progress_);

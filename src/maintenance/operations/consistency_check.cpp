@@ -1,6 +1,6 @@
 #include "maintenance/operations/consistency_check.h"
 
-#include "maintenance/operations/lease_settlement.h"
+#include "maintenance/operations/lease_migration_check.h"
 #include "maintenance/operations/segment_check.h"
 #include "maintenance/partition_calls.h"
 
@@ -51,8 +51,6 @@ class ConsistencyCheck {
         checker_(std::move(checker)) {}
 
   Task<Result<ConsistencyReport>> run() {
-    // The check covers the committed part of a file whose lease cannot be settled.
-    Result<void> settlement = co_await settle_write_leases(group_client_, view_);
     QFS_CO_ASSIGN_OR_RETURN(ConsistencyReport report, co_await run_pass());
     for (int pass = 1; pass < kMaxPassCount && !report.problems.empty(); ++pass) {
       co_await rpc_client_.get_runtime().sleep_for(kPassDelay);
@@ -61,8 +59,8 @@ class ConsistencyCheck {
       erase_transient_problems(earlier_report, report);
     }
     if (report.problems.empty()) unreadable_files_.clear();
-    if (!settlement) settlement = co_await settle_write_leases(group_client_, view_);
-    if (!settlement) report.add_problem("unsettled_write_lease", "", settlement.error().message);
+    if (const Result<void> result = co_await check_leases_migrated(group_client_, view_); !result)
+      report.add_problem("unsettled_write_lease", "", result.error().message);
     for (auto& [inode_id, description] : unreadable_files_) {
       report.add_problem("unreadable_file", std::to_string(inode_id), std::move(description));
     }

@@ -1,6 +1,5 @@
 #include "maintenance/operations/reclamation_run.h"
 
-#include "maintenance/operations/lease_settlement.h"
 #include "maintenance/operations/step_retry.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/state/command_codec.h"
@@ -50,8 +49,6 @@ class ReclamationRun {
     co_await runtime_.sleep_for(kRotationDelay);
     QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(
         view_, std::bind_front(&ReclamationRun::close_segments, this)));
-    // A lease that cannot be settled keeps only its own segments.
-    (void)co_await settle_write_leases(group_client_, view_);
 
     Result<void> outcome;
     for (const StepDefinition& definition : kSteps) {

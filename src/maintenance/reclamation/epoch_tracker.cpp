@@ -23,20 +23,15 @@ EpochTracker::EpochTracker(const LeaderContext& context, SpaceMonitor& space)
 
 Task<Result<void>> EpochTracker::refresh_closed_epoch() {
   Epoch lowest_watermark = std::numeric_limits<Epoch>::max();
-  std::set<SegmentId> pinned_ids;
   const auto read_watermark = [&](PartitionId partition_id) -> Task<Result<void>> {
     QFS_CO_ASSIGN_OR_RETURN(
         const proto::PartitionStatistics statistics,
         co_await query_partition(context_.group_client, partition_id, kGetPartitionStatistics));
     lowest_watermark = std::min(lowest_watermark, statistics.commit_watermark());
-    pinned_ids.insert(statistics.pinned_segment_ids().begin(),
-                      statistics.pinned_segment_ids().end());
     co_return Result<void>();
   };
   QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(context_.view, read_watermark));
-  if (lowest_watermark > closed_epoch_ ||
-      (lowest_watermark == closed_epoch_ && pinned_ids != pinned_segment_ids_)) {
-    pinned_segment_ids_ = std::move(pinned_ids);
+  if (lowest_watermark > closed_epoch_) {
     closed_epoch_ = lowest_watermark;
     closed_epoch_raised_.notify_all();
   }
@@ -69,7 +64,7 @@ Task<void> EpochTracker::raise_watermarks() {
 
 Task<void> EpochTracker::poll_watermarks() {
   while (true) {
-    if (closed_epoch_ < context_.partition.get_commit_watermark() || has_pinned_segments()) {
+    if (closed_epoch_ < context_.partition.get_commit_watermark()) {
       (void)co_await refresh_closed_epoch();
     }
     co_await space_.sleep_for_scaled_delay(

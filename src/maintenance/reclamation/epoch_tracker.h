@@ -14,14 +14,11 @@ class EpochTracker {
  public:
   EpochTracker(const LeaderContext& context, SpaceMonitor& space);
 
-  // Segments of lower epochs accept no commits in any partition, unless a write lease pins them. It
-  // only grows.
+  // Segments of lower epochs accept no commits in any partition. It only grows.
   Epoch get_closed_epoch() const { return closed_epoch_; }
   bool is_segment_closed(SegmentId segment_id) const {
-    return get_segment_epoch(segment_id) < closed_epoch_ &&
-           !pinned_segment_ids_.contains(segment_id);
+    return get_segment_epoch(segment_id) < closed_epoch_;
   }
-  bool has_pinned_segments() const { return !pinned_segment_ids_.empty(); }
   // Notified when more segments may be closed.
   WaitQueue& get_closure_queue() { return closed_epoch_raised_; }
 
@@ -38,7 +35,6 @@ class EpochTracker {
   const LeaderContext& context_;
   SpaceMonitor& space_;
   Epoch closed_epoch_ = 0;
-  std::set<SegmentId> pinned_segment_ids_;
   WaitQueue closed_epoch_raised_;
   Epoch requested_epoch_ = 0;
   WaitQueue epoch_requested_;

@@ -37,9 +37,8 @@ Task<Result<void>> merge_file(const LeaderContext& context, ExtentRewriter& rewr
   MergePlanner planner(is_hot);
   const uint64_t first_offset = hint.begin() - std::min(hint.begin(), kLookBackBytes);
   for (Range range{first_offset, hint.end()}; range.begin < range.end;) {
-    const Result<proto::ExtentPage> page =
-        co_await read_extent_page(context.group_client, {hint.inode_id(), hint.generation()}, range,
-                                  /*ignores_write_leases=*/true);
+    const Result<proto::ExtentPage> page = co_await read_extent_page(
+        context.group_client, {hint.inode_id(), hint.generation()}, range);
     if (has_error(page, ErrorCode::kFileGone)) co_return Result<void>();
     if (!page) co_return Failure(page.error());
     for (const proto::Extent& extent : page->extents()) {
@@ -74,7 +73,6 @@ Task<Result<void>> clear_unchanged_hints(const LeaderContext& context,
 Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewriter& rewriter,
                                       const proto::HintList& hints, bool is_urgent) {
   proto::GetAttributesRequest request;
-  request.set_ignores_write_leases(true);
   for (const proto::FileHint& hint : hints.files()) request.add_inode_ids(hint.inode_id());
   QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
                           co_await query_partition(context.group_client, context.get_partition_id(),

@@ -190,7 +190,7 @@ Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewrite
   // The table must have the mark requests of the run's earlier steps.
   QFS_CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_read_barrier(
       context_.runtime.get_time() + kPartitionCallTimeout));
-  if (epochs_.get_closed_epoch() < request.epoch() || epochs_.has_pinned_segments()) {
+  if (epochs_.get_closed_epoch() < request.epoch()) {
     QFS_CO_RETURN_IF_ERROR(co_await epochs_.refresh_closed_epoch());
   }
   switch (request.step()) {

@@ -1,6 +1,7 @@
 #include "metadata/lease_migration/write_lease_recovery.h"
 
 #include "io/runtime/task_scope.h"
+#include "metadata/lease_migration/lease_header.h"
 #include "metadata/segments/segment_layout.h"
 #include "protocol/file_extent.h"
 #include "protocol/segment_methods.h"
@@ -10,74 +11,61 @@
 namespace quorumfs {
 namespace {
 
-using State = FencedFragment::State;
+constexpr Duration kRequestTimeout = 2s;
+constexpr uint64_t kScanLength = 1 << 20;
 
-// An attempt with this timeout drops a write whose rebuild fails, if 3 continuous nodes lack it.
-constexpr Duration kFinalRebuildTimeout = 1s;
+proto::Extent make_extent(const LeaseHeader& header) {
+  proto::Extent extent;
+  extent.set_file_offset(header.file_offset);
+  extent.set_length(header.stripe_length);
+  extent.set_stripe_length(header.stripe_length);
+  extent.set_segment_id(header.segment_id);
+  extent.set_fragment_offset(header.fragment_offset + kLeaseHeaderShardLength);
+  return extent;
+}
 
-// A node that was rolled back together with its memory appears continuous. So this plan includes
-// the decodable writes that 3 continuous nodes lack.
-LeaseRecoveryPlan plan_without_continuity(std::vector<FencedSegment> segments,
-                                          uint64_t committed_size) {
-  for (FencedSegment& segment : segments) {
-    for (FencedFragment& fragment : segment.fragments) {
-      if (fragment.state == State::kContinuous) fragment.state = State::kDiscontinuous;
+// Returns reads of `durable_ranges` that contain each header which overlaps `unscanned_ranges`.
+std::vector<Range> plan_header_reads(const RangeSet& unscanned_ranges,
+                                     const RangeSet& durable_ranges) {
+  std::vector<Range> reads;
+  for (const Range range : unscanned_ranges) {
+    for (uint64_t begin = range.begin; begin < range.end; begin += kScanLength) {
+      const Range widened{begin - std::min<uint64_t>(begin, kLeaseHeaderLength),
+                          std::min(range.end, begin + kScanLength) + kLeaseHeaderLength};
+      for (const Range read : durable_ranges.get_intersection(widened)) reads.push_back(read);
     }
   }
-  return plan_lease_recovery(segments, committed_size);
+  return reads;
 }
 
 class LeaseRecovery {
  public:
   LeaseRecovery(RpcClient& rpc_client, GroupClient& group_client, const ClusterView& view,
-                const proto::WriteLease& lease, Duration timeout,
-                std::vector<FencedSegment>& segments)
-      : rpc_client_(rpc_client),
-        group_client_(group_client),
-        view_(view),
-        lease_(lease),
-        timeout_(timeout),
-        segments_(segments) {
-    segments_.resize(lease.segments_size());
-  }
+                const proto::WriteLease& lease)
+      : rpc_client_(rpc_client), group_client_(group_client), view_(view), lease_(lease) {}
 
   Task<LeaseRecoveryPlan> recover_writes(uint64_t committed_size) {
+    std::vector<ScannedSegment> segments(lease_.segments_size());
     TaskScope tasks(runtime_);
     for (int i = 0; i < lease_.segments_size(); ++i) {
-      tasks.spawn(fence_segment(lease_.segments(i), segments_[i]));
+      tasks.spawn(scan_segment(lease_.segments(i), segments[i]));
     }
     co_await tasks.join();
 
-    const LeaseRecoveryPlan first_plan = plan_without_continuity(segments_, committed_size);
-    for (FencedSegment& segment : segments_) start_rebuilds(first_plan, segment, tasks);
+    const LeaseRecoveryPlan plan = plan_lease_recovery(segments, committed_size);
+    for (const ScannedSegment& segment : segments) start_rebuilds(plan, segment, tasks);
     co_await tasks.join();
-
-    LeaseRecoveryPlan plan = plan_lease_recovery(segments_, committed_size);
-    const bool should_repeat_rebuild =
-        plan.extents.size() < first_plan.extents.size() && timeout_ < kFinalRebuildTimeout;
-    if (should_repeat_rebuild || !plan.is_holder_fenced) plan.is_end_decided = false;
     co_return plan;
   }
 
  private:
-  Deadline get_deadline() const { return runtime_.get_time() + timeout_; }
+  Deadline get_deadline() const { return runtime_.get_time() + kRequestTimeout; }
 
-  Task<void> fence_segment(const proto::LeasedSegment& leased, FencedSegment& segment) {
+  Task<void> scan_segment(const proto::LeasedSegment& leased, ScannedSegment& segment) {
     segment.segment_id = leased.segment_id();
-    TaskScope tasks(runtime_);
-    const std::vector<FencedFragment> previous_fragments = std::exchange(segment.fragments, {});
-    const auto start_fence = [&](const proto::FragmentLocation& location, uint64_t incarnation) {
-      segment.fragments.push_back({location, incarnation});
-      tasks.spawn(fence_fragment(leased, segment, segment.fragments.size() - 1));
-    };
     for (int i = 0; i < kShardCount; ++i) {
-      if (!previous_fragments.empty() && previous_fragments[i].state == State::kContinuous) {
-        segment.fragments.push_back(previous_fragments[i]);
-      } else {
-        start_fence(make_location(i, leased.node_ids(i)), leased.incarnations(i));
-      }
+      segment.fragments.push_back({make_location(i, leased.node_ids(i))});
     }
-
     proto::GetLayoutsRequest request;
     request.add_segment_ids(segment.segment_id);
     const auto response =
@@ -87,45 +75,71 @@ class LeaseRecovery {
     if (segment.has_all_locations) {
       for (const proto::FragmentLocation& location : response->layouts(0).locations()) {
         if (location.node_id() != leased.node_ids(static_cast<int>(location.shard_index()))) {
-          start_fence(location, 0);
+          segment.fragments.push_back({location});
         }
       }
     }
+    TaskScope tasks(runtime_);
+    for (ScannedFragment& fragment : segment.fragments) {
+      tasks.spawn(fetch_durable_ranges(leased, fragment));
+    }
     co_await tasks.join();
+
+    // Each fragment has the headers of its ranges, so one copy of a range suffices.
+    RangeSet scanned_ranges;
+    for (ScannedFragment& fragment : segment.fragments) {
+      if (!co_await scan_fragment(segment, fragment, scanned_ranges))
+        fragment = {fragment.location};
+      scanned_ranges.add(fragment.durable_ranges);
+    }
   }
 
-  Task<void> fence_fragment(const proto::LeasedSegment& leased, FencedSegment& segment,
-                            size_t fragment_index) {
-    const proto::FragmentLocation location = segment.fragments[fragment_index].location;
+  Task<void> fetch_durable_ranges(const proto::LeasedSegment& leased, ScannedFragment& fragment) {
+    const NodeId node_id = fragment.location.node_id();
     // A node that is only dead can return with the tenth shard of an acknowledged write.
-    if (is_node_removed(location.node_id(), segment.segment_id)) {
-      segment.fragments[fragment_index].state = State::kDiscontinuous;
+    if (is_node_removed(node_id, leased.segment_id())) {
+      fragment.may_hold_unlisted_ranges = false;
       co_return;
     }
-    proto::FenceFragmentRequest request;
-    request.set_segment_id(segment.segment_id);
-    request.set_shard_index(location.shard_index());
-    request.set_lease_id(lease_.lease_id());
-    request.set_start_offset(leased.start_offset());
-    const auto response = co_await call_node(location.node_id(), kFenceFragment, request);
+    proto::GetDurableRangesRequest request;
+    proto::FragmentId& id = *request.add_fragments();
+    id.set_segment_id(leased.segment_id());
+    id.set_shard_index(fragment.location.shard_index());
+    const auto response = co_await call_node(node_id, kGetDurableRanges, request);
     if (!response) {
-      const proto::NodeRecord* node = view_.find_node(location.node_id());
-      segment.fragments[fragment_index].is_dead =
-          node != nullptr && node->state() == proto::NODE_STATE_DEAD;
+      const proto::NodeRecord* node = view_.find_node(node_id);
+      fragment.is_dead = node != nullptr && node->state() == proto::NODE_STATE_DEAD;
       co_return;
     }
-    Result<RangeSet> ranges = RangeSet::from_proto(response->durable_ranges());
+    const proto::GetDurableRangesResponse& answer = response->message;
+    fragment.is_dead = !answer.dead_disk_indexes().empty();
+    if (answer.ranges_size() != 1 || !answer.unanswered_indexes().empty()) co_return;
+    const Result<RangeSet> ranges = RangeSet::from_proto(answer.ranges(0));
     if (!ranges) co_return;
+    fragment.has_answered = true;
+    fragment.may_hold_unlisted_ranges = !answer.partial_indexes().empty();
+    fragment.durable_ranges = ranges->get_intersection(Range{leased.start_offset(), UINT64_MAX});
+  }
 
-    FencedFragment& fragment = segment.fragments[fragment_index];
-    fragment.durable_ranges = std::move(*ranges);
-    fragment.has_unavailable_disk = response->has_unavailable_disk();
-    fragment.state = response->incarnation() == fragment.leased_incarnation ? State::kContinuous
-                                                                            : State::kDiscontinuous;
-    fragment.is_dead = fragment.may_hold_unlisted_ranges() && response->has_dead_disk();
-    for (const proto::Extent& extent : response->extents()) {
-      segment.copies[extent.file_offset()][extent.fragment_offset()] = extent;
+  Task<Result<void>> scan_fragment(ScannedSegment& segment, const ScannedFragment& fragment,
+                                   const RangeSet& scanned_ranges) {
+    proto::ReadFragmentRequest request;
+    request.set_segment_id(segment.segment_id);
+    request.set_shard_index(fragment.location.shard_index());
+    const std::vector<Range> reads = plan_header_reads(
+        fragment.durable_ranges.get_difference(scanned_ranges), fragment.durable_ranges);
+    for (const Range range : reads) {
+      *request.mutable_ranges() = RangeSet(range).to_proto();
+      QFS_CO_ASSIGN_OR_RETURN(const auto response, co_await call_node(fragment.location.node_id(),
+                                                                      kReadFragment, request));
+      for (const LeaseHeader& header : find_lease_headers(
+               lease_.lease_id(), segment.segment_id, static_cast<int>(request.shard_index()),
+               range.begin, response.payload.get_view())) {
+        const proto::Extent extent = make_extent(header);
+        segment.copies[extent.file_offset()][extent.fragment_offset()] = extent;
+      }
     }
+    co_return {};
   }
 
   // A map of the segment's own epoch may be older than the node.
@@ -135,14 +149,15 @@ class LeaseRecovery {
   }
 
   // Stripes with the same holders share one request to each other node that has answered.
-  void start_rebuilds(const LeaseRecoveryPlan& plan, FencedSegment& segment, TaskScope& tasks) {
+  void start_rebuilds(const LeaseRecoveryPlan& plan, const ScannedSegment& segment,
+                      TaskScope& tasks) {
     // By the holders' node ids, which are by shard index.
     std::map<std::map<uint32_t, NodeId>, RangeSet> ranges_by_holders;
     for (const proto::Extent& extent : plan.incomplete_extents) {
       if (extent.segment_id() != segment.segment_id) continue;
       const Range range = FileExtent::from_proto(extent).get_stripe_range();
       std::map<uint32_t, NodeId> holders;
-      for (const FencedFragment& fragment : segment.fragments) {
+      for (const ScannedFragment& fragment : segment.fragments) {
         if (!fragment.durable_ranges.contains(range)) continue;
         holders[fragment.location.shard_index()] = fragment.location.node_id();
       }
@@ -156,9 +171,8 @@ class LeaseRecovery {
       for (const auto& [shard_index, node_id] : holders) {
         *request.add_sources() = make_location(shard_index, node_id);
       }
-      for (FencedFragment& fragment : segment.fragments) {
-        if (fragment.state != State::kSilent &&
-            !holders.contains(fragment.location.shard_index())) {
+      for (const ScannedFragment& fragment : segment.fragments) {
+        if (fragment.has_answered && !holders.contains(fragment.location.shard_index())) {
           tasks.spawn(rebuild_ranges(request, ranges, fragment));
         }
       }
@@ -166,20 +180,20 @@ class LeaseRecovery {
   }
 
   Task<void> rebuild_ranges(proto::RebuildFragmentRequest request, RangeSet ranges,
-                            FencedFragment& fragment) {
+                            const ScannedFragment& fragment) {
     request.set_shard_index(fragment.location.shard_index());
     *request.mutable_ranges() = ranges.to_proto();
-    if (co_await call_node(fragment.location.node_id(), kRebuildFragment, request)) {
-      fragment.durable_ranges.add(ranges);
-    }
+    // After a failure, backfill rebuilds the ranges.
+    std::ignore = co_await call_node(fragment.location.node_id(), kRebuildFragment, request);
   }
 
   template <typename Request, typename Response>
-  Task<Result<Response>> call_node(NodeId node_id, Method<Request, Response> method,
-                                   const Request& request) {
+  Task<Result<Envelope<Response>>> call_node(NodeId node_id, Method<Request, Response> method,
+                                             const Request& request) {
     const std::optional<Peer> peer = view_.find_peer(node_id);
     if (!peer) co_return make_error(ErrorCode::kNotSent, "node_id={:x} is unknown", node_id);
-    co_return co_await rpc_client_.call(*peer, method, request, get_deadline());
+    co_return co_await rpc_client_.call_with_payload(*peer, method, request, Buffer(),
+                                                     get_deadline());
   }
 
   RpcClient& rpc_client_;
@@ -187,17 +201,14 @@ class LeaseRecovery {
   GroupClient& group_client_;
   const ClusterView& view_;
   const proto::WriteLease& lease_;
-  const Duration timeout_;
-  std::vector<FencedSegment>& segments_;
 };
 
 }  // namespace
 
 Task<LeaseRecoveryPlan> recover_leased_writes(RpcClient& rpc_client, GroupClient& group_client,
                                               const ClusterView& view, proto::WriteLease lease,
-                                              uint64_t committed_size, Duration timeout,
-                                              std::vector<FencedSegment>& segments) {
-  LeaseRecovery recovery(rpc_client, group_client, view, lease, timeout, segments);
+                                              uint64_t committed_size) {
+  LeaseRecovery recovery(rpc_client, group_client, view, lease);
   co_return co_await recovery.recover_writes(committed_size);
 }
 

@@ -6,14 +6,11 @@
 
 namespace quorumfs {
 
-// One attempt to recover a lease whose revocation is committed. Fences its segments, and returns
-// the writes from `committed_size` on that must be committed. It rebuilds those with fewer than
-// twelve shards on the nodes that answer. `timeout` applies to each round of requests.
-// `segments` has the result of the preceding attempt, if any, and receives this one's. Continuous
-// nodes are not asked again.
+// Searches the lease's segments, and returns the writes from `committed_size` on that must be
+// committed. It rebuilds those with fewer than twelve shards on the nodes that answer. The holder
+// needs no fence, because no node accepts the wire protocol of its version.
 Task<LeaseRecoveryPlan> recover_leased_writes(RpcClient& rpc_client, GroupClient& group_client,
                                               const ClusterView& view, proto::WriteLease lease,
-                                              uint64_t committed_size, Duration timeout,
-                                              std::vector<FencedSegment>& segments);
+                                              uint64_t committed_size);
 
 }  // namespace quorumfs

@@ -10,42 +10,28 @@
 namespace quorumfs {
 namespace {
 
-using State = FencedFragment::State;
-
 // The highest verdict among the copies of a write decides it.
-enum class Verdict { kUnacknowledged, kUndecodable, kUndecided, kDecodable, kDurable };
+enum class Verdict { kUndecodable, kUndecided, kDecodable, kDurable };
 
 // If so, an acknowledged write with fewer than kDataShardCount reachable shards has had more losses
 // than P1 covers. More dead nodes can return with such a write although no disk has lost anything.
-bool are_only_tolerated_losses_silent(const FencedSegment& segment) {
-  return std::ranges::count_if(segment.fragments, &FencedFragment::is_dead) <=
+bool are_only_tolerated_losses_silent(const ScannedSegment& segment) {
+  return std::ranges::count_if(segment.fragments, &ScannedFragment::is_dead) <=
              kWriteQuorum - kDataShardCount &&
-         std::ranges::all_of(segment.fragments, [](const FencedFragment& fragment) {
-           return fragment.is_dead || !fragment.may_hold_unlisted_ranges();
+         std::ranges::all_of(segment.fragments, [](const ScannedFragment& fragment) {
+           return fragment.is_dead || !fragment.may_hold_unlisted_ranges;
          });
 }
 
-// The rollback of a node's memory undoes its fence, and P1 covers two such nodes.
-bool has_unfenced_quorum(const FencedSegment& segment) {
-  return std::ranges::count_if(segment.fragments, [](const FencedFragment& fragment) {
-           return fragment.leased_incarnation != 0 && fragment.state == State::kSilent;
-         }) >= kDataShardCount;
-}
-
 // Without `range`, it judges a copy whose header no answering node has.
-Verdict judge_copy(const FencedSegment& segment, std::optional<Range> range) {
+Verdict judge_copy(const ScannedSegment& segment, std::optional<Range> range) {
   std::bitset<kShardCount> present_shards;
   std::bitset<kShardCount> unknown_shards;
-  int possible_acknowledgement_count = 0;
-  for (const FencedFragment& fragment : segment.fragments) {
+  for (const ScannedFragment& fragment : segment.fragments) {
     const bool is_present = range && fragment.durable_ranges.contains(*range);
     if (is_present) present_shards.set(fragment.location.shard_index());
-    if (fragment.may_hold_unlisted_ranges()) unknown_shards.set(fragment.location.shard_index());
-    if (fragment.leased_incarnation != 0 && (is_present || fragment.state != State::kContinuous)) {
-      ++possible_acknowledgement_count;
-    }
+    if (fragment.may_hold_unlisted_ranges) unknown_shards.set(fragment.location.shard_index());
   }
-  if (possible_acknowledgement_count < kWriteQuorum) return Verdict::kUnacknowledged;
   if (present_shards.count() >= kWriteQuorum) return Verdict::kDurable;
   if (present_shards.count() >= kDataShardCount) return Verdict::kDecodable;
   if (!segment.has_all_locations) return Verdict::kUndecided;
@@ -56,10 +42,10 @@ Verdict judge_copy(const FencedSegment& segment, std::optional<Range> range) {
 }
 
 // Returns the verdict on the write at `file_offset`, and the copy that has it, if that is known.
-std::pair<Verdict, const proto::Extent*> judge_write(const std::vector<FencedSegment>& segments,
+std::pair<Verdict, const proto::Extent*> judge_write(const std::vector<ScannedSegment>& segments,
                                                      uint64_t file_offset) {
-  std::pair<Verdict, const proto::Extent*> best{Verdict::kUnacknowledged, nullptr};
-  for (const FencedSegment& segment : segments) {
+  std::pair<Verdict, const proto::Extent*> best{Verdict::kUndecodable, nullptr};
+  for (const ScannedSegment& segment : segments) {
     if (const Verdict verdict = judge_copy(segment, std::nullopt); verdict > best.first) {
       best = {verdict, nullptr};
     }
@@ -76,10 +62,9 @@ std::pair<Verdict, const proto::Extent*> judge_write(const std::vector<FencedSeg
 
 }  // namespace
 
-LeaseRecoveryPlan plan_lease_recovery(const std::vector<FencedSegment>& segments,
+LeaseRecoveryPlan plan_lease_recovery(const std::vector<ScannedSegment>& segments,
                                       uint64_t committed_size) {
   LeaseRecoveryPlan plan;
-  plan.is_holder_fenced = std::ranges::none_of(segments, has_unfenced_quorum);
   for (uint64_t file_offset = committed_size;; file_offset += plan.extents.back().length()) {
     const auto [verdict, extent] = judge_write(segments, file_offset);
     if (verdict < Verdict::kDecodable || extent == nullptr) {

@@ -1,4 +1,4 @@
-// Decides, without I/O, which stripes of a revoked write lease are committed.
+// Decides, without I/O, which stripes of a write lease are committed.
 #pragma once
 
 #include <map>
@@ -10,35 +10,20 @@
 
 namespace quorumfs {
 
-// What the fence found at one location of a segment.
-struct FencedFragment {
-  enum class State {
-    // It has not answered, and may hold anything.
-    kSilent,
-    // It still holds everything that it has acknowledged under the lease.
-    kContinuous,
-    // It may have lost shards.
-    kDiscontinuous,
-  };
-
+// What the search found at one location of a segment.
+struct ScannedFragment {
   proto::FragmentLocation location;
-  // The holder counts no response from this location if it is 0.
-  uint64_t leased_incarnation = 0;
-  State state = State::kSilent;
   RangeSet durable_ranges;
-  // See proto::FenceFragmentResponse.
-  bool has_unavailable_disk = false;
-  // It is silent, and the cluster map lists its node as dead.
+  bool has_answered = false;
+  // The node has not answered, or has an unavailable disk.
+  bool may_hold_unlisted_ranges = true;
+  // That has lasted for the controller's dead timeout.
   bool is_dead = false;
-
-  bool may_hold_unlisted_ranges() const {
-    return state == State::kSilent || (state == State::kDiscontinuous && has_unavailable_disk);
-  }
 };
 
-struct FencedSegment {
+struct ScannedSegment {
   SegmentId segment_id = 0;
-  std::vector<FencedFragment> fragments;
+  std::vector<ScannedFragment> fragments;
   // `fragments` includes the locations that relocation has added.
   bool has_all_locations = false;
   // The stripes whose header any node has found, by file offset and then by fragment offset.
@@ -50,15 +35,13 @@ struct LeaseRecoveryPlan {
   std::vector<proto::Extent> extents;
   // Those of `extents` that have fewer than twelve.
   std::vector<proto::Extent> incomplete_extents;
-  // The write after `extents` is dropped, and the holder can acknowledge no further one.
+  // The write after `extents` is dropped.
   bool is_end_decided = false;
-  // That write may have been acknowledged, but more nodes have lost it than the code tolerates.
+  // That write exists. It was never acknowledged, or more nodes have lost it than P1 covers.
   bool is_undecodable_write_dropped = false;
-  // No segment has enough unfenced nodes for the holder to acknowledge a write.
-  bool is_holder_fenced = false;
 };
 
-LeaseRecoveryPlan plan_lease_recovery(const std::vector<FencedSegment>& segments,
+LeaseRecoveryPlan plan_lease_recovery(const std::vector<ScannedSegment>& segments,
                                       uint64_t committed_size);
 
 }  // namespace quorumfs

@@ -23,10 +23,14 @@ Epoch get_lowest_epoch(const proto::WriteLease& lease) {
 
 WriteLeaseTable::WriteLeaseTable(GroupStore& store) : store_(store) {
   store_.scan(keys::get_tag_begin(keys::kWriteLeaseTag), keys::get_tag_end(keys::kWriteLeaseTag),
-              [&](std::string_view, std::string_view value) {
+              [&](std::string_view key, std::string_view value) {
                 proto::WriteLeaseRecord record;
                 QFS_CHECK(record.ParseFromArray(value.data(), value.size()));
-                index_record(std::move(record));
+                if (record.has_final_size()) {
+                  ended_lease_keys_.emplace_back(key);
+                } else {
+                  leases_[record.inode_id()] = record;
+                }
                 return true;
               });
 }
@@ -42,65 +46,41 @@ const proto::WriteLeaseRecord* WriteLeaseTable::find_lease(InodeId inode_id,
   return record != nullptr && record->lease().lease_id() == lease_id ? record : nullptr;
 }
 
-const proto::WriteLeaseRecord* WriteLeaseTable::find_ended_lease(InodeId inode_id,
-                                                                 uint64_t lease_id) const {
-  const auto found = ended_leases_.find({inode_id, lease_id});
-  return found == ended_leases_.end() ? nullptr : &found->second;
-}
-
 void WriteLeaseTable::put_record(proto::WriteLeaseRecord record) {
   store_.put_record(make_key(record), record);
-  index_record(std::move(record));
-}
-
-void WriteLeaseTable::index_record(proto::WriteLeaseRecord record) {
-  last_grant_index_ = std::max(last_grant_index_, record.grant_log_index());
-  proto::WriteLeaseRecord& entry =
-      record.has_final_size() ? ended_leases_[{record.inode_id(), record.lease().lease_id()}]
-                              : leases_[record.inode_id()];
-  entry = std::move(record);
+  const InodeId inode_id = record.inode_id();
+  leases_[inode_id] = std::move(record);
 }
 
 void WriteLeaseTable::erase_lease(InodeId inode_id) {
   if (const auto lease = leases_.extract(inode_id)) store_.erase(make_key(lease.mapped()));
-  contended_inodes_.erase(inode_id);
 }
 
-void WriteLeaseTable::erase_final_sizes_below(Epoch session_watermark) {
-  std::erase_if(ended_leases_, [&](const auto& entry) {
-    if (entry.second.session_epoch() >= session_watermark) return false;
-    store_.erase(make_key(entry.second));
-    return true;
-  });
+void WriteLeaseTable::erase_ended_leases() {
+  for (const std::string& key : std::exchange(ended_lease_keys_, {})) store_.erase(key);
 }
 
 void WriteLeaseTable::erase_all_records() {
   while (!leases_.empty()) erase_lease(leases_.begin()->first);
-  erase_final_sizes_below(std::numeric_limits<Epoch>::max());
+  erase_ended_leases();
 }
 
-Result<void> WriteLeaseTable::check_not_leased(InodeId inode_id) {
+Result<void> WriteLeaseTable::check_not_leased(InodeId inode_id) const {
   if (!leases_.contains(inode_id)) return {};
-  contended_inodes_.insert(inode_id);
-  return make_error(ErrorCode::kConflict, "inode_id={} has an unsettled write lease", inode_id);
+  return make_error(ErrorCode::kConflict, "the write lease of inode_id={} is not migrated yet",
+                    inode_id);
 }
 
-void WriteLeaseTable::mark_leases_below(Epoch commit_watermark) {
-  for (const auto& [inode_id, record] : leases_) {
-    if (get_lowest_epoch(record.lease()) < commit_watermark) contended_inodes_.insert(inode_id);
-  }
+bool WriteLeaseTable::has_blocked_lease(InodeId inode_id) const {
+  const proto::WriteLeaseRecord* record = find_lease(inode_id);
+  return record != nullptr && record->is_blocked();
 }
 
-std::set<SegmentId> WriteLeaseTable::list_pinned_segments(Epoch commit_watermark) const {
-  std::set<SegmentId> segment_ids;
+Epoch WriteLeaseTable::limit_watermark(Epoch commit_watermark) const {
   for (const auto& [inode_id, record] : leases_) {
-    for (const proto::LeasedSegment& segment : record.lease().segments()) {
-      if (get_segment_epoch(segment.segment_id()) < commit_watermark) {
-        segment_ids.insert(segment.segment_id());
-      }
-    }
+    commit_watermark = std::min(commit_watermark, get_lowest_epoch(record.lease()));
   }
-  return segment_ids;
+  return commit_watermark;
 }
 
 }  // namespace quorumfs

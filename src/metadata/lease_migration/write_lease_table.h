@@ -1,7 +1,8 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <string>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/result.h"
@@ -10,56 +11,33 @@
 
 namespace quorumfs {
 
-// The write leases of one partition, and the final sizes of ended ones. All are also in memory.
+// The write leases that version 0.4.0 or 0.5.0 has left in one partition. The file of such a lease
+// may lack acknowledged appends until the leader has migrated it. All are also in memory.
 class WriteLeaseTable {
  public:
   explicit WriteLeaseTable(GroupStore& store);
 
-  // The leases that have not ended.
   const std::map<InodeId, proto::WriteLeaseRecord>& get_leases() const { return leases_; }
-  // These return null if there is no such lease, or it has ended.
+  // These return null if there is no such lease.
   const proto::WriteLeaseRecord* find_lease(InodeId inode_id) const;
   const proto::WriteLeaseRecord* find_lease(InodeId inode_id, uint64_t lease_id) const;
-  // Returns null unless the lease has ended and its final size was kept.
-  const proto::WriteLeaseRecord* find_ended_lease(InodeId inode_id, uint64_t lease_id) const;
-  // At least the `grant_log_index` of every lease, and below that of every later one.
-  uint64_t get_last_grant_index() const { return last_grant_index_; }
+  bool has_blocked_lease(InodeId inode_id) const;
+  // Errors: kConflict.
+  Result<void> check_not_leased(InodeId inode_id) const;
+  // Returns the epoch below which no segment can get a commit, not even that of a migration.
+  Epoch limit_watermark(Epoch commit_watermark) const;
 
-  // Of the command that is being applied.
-  void set_log_index(uint64_t log_index) { log_index_ = log_index; }
-  uint64_t get_log_index() const { return log_index_; }
-
-  // Adds or replaces a record. One with a `final_size` requires that its lease was erased.
+  // Adds or replaces a record.
   void put_record(proto::WriteLeaseRecord record);
   void erase_lease(InodeId inode_id);
-  void erase_final_sizes_below(Epoch session_watermark);
+  // Erases the records that those versions kept after the end of a lease.
+  void erase_ended_leases();
   void erase_all_records();
 
-  // Fails with kConflict, and marks the lease as contended, if the inode has one.
-  Result<void> check_not_leased(InodeId inode_id);
-  // Marks the leases on segments below `commit_watermark` as contended.
-  void mark_leases_below(Epoch commit_watermark);
-  // Returns the segments below `commit_watermark` that still accept the commits of a lease. No
-  // segment is added to them while the watermark stays.
-  std::set<SegmentId> list_pinned_segments(Epoch commit_watermark) const;
-  // The inodes whose leases the leader must recall. Not part of the replicated state.
-  const std::set<InodeId>& get_contended_inodes() const { return contended_inodes_; }
-
-  bool has_blocked_lease(InodeId inode_id) const {
-    const proto::WriteLeaseRecord* record = find_lease(inode_id);
-    return record != nullptr && record->is_blocked();
-  }
-
  private:
-  void index_record(proto::WriteLeaseRecord record);
-
   GroupStore& store_;
   std::map<InodeId, proto::WriteLeaseRecord> leases_;
-  // By inode id and lease id.
-  std::map<std::pair<InodeId, uint64_t>, proto::WriteLeaseRecord> ended_leases_;
-  std::set<InodeId> contended_inodes_;
-  uint64_t last_grant_index_ = 0;
-  uint64_t log_index_ = 0;
+  std::vector<std::string> ended_lease_keys_;
 };
 
 // Returns the lowest epoch of the lease's segments.

@@ -117,9 +117,8 @@ proto::GetLiveRangesResponse get_live_ranges(const PartitionTables& tables,
                                              const proto::GetLiveRangesRequest& request,
                                              const TimeSlice& time_slice) {
   proto::GetLiveRangesResponse response;
-  response.set_commit_watermark(tables.header.statistics().commit_watermark());
-  const auto pinned_ids = tables.write_leases.list_pinned_segments(response.commit_watermark());
-  response.mutable_pinned_segment_ids()->Add(pinned_ids.begin(), pinned_ids.end());
+  response.set_commit_watermark(
+      tables.write_leases.limit_watermark(tables.header.statistics().commit_watermark()));
   int64_t budget = request.includes_extents() ? kMaxExtentPageLength : kMaxScannedReferenceCount;
   uint32_t start_offset = std::min(request.start_fragment_offset(), kMaxFragmentLength);
   for (const SegmentId segment_id : request.segment_ids()) {

@@ -5,7 +5,6 @@
 
 #include "common/stripe_geometry.h"
 #include "protocol/metadata_methods.h"
-#include "protocol/write_lease_methods.h"
 
 namespace quorumfs {
 namespace {
@@ -35,9 +34,8 @@ Result<void> validate_extent(const proto::Extent& extent) {
   return {};
 }
 
-Result<void> validate_sorted_extents(std::string_view field_name, const ExtentList& extents,
-                                     size_t max_extent_count = kMaxSwapExtentCount) {
-  QFS_RETURN_IF_ERROR(validate_list_length(field_name, extents.size(), max_extent_count));
+Result<void> validate_sorted_extents(std::string_view field_name, const ExtentList& extents) {
+  QFS_RETURN_IF_ERROR(validate_list_length(field_name, extents.size(), kMaxSwapExtentCount));
   uint64_t previous_end = 0;
   for (const proto::Extent& extent : extents) {
     QFS_RETURN_IF_ERROR(validate_extent(extent));
@@ -47,19 +45,6 @@ Result<void> validate_sorted_extents(std::string_view field_name, const ExtentLi
                                  extent.file_offset(), previous_end);
     }
     previous_end = extent.file_offset() + extent.length();
-  }
-  return {};
-}
-
-Result<void> validate_leased_segments(
-    const google::protobuf::RepeatedPtrField<proto::LeasedSegment>& segments) {
-  QFS_RETURN_IF_ERROR(validate_list_length("segments", segments.size(), kMaxLeasedSegmentCount));
-  for (const proto::LeasedSegment& segment : segments) {
-    if (segment.node_ids_size() != kShardCount || segment.incarnations_size() != kShardCount) {
-      return make_argument_error(
-          "a leased segment has {} node_ids and {} incarnations, expected {}",
-          segment.node_ids_size(), segment.incarnations_size(), kShardCount);
-    }
   }
   return {};
 }
@@ -169,19 +154,12 @@ Result<void> validate_mutation(const proto::MutationRequest& request, PartitionI
         session.client_id(), session.sequence(), session.lowest_unresolved_sequence());
   }
   QFS_RETURN_IF_ERROR(validate_operation(request, partition_count));
-  QFS_RETURN_IF_ERROR(validate_leased_segments(request.requested_lease().segments()));
+  if (request.has_requested_lease()) return make_argument_error("requested_lease is unsupported");
   if (!request.has_abort_mutation() && get_mutation_partition(request) != partition_id) {
     return make_argument_error("a mutation for partition {} was sent to partition {}",
                                get_mutation_partition(request), partition_id);
   }
   return {};
-}
-
-Result<void> validate_leased_writes(const proto::CommitLeasedWritesRequest& request,
-                                    PartitionId partition_id) {
-  QFS_RETURN_IF_ERROR(validate_partition(request.inode_id(), partition_id));
-  QFS_RETURN_IF_ERROR(validate_leased_segments(request.segments()));
-  return validate_sorted_extents("extents", request.extents(), kMaxLeasedWriteCount);
 }
 
 Result<void> validate_swap(const proto::SwapExtentsRequest& request, PartitionId partition_id) {

@@ -11,8 +11,6 @@ namespace quorumfs {
 // Errors: kInvalidArgument, kNameTooLong, kFileTooLarge, kTooLarge.
 Result<void> validate_mutation(const proto::MutationRequest& request, PartitionId partition_id,
                                uint32_t partition_count);
-Result<void> validate_leased_writes(const proto::CommitLeasedWritesRequest& request,
-                                    PartitionId partition_id);
 Result<void> validate_swap(const proto::SwapExtentsRequest& request, PartitionId partition_id);
 Result<void> validate_name(const std::string& name);
 Result<void> validate_file_lock(const proto::FileLock& lock);

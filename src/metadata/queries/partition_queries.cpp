@@ -13,12 +13,6 @@ namespace {
 
 // A page of extents may end with the time slice only once it is this long.
 constexpr int kMinExtentPageLength = 256;
-constexpr int kMaxLookupExtentCount = 16;
-
-bool has_lookup_extents(const proto::InodeAttributes& attributes) {
-  constexpr uint64_t kMaxFileBytes = 1 << 20;
-  return S_ISREG(attributes.mode()) && attributes.size() > 0 && attributes.size() <= kMaxFileBytes;
-}
 
 Result<InodeId> find_parent_id(const PartitionTables& tables, InodeId directory_id) {
   QFS_RETURN_IF_ERROR(validate_partition(directory_id, tables.partition_id));
@@ -30,6 +24,8 @@ Result<InodeId> find_parent_id(const PartitionTables& tables, InodeId directory_
 
 void add_local_attributes(const PartitionTables& tables, proto::DirectoryEntry& entry) {
   if (get_inode_partition(entry.inode_id()) != tables.partition_id) return;
+  // The client then requests the attributes, and that request waits for the lease's migration.
+  if (tables.write_leases.find_lease(entry.inode_id()) != nullptr) return;
   proto::InodeRecord buffer;
   if (const proto::InodeRecord* inode = tables.inodes.find_inode(entry.inode_id(), buffer)) {
     *entry.mutable_attributes() = export_attributes(*inode);
@@ -105,14 +101,6 @@ Result<proto::LookupResponse> look_up_entry(const PartitionTables& tables,
   }
   entry.set_name(request.name());
   add_local_attributes(tables, entry);
-  if (request.read_leases().includes_files() && has_lookup_extents(entry.attributes())) {
-    proto::InodeRecord buffer;
-    tables.extent_map.scan_range(*tables.inodes.find_inode(entry.inode_id(), buffer),
-                                 {0, entry.attributes().size()}, [&](const FileExtent& extent) {
-                                   extent.copy_to_proto(*response.add_extents());
-                                   return response.extents_size() < kMaxLookupExtentCount;
-                                 });
-  }
   return response;
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/lease_migration/settled_read.h"
+#include "metadata/lease_migration/lease_migrator.h"
 #include "metadata/operations/extended_attributes.h"
 #include "metadata/operations/reclamation_operations.h"
 #include "metadata/operations/request_validation.h"
@@ -51,47 +51,47 @@ Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
   for (const InodeId inode_id : request.inode_ids()) {
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(context.runtime, partition, inode_id,
                                                              InodeAccess::kRead, deadline));
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_lease_migration(partition, inode_id, deadline));
   }
   co_return get_attributes(partition.get_tables(), request);
 }
 
-Task<Result<proto::ReadExtentsResponse>> handle_read_extents(
-    ServiceContext& context, Partition& partition, const proto::ReadExtentsRequest& request,
-    Deadline deadline) {
+Task<Result<proto::ReadExtentsResponse>> handle_read_extents(ServiceContext& context,
+                                                             Replica& replica, Partition& partition,
+                                                             proto::ReadExtentsRequest request,
+                                                             Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   if (request.queries_size() == 1) {
-    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(
-        context.runtime, partition, request.queries(0).inode_id(), InodeAccess::kRead, deadline));
+    const InodeId inode_id = request.queries(0).inode_id();
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(context.runtime, partition, inode_id,
+                                                             InodeAccess::kRead, deadline));
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_lease_migration(partition, inode_id, deadline));
   }
   const PartitionTables& tables = partition.get_tables();
   QFS_CO_ASSIGN_OR_RETURN(proto::ReadExtentsResponse response,
                           read_extents(tables, request, TimeSlice(Runtime::get_current())));
   // The other queries of a batch must not wait, so the client repeats this one.
   for (proto::ExtentPage& page : *response.mutable_pages()) {
-    if (!are_contents_locked(tables.key_locks, page.attributes().inode_id(), InodeAccess::kRead))
+    const InodeId inode_id = page.attributes().inode_id();
+    if (!are_contents_locked(tables.key_locks, inode_id, InodeAccess::kRead) &&
+        tables.write_leases.find_lease(inode_id) == nullptr)
       continue;
     page.Clear();
-    *page.mutable_error() = make_error_record(
-        {ErrorCode::kConflict, "an unfinished transaction may truncate the file"});
+    *page.mutable_error() =
+        make_error_record({ErrorCode::kConflict, "an unfinished operation may change the file"});
   }
   co_return response;
-}
-
-Task<Result<proto::ReadDirectoryResponse>> read_unlocked_entries(
-    ServiceContext& context, Partition& partition, const proto::ReadDirectoryRequest& request,
-    Deadline deadline) {
-  QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_keys(
-      context.runtime, partition,
-      keys::make_entry_key(request.directory_id(), request.start_after_name()),
-      get_prefix_end(keys::make_entry_key(request.directory_id())), deadline));
-  co_return co_await read_page(partition, request, &read_directory);
 }
 
 Task<Result<proto::ReadDirectoryResponse>> handle_read_directory(
     ServiceContext& context, Replica& replica, Partition& partition,
     proto::ReadDirectoryRequest request, Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
-  co_return co_await run_settled_read<proto::ReadDirectoryResponse>(
-      context, replica, partition, std::move(request), deadline, &read_unlocked_entries);
+  QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_keys(
+      context.runtime, partition,
+      keys::make_entry_key(request.directory_id(), request.start_after_name()),
+      get_prefix_end(keys::make_entry_key(request.directory_id())), deadline));
+  co_return co_await read_page(partition, request, &read_directory);
 }
 
 Task<Result<proto::ScanInodesResponse>> handle_scan_inodes(ServiceContext& context,
@@ -196,7 +196,7 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
   register_handler(group_host, context, kScanInodes, &handle_scan_inodes);
   register_handler(group_host, context, kTestFileLock, &handle_test_file_lock);
   register_handler(group_host, context, kRenewLocks, &handle_renew_locks);
-  register_leased_read(group_host, context, kReadExtents, &handle_read_extents);
+  register_handler(group_host, context, kReadExtents, &handle_read_extents);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);
   register_query(group_host, kScanReferences, &scan_reverse_index);
@@ -205,10 +205,9 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
                  [&context](const PartitionTables& tables, const proto::Empty&) {
                    proto::PartitionStatistics statistics = tables.header.statistics();
                    statistics.set_unclaimed_file_count(tables.retained_files.get_unclaimed_count());
-                   const auto pinned_ids =
-                       tables.write_leases.list_pinned_segments(statistics.commit_watermark());
-                   statistics.mutable_pinned_segment_ids()->Add(pinned_ids.begin(),
-                                                                pinned_ids.end());
+                   statistics.set_commit_watermark(
+                       tables.write_leases.limit_watermark(statistics.commit_watermark()));
+                   statistics.set_unmigrated_file_count(tables.write_leases.get_leases().size());
                    if (PartitionLeader* leader = context.find_leader(tables.partition_id)) {
                      statistics.set_commit_rate(leader->get_spill_policy().get_commit_rate());
                    }

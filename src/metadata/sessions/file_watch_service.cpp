@@ -50,13 +50,6 @@ void register_file_watch_service(GroupHost& group_host, ServiceContext& context)
       kUpdateWatches, std::bind_front(&handle_update_watches, std::ref(context)));
 }
 
-bool is_commit_watched(const ServiceContext& context, PartitionId partition_id,
-                       const proto::MutationRequest& request) {
-  const FileWatchTable* table = find_table(context, partition_id);
-  return table != nullptr &&
-         !table->list_affected_watches(request.commit_write().inode_id(), request).empty();
-}
-
 Task<void> wait_for_watchers(const ServiceContext& context, PartitionId partition_id,
                              const proto::SessionHeader& mutation, Deadline deadline) {
   const FileWatchTable* table = find_table(context, partition_id);

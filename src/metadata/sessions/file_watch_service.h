@@ -9,10 +9,6 @@ namespace quorumfs {
 
 void register_file_watch_service(GroupHost& group_host, ServiceContext& context);
 
-// Returns whether the CommitWrite in `request` would be notified to a watcher.
-bool is_commit_watched(const ServiceContext& context, PartitionId partition_id,
-                       const proto::MutationRequest& request);
-
 // Waits until the watchers have acknowledged the change that `mutation` has made. It ends early
 // enough for a response to arrive before `deadline`.
 Task<void> wait_for_watchers(const ServiceContext& context, PartitionId partition_id,

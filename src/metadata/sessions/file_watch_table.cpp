@@ -17,7 +17,6 @@ proto::WatchedFileState read_file_state(const PartitionTables& tables, FileHandl
   if (const auto inode = find_readable_inode(tables, handle, buffer)) {
     state.set_version((*inode)->attributes().version());
     state.set_ctime_ns((*inode)->attributes().ctime_ns());
-    state.set_has_write_lease(tables.write_leases.find_lease(handle.inode_id) != nullptr);
   }
   return state;
 }

@@ -1,43 +1,26 @@
 // Grants read leases on what a read returns.
 #pragma once
 
-#include "metadata/lease_migration/settled_read.h"
 #include "metadata/sessions/read_lease_grantor.h"
 #include "metadata/sessions/read_lease_service.h"
 
 namespace quorumfs {
 
-// Selects the inodes of a response that the client may cache. The tables must not have changed
-// since the query, and must outlive it.
-class LeaseCandidateSelector {
- public:
-  LeaseCandidateSelector(const PartitionTables& tables, int64_t wall_time_ns)
-      : tables_(tables), wall_time_ns_(wall_time_ns) {}
-
-  std::vector<LeaseCandidate> list_candidates(const proto::LookupRequest& request,
-                                              const proto::LookupResponse& response) const;
-  std::vector<LeaseCandidate> list_candidates(const proto::GetAttributesRequest& request,
-                                              const proto::GetAttributesResponse& response) const;
-  std::vector<LeaseCandidate> list_candidates(const proto::ReadExtentsRequest& request,
-                                              const proto::ReadExtentsResponse& response) const;
-
- private:
-  bool is_leasable(const proto::ReadLeaseRequest& request,
-                   const proto::InodeAttributes& attributes) const;
-
-  const PartitionTables& tables_;
-  int64_t wall_time_ns_;
-};
+// These return the directories of a response that the client may cache. `tables` must not have
+// changed since the query.
+std::vector<LeaseCandidate> list_lease_candidates(const PartitionTables& tables,
+                                                  const proto::LookupRequest& request,
+                                                  const proto::LookupResponse& response);
+std::vector<LeaseCandidate> list_lease_candidates(const PartitionTables& tables,
+                                                  const proto::GetAttributesRequest& request,
+                                                  const proto::GetAttributesResponse& response);
 
 inline int count_requested_inodes(const proto::LookupRequest&) { return 1; }
 inline int count_requested_inodes(const proto::GetAttributesRequest& request) {
   return request.inode_ids_size();
 }
-inline int count_requested_inodes(const proto::ReadExtentsRequest& request) {
-  return request.queries_size();
-}
 
-// Like a read barrier followed by run_settled_read(). On the leader, it also answers
+// Like a read barrier followed by `run_query`. On the leader, it also answers
 // `request.read_leases()`.
 template <typename Response, typename Request, typename Query>
 Task<Result<Response>> run_leased_read(ServiceContext& context, Replica& replica,
@@ -49,8 +32,7 @@ Task<Result<Response>> run_leased_read(ServiceContext& context, Replica& replica
                                      : nullptr;
   };
   const auto list_candidates = [&](const Response& response) {
-    return LeaseCandidateSelector(partition.get_tables(), context.runtime.get_wall_time_ns())
-        .list_candidates(request, response);
+    return list_lease_candidates(partition.get_tables(), request, response);
   };
   const auto grant_leases = [&](ReadLeaseGrantor& grantor, Response& response) {
     if (auto status = grantor.grant_leases(request.read_leases(), list_candidates(response),
@@ -75,8 +57,7 @@ Task<Result<Response>> run_leased_read(ServiceContext& context, Replica& replica
   }
   if (!has_passed_barrier) QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
 
-  Result<Response> response = co_await run_settled_read<Response>(context, replica, partition,
-                                                                  request, deadline, run_query);
+  Result<Response> response = co_await run_query(context, partition, request, deadline);
   if (ReadLeaseGrantor* grantor = find_grantor(); grantor != nullptr && response) {
     grantor->record_barrier(start_time);
     grant_leases(*grantor, *response);

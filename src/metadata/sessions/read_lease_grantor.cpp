@@ -19,6 +19,7 @@ constexpr Duration kExpiryInterval = 1s;
 constexpr int64_t kExpiryBatchLength = 2048;
 // After it, a read is answered without a lease, before its client would ask another replica.
 constexpr Duration kMaxAdditionWait = 7ms;
+constexpr Duration kMaxBarrierAge = 10ms;
 constexpr Duration kProposalTimeout = 1s;
 constexpr Duration kRetryDelay = 10ms;
 
@@ -53,10 +54,6 @@ ReadLeaseGrantor::~ReadLeaseGrantor() {
   partition_.get_read_lease_queue().notify_all();
 }
 
-Duration ReadLeaseGrantor::get_lease_duration(bool is_directory) const {
-  return is_directory ? directory_lease_duration_ : kFileLeaseDuration;
-}
-
 double ReadLeaseGrantor::get_utilization() const {
   return std::max(static_cast<double>(get_table().get_inodes().size()) / kMaxInodeCount,
                   static_cast<double>(lease_count_) / kMaxLeaseCount);
@@ -67,7 +64,7 @@ bool ReadLeaseGrantor::may_grant(const LeaseCandidate& candidate) const {
   const auto backoff = backoff_end_times_.find(candidate.inode_id);
   return (inode == inodes_.end() || inode->second.state == LeasedInode::State::kGranting) &&
          (backoff == backoff_end_times_.end() || backoff->second <= runtime_.get_time()) &&
-         get_lease_duration(candidate.is_directory) > 0s && lease_count_ < kMaxLeaseCount;
+         directory_lease_duration_ > 0s && lease_count_ < kMaxLeaseCount;
 }
 
 bool ReadLeaseGrantor::is_grantable(const LeaseCandidate& candidate) const {
@@ -92,10 +89,7 @@ Task<bool> ReadLeaseGrantor::add_to_table(const std::vector<LeaseCandidate>& can
     }
     addition = next_addition_;
     if (!addition->inode_ids.insert(candidate.inode_id).second) continue;
-    proto::UpdateReadLeases& update = *addition->command.mutable_update_read_leases();
-    (candidate.is_directory ? update.mutable_added_directory_ids()
-                            : update.mutable_added_file_ids())
-        ->Add(candidate.inode_id);
+    addition->command.mutable_update_read_leases()->add_added_directory_ids(candidate.inode_id);
   }
   return wait_for_addition(std::move(addition), runtime_.get_time() + kMaxAdditionWait);
 }
@@ -125,7 +119,7 @@ bool ReadLeaseGrantor::are_current(const std::vector<LeaseCandidate>& candidates
   // A renewal this long after a barrier still ends before a successor removes an inode. It uses
   // half of the part of a lease that clients leave unused.
   const Duration max_barrier_age =
-      std::min(kFileLeaseDuration, directory_lease_duration_) / kLeaseMarginDivisor / 2;
+      std::min(kMaxBarrierAge, directory_lease_duration_ / kLeaseMarginDivisor / 2);
   return replica_.get_term() == term_ && runtime_.get_time() < barrier_time_ + max_barrier_age &&
          std::ranges::all_of(candidates, std::bind_front(&ReadLeaseGrantor::is_grantable, this));
 }
@@ -189,7 +183,9 @@ bool ReadLeaseGrantor::recall_leases(InodeId inode_id) {
   LeasedInode& inode = get_leased_inode(inode_id);
   if (inode.state == LeasedInode::State::kGranting) {
     inode.state = LeasedInode::State::kRecalling;
-    tasks_.spawn(wait_for_holders(inode_id, get_lease_duration(record->second)));
+    // The holders of a lease on a file are clients of an earlier version, which have stopped.
+    const bool is_directory = record->second;
+    tasks_.spawn(wait_for_holders(inode_id, is_directory ? directory_lease_duration_ : 0s));
   }
   return inode.state == LeasedInode::State::kRemoving;
 }

@@ -11,10 +11,9 @@
 
 namespace quorumfs {
 
-// An inode in the response to a read, whose state allows a lease.
+// A directory in the response to a read, whose state allows a lease.
 struct LeaseCandidate {
   InodeId inode_id = 0;
-  bool is_directory = false;
   // hash_entry_name() of the entry that the read looked up, or 0.
   uint64_t entry_hash = 0;
 };
@@ -72,7 +71,6 @@ class ReadLeaseGrantor {
   };
 
   const ReadLeaseTable& get_table() const { return partition_.get_tables().read_leases; }
-  Duration get_lease_duration(bool is_directory) const;
   // Returns the fraction of the memory limits that is in use.
   double get_utilization() const;
   bool may_grant(const LeaseCandidate& candidate) const;

@@ -33,7 +33,7 @@ void fence_earlier_epochs(proto::PartitionHeader& header, Epoch epoch) {
   statistics.set_commit_watermark(std::max(statistics.commit_watermark(), epoch));
 }
 
-// Errors: kConflict.
+// A file has a lease only if version 0.4.0 or 0.5.0 has granted it. Errors: kConflict.
 Result<void> check_not_leased(PartitionTables& tables, const Request& request) {
   const std::optional<FileHandle> handle = find_mutated_handle(request);
   if (!handle) return {};
@@ -66,15 +66,10 @@ std::string Partition::apply_command(std::string_view command, const ApplyContex
 
   has_unflushed_changes_ = true;
   tables.extents.set_log_index(context.log_index);
-  tables.write_leases.set_log_index(context.log_index);
-  const size_t contended_count = tables.write_leases.get_contended_inodes().size();
-  const size_t contended_read_count = tables.read_leases.get_contended_inodes().size();
+  const size_t contended_count = tables.read_leases.get_contended_inodes().size();
   std::string result = apply_partition_command(parsed);
-  if (tables.read_leases.get_contended_inodes().size() > contended_read_count) {
+  if (tables.read_leases.get_contended_inodes().size() > contended_count) {
     read_leases_changed_.notify_all();
-  }
-  if (tables.write_leases.get_contended_inodes().size() > contended_count) {
-    write_leases_changed_.notify_all();
   }
   tables.trim_caches();
   if (tables.get_statistics().garbage_range_count() > 0) has_garbage_.notify_all();
@@ -92,7 +87,6 @@ void Partition::handle_snapshot_installed() {
   segment_table_.handle_snapshot_installed();
   transaction_progressed_.notify_all();
   file_locks_changed_.notify_all();
-  write_leases_changed_.notify_all();
 }
 
 const proto::Transaction* Partition::find_continued_transaction(const Command& command) const {
@@ -113,10 +107,8 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kMutation:
       return apply_mutation(command);
     case Command::kCommitLeasedWrites:
-      ++applied_commit_count_;
-      if (command.commit_leased_writes().ends_lease()) write_leases_changed_.notify_all();
-      return encode_success(
-          commit_leased_writes(tables, command.commit_leased_writes(), command.time_ns()));
+      commit_leased_writes(tables, command.commit_leased_writes(), command.time_ns());
+      return encode_empty_success();
     case Command::kRevokeWriteLease:
       revoke_write_lease(tables, command.revoke_write_lease());
       return encode_empty_success();
@@ -124,7 +116,7 @@ std::string Partition::apply_partition_command(const Command& command) {
       tables.read_leases.update_inodes(command.update_read_leases());
       return encode_empty_success();
     case Command::kExpireSessions:
-      tables.write_leases.erase_final_sizes_below(command.expire_sessions().watermark());
+      tables.write_leases.erase_ended_leases();
       return encode_success(tables.sessions.expire_sessions(command.expire_sessions()));
     case Command::kDeleteRetainedBeforeNs:
       delete_files_retained_before(tables, command.delete_retained_before_ns());
@@ -148,13 +140,11 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kRaiseCommitWatermark:
       tables.get_statistics().set_commit_watermark(
           std::max(get_commit_watermark(), command.raise_commit_watermark()));
-      tables.write_leases.mark_leases_below(get_commit_watermark());
       return encode_success(tables.get_statistics());
     case Command::kFenceEpoch:
       fence_earlier_epochs(tables.header, command.fence_epoch());
       segment_table_.raise_epoch(command.fence_epoch());
       if (command.discards_write_leases()) tables.write_leases.erase_all_records();
-      tables.write_leases.mark_leases_below(command.fence_epoch());
       if (command.is_complete_fence()) {
         tables.file_locks.release_all_locks(tables.inodes);
         tables.header.set_generation_floor(uint64_t{command.fence_epoch()} << 24);
@@ -257,12 +247,7 @@ Result<proto::MutationResponse> Partition::apply_inode_mutation(const Request& r
     case Request::kCommitWrite: {
       ++applied_commit_count_;
       auto response = commit_write(tables, request.commit_write(), time_ns);
-      const InodeId inode_id = request.commit_write().inode_id();
-      if (response && grant_write_lease(tables, request, inode_id)) {
-        *response->mutable_attributes() =
-            export_attributes(*tables.inodes.find_inode_for_update(inode_id));
-        response->mutable_attributes()->set_write_lease_id(request.requested_lease().lease_id());
-      }
+      if (response) replay_lease_grant(tables, request, request.commit_write().inode_id());
       return response;
     }
     case Request::kSetAttributes:

@@ -50,8 +50,6 @@ class Partition final : public StateMachine {
   FileLockWaiters& get_file_lock_queue() { return file_locks_changed_; }
   // Notified while dead extents await removal.
   WaitQueue& get_garbage_queue() { return has_garbage_; }
-  // Notified when a write lease may have ended or become contended.
-  WaitQueue& get_write_lease_queue() { return write_leases_changed_; }
   // Notified when an inode's read leases have become contended, or are about to be removed.
   WaitQueue& get_read_lease_queue() { return read_leases_changed_; }
 
@@ -80,7 +78,6 @@ class Partition final : public StateMachine {
   WaitQueue transaction_progressed_;
   FileLockWaiters file_locks_changed_;
   WaitQueue has_garbage_;
-  WaitQueue write_leases_changed_;
   WaitQueue read_leases_changed_;
 };
 

@@ -79,9 +79,7 @@ Result<void> prepare_step(PartitionTables& tables, const proto::MutationRequest&
   if (step.kind() == Step::NEW_INODE) {
     step.set_inode_id(tables.inodes.create_inode(step.attributes()).attributes().inode_id());
     step.mutable_attributes()->set_inode_id(step.inode_id());
-    if (grant_write_lease(tables, request, step.inode_id())) {
-      step.mutable_attributes()->set_write_lease_id(request.requested_lease().lease_id());
-    }
+    replay_lease_grant(tables, request, step.inode_id());
     return {};
   }
   if (tables.key_locks.find_lock(get_step_key(step)) != nullptr) return make_conflict_error(step);

@@ -15,8 +15,7 @@ struct GroupCallContext {
   Duration get_retry_delay(Duration previous_delay) const {
     constexpr Duration kMinRetryDelay = 1ms;
     constexpr Duration kMaxRetryDelay = 100ms;
-    return std::clamp(4 * previous_delay, kMinRetryDelay,
-                      options.is_retry_budget_enabled ? kMaxRetryDelay : kMinRetryDelay);
+    return std::clamp(4 * previous_delay, kMinRetryDelay, kMaxRetryDelay);
   }
 
   // Returns how long an attempt may be unanswered before another member is asked.

@@ -13,14 +13,11 @@ namespace quorumfs {
 struct GroupClientOptions {
   // Off: another member is asked only after an attempt has failed or `attempt_timeout` has passed.
   bool is_hedging_enabled = true;
-  // Off: retries have no backoff.
-  bool is_retry_budget_enabled = true;
   Duration attempt_timeout = 400ms;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
     visit("metadata_hedging", is_hedging_enabled);
-    visit("metadata_retry_budget", is_retry_budget_enabled);
     visit("metadata_attempt_timeout_ms", attempt_timeout);
   }
 };

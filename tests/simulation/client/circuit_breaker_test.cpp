@@ -8,8 +8,7 @@ namespace {
 class CircuitBreakerTest : public ClientFixture {
  protected:
   CircuitBreakerTest() {
-    // A leased append has no commit.
-    first = cluster.connect_client("first", {.use_write_leases = false});
+    first = cluster.connect_client("first");
     simulator.run_for(5s);
     const std::vector<int> leader_indexes = cluster.get_leader_indexes();
     for (int index = 0; slow_indexes.size() <= kVoterCount / 2; ++index) {
@@ -55,7 +54,7 @@ TEST_F(CircuitBreakerTest, AbortsOfARunningCommitAddNoLogEntries) {
 using OutageRecoveryTest = ClientFixture;
 
 TEST_F(OutageRecoveryTest, WriteJustAfterANetworkOutageSucceeds) {
-  first = cluster.connect_client("first", {.use_write_leases = false});
+  first = cluster.connect_client("first");
   int refusal_count = 0;
   for (const Duration outage_duration : {2500ms, 3300ms, 4200ms, 8000ms, 9000ms}) {
     ASSERT_TRUE(is_ok(append_text(*first, "a")));

@@ -22,17 +22,11 @@ class ClientFixture : public testing::Test {
             .partition_count = 2};
   }
 
-  // CMakeLists.txt runs each test with and without this variable.
-  static ClientOptions select_write_leases(ClientOptions options) {
-    if (std::getenv("QUORUMFS_TEST_WRITE_LEASES") != nullptr) options.use_write_leases = true;
-    return options;
-  }
-
   explicit ClientFixture(SimulatedCluster::Options options = get_default_options(),
                          const ClientOptions& client_options = {})
       : cluster(simulator, std::move(options)),
-        first(cluster.connect_client("first", select_write_leases(client_options))),
-        second(cluster.connect_client("second", select_write_leases(client_options))),
+        first(cluster.connect_client("first", client_options)),
+        second(cluster.connect_client("second", client_options)),
         file(create_file("file")) {}
 
   // Runs an operation of `client`, and sets `elapsed` to its duration.
@@ -46,10 +40,7 @@ class ClientFixture : public testing::Test {
   }
 
   FileHandle create_file(const std::string& name, CreateMode mode = CreateMode::kExclusive) {
-    const FileHandle handle =
-        get_value(run(*second, second->create_file(kRootInodeId, name, mode))).handle;
-    second->close_file(handle);
-    return handle;
+    return get_value(run(*second, second->create_file(kRootInodeId, name, mode))).handle;
   }
 
   // Returns a new file that is not in the partition of `file`.

@@ -4,10 +4,9 @@
 namespace quorumfs {
 namespace {
 
-// The parameter is `use_write_leases`.
-class LeaderRouteTest : public ClientFixture, public testing::WithParamInterface<bool> {
+class LeaderRouteTest : public ClientFixture {
  protected:
-  LeaderRouteTest() : ClientFixture(get_default_options(), {.use_write_leases = GetParam()}) {
+  LeaderRouteTest() {
     simulator.run_for(5s);
     for (int i = 0; i < 3; ++i) get_value(append_text(*first, "a"));
     for (const int index : cluster.get_leader_indexes()) {
@@ -24,9 +23,7 @@ class LeaderRouteTest : public ClientFixture, public testing::WithParamInterface
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Leases, LeaderRouteTest, testing::Bool());
-
-TEST_P(LeaderRouteTest, ClientWritesThroughAFollowerUntilTheLeaderIsReachable) {
+TEST_F(LeaderRouteTest, ClientWritesThroughAFollowerUntilTheLeaderIsReachable) {
   ASSERT_TRUE(is_ok(append_text(*first, "b")));
   EXPECT_EQ(read_text(*first), "aaab");
   for (int i = 0; i < 20; ++i) {
@@ -45,7 +42,7 @@ TEST_P(LeaderRouteTest, ClientWritesThroughAFollowerUntilTheLeaderIsReachable) {
   EXPECT_EQ(count_route_probes(), probe_count);
 }
 
-TEST_P(LeaderRouteTest, PausedRelayDoesNotDeliverTheMutationOfADeadClient) {
+TEST_F(LeaderRouteTest, PausedRelayDoesNotDeliverTheMutationOfADeadClient) {
   for (int i = 0; i < 2; ++i) ASSERT_TRUE(is_ok(overwrite_text("b")));
   SimulatedHost* relay_host = nullptr;
   for (int index = 0; index < kMetadataNodeCount; ++index) {

@@ -35,17 +35,6 @@ TEST_F(ClientNamespaceTest, PathsResolveAsInPosix) {
   EXPECT_TRUE(is_error(run(*first, create_directories(*first, "file")), ErrorCode::kNotDirectory));
 }
 
-TEST_F(ClientNamespaceTest, LeasedPathResolvesWithoutRequestsUntilTheLeaseEnds) {
-  first = cluster.connect_client("first", select_write_leases({.use_file_read_leases = true}));
-  ASSERT_TRUE(is_ok(resolve(*first, "a/b/c")));
-  ASSERT_TRUE(is_ok(resolve(*first, "a/b/c")));
-  ASSERT_TRUE(is_ok(resolve(*first, "a/b/c")));
-  EXPECT_EQ(elapsed, 0s);
-  simulator.run_for(1s);
-  ASSERT_TRUE(is_ok(resolve(*first, "a/b/c")));
-  EXPECT_GT(elapsed, 0s);
-}
-
 TEST_F(ClientNamespaceTest, OwnChangesReplaceLeasedDirectories) {
   ASSERT_TRUE(is_ok(resolve(*second, "a/b/c")));
   ASSERT_TRUE(is_ok(run(*second, second->set_attributes(directory, {.mode = 0700}))));

@@ -140,7 +140,7 @@ class ReadLeaseFaultsTest : public testing::TestWithParam<uint64_t> {
                            {.node_count = kVoterCount + kShardCount,
                             .metadata_node_count = kVoterCount,
                             .partition_count = 2}};
-  std::unique_ptr<Client> writer = cluster.connect_client("writer", {.use_file_read_leases = true});
+  std::unique_ptr<Client> writer = cluster.connect_client("writer");
   // Consecutive directories are in different partitions.
   std::vector<Counter> counters{{"file0", Counter::Change::kOverwrite},
                                 {"file1", Counter::Change::kChangeOwner},
@@ -158,8 +158,7 @@ TEST_P(ReadLeaseFaultsTest, NoReadIsStaleAndNoChangeFails) {
   std::vector<std::unique_ptr<Client>> readers;
   std::deque<TaskScope> reads;
   for (int index = 0; index < kReaderCount; ++index) {
-    readers.push_back(
-        cluster.connect_client(get_reader_host(index).get_name(), {.use_file_read_leases = true}));
+    readers.push_back(cluster.connect_client(get_reader_host(index).get_name()));
     reads.emplace_back(get_reader_host(index));
     for (Counter& counter : counters) reads.back().spawn(poll_counter(*readers.back(), counter));
   }

@@ -13,9 +13,9 @@ constexpr PartitionId kRootPartitionId = get_inode_partition(kRootInodeId);
 // `first` reads, and `second` changes.
 class ReadLeaseTest : public ClientFixture {
  protected:
-  ReadLeaseTest() : ClientFixture(get_default_options(), {.use_file_read_leases = true}) {
-    get_value(append_text(*second, "old"));
-    // The file ages, and the nodes balance their leaderships.
+  ReadLeaseTest() {
+    directory = create_local_directory("leased");
+    // The nodes balance their leaderships.
     simulator.run_for(3s);
     locate_leader(*first, kRootInodeId);
   }
@@ -29,13 +29,6 @@ class ReadLeaseTest : public ClientFixture {
     return run(client, resolve_path(client, path));
   }
 
-  void acquire_file_lease(Client& client) {
-    get_value(resolve(client, "file"));
-    const std::string text = read_text(client);
-    ASSERT_EQ(read_text(client), text);
-    ASSERT_EQ(elapsed, 0s);
-  }
-
   double count_read_requests() {
     double count = 0;
     for (const char* method : {"lookup", "get_attributes", "read_extents"}) {
@@ -44,24 +37,36 @@ class ReadLeaseTest : public ClientFixture {
     return count;
   }
 
-  // Returns the paths of new files that are old enough for leases.
-  std::vector<std::string> create_idle_files(int file_count) {
-    std::vector<std::string> names;
-    for (int i = 0; i < file_count; ++i) {
-      const std::string& name = names.emplace_back(fmt::format("idle{}", i));
-      get_value(run(*second, second->write_file(create_file(name), 0, Buffer::copy_from(name))));
+  // Returns a subdirectory of the root that is in the root's partition.
+  FileHandle create_local_directory(const std::string& name) {
+    while (true) {
+      const FileHandle handle =
+          get_value(run(*second, second->create_directory(kRootInodeId, name))).handle;
+      if (get_inode_partition(handle.inode_id) == kRootPartitionId) return handle;
+      get_value(run(*second, second->remove_directory(kRootInodeId, name)));
     }
-    simulator.run_for(3s);
+  }
+
+  std::vector<std::string> create_local_directories(int directory_count) {
+    std::vector<std::string> names;
+    for (int i = 0; i < directory_count; ++i)
+      create_local_directory(names.emplace_back(fmt::format("idle{}", i)));
     return names;
   }
 
-  void verify_files(const std::vector<std::string>& names) {
-    for (const std::string& name : names) {
-      const FileHandle handle = get_value(resolve(*first, name)).handle;
-      EXPECT_EQ(get_value(run(*first, first->get_attributes(handle))).size, name.size());
-      EXPECT_EQ(get_value(run(*first, first->read_file(handle, 0, 100))).get_view(), name);
-    }
+  void resolve_paths(const std::vector<std::string>& paths) {
+    for (const std::string& path : paths) get_value(resolve(*first, path));
   }
+
+  void acquire_lease(const std::string& path = "leased") {
+    resolve_paths({path, path, path});
+    const double initial_count = count_read_requests();
+    resolve_paths({path});
+    ASSERT_EQ(count_read_requests(), initial_count);
+  }
+
+  uint32_t read_owner() { return get_value(run(*first, first->get_attributes(directory))).uid; }
+  void change_owner() { get_value(run(*second, second->set_attributes(directory, {.uid = 1}))); }
 
   std::shared_ptr<Replica> get_root_replica(int index) {
     return cluster.find_node(index)->find_group_host()->find_replica(kRootPartitionId);
@@ -90,145 +95,80 @@ class ReadLeaseTest : public ClientFixture {
                               const std::string& new_name) {
     return run(client, client.rename_entry(kRootInodeId, old_name, kRootInodeId, new_name));
   }
+
+  const Duration lease_duration = MetadataOptions().directory_lease;
+  FileHandle directory;
 };
 
-TEST_F(ReadLeaseTest, OneRequestRenewsAllExpiredLeasesOfAPartition) {
-  const std::vector<std::string> names = create_idle_files(100);
+TEST_F(ReadLeaseTest, LeasedPathResolvesWithoutRequestsUntilTheLeaseEnds) {
+  acquire_lease();
+  simulator.run_for(lease_duration);
   const double initial_count = count_read_requests();
-  verify_files(names);
-  EXPECT_EQ(count_read_requests() - initial_count, 100);
-  simulator.run_for(10s);
-  verify_files(names);
-  EXPECT_EQ(count_read_requests() - initial_count, 101);
+  resolve_paths({"leased"});
+  EXPECT_GT(count_read_requests(), initial_count);
 }
 
 TEST_F(ReadLeaseTest, RenewalReportsTheChangesSinceTheExpiry) {
-  const std::vector<std::string> names = create_idle_files(1);
-  verify_files(names);
-  acquire_file_lease(*first);
-  simulator.run_for(kFileLeaseDuration);
+  const std::vector<std::string> names = create_local_directories(1);
+  resolve_paths(names);
+  acquire_lease();
+  simulator.run_for(lease_duration);
   simulator.get_host("first").set_paused(true);
-  get_value(append_text(*second, "+new"));
+  change_owner();
   EXPECT_LT(elapsed, kUndelayedDuration);
   simulator.get_host("first").set_paused(false);
-  verify_files(names);
-  EXPECT_EQ(read_text(*first), "old+new");
+  resolve_paths(names);
+  EXPECT_EQ(read_owner(), 1);
 }
 
-TEST_F(ReadLeaseTest, EveryChangeRecallsTheLeasesOfOtherClientsAndOfItsOwn) {
-  const auto apply_change = [&](auto change) {
-    simulator.run_for(3s);
-    acquire_file_lease(*first);
-    acquire_file_lease(*second);
-    const int64_t old_ctime_ns = get_value(resolve(*first, "file")).ctime_ns;
-    get_value(run(*second, std::move(change)));
-    EXPECT_LT(elapsed, kUndelayedDuration);
-    for (Client* client : {first.get(), second.get()}) {
-      const FileAttributes attributes = get_value(resolve(*client, "file"));
-      EXPECT_GT(attributes.ctime_ns, old_ctime_ns);
-      file = attributes.handle;
-    }
-  };
-  const InodeId remote_directory_id = [&] {
-    for (int i = 0;; ++i) {
-      const auto directory =
-          run(*second, second->create_directory(kRootInodeId, std::to_string(i)));
-      const InodeId directory_id = get_value(directory).handle.inode_id;
-      if (get_inode_partition(directory_id) != kRootPartitionId) return directory_id;
-    }
-  }();
-  apply_change(second->write_file(file, 0, Buffer::copy_from("n")));
-  apply_change(second->set_attributes(file, {.size = 2}));
-  apply_change(second->allocate_range(file, 0, 10, {}));
-  apply_change(second->set_extended_attribute(file, "user.a", "b"));
-  apply_change(second->create_hard_link(file.inode_id, remote_directory_id, "link"));
-  apply_change(second->rename_entry(remote_directory_id, "link", kRootInodeId, "link"));
-  // No client has looked this name up, so the leader learns of the conflict from the log.
-  apply_change(second->remove_file(kRootInodeId, "link"));
-  apply_change(second->create_file(kRootInodeId, "file", CreateMode::kTruncate));
-  apply_change(second->create_file(kRootInodeId, "file", CreateMode::kRecreate));
-  create_file("replacement");
-  apply_change(second->rename_entry(kRootInodeId, "replacement", kRootInodeId, "file"));
-  EXPECT_EQ(cluster.sum_metric("metadata_read_lease_timeouts_total"), 0);
-}
-
-TEST_F(ReadLeaseTest, RetainedGenerationInTheSameBatchIsNotCachedAsTheCurrentOne) {
-  const FileClaim old_file = first->claim_file(file);
-  file = create_file("file", CreateMode::kRecreate);
-  get_value(append_text(*second, "new"));
-  second->close_file(file);
-  simulator.run_for(3s);
-  std::vector<Task<Result<Buffer>>> reads;
-  for (const FileHandle handle : {*old_file, file}) reads.push_back(first->read_file(handle, 0, 9));
-  const auto results = run(*first, run_all(std::move(reads)));
-  EXPECT_EQ(get_value(results[0]).get_view(), "old");
-  EXPECT_EQ(get_value(results[1]).get_view(), "new");
-
-  EXPECT_EQ(read_text(*first), "new");
-  EXPECT_EQ(elapsed, 0s);
-  EXPECT_EQ(get_value(run(*first, first->read_file(*old_file, 0, 9))).get_view(), "old");
-}
-
-TEST_F(ReadLeaseTest, CutOffReaderDelaysAWriteByOneLeaseAndThenReturnsNothing) {
-  acquire_file_lease(*first);
+TEST_F(ReadLeaseTest, CutOffReaderDelaysAChangeByOneLeaseAndThenReturnsNothing) {
+  acquire_lease();
   simulator.isolate_host("first");
-  get_value(append_text(*second, "+new"));
-  EXPECT_LT(elapsed, kFileLeaseDuration + kUndelayedDuration);
-  EXPECT_TRUE(is_error(run(*first, first->read_file(file, 0, 100)), ErrorCode::kUnavailable));
+  change_owner();
+  EXPECT_LT(elapsed, lease_duration + kUndelayedDuration);
+  EXPECT_TRUE(is_error(run(*first, first->get_attributes(directory)), ErrorCode::kUnavailable));
 }
 
 TEST_F(ReadLeaseTest, LeaseCountsFromBeforeAPauseThatDelaysItsGrant) {
-  acquire_file_lease(*first);
-  simulator.run_for(kFileLeaseDuration);
+  acquire_lease();
+  simulator.run_for(lease_duration);
   std::optional<Result<FileAttributes>> attributes;
   TaskScope scope(first->get_runtime());
-  scope.spawn(detail::store_result(first->get_attributes(file), attributes));
+  scope.spawn(detail::store_result(first->get_attributes(directory), attributes));
   simulator.run_for(10us);
   simulator.get_host("first").set_paused(true);
   simulator.run_for(kUndelayedDuration);
   // The next leader does not know the holder, and sends it no recall.
   cluster.get_host(find_root_leader()).set_paused(true);
-  get_value(append_text(*second, "+new"));
+  change_owner();
   simulator.get_host("first").set_paused(false);
   ASSERT_TRUE(simulator.run_until([&] { return attributes.has_value(); }, kUndelayedDuration));
-  ASSERT_EQ(get_value(*attributes).size, 3);
-  EXPECT_EQ(read_text(*first), "old+new");
+  ASSERT_EQ(get_value(*attributes).uid, 0);
+  EXPECT_EQ(read_owner(), 1);
 }
 
-TEST_F(ReadLeaseTest, PausedReaderFailsNoneOfManyConcurrentWrites) {
-  acquire_file_lease(*first);
-  simulator.get_host("first").set_paused(true);
-  std::vector<Task<Result<WriteResult>>> writes;
-  while (writes.size() < 200) {
-    writes.push_back(second->write_file(file, kAppendOffset, Buffer::copy_from("x")));
-  }
-  for (const auto& result : run(*second, run_all(std::move(writes)))) EXPECT_TRUE(is_ok(result));
-  simulator.get_host("first").set_paused(false);
-  EXPECT_EQ(read_text(*first), "old" + std::string(200, 'x'));
-}
-
-TEST_F(ReadLeaseTest, PausedReaderDelaysTheRemovalOfManyFilesOnce) {
-  const std::vector<std::string> names = create_idle_files(20);
-  verify_files(names);
+TEST_F(ReadLeaseTest, PausedReaderDelaysTheRemovalOfManyDirectoriesOnce) {
+  const std::vector<std::string> names = create_local_directories(20);
+  resolve_paths(names);
   simulator.get_host("first").set_paused(true);
   for (const std::string& name : names) {
-    get_value(run(*second, second->remove_file(kRootInodeId, name)));
+    get_value(run(*second, second->remove_directory(kRootInodeId, name)));
     EXPECT_EQ(elapsed > kUndelayedDuration, name == names.front()) << name;
   }
 }
 
-TEST_F(ReadLeaseTest, ClientThatHasShutDownDelaysNoWrite) {
-  acquire_file_lease(*first);
+TEST_F(ReadLeaseTest, ClientThatHasShutDownDelaysNoChange) {
+  acquire_lease();
   ASSERT_TRUE(run(*first, first->shut_down(simulator.get_time() + 1s)));
   first.reset();
-  get_value(append_text(*second, "+new"));
+  change_owner();
   EXPECT_LT(elapsed, kUndelayedDuration);
 }
 
-TEST_F(ReadLeaseTest, NewLeaderDelaysOnlyWritesToLeasedFiles) {
+TEST_F(ReadLeaseTest, NewLeaderDelaysOnlyChangesOfLeasedDirectories) {
   const FileHandle unread_file = create_file("unread");
   simulator.run_for(3s);
-  acquire_file_lease(*first);
+  acquire_lease();
   const int leader_index = find_root_leader();
   ASSERT_TRUE(simulator.run_task(
       cluster.get_host(leader_index),
@@ -236,27 +176,26 @@ TEST_F(ReadLeaseTest, NewLeaderDelaysOnlyWritesToLeasedFiles) {
   get_value(run(*second, second->write_file(unread_file, 0, Buffer::copy_from("x"))));
   EXPECT_LT(elapsed, kUndelayedDuration);
   const int new_leader_index = find_root_leader();
-  get_value(append_text(*second, "+new"));
+  change_owner();
   // The new leader may pass the partition on, to balance its leaderships.
-  EXPECT_LT(elapsed,
-            kFileLeaseDuration +
-                (find_root_leader() == new_leader_index ? kUndelayedDuration : kFileLeaseDuration));
-  EXPECT_EQ(read_text(*first), "old+new");
+  EXPECT_LT(elapsed, lease_duration + (find_root_leader() == new_leader_index ? kUndelayedDuration
+                                                                              : lease_duration));
+  EXPECT_EQ(read_owner(), 1);
 }
 
 TEST_F(ReadLeaseTest, SessionWithANewLeaderDropsTheOldLeases) {
-  const std::vector<std::string> names = create_idle_files(1);
-  acquire_file_lease(*first);
+  const std::vector<std::string> names = create_local_directories(1);
+  acquire_lease();
   cluster.crash_node(find_root_leader());
-  get_value(append_text(*second, "+new"));
+  change_owner();
   // The first request may be answered by a follower.
-  for (int i = 0; i < 2; ++i) verify_files(names);
-  EXPECT_EQ(read_text(*first), "old+new");
+  for (int i = 0; i < 2; ++i) resolve_paths(names);
+  EXPECT_EQ(read_owner(), 1);
 }
 
 TEST_F(ReadLeaseTest, DeposedLeaderRenewsNoLease) {
   const FileHandle busy_file = create_file("busy");
-  acquire_file_lease(*first);
+  acquire_lease();
   // A busy group elects a successor before its leader steps down.
   for (const TimePoint end_time = simulator.get_time() + 1s; simulator.get_time() < end_time;) {
     get_value(run(*second, second->set_attributes(busy_file, {.uid = 1})));
@@ -265,117 +204,79 @@ TEST_F(ReadLeaseTest, DeposedLeaderRenewsNoLease) {
   block_requests_to_metadata(leader_name);
   block_responses_from_metadata(leader_name);
   simulator.block_link("second", leader_name);
-  std::optional<Result<FileAttributes>> truncation;
+  std::optional<Result<FileAttributes>> owner_change;
   TaskScope scope(second->get_runtime());
-  scope.spawn(detail::store_result(second->set_attributes(file, {.size = 1}), truncation));
-  simulator.run_for(kFileLeaseDuration);
-  read_text(*first);
-  ASSERT_TRUE(simulator.run_until([&] { return truncation.has_value(); }, kFileLeaseDuration));
-  EXPECT_EQ(read_text(*first), "o");
+  scope.spawn(detail::store_result(second->set_attributes(directory, {.uid = 1}), owner_change));
+  simulator.run_for(lease_duration);
+  read_owner();
+  ASSERT_TRUE(simulator.run_until([&] { return owner_change.has_value(); }, lease_duration));
+  EXPECT_EQ(read_owner(), 1);
 }
 
 TEST_F(ReadLeaseTest, GrantThatArrivesTogetherWithItsRecallIsNotUsed) {
-  acquire_file_lease(*first);
-  simulator.run_for(kFileLeaseDuration);
+  acquire_lease();
+  simulator.run_for(lease_duration);
   std::optional<Result<FileAttributes>> attributes;
   TaskScope reader_scope(first->get_runtime());
-  reader_scope.spawn(detail::store_result(first->get_attributes(file), attributes));
+  reader_scope.spawn(detail::store_result(first->get_attributes(directory), attributes));
   simulator.run_for(10us);
   simulator.get_host("first").set_paused(true);
   simulator.run_for(5ms);
-  std::optional<Result<FileAttributes>> truncation;
+  std::optional<Result<FileAttributes>> owner_change;
   TaskScope writer_scope(second->get_runtime());
-  writer_scope.spawn(detail::store_result(second->set_attributes(file, {.size = 1}), truncation));
+  writer_scope.spawn(
+      detail::store_result(second->set_attributes(directory, {.uid = 1}), owner_change));
   simulator.run_for(5ms);
   simulator.get_host("first").set_paused(false);
-  ASSERT_TRUE(simulator.run_until([&] { return truncation.has_value(); }, kUndelayedDuration));
-  EXPECT_EQ(get_value(run(*first, first->get_attributes(file))).size, 1);
+  ASSERT_TRUE(simulator.run_until([&] { return owner_change.has_value(); }, kUndelayedDuration));
+  EXPECT_EQ(read_owner(), 1);
 }
 
 TEST_F(ReadLeaseTest, CancelledChangeIsSettledBeforeItsClientReadsALeasedFile) {
-  acquire_file_lease(*first);
+  acquire_lease();
   block_requests_to_metadata("first");
-  std::optional<Result<FileAttributes>> truncation;
+  std::optional<Result<FileAttributes>> owner_change;
   TaskScope scope(first->get_runtime());
-  scope.spawn(detail::store_result(first->set_attributes(file, {.size = 1}), truncation));
+  scope.spawn(detail::store_result(first->set_attributes(directory, {.uid = 1}), owner_change));
   simulator.run_for(1ms);
   scope.cancel_all();
-  EXPECT_TRUE(is_error(run(*first, first->read_file(file, 0, 100)), ErrorCode::kUnavailable));
-}
-
-TEST_F(ReadLeaseTest, FileWithAnIdleWriteLeaseGetsNoReadLease) {
-  const std::unique_ptr<Client> writer =
-      cluster.connect_client("writer", {.use_write_leases = true});
-  for (int i = 0; i < 3; ++i) get_value(append_text(*writer, "x"));
-  simulator.run_for(kReadLeaseBackoff + 200ms);
-  get_value(run(*first, first->read_file(file, 0, 1)));
-  get_value(append_text(*writer, "y"));
-  EXPECT_EQ(read_text(*first), "oldxxxy");
+  EXPECT_TRUE(is_error(run(*first, first->get_attributes(directory)), ErrorCode::kUnavailable));
 }
 
 TEST_F(ReadLeaseTest, SlowLogDelaysTheLeaseButNotTheRead) {
   set_log_delay(40ms);
-  get_value(resolve(*first, "file"));
+  get_value(resolve(*first, "leased"));
   EXPECT_LT(elapsed, 15ms);
   simulator.run_for(100ms);
-  acquire_file_lease(*first);
+  EXPECT_EQ(count_leased_inodes(), 1);
+  acquire_lease();
 }
 
 TEST_F(ReadLeaseTest, OneLateResponseDoesNotKeepAClientFromTheLeader) {
   simulator.block_link(cluster.get_host(find_root_leader()).get_name(), "first");
-  get_value(resolve(*first, "file"));
+  get_value(resolve(*first, "leased"));
   simulator.unblock_all_links();
   simulator.run_for(500ms);
-  acquire_file_lease(*first);
+  acquire_lease();
 }
 
-TEST_F(ReadLeaseTest, FileThatIsBeingWrittenGetsNoLease) {
-  for (int i = 0; i < 20; ++i) {
-    get_value(append_text(*second, "x"));
-    EXPECT_EQ(read_text(*first).size(), 4 + i);
-    simulator.run_for(kReadLeaseBackoff / 4);
-  }
+TEST_F(ReadLeaseTest, FileGetsNoLease) {
+  resolve_paths({"file", "file"});
+  read_text(*first);
   EXPECT_EQ(cluster.sum_metric("metadata_read_lease_grants_total"), 0);
 }
 
-TEST_F(ReadLeaseTest, LookupsWithoutReadsStopTakingLeases) {
-  for (const std::string& name : create_idle_files(100)) get_value(resolve(*first, name));
-  EXPECT_EQ(count_leased_inodes(), 64);
-}
-
 TEST_F(ReadLeaseTest, LeaderForgetsAnInodeWithoutNewGrants) {
-  acquire_file_lease(*first);
+  acquire_lease();
   ASSERT_EQ(count_leased_inodes(), 1);
   simulator.run_for(5min + 2s);
   EXPECT_EQ(count_leased_inodes(), 0);
 }
 
-TEST_F(ReadLeaseTest, OverlappingReadsOfASparseFileCombineTheirCachedExtents) {
-  std::string contents = "old";
-  std::mt19937_64& generator = simulator.get_random_engine();
-  for (char value = 'a'; value <= 'z'; ++value) {
-    const size_t offset = generator() % 1000;
-    const std::string data(1 + generator() % 40, value);
-    get_value(run(*second, second->write_file(file, offset, Buffer::copy_from(data))));
-    contents.resize(std::max(contents.size(), offset + data.size()));
-    contents.replace(offset, data.size(), data);
-  }
-  simulator.run_for(3s);
-  const double initial_count = count_read_requests();
-  for (int i = 0; i < 1000; ++i) {
-    const size_t offset = generator() % contents.size();
-    const size_t length = generator() % 100;
-    ASSERT_EQ(get_value(run(*first, first->read_file(file, offset, length))).get_view(),
-              contents.substr(offset, length));
-  }
-  EXPECT_LT(count_read_requests() - initial_count, 100);
-}
-
 TEST_F(ReadLeaseTest, DirectoryChangesRecallTheLeasesOfAClientThatWalksTheTree) {
-  const FileHandle directory = get_value(run(*second, create_directories(*second, "a/b"))).handle;
+  directory = get_value(run(*second, create_directories(*second, "a/b"))).handle;
   const auto apply_change = [&](const std::string& path, auto change) {
-    for (int i = 0; i < 3; ++i) get_value(resolve(*first, path));
-    EXPECT_EQ(elapsed, 0s);
+    acquire_lease(path);
     get_value(run(*second, std::move(change)));
     EXPECT_LT(elapsed, kUndelayedDuration);
   };
@@ -398,8 +299,7 @@ TEST_F(ReadLeaseTest, MoveOfADirectoryIsNotAbortedByLeasesThatAreGrantedDuringIt
   }
   const auto poll_directories = [&]() -> Task<void> {
     while (true) {
-      for (const FileHandle directory : directories)
-        get_value(co_await first->get_attributes(directory));
+      for (const FileHandle handle : directories) get_value(co_await first->get_attributes(handle));
       co_await first->get_runtime().sleep_for(1ms);
     }
   };
@@ -421,7 +321,7 @@ TEST_F(ReadLeaseTest, RemovalOfADirectoryMeetsItsDeadlineBesideAPausedReader) {
 }
 
 TEST_F(ReadLeaseTest, OnlyTheFirstRenameWaitsUntilAKernelHasDroppedItsEntry) {
-  const FileHandle directory = get_value(run(*second, create_directories(*second, "a"))).handle;
+  directory = get_value(run(*second, create_directories(*second, "a"))).handle;
   const std::unique_ptr<Client> mount = cluster.connect_client("mount", {.pins_directories = true});
   locate_leader(*mount, kRootInodeId);
   locate_leader(*mount, directory.inode_id);

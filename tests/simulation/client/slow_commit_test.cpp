@@ -8,9 +8,8 @@ namespace {
 class SlowCommitTest : public ClientFixture {
  protected:
   SlowCommitTest() {
-    // A leased append has no commit.
-    first = cluster.connect_client("first", {.use_write_leases = false});
-    second = cluster.connect_client("second", {.use_write_leases = false});
+    first = cluster.connect_client("first");
+    second = cluster.connect_client("second");
     simulator.run_for(5s);
     get_value(append_text(*first, "a"));
     get_value(append_text(*second, "a"));
@@ -62,20 +61,6 @@ TEST_F(SlowCommitTest, WriteThatWaitsForItsSettlementIsNotRefused) {
   create_file("other1");
   create_file("other2");
   EXPECT_TRUE(is_ok(append_text(*client, "c")));
-}
-
-TEST_F(SlowCommitTest, WriteLeaseEndsWhileEachSyncTakesOverTwoSeconds) {
-  const auto client =
-      cluster.connect_client("third", {.use_write_leases = true, .waits_for_settlement = true});
-  for (int i = 0; i < 5; ++i) get_value(append_text(*client, "b"));
-  set_follower_disk_delay(2500ms);
-  // An overwrite must end the lease first.
-  bool has_succeeded = false;
-  for (int i = 0; i < 30 && !has_succeeded; ++i) {
-    has_succeeded = run(*client, client->write_file(file, 0, Buffer::copy_from("c"))).has_value();
-    simulator.run_for(1s);
-  }
-  check_known_issue(has_succeeded, "a slow quorum ends no write lease", "30 writes failed");
 }
 
 }  // namespace

@@ -94,8 +94,6 @@ TEST_F(WriteBufferTest, RunsThatWereStoredAheadAreDroppedAfterAFailure) {
   // Opens the segment for small stripes.
   add_append("a");
   enable_pipelining();
-  // The overwrites would otherwise be refused before their commit, while the lease has not ended.
-  first->close_file(file);
   simulator.run_for(10ms);
   block_responses_from_metadata("first");
   for (const uint64_t offset : {1, 3, 5, 7}) {

@@ -71,13 +71,10 @@ TEST_F(ClientWriteTest, ThreePausedStorageNodesGiveADefiniteErrorUntilOneReturns
   EXPECT_EQ(read_text(*second), "ab");
 }
 
-class ClientFailoverTest : public ClientFixture, public testing::WithParamInterface<bool> {};
+using ClientFailoverTest = ClientFixture;
 
-INSTANTIATE_TEST_SUITE_P(UsesLeases, ClientFailoverTest, testing::Bool(),
-                         testing::PrintToStringParamName());
-
-TEST_P(ClientFailoverTest, EveryAppendSucceedsOnceWhileTheLeadersCrash) {
-  first = cluster.connect_client("first", {.use_write_leases = GetParam()});
+TEST_F(ClientFailoverTest, EveryAppendSucceedsOnceWhileTheLeadersCrash) {
+  first = cluster.connect_client("first");
   std::string expected_text;
   for (int round = 0; round < 8; ++round) {
     const std::vector<int> leader_indexes = cluster.get_leader_indexes();

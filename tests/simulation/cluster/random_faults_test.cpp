@@ -9,14 +9,7 @@
 namespace quorumfs {
 namespace {
 
-// The seed, and whether the clients use write leases.
-using Parameters = std::tuple<uint64_t, bool>;
-
-std::string format_seed(const testing::TestParamInfo<Parameters>& info) {
-  return std::to_string(std::get<uint64_t>(info.param));
-}
-
-class ClusterSimulationTest : public testing::TestWithParam<Parameters> {
+class ClusterSimulationTest : public testing::TestWithParam<uint64_t> {
  protected:
   // Returns the write errors of three rounds in which `count` nodes are crashed or paused.
   std::map<std::string, uint64_t> run_with_stopped_nodes(int count) {
@@ -31,19 +24,12 @@ class ClusterSimulationTest : public testing::TestWithParam<Parameters> {
     return scenario.workload.get_statistics().write_error_counts;
   }
 
-  const uint64_t seed = std::get<uint64_t>(GetParam());
-  const bool use_write_leases = std::get<bool>(GetParam());
-  Scenario scenario{seed, Scenario::get_cluster_options(seed), use_write_leases};
+  const uint64_t seed = GetParam();
+  Scenario scenario{seed};
 };
 
-INSTANTIATE_TEST_SUITE_P(Seed, ClusterSimulationTest,
-                         testing::Combine(testing::ValuesIn(get_test_seeds(6)),
-                                          testing::Values(false)),
-                         format_seed);
-INSTANTIATE_TEST_SUITE_P(LeaseSeed, ClusterSimulationTest,
-                         testing::Combine(testing::ValuesIn(get_test_seeds(2)),
-                                          testing::Values(true)),
-                         format_seed);
+INSTANTIATE_TEST_SUITE_P(Seed, ClusterSimulationTest, testing::ValuesIn(get_test_seeds(6)),
+                         testing::PrintToStringParamName());
 
 TEST_P(ClusterSimulationTest, TransientFaultsBreakNoPromise) {
   scenario.simulator.run_for(1s);
@@ -77,16 +63,10 @@ TEST_P(ClusterSimulationTest, FailedClientsAndTwoDamagedDisksLoseNoAcknowledgedW
   scenario.workload.set_client_paused(2, false);
   scenario.simulator.run_for(30s);
   scenario.verify_final_state();
-  EXPECT_EQ(scenario.cluster.sum_metric("metadata_write_lease_recalls_total") > 0,
-            use_write_leases);
 }
 
 TEST_P(ClusterSimulationTest, PowerLossOfNodesAndClientsLosesNoAcknowledgedWrite) {
-  const auto has_recovered_writes = [&] {
-    return scenario.cluster.sum_metric("metadata_recovered_writes_total") > 0;
-  };
-  // A power loss may find no uncommitted leased write.
-  for (int round = 0; round < (use_write_leases && !has_recovered_writes() ? 8 : 4); ++round) {
+  for (int round = 0; round < 4; ++round) {
     scenario.simulator.run_for(2s);
     scenario.faults.run_for_random_time(4s);
     for (int i = 0; i < scenario.cluster.get_node_count(); ++i) scenario.cluster.crash_node(i);
@@ -94,7 +74,6 @@ TEST_P(ClusterSimulationTest, PowerLossOfNodesAndClientsLosesNoAcknowledgedWrite
     scenario.faults.heal_cluster();
   }
   scenario.verify_final_state();
-  EXPECT_EQ(has_recovered_writes(), use_write_leases);
 }
 
 TEST_P(ClusterSimulationTest, TwoRolledBackVotersLoseNoCommitDuringNetworkPartition) {

@@ -32,11 +32,8 @@ SimulatedCluster::Options Scenario::get_cluster_options(uint64_t seed) {
   return options;
 }
 
-Scenario::Scenario(uint64_t seed, SimulatedCluster::Options options, bool use_write_leases)
-    : simulator(seed),
-      cluster(simulator, std::move(options)),
-      workload(simulator, cluster,
-               {.use_file_read_leases = use_write_leases, .use_write_leases = use_write_leases}) {
+Scenario::Scenario(uint64_t seed, SimulatedCluster::Options options)
+    : simulator(seed), cluster(simulator, std::move(options)), workload(simulator, cluster) {
   simulator.get_network_options().latency = seed % 3 == 0 ? 700us : 100us;
   for (int i = 0; seed % 5 < 2 && i < cluster.get_node_count(); ++i) {
     SimulatedHost& host = cluster.get_host(i);

@@ -11,7 +11,7 @@ struct Scenario {
   static SimulatedCluster::Options get_cluster_options(uint64_t seed);
 
   explicit Scenario(uint64_t seed) : Scenario(seed, get_cluster_options(seed)) {}
-  Scenario(uint64_t seed, SimulatedCluster::Options options, bool use_write_leases = true);
+  Scenario(uint64_t seed, SimulatedCluster::Options options);
 
   void run_transient_faults(int round_count);
   void wait_until_backfilled();

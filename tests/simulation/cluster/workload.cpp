@@ -24,9 +24,9 @@ std::string get_token_name(int index) { return fmt::format("token-{}", index); }
 
 }  // namespace
 
-Workload::Workload(Simulator& simulator, SimulatedCluster& cluster, ClientOptions client_options)
-    : simulator_(simulator), cluster_(cluster), client_options_(client_options) {
-  const std::unique_ptr<Client> client = cluster_.connect_client("administrator", client_options_);
+Workload::Workload(Simulator& simulator, SimulatedCluster& cluster)
+    : simulator_(simulator), cluster_(cluster) {
+  const std::unique_ptr<Client> client = cluster_.connect_client("administrator");
   simulator_.run_task(simulator_.get_host("administrator"), create_files(*client));
   for (int i = 0; i < kClientCount; ++i) restart_client(i);
 }
@@ -39,7 +39,7 @@ void Workload::restart_client(int index) {
   ClientProcess& process = processes_[index];
   SimulatedHost& host = get_client_host(index);
   process.tasks = std::make_unique<TaskScope>(host);
-  process.client = cluster_.create_client(host.get_name(), client_options_);
+  process.client = cluster_.create_client(host.get_name());
   process.tasks->spawn(run_client(index));
 }
 
@@ -131,7 +131,7 @@ Task<void> Workload::run_client(int index) {
   }
   for (int i = 0; i < kTasksPerClient; ++i) process.tasks->spawn(run_operations(index));
   process.tasks->spawn(run_idle_file_reads(index));
-  if (client_options_.use_write_leases) process.tasks->spawn(run_private_appends(index));
+  process.tasks->spawn(run_private_appends(index));
   while (!is_stopping_) {
     co_await move_token(*process.client, index);
     co_await runtime.sleep_for(runtime.add_jitter(4 * kMeanOperationInterval));
@@ -184,8 +184,6 @@ Task<void> Workload::run_private_appends(int index) {
       co_await read_size(client, *own_file);
     } else if (choice < 27) {
       std::ignore = co_await read_file(client, *own_file);
-    } else if (choice < 28) {
-      client.close_file(own_file->handle);
     } else if (choice < 48) {
       co_await write_concurrently(process, *own_file);
     } else {

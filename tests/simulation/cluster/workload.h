@@ -27,7 +27,7 @@ class Workload {
   };
 
   // Creates the directories and files on a healthy cluster, and starts the clients.
-  Workload(Simulator& simulator, SimulatedCluster& cluster, ClientOptions client_options);
+  Workload(Simulator& simulator, SimulatedCluster& cluster);
 
   SimulatedHost& get_client_host(int index);
   // Kills a client in the middle of its operations and starts a new one.
@@ -72,9 +72,9 @@ class Workload {
   Task<Result<void>> add_file(Client& client, bool is_private = false);
   Task<void> run_client(int index);
   Task<void> run_operations(int index);
-  // Appends to logs that other clients use rarely, so that they get write leases.
+  // Appends to logs that other clients use rarely.
   Task<void> run_private_appends(int index);
-  // Keeps reading `idle_files_`, which are written rarely enough to get read leases.
+  // Keeps reading `idle_files_`, which are written rarely.
   Task<void> run_idle_file_reads(int index);
   Task<void> write_file(ClientProcess& process, File& file);
   Task<Result<void>> read_file(Client& client, File& file);
@@ -86,7 +86,6 @@ class Workload {
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;
-  ClientOptions client_options_;
   std::vector<InodeId> directory_ids_;
   // The newest private log is first, and the newest shared file last.
   std::deque<File> files_;

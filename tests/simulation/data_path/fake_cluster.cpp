@@ -23,8 +23,8 @@ void FakeStorageNode::start() {
   QFS_CHECK(server_->listen_for_datagrams(host.get_name() + ":1").has_value());
 }
 
-Task<Result<proto::FenceToken>> FakeStorageNode::handle_write(proto::WriteShardRequest request,
-                                                              RequestContext context) {
+Task<Result<proto::Empty>> FakeStorageNode::handle_write(proto::WriteShardRequest request,
+                                                         RequestContext context) {
   const Buffer& payload = context.payload;
   ++(payload.empty() ? probe_count : write_request_count);
   if (hung_segment_ids.contains(request.segment_id()) ||
@@ -37,7 +37,7 @@ Task<Result<proto::FenceToken>> FakeStorageNode::handle_write(proto::WriteShardR
   queue_end_time_ =
       std::max(queue_end_time_, host.get_time()) + payload.size() * write_time_per_byte;
   co_await host.sleep_until(queue_end_time_ + disk_delay);
-  if (payload.empty()) co_return proto::FenceToken();
+  if (payload.empty()) co_return proto::Empty();
   Fragment& fragment = fragments[{request.segment_id(), request.shard_index()}];
   const Range range{request.offset(), request.offset() + payload.size()};
   if (!fragment.durable_ranges.get_intersection(range).empty()) {
@@ -47,7 +47,7 @@ Task<Result<proto::FenceToken>> FakeStorageNode::handle_write(proto::WriteShardR
   fragment.bytes.resize(std::max(fragment.bytes.size(), range.end));
   fragment.bytes.replace(range.begin, payload.size(), payload.get_view());
   fragment.durable_ranges.add(range);
-  co_return proto::FenceToken();
+  co_return proto::Empty();
 }
 
 Task<Result<Envelope<proto::Empty>>> FakeStorageNode::handle_read(

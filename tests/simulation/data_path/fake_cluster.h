@@ -45,8 +45,7 @@ class FakeStorageNode {
   uint64_t read_bytes = 0;
 
  private:
-  Task<Result<proto::FenceToken>> handle_write(proto::WriteShardRequest request,
-                                               RequestContext context);
+  Task<Result<proto::Empty>> handle_write(proto::WriteShardRequest request, RequestContext context);
   Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request);
 
   TimePoint queue_end_time_;

@@ -16,7 +16,6 @@ class BusyLeaderTest : public testing::Test {
  protected:
   BusyLeaderTest() {
     for (const auto& method : {kCommit, kRepeatMutation, kAbort}) register_empty_handler(method);
-    register_empty_handler(kReleaseWriteLease);
     register_empty_handler(kWriteShard);
     set_write_queue_timeouts(server);
     EXPECT_TRUE(is_ok(server.listen_for_datagrams(peer.address)));
@@ -63,7 +62,6 @@ TEST_F(BusyLeaderTest, RequestsThatDecideAWriteAreServedAfterHalfOfTheirTimeout)
   occupy_request_queue();
   EXPECT_TRUE(is_ok(call_leader(kAbort, 100ms)));
   EXPECT_TRUE(is_ok(call_leader(kRepeatMutation, 100ms)));
-  EXPECT_TRUE(is_ok(call_leader(kReleaseWriteLease, 100ms)));
 }
 
 TEST_F(BusyLeaderTest, SmallShardDoesNotWaitForTheTurnsOfAllStreams) {

@@ -19,11 +19,6 @@ inline constexpr Hardware kSlowMetadataProcessors{
     .storage_processor = kFastProcessor,
     .metadata_processor = {
         .work_item = 200us, .system_call = 100us, .kibibyte = 1ms, .handshake = 2ms}};
-inline constexpr Hardware kSlowMetadataProcessorsWithLeases{
-    .name = "MetadataProcessorsWithLeases",
-    .storage_processor = kFastProcessor,
-    .metadata_processor = kSlowMetadataProcessors.metadata_processor,
-    .use_write_leases = true};
 inline constexpr Hardware kSlowSharedProcessors{
     .name = "SharedProcessors",
     .has_shared_roles = true,
@@ -40,10 +35,5 @@ inline constexpr Hardware kSlowLinks{
     .storage_processor = kFastProcessor,
     .metadata_processor = kFastProcessor,
     .storage_link = {.operation_duration = 500us, .bytes_per_second = 4e6}};
-
-constexpr Hardware enable_write_leases(Hardware hardware) {
-  hardware.use_write_leases = true;
-  return hardware;
-}
 
 }  // namespace quorumfs

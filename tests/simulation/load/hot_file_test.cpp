@@ -1,5 +1,4 @@
 // Prints the latency of writes beside 100 readers of one file. QUORUMFS_SCALE multiplies them.
-#include "protocol/read_lease_methods.h"
 #include "simulation/load/hardware.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
@@ -7,7 +6,6 @@
 namespace quorumfs {
 namespace {
 
-constexpr char kQueryCounter[] = "rpc_requests_total{method=\"read_extents\"}";
 constexpr size_t kFileBytes = 1000;
 constexpr Hardware kFastSharedProcessors{
     .name = "FastSharedProcessors", .has_shared_roles = true, .storage_processor = kFastProcessor};
@@ -22,7 +20,7 @@ Task<void> read_repeatedly(Client& client, FileHandle file) {
   }
 }
 
-TEST(HotFileTest, ReadersOnlyRenewTheirLeasesAndFailNoWrite) {
+TEST(HotFileTest, ReadersFailNoWrite) {
   const int reader_count = 100 * static_cast<int>(read_test_variable("QUORUMFS_SCALE", 1));
   for (const uint64_t seed : get_test_seeds(1)) {
     LoadedCluster load(kFastSharedProcessors, seed);
@@ -34,7 +32,6 @@ TEST(HotFileTest, ReadersOnlyRenewTheirLeasesAndFailNoWrite) {
             .handle;
     get_value(load.simulator.run_task(
         host, creator->write_file(file, 0, Buffer::copy_from(std::string(kFileBytes, 'x')))));
-    creator->close_file(file);
     load.start_night(load.add_clients(16), 1000, 10s);
     load.run_for(3s);
     const LoadSummary baseline = load.run_for(2s);
@@ -42,18 +39,15 @@ TEST(HotFileTest, ReadersOnlyRenewTheirLeasesAndFailNoWrite) {
     std::vector<std::unique_ptr<Client>> readers;
     std::deque<TaskScope> reads;
     for (int index = 0; index < reader_count; ++index) {
-      Client& reader = *readers.emplace_back(load.cluster.create_client(
-          fmt::format("reader.{}", index), {.use_file_read_leases = true}));
+      Client& reader =
+          *readers.emplace_back(load.cluster.create_client(fmt::format("reader.{}", index)));
       reads.emplace_back(reader.get_runtime()).spawn(read_repeatedly(reader, file));
     }
     load.run_for(2s);
-    const double initial_query_count = load.cluster.sum_metric(kQueryCounter);
     const LoadSummary summary = load.run_for(2s);
     fmt::print("seed {}: write p99 {:.2f} ms without readers, {:.2f} ms with them\n", seed,
                1000 * baseline.p99_latency, 1000 * summary.p99_latency);
     EXPECT_EQ(summary.error_count, 0) << summary;
-    EXPECT_LE(load.cluster.sum_metric(kQueryCounter) - initial_query_count,
-              1.2 * reader_count * (2s / kFileLeaseDuration));
   }
 }
 

@@ -37,7 +37,6 @@ std::ostream& operator<<(std::ostream& stream, const LoadSummary& summary) {
 LoadedCluster::LoadedCluster(const Hardware& hardware, uint64_t seed)
     : simulator(seed),
       cluster(simulator, make_cluster_options(hardware)),
-      client_options_{.use_write_leases = hardware.use_write_leases},
       contents_(Buffer::copy_from(std::string(kMaxStripeLength, 'x'))) {
   const auto client = cluster.connect_client("setup");
   for (int i = 0; i < kDirectoryCount; ++i) {
@@ -65,8 +64,7 @@ std::vector<size_t> LoadedCluster::add_clients(size_t client_count) {
   std::iota(indexes.begin(), indexes.end(), machines_.size());
   for (const size_t index : indexes) {
     const std::string name = fmt::format("client.{}", index);
-    machines_.emplace_back(index, simulator.get_host(name),
-                           cluster.create_client(name, client_options_));
+    machines_.emplace_back(index, simulator.get_host(name), cluster.create_client(name));
   }
   return indexes;
 }
@@ -176,7 +174,6 @@ Task<void> LoadedCluster::serve_arrival(Machine& machine, TimePoint end_time) {
   for (uint32_t i = 0; file && i < write_count && machine.host.get_time() < end_time; ++i) {
     if (!co_await append_record(machine, *file, lengths(machine.host.get_random_engine()))) break;
   }
-  if (file && kind != &bench::kLog) machine.client->close_file(*file);
 }
 
 Task<void> LoadedCluster::run_writer(Machine& machine, size_t length, TimePoint end_time) {

@@ -17,7 +17,6 @@ struct Hardware {
   SimulatedHost::ProcessorCosts metadata_processor;
   SimulatedResource::Limits storage_disk;
   SimulatedResource::Limits storage_link;
-  bool use_write_leases = false;
 };
 
 struct WriteRecord {
@@ -84,7 +83,6 @@ class LoadedCluster {
   Task<void> serve_arrival(Machine& machine, TimePoint end_time);
   Task<void> run_writer(Machine& machine, size_t length, TimePoint end_time);
 
-  const ClientOptions client_options_;
   const Buffer contents_;
   std::vector<InodeId> directory_ids_;
   uint64_t file_count_ = 0;

@@ -74,14 +74,7 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
   }
 
   void expect_answers_without_starvation(const LoadSummary& summary) {
-    if (GetParam().hardware.use_write_leases) {
-      expect_promise(summary.unknown_outcome_count == 0,
-                     "a failover in an overload leaves leased writes unknown", summary,
-                     {kSlowSharedProcessors});
-      EXPECT_LE(summary.max_duration, 2) << summary;
-    } else {
-      expect_definite_answers(summary);
-    }
+    expect_definite_answers(summary);
     expect_promise(summary.max_starvation <= 4, "a failover in an overload starves a client",
                    summary, {kSlowSharedProcessors});
     EXPECT_GT(summary.writes_per_second, 0.4 * GetParam().sustained_rate) << summary;
@@ -100,21 +93,8 @@ const auto kBottlenecks =
 INSTANTIATE_TEST_SUITE_P(All, BottleneckTest, kBottlenecks);
 INSTANTIATE_TEST_SUITE_P(All, FailoverTest, kBottlenecks);
 
-const auto kLeasedBottlenecks =
-    testing::Values(Bottleneck{enable_write_leases(kSlowStorageProcessors), 1950},
-                    Bottleneck{enable_write_leases(kSlowDisks), 2300},
-                    Bottleneck{enable_write_leases(kSlowLinks), 2550},
-                    Bottleneck{enable_write_leases(kSlowSharedProcessors), 1500});
-INSTANTIATE_TEST_SUITE_P(Leases, BottleneckTest, kLeasedBottlenecks);
-INSTANTIATE_TEST_SUITE_P(Leases, FailoverTest, kLeasedBottlenecks);
-// Only creations queue then, so no write fails without a fault.
-INSTANTIATE_TEST_SUITE_P(LeasedMetadata, FailoverTest,
-                         testing::Values(Bottleneck{kSlowMetadataProcessorsWithLeases, 850}));
-
 TEST_P(BottleneckTest, SustainedRateIsNearTheCapacity) {
-  // With shared roles and leases, the rate of the first failure varies more between seeds.
-  const Hardware& hardware = GetParam().hardware;
-  start_night(hardware.has_shared_roles && hardware.use_write_leases ? 1.35 : 1.25, 12s);
+  start_night(1.25, 12s);
   EXPECT_GT(load.run_for(12s).error_count, 0);
 }
 

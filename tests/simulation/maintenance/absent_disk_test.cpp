@@ -133,42 +133,6 @@ TEST_F(AbsentDiskTest, DrainKeepsTheSourcesOfAnUnsealedBackupWhileDisksAreAbsent
   EXPECT_TRUE(are_backups_intact());
 }
 
-class AbsentDiskLeaseTest : public AbsentDiskTest, public testing::WithParamInterface<bool> {};
-
-// With the parameter true, an empty directory stands in for each absent disk.
-TEST_P(AbsentDiskLeaseTest, RecoveryWaitsForTheDisksOfAcknowledgedAppends) {
-  start_cluster(kShardCount);
-  ClientOptions client_options;
-  client_options.use_write_leases = true;
-  writer_ = cluster_->connect_client("writer", client_options);
-  append_to_file("log", 1100, 20);
-  writer_.reset();
-  std::map<std::pair<int, int>, SimulatedDisk::Contents> images;
-  std::vector<int> nodes(kShardCount);
-  std::iota(nodes.begin(), nodes.end(), kMetadataNodeCount);
-  crash_nodes(nodes);
-  for (const int node : nodes) {
-    for (const int disk_index : {1, 2}) {
-      SimulatedDisk& disk = cluster_->get_host(node).get_disk(disk_index);
-      images[{node, disk_index}] = disk.copy_durable_contents();
-      disk.erase_contents();
-    }
-    get_value(cluster_->start_node(node, GetParam() ? std::set<int>() : std::set{1, 2}));
-  }
-  simulator_.run_for(30s);
-  EXPECT_FALSE(are_files_intact());
-  crash_nodes(nodes);
-  for (const auto& [key, image] : images) {
-    cluster_->get_host(key.first).get_disk(key.second).restore_contents(image);
-  }
-  start_nodes(nodes);
-  // The directories that stood in count as replaced disks in their turn.
-  simulator_.run_for(15s + (GetParam() ? options_.node.controller.dead_timeout : 0s));
-  EXPECT_TRUE(are_files_intact());
-}
-
-INSTANTIATE_TEST_SUITE_P(EmptyDirectory, AbsentDiskLeaseTest, testing::Bool());
-
 class RandomAbsentDiskTest : public AbsentDiskTest, public testing::WithParamInterface<uint64_t> {
  protected:
   RandomAbsentDiskTest() : AbsentDiskTest(GetParam()) {}

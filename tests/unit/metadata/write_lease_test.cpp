@@ -6,7 +6,7 @@
 namespace quorumfs {
 namespace {
 
-// Every write has 10 bytes.
+// Replays the log entries of version 0.5.0. Every write has 10 bytes.
 class WriteLeaseTableTest : public PartitionTest {
  protected:
   static constexpr uint64_t kLeaseId = 99;
@@ -18,29 +18,36 @@ class WriteLeaseTableTest : public PartitionTest {
     proto::LeasedSegment& segment = *lease.add_segments();
     segment.set_segment_id(kTestSegmentId);
     segment.mutable_node_ids()->Resize(kShardCount, 1);
-    segment.mutable_incarnations()->Resize(kShardCount, 1);
     return request;
   }
 
-  bool request_lease() {
-    return get_value(mutate(make_lease_request())).attributes().write_lease_id() == kLeaseId;
+  // Skips the validation. Returns whether the partition has a lease afterwards.
+  bool replay_mutation(const proto::MutationRequest& request) {
+    proto::PartitionCommand command;
+    ++replayed_count;
+    *command.mutable_mutation() = add_session(request, 77, replayed_count, replayed_count);
+    get_value(apply<proto::MutationResponse>(command));
+    return !get_tables().write_leases.get_leases().empty();
   }
 
-  proto::CommitLeasedWritesResponse commit_writes(uint64_t write_count, bool ends_lease) {
+  bool request_lease() { return replay_mutation(make_lease_request()); }
+
+  // Returns the size of the file.
+  uint64_t commit_writes(uint64_t write_count, bool ends_lease) {
     proto::PartitionCommand command;
     proto::CommitLeasedWritesRequest& request = *command.mutable_commit_leased_writes();
     request.set_inode_id(file.inode_id());
     request.set_lease_id(kLeaseId);
     request.set_ends_lease(ends_lease);
-    request.set_keeps_final_size(true);
     for (uint64_t i = 1; i <= write_count; ++i) {
       *request.add_extents() = make_extent(10, 100 * i, kTestSegmentId, 10 * i);
     }
-    return get_value(apply<proto::CommitLeasedWritesResponse>(command));
+    get_value(apply(command));
+    return get_size();
   }
 
   // The renewal names only `segment_id`. With `has_write`, it commits a write in it instead.
-  bool renew_lease(uint64_t sequence, SegmentId segment_id, bool has_write = false) {
+  void renew_lease(uint64_t sequence, SegmentId segment_id, bool has_write = false) {
     proto::PartitionCommand command;
     proto::CommitLeasedWritesRequest& request = *command.mutable_commit_leased_writes();
     request.set_inode_id(file.inode_id());
@@ -51,7 +58,7 @@ class WriteLeaseTableTest : public PartitionTest {
     } else {
       request.add_segments()->set_segment_id(segment_id);
     }
-    return get_value(apply<proto::CommitLeasedWritesResponse>(command)).is_renewed();
+    get_value(apply(command));
   }
 
   SegmentId get_leased_segment_id() {
@@ -59,12 +66,14 @@ class WriteLeaseTableTest : public PartitionTest {
   }
 
   uint64_t get_size() const { return get_inode(file.inode_id()).size(); }
+
+  uint64_t replayed_count = 0;
 };
 
 TEST_F(WriteLeaseTableTest, RepeatedBatchesApplyEachWriteOnce) {
   ASSERT_TRUE(request_lease());
   for (const uint64_t write_count : {2, 3, 2}) {
-    EXPECT_TRUE(commit_writes(write_count, /*ends_lease=*/false).is_renewed());
+    commit_writes(write_count, /*ends_lease=*/false);
     restart();
   }
   EXPECT_EQ(get_size(), 40);
@@ -88,7 +97,6 @@ TEST_F(WriteLeaseTableTest, MutationsConflictWithoutAStoredResultUntilTheLeaseEn
         is_error(apply_mutation(add_session(requests[i], 8, i + 1, 1)), ErrorCode::kConflict))
         << i;
   }
-  EXPECT_TRUE(get_tables().write_leases.get_contended_inodes().contains(file.inode_id()));
   commit_writes(1, /*ends_lease=*/true);
   for (size_t i = 0; i < requests.size(); ++i) {
     EXPECT_TRUE(is_ok(apply_mutation(add_session(requests[i], 8, i + 1, 1)))) << i;
@@ -102,44 +110,47 @@ TEST_F(WriteLeaseTableTest, RevokedLeaseAcceptsOnlyItsFirstSettlement) {
   command.mutable_revoke_write_lease()->set_lease_id(kLeaseId);
   get_value(apply(command));
   restart();
-  EXPECT_FALSE(commit_writes(3, /*ends_lease=*/false).is_renewed());
-  EXPECT_EQ(commit_writes(1, /*ends_lease=*/true).final_size(), 20);
+  EXPECT_EQ(commit_writes(3, /*ends_lease=*/false), 10);
+  EXPECT_EQ(commit_writes(1, /*ends_lease=*/true), 20);
   get_value(mutate(make_append(file, make_extent(10))));
   restart();
-  EXPECT_EQ(commit_writes(3, /*ends_lease=*/true).final_size(), 20);
-  EXPECT_EQ(get_size(), 30);
+  EXPECT_EQ(commit_writes(3, /*ends_lease=*/true), 30);
 }
 
-TEST_F(WriteLeaseTableTest, FinalSizeExpiresWithSessions) {
-  ASSERT_TRUE(request_lease());
-  commit_writes(1, /*ends_lease=*/true);
+TEST_F(WriteLeaseTableTest, RecordOfAnEndedLeaseBlocksNothingAndIsErasedWithSessions) {
+  proto::WriteLeaseRecord record;
+  record.set_inode_id(file.inode_id());
+  record.set_final_size(0);
+  store.put_record(keys::FixedKey(keys::kWriteLeaseTag, file.inode_id(), kLeaseId), record);
+  restart();
+  get_value(mutate(make_append(file, make_extent(10))));
   proto::PartitionCommand command;
   command.mutable_expire_sessions()->set_watermark(2);
   get_value(apply(command));
-  EXPECT_FALSE(commit_writes(1, /*ends_lease=*/true).has_final_size());
   EXPECT_EQ(store.count_keys(keys::kWriteLeaseTag), 0);
 }
 
-TEST_F(WriteLeaseTableTest, LeasePinsItsSegmentBelowTheCommitWatermark) {
+TEST_F(WriteLeaseTableTest, LeaseKeepsTheEpochOfItsSegmentOpen) {
   ASSERT_TRUE(request_lease());
   proto::PartitionCommand command;
   command.set_raise_commit_watermark(5);
   EXPECT_EQ(get_value(apply<proto::PartitionStatistics>(command)).commit_watermark(), 5);
-  EXPECT_EQ(get_live_ranges(get_tables(), {}).pinned_segment_ids_size(), 1);
-  EXPECT_EQ(commit_writes(1, /*ends_lease=*/true).final_size(), 20);
-  EXPECT_EQ(get_live_ranges(get_tables(), {}).pinned_segment_ids_size(), 0);
+  EXPECT_EQ(get_live_ranges(get_tables(), {}).commit_watermark(),
+            get_segment_epoch(kTestSegmentId));
+  EXPECT_EQ(commit_writes(1, /*ends_lease=*/true), 20);
+  EXPECT_EQ(get_live_ranges(get_tables(), {}).commit_watermark(), 5);
 
   proto::MutationRequest request = make_lease_request();
   request.mutable_commit_write()->mutable_extents(0)->set_segment_id(make_segment_id(0, 5, 1));
-  EXPECT_EQ(get_value(mutate(request)).attributes().write_lease_id(), 0);
+  EXPECT_FALSE(replay_mutation(request));
 }
 
 TEST_F(WriteLeaseTableTest, DelayedRenewalDoesNotReplaceTheSegmentsOfALaterOne) {
   ASSERT_TRUE(request_lease());
-  EXPECT_TRUE(renew_lease(2, kTestSegmentId + 2));
+  renew_lease(2, kTestSegmentId + 2);
   restart();
-  EXPECT_FALSE(renew_lease(1, kTestSegmentId + 1));
-  EXPECT_TRUE(renew_lease(2, kTestSegmentId + 2));
+  renew_lease(1, kTestSegmentId + 1);
+  renew_lease(2, kTestSegmentId + 2);
   EXPECT_EQ(get_leased_segment_id(), kTestSegmentId + 2);
 }
 
@@ -148,8 +159,8 @@ TEST_F(WriteLeaseTableTest, RenewalAddsNoReferenceToAClosedSegment) {
   proto::PartitionCommand command;
   command.set_raise_commit_watermark(5);
   get_value(apply<proto::PartitionStatistics>(command));
-  EXPECT_FALSE(renew_lease(1, kTestSegmentId + 1));
-  EXPECT_FALSE(renew_lease(2, kTestSegmentId + 1, /*has_write=*/true));
+  renew_lease(1, kTestSegmentId + 1);
+  renew_lease(2, kTestSegmentId + 1, /*has_write=*/true);
   EXPECT_EQ(get_leased_segment_id(), kTestSegmentId);
   EXPECT_EQ(get_size(), 10);
 }
@@ -157,7 +168,7 @@ TEST_F(WriteLeaseTableTest, RenewalAddsNoReferenceToAClosedSegment) {
 TEST_F(WriteLeaseTableTest, OnlyANewRegularFileGetsALeaseAtItsCreation) {
   const auto create_with_lease = [&](proto::MutationRequest request) {
     request.mutable_requested_lease()->set_lease_id(kLeaseId);
-    return get_value(mutate(request)).attributes().write_lease_id() == kLeaseId;
+    return replay_mutation(request);
   };
   EXPECT_FALSE(
       create_with_lease(make_create(kRootInodeId, "file", S_IFREG, proto::EXISTING_FILE_OPEN)));
@@ -173,7 +184,7 @@ TEST_F(WriteLeaseTableTest, RestoreDiscardsLeases) {
   command.set_is_complete_fence(true);
   command.set_discards_write_leases(true);
   get_value(apply(command));
-  EXPECT_FALSE(commit_writes(1, /*ends_lease=*/false).is_renewed());
+  EXPECT_EQ(commit_writes(1, /*ends_lease=*/false), 10);
   EXPECT_EQ(store.count_keys(keys::kWriteLeaseTag), 0);
 }
 
@@ -198,10 +209,8 @@ TEST_F(WriteLeaseTableTest, FileInAPreparedTransactionGetsNoLease) {
   EXPECT_FALSE(request_lease());
 }
 
-TEST_F(WriteLeaseTableTest, SegmentWithoutFourteenNodesIsInvalid) {
+TEST_F(WriteLeaseTableTest, NewRequestForALeaseIsInvalid) {
   proto::MutationRequest request = add_session(make_lease_request(), kClientId, 1, 1);
-  EXPECT_TRUE(is_ok(validate_mutation(request, 0, 1)));
-  request.mutable_requested_lease()->mutable_segments(0)->add_node_ids(1);
   EXPECT_TRUE(is_error(validate_mutation(request, 0, 1), ErrorCode::kInvalidArgument));
 }
 

@@ -29,12 +29,13 @@ class DamageDetectionTest : public testing::Test, public StorageCluster {
     return run(rpc_client.call(get_client().peer, method, request, get_client().get_deadline()));
   }
 
-  proto::FenceFragmentResponse fence_fragment(FragmentKey key) {
-    proto::FenceFragmentRequest request;
-    request.set_segment_id(key.segment_id);
-    request.set_shard_index(key.shard_index);
-    return get_value(run(
-        rpc_client.call(get_client().peer, kFenceFragment, request, get_client().get_deadline())));
+  proto::GetDurableRangesResponse query_fragment(FragmentKey key) {
+    proto::GetDurableRangesRequest request;
+    proto::FragmentId& fragment = *request.add_fragments();
+    fragment.set_segment_id(key.segment_id);
+    fragment.set_shard_index(key.shard_index);
+    return get_value(run(rpc_client.call(get_client().peer, kGetDurableRanges, request,
+                                         get_client().get_deadline())));
   }
 };
 
@@ -53,11 +54,11 @@ TEST_F(DamageDetectionTest, FailedDiskOfAFragmentIsDeadAfterTheTimeout) {
   start_with_two_fragments();
   get_disk(get_disk().open_file(get_fragment_path(kKey), {}) ? 0 : 1).fail_after(0);
   wait_for_checkpoint();
-  EXPECT_TRUE(fence_fragment(kKey).has_unavailable_disk());
-  EXPECT_FALSE(fence_fragment(kKey).has_dead_disk());
-  EXPECT_FALSE(fence_fragment({kKey.segment_id + 2, 3}).has_unavailable_disk());
+  EXPECT_TRUE(query_fragment(kKey).partial_indexes_size() > 0);
+  EXPECT_FALSE(query_fragment(kKey).dead_disk_indexes_size() > 0);
+  EXPECT_FALSE(query_fragment({kKey.segment_id + 2, 3}).partial_indexes_size() > 0);
   simulator.run_for(options.dead_timeout);
-  EXPECT_TRUE(fence_fragment(kKey).has_dead_disk());
+  EXPECT_TRUE(query_fragment(kKey).dead_disk_indexes_size() > 0);
 }
 
 TEST_F(DamageDetectionTest, InaccessibleFileStopsNoQueryWriteDeletionOrScrub) {

@@ -1,13 +1,11 @@
 // The header that precedes a leased stripe in its segment. It is a stripe whose ten data shards are
-// equal. Each parity shard is then a multiple of it, so every node can read the header from its own
+// equal. Each parity shard is then a multiple of it, so the header can be read from any one
 // fragment, and rebuilds preserve it like any other bytes.
 #pragma once
 
-#include <set>
 #include <string_view>
 #include <vector>
 
-#include "common/buffer.h"
 #include "common/ids.h"
 #include "common/stripe_geometry.h"
 
@@ -29,13 +27,10 @@ inline constexpr uint32_t kLeaseHeaderLength = 24;
 inline constexpr uint32_t kLeaseHeaderShardLength =
     get_shard_length(kLeaseHeaderLength * kDataShardCount);
 
-// Returns the data of the header's stripe.
-Buffer encode_lease_header(const LeaseHeader& header);
-
-// Returns the headers of `lease_ids` in `bytes`, which begin at `fragment_offset` of a fragment.
+// Returns the headers of `lease_id` in `bytes`, which begin at `fragment_offset` of a fragment.
 // It needs no stripe boundary.
-std::vector<LeaseHeader> find_lease_headers(const std::set<uint64_t>& lease_ids,
-                                            SegmentId segment_id, int shard_index,
-                                            uint64_t fragment_offset, std::string_view bytes);
+std::vector<LeaseHeader> find_lease_headers(uint64_t lease_id, SegmentId segment_id,
+                                            int shard_index, uint64_t fragment_offset,
+                                            std::string_view bytes);
 
 }  // namespace quorumfs

@@ -1,4 +1,4 @@
-// Clients take turns at every kind of change to a few files, and miss recalls in between. One
+// Clients take turns at every kind of change to a few files, with faults in between. One
 // operation runs at a time, so each read has exactly one correct result.
 #include <gtest/gtest.h>
 
@@ -13,7 +13,7 @@
 namespace quorumfs {
 namespace {
 
-class LeaseOperationsTest : public testing::TestWithParam<uint64_t> {
+class FileOperationsTest : public testing::TestWithParam<uint64_t> {
  protected:
   static constexpr int kClientCount = 3;
 
@@ -30,7 +30,7 @@ class LeaseOperationsTest : public testing::TestWithParam<uint64_t> {
     FileClaim claim;
   };
 
-  LeaseOperationsTest() {
+  FileOperationsTest() {
     simulator.get_network_options().duplication_probability = 0.1;
     simulator.run_for(3s);
     for (int i = 0; i < kClientCount; ++i) restart_client(i);
@@ -52,8 +52,7 @@ class LeaseOperationsTest : public testing::TestWithParam<uint64_t> {
 
   void restart_client(int index) {
     simulator.get_host(get_host_name(index)).set_paused(false);
-    clients[index] = cluster.connect_client(
-        get_host_name(index), {.use_file_read_leases = true, .use_write_leases = true});
+    clients[index] = cluster.connect_client(get_host_name(index));
   }
 
   void create_generation(File& file, CreateMode mode) {
@@ -105,7 +104,7 @@ class LeaseOperationsTest : public testing::TestWithParam<uint64_t> {
     Client& client = get_client();
     auto& [handle, contents] = file.current;
     const InodeId directory_id = directory_ids[draw_below(directory_ids.size())];
-    switch (draw_below(8)) {
+    switch (draw_below(7)) {
       case 0:
         return write_bytes(file.current, draw_below(contents.size() + 100));
       case 1:
@@ -125,8 +124,6 @@ class LeaseOperationsTest : public testing::TestWithParam<uint64_t> {
         return;
       case 5:
         return create_generation(file, CreateMode::kTruncate);
-      case 6:
-        return client.close_file(handle);
       default:
         if (!file.retained) return;
         ASSERT_TRUE(is_error(run_task(client.write_file(file.retained->handle, kAppendOffset,
@@ -192,17 +189,15 @@ class LeaseOperationsTest : public testing::TestWithParam<uint64_t> {
   std::array<File, 2> files{{{"first"}, {"second"}}};
 };
 
-INSTANTIATE_TEST_SUITE_P(Seed, LeaseOperationsTest, testing::ValuesIn(get_test_seeds(2)),
+INSTANTIATE_TEST_SUITE_P(Seed, FileOperationsTest, testing::ValuesIn(get_test_seeds(2)),
                          testing::PrintToStringParamName());
 
-TEST_P(LeaseOperationsTest, EachReadReturnsTheLatestContents) {
+TEST_P(FileOperationsTest, EachReadReturnsTheLatestContents) {
   for (int turn = 0; turn < 200 && !HasFailure(); ++turn) {
     SCOPED_TRACE(fmt::format("turn {}", turn));
     run_turn();
     end_turn();
   }
-  EXPECT_GT(cluster.sum_metric("metadata_recovered_writes_total"), 0);
-  EXPECT_GT(cluster.sum_metric("metadata_read_lease_recalls_total"), 0);
 }
 
 }  // namespace

@@ -1,7 +1,10 @@
-#include "erasure/lease_header.h"
+#include "metadata/lease_migration/lease_header.h"
 
 #include <gmock/gmock.h>
 
+#include <boost/endian/arithmetic.hpp>
+
+#include "common/checksum.h"
 #include "erasure/reed_solomon.h"
 #include "erasure/stripe_codec.h"
 
@@ -10,6 +13,18 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+
+// Returns the data of the header's stripe, as version 0.5.0 wrote it.
+Buffer encode_lease_header(const LeaseHeader& header) {
+  std::array<boost::endian::little_uint64_t, 5> fields{header.lease_id, header.file_offset,
+                                                       header.stripe_length, header.segment_id,
+                                                       header.fragment_offset};
+  const std::string_view bytes(reinterpret_cast<const char*>(fields.data()), sizeof fields);
+  fields[2] |= uint64_t{compute_crc32c(bytes)} << 32;
+  std::string data;
+  for (int i = 0; i < kDataShardCount; ++i) data += bytes.substr(0, kLeaseHeaderLength);
+  return Buffer::copy_from(data);
+}
 
 // Another file's stripe, a header and its stripe.
 class LeaseHeaderTest : public testing::TestWithParam<int> {
@@ -31,7 +46,7 @@ class LeaseHeaderTest : public testing::TestWithParam<int> {
 
   static std::vector<LeaseHeader> find_headers(uint64_t offset, std::string_view bytes,
                                                uint64_t lease_id = kHeader.lease_id) {
-    return find_lease_headers({lease_id}, kHeader.segment_id, GetParam(), offset, bytes);
+    return find_lease_headers(lease_id, kHeader.segment_id, GetParam(), offset, bytes);
   }
 
   std::string fragment = encode_fragment(GetParam());

@@ -1,9 +1,8 @@
-#include "erasure/lease_header.h"
+#include "metadata/lease_migration/lease_header.h"
 
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <bitset>
 #include <boost/endian/arithmetic.hpp>
 #include <numeric>
 
@@ -28,11 +27,6 @@ uint32_t compute_checksum(const LeaseHeader& header) {
       header.lease_id, header.file_offset, header.stripe_length, header.segment_id,
       header.fragment_offset};
   return compute_crc32c({reinterpret_cast<const char*>(fields.data()), sizeof fields});
-}
-
-HeaderBytes serialize_header(const LeaseHeader& header) {
-  return std::bit_cast<HeaderBytes>(StoredHeader{header.lease_id, header.file_offset,
-                                                 header.stripe_length, compute_checksum(header)});
 }
 
 // Maps the byte that all data shards have to the byte of `shard_index`. It is a permutation.
@@ -61,38 +55,23 @@ HeaderBytes translate_header(const char* bytes, const ByteTable& table) {
   return output;
 }
 
-uint16_t get_header_prefix(const char* bytes) {
-  return static_cast<uint8_t>(bytes[0]) | static_cast<uint8_t>(bytes[1]) << 8;
-}
-
 }  // namespace
 
-Buffer encode_lease_header(const LeaseHeader& header) {
-  const HeaderBytes bytes = serialize_header(header);
-  Buffer data = Buffer::allocate(bytes.size() * kDataShardCount);
-  for (int i = 0; i < kDataShardCount; ++i) {
-    std::ranges::copy(bytes, data.get_mutable_data() + i * bytes.size());
-  }
-  return data;
-}
-
-std::vector<LeaseHeader> find_lease_headers(const std::set<uint64_t>& lease_ids,
-                                            SegmentId segment_id, int shard_index,
-                                            uint64_t fragment_offset, std::string_view bytes) {
+std::vector<LeaseHeader> find_lease_headers(uint64_t lease_id, SegmentId segment_id,
+                                            int shard_index, uint64_t fragment_offset,
+                                            std::string_view bytes) {
   const ByteTable encoding_table = compute_encoding_table(shard_index);
   const ByteTable decoding_table = invert_table(encoding_table);
-  std::bitset<UINT16_MAX + 1> encoded_prefixes;
-  for (const uint64_t lease_id : lease_ids) {
-    const HeaderBytes header = serialize_header({.lease_id = lease_id});
-    encoded_prefixes.set(get_header_prefix(translate_header(header.data(), encoding_table).data()));
-  }
+  const HeaderBytes encoded_header = translate_header(
+      std::bit_cast<HeaderBytes>(StoredHeader{lease_id, 0, 0, 0}).data(), encoding_table);
+  const std::string_view encoded_id(encoded_header.data(), sizeof lease_id);
 
   std::vector<LeaseHeader> headers;
-  for (size_t offset = 0; offset + kLeaseHeaderLength <= bytes.size(); ++offset) {
-    if (!encoded_prefixes[get_header_prefix(&bytes[offset])]) continue;
+  for (size_t offset = bytes.find(encoded_id);
+       offset != bytes.npos && offset + kLeaseHeaderLength <= bytes.size();
+       offset = bytes.find(encoded_id, offset + 1)) {
     const auto stored =
         std::bit_cast<StoredHeader>(translate_header(&bytes[offset], decoding_table));
-    if (!lease_ids.contains(stored.lease_id)) continue;
     const LeaseHeader header{stored.lease_id, stored.file_offset, stored.stripe_length, segment_id,
                              fragment_offset + offset};
     if (stored.checksum == compute_checksum(header)) headers.push_back(header);
