@@ -17,7 +17,7 @@ from restored_cluster import store_name
 from stored_cluster import CLUSTER_SIZE, MOVED_NAMES, OPEN_LOG_LINES, describe_tree, write_files
 from test_recovery_faults import start_restore
 
-ARCHIVE_NAMES = ["0.1.0.tar.xz", "0.3.0.tar.xz", "0.4.0.tar.xz"]
+ARCHIVE_NAMES = ["0.1.0.tar.xz", "0.3.0.tar.xz", "0.4.0.tar.xz", "0.5.0.tar.xz"]
 
 
 @pytest.fixture(params=ARCHIVE_NAMES)
@@ -206,6 +206,21 @@ def test_cluster_that_was_restored_is_upgraded_and_restored_again(cluster):
     cluster.start()
     cluster.run_command("backfill", "wait")
     assert_stored_names(cluster, ["restored", "written"])
+    cluster.run_command("fsck")
+
+
+@pytest.mark.parametrize("cluster", ["0.5.0-restored.tar.xz"], indirect=True)
+def test_retained_backups_of_a_restored_cluster_survive_the_upgrade(cluster):
+    cluster.start()
+    cluster.run_command("backfill", "wait")
+    assert_stored_names(cluster, ["later", "restored"])
+    cluster.run_command("rm", "/later", "/restored")
+    cluster.run_command("gc", "run")
+    for name, expected_names in [("later", ["later", "restored"]), ("restored", ["restored"])]:
+        cluster.run_command("admin", "restore", cluster.directory / f"backup.{name}",
+                            "--allow-expired", "--yes")
+        assert_stored_names(cluster, expected_names)
+    cluster.run_command("backfill", "wait")
     cluster.run_command("fsck")
 
 
