@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 
@@ -24,7 +25,7 @@ constexpr Duration kMinSleepPollInterval = 10us;
 constexpr Duration kMaxSleepPollInterval = 1ms;
 // The timeout of a read counts intervals, so that a pause of this process does not end it.
 constexpr Duration kReadWaitInterval = 50ms;
-constexpr int kMaxReadWaitCount = 16;
+constexpr int kMaxBlockedIntervalCount = 16;
 // A thread that runs for this many more clock ticks, of 10 ms each, does not wait for its request.
 constexpr uint64_t kMaxRunningTickCount = 3;
 // Field numbers of /proc/<id>/stat, as in proc(5).
@@ -52,18 +53,11 @@ bool has_ptrace_capability() {
          (sets[0].effective & CAP_TO_MASK(CAP_SYS_PTRACE)) != 0;
 }
 
-// Returns the result of `read`, or `blocked_result` if it is blocked.
-template <typename T>
-Task<T> wait_for_read(Task<T> read, T blocked_result = {}) {
-  Runtime& runtime = Runtime::get_current();
-  std::optional<T> result;
-  TaskScope scope(runtime);
-  scope.spawn(detail::store_result(std::move(read), result));
-  for (int i = 0; i < kMaxReadWaitCount && !result; ++i) {
-    co_await scope.join(runtime.get_time() + kReadWaitInterval);
-  }
-  co_return result.value_or(blocked_result);
+bool is_waiting_for_kernel_lock(pid_t own_thread_id) {
+  return read_thread_file(own_thread_id, "status").find("\nState:\tD") != std::string::npos;
 }
+
+bool has_exited(pid_t thread_id) { return getsid(thread_id) < 0 && errno == ESRCH; }
 
 }  // namespace
 
@@ -102,63 +96,103 @@ CallerInspector::CallerInspector(EventLoop& loop)
       memory_readers_(loop, kMaxReaderCount) {}
 
 Task<Result<void>> CallerInspector::verify_caller(pid_t thread_id) {
-  if (thread_id == 0) co_return make_inspection_error(thread_id);
+  if (thread_id == 0 || !has_own_process_directory()) co_return make_inspection_error(thread_id);
   if (has_ptrace_capability_) co_return Result<void>{};
-  const SystemCall call = co_await read_system_call(thread_id);
-  if (!call.is_inspectable) co_return make_inspection_error(thread_id);
+  const std::optional<std::string> text = co_await read_system_call_file(thread_id, false);
+  if (text && text->empty() && !has_exited(thread_id)) co_return make_inspection_error(thread_id);
   co_return Result<void>{};
 }
 
 Failure make_inspection_error(pid_t thread_id) {
-  return make_error(ErrorCode::kPermissionDenied,
-                    "the mount cannot inspect thread_id={}: run it with CAP_SYS_PTRACE, in the "
-                    "caller's PID namespace or an ancestor of it",
-                    thread_id);
+  const auto make_refusal = [](std::string_view cause_and_remedy) {
+    return make_error(ErrorCode::kPermissionDenied, "the mount cannot inspect the caller: {}",
+                      cause_and_remedy);
+  };
+  if (thread_id == 0) {
+    return make_refusal(
+        "it is outside the mount's PID namespace. Run the mount in the host's PID namespace "
+        "(docker run --pid=host, or hostPID: true), or in that of its callers");
+  }
+  if (!has_own_process_directory()) {
+    return make_refusal(
+        "/proc does not belong to the mount's PID namespace. Mount it there (unshare "
+        "--mount-proc)");
+  }
+  return make_refusal(
+      "its file `syscall` in /proc is unreadable. Run the mount with CAP_SYS_PTRACE (as root, or "
+      "with docker run --cap-add=SYS_PTRACE)");
 }
 
-Task<std::string> CallerInspector::read_system_call_file(pid_t thread_id, bool is_waiting) {
-  const auto read_file = [this, is_waiting](std::shared_ptr<Descriptor> file) -> Task<std::string> {
+// Only the intervals in which the reader waits for a lock count, so a reader that is merely not
+// scheduled has no timeout.
+template <typename Read>
+Task<std::optional<std::invoke_result_t<Read>>> CallerInspector::run_file_reader(Read read) {
+  const auto reader_id = std::make_shared<std::atomic<pid_t>>(0);
+  const auto publish_id_and_read = [read, reader_id] {
+    thread_local const pid_t own_thread_id = [] {
+      pthread_setname_np(pthread_self(), "caller-reader");
+      return gettid();
+    }();
+    *reader_id = own_thread_id;
+    auto result = read();
+    *reader_id = 0;
+    return result;
+  };
+  std::optional<std::invoke_result_t<Read>> result;
+  TaskScope scope(loop_);
+  scope.spawn(detail::store_result(file_readers_.run_call(publish_id_and_read), result));
+  for (int blocked_count = 0; !result && blocked_count < kMaxBlockedIntervalCount;) {
+    co_await scope.join(loop_.get_time() + kReadWaitInterval);
+    if (!result && is_waiting_for_kernel_lock(*reader_id)) ++blocked_count;
+  }
+  co_return result;
+}
+
+Task<std::optional<std::string>> CallerInspector::read_system_call_file(pid_t thread_id,
+                                                                        bool is_waiting) {
+  const auto read_file =
+      [this, is_waiting](std::shared_ptr<Descriptor> file) -> Task<std::optional<std::string>> {
     if (is_waiting) co_return read_text(*file);
-    co_return co_await file_readers_.run_call([file] { return read_text(*file); });
+    const auto read = [file] { return read_text(*file); };
+    co_return co_await run_file_reader(read);
   };
   if (const auto found = system_call_files_.find(thread_id); found != system_call_files_.end()) {
     // Empty if the file is that of an earlier thread with this id.
-    if (std::string text = co_await read_file(found->second); !text.empty()) co_return text;
+    std::optional<std::string> text = co_await read_file(found->second);
+    if (!text || !text->empty()) co_return text;
     system_call_files_.erase(thread_id);
   }
+  if (system_call_files_.size() >= kMaxOpenFileCount) system_call_files_.clear();
   Result<Descriptor> file = open_thread_file(thread_id, "syscall");
   if (!file) co_return std::string();
-  if (system_call_files_.size() >= kMaxOpenFileCount) system_call_files_.clear();
   co_return co_await read_file(system_call_files_[thread_id] =
                                    std::make_shared<Descriptor>(std::move(*file)));
 }
 
 Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id, bool is_waiting) {
   SystemCall call{.thread_id = thread_id, .is_inspectable = true};
-  const auto read_file = [&] {
-    return wait_for_read(read_system_call_file(thread_id, is_waiting),
-                         std::to_string(SystemCall::kUnknown));
+  const auto read_tick_count = [thread_id] {
+    return read_stat_field(thread_id, kUserTimeField) +
+           read_stat_field(thread_id, kSystemTimeField);
   };
   std::optional<uint64_t> first_tick_count;
-  std::string text = co_await read_file();
-  for (Duration interval = kMinSleepPollInterval; text.starts_with("running");
+  std::optional<std::string> text = co_await read_system_call_file(thread_id, is_waiting);
+  for (Duration interval = kMinSleepPollInterval; text && text->starts_with("running");
        interval = std::min(2 * interval, kMaxSleepPollInterval)) {
     if (interval == kMaxSleepPollInterval) {
-      const uint64_t tick_count = co_await wait_for_read(file_readers_.run_call([thread_id] {
-        return read_stat_field(thread_id, kUserTimeField) +
-               read_stat_field(thread_id, kSystemTimeField);
-      }));
-      if (!first_tick_count) first_tick_count = tick_count;
-      if (tick_count >= *first_tick_count + kMaxRunningTickCount) co_return call;
+      const std::optional<uint64_t> tick_count = co_await run_file_reader(read_tick_count);
+      if (!tick_count) co_return call;
+      if (!first_tick_count) first_tick_count = *tick_count;
+      if (*tick_count >= *first_tick_count + kMaxRunningTickCount) co_return call;
     }
     co_await loop_.sleep_for(interval);
-    text = co_await read_file();
+    text = co_await read_system_call_file(thread_id, is_waiting);
   }
-  // The thread may have ended.
-  if (text.empty()) call.is_inspectable = thread_id != 0 && getsid(thread_id) < 0 && errno == ESRCH;
-  char* position = text.data();
+  if (!text) co_return call;
+  if (text->empty()) call.is_inspectable = has_exited(thread_id);
+  char* position = text->data();
   const long number = std::strtol(position, &position, 10);
-  if (text.empty() || number < 0) co_return call;
+  if (text->empty() || number < 0) co_return call;
   for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
   const uint64_t stack_pointer = std::strtoull(position, nullptr, 16);
   // A worker of io_uring shows the registers of the thread that created it, but no stack pointer.

@@ -47,9 +47,9 @@ class CallerInspector {
   explicit CallerInspector(EventLoop& loop);
 
   // Waits until the thread sleeps. The call is unknown if the thread keeps running, is in a page
-  // fault or in execve(2), is outside this process's PID namespace, or may not be traced by this
-  // process. After an asynchronous request, it can be a later call than the request's.
-  // `is_waiting` says that the thread waits in a write, which saves the hand-off to another thread.
+  // fault or in execve(2), or is not inspectable. After an asynchronous request, it can be a later
+  // call than the request's. `is_waiting` says that the thread waits in a write, which saves the
+  // hand-off to another thread.
   Task<SystemCall> read_system_call(pid_t thread_id, bool is_waiting = false);
   // Errors: kPermissionDenied if this process cannot inspect the thread.
   Task<Result<void>> verify_caller(pid_t thread_id);
@@ -63,7 +63,10 @@ class CallerInspector {
   Task<bool> has_blocked_mmap(pid_t thread_id);
 
  private:
-  Task<std::string> read_system_call_file(pid_t thread_id, bool is_waiting);
+  // These two return nullopt if an execve(2) of the inspected thread blocks the read.
+  template <typename Read>
+  Task<std::optional<std::invoke_result_t<Read>>> run_file_reader(Read read);
+  Task<std::optional<std::string>> read_system_call_file(pid_t thread_id, bool is_waiting);
 
   EventLoop& loop_;
   const bool has_ptrace_capability_;

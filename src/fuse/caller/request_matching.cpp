@@ -307,7 +307,7 @@ Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call
                                      TransferRequest read) {
   constexpr std::array kOtherReadingCalls{SYS_read,    SYS_pread64,   SYS_readv,       SYS_preadv,
                                           SYS_preadv2, SYS_io_submit, SYS_io_getevents};
-  if (call.thread_id == 0 || std::ranges::count(kOtherReadingCalls, call.number) > 0) {
+  if (std::ranges::count(kOtherReadingCalls, call.number) > 0) {
     co_return Result<void>{};
   }
   co_return co_await inspector.run_memory_reader(

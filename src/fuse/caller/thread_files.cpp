@@ -5,17 +5,13 @@
 #include <sstream>
 
 namespace quorumfs {
-namespace {
 
-// After `unshare --pid` without a new /proc, a request's thread id names another process there.
 bool has_own_process_directory() {
   std::error_code error;
   static const bool result =
       std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
   return result;
 }
-
-}  // namespace
 
 Result<Descriptor> open_thread_file(pid_t thread_id, std::string_view name, int flags) {
   if (!has_own_process_directory()) {

@@ -17,6 +17,8 @@
 
 namespace quorumfs {
 
+// After `unshare --pid` without a new /proc, a request's thread id names another process there.
+bool has_own_process_directory();
 Result<Descriptor> open_thread_file(pid_t thread_id, std::string_view name, int flags = O_RDONLY);
 // These two return an empty string after an error.
 std::string read_text(const Descriptor& file);

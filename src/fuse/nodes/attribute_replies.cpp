@@ -123,9 +123,7 @@ Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node
   if (context.get_time() >= deadline) co_return;
   const std::optional<SystemCall> call =
       co_await run_with_deadline(context.caller_inspector.read_system_call(thread_id), deadline);
-  const auto has_exited = [&] {
-    return thread_id != 0 && getpgid(thread_id) < 0 && errno == ESRCH;
-  };
+  const auto has_exited = [&] { return getpgid(thread_id) < 0 && errno == ESRCH; };
   if (call && call->number == SystemCall::kUnknown && node.lookup_count > 0 && !has_exited()) {
     co_await context.attribute_refresher.wait_for_inode_lock(context.nodes.get_node(node.node_id),
                                                              reply_time);
@@ -135,8 +133,8 @@ Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node
 void remember_lookup(const KernelRequest& request, MountNode& node) {
   const MountContext& context = request.get_context();
   const pid_t thread_id = request.get_caller().pid;
-  // A thread outside the mount's PID namespace has id 0. With a timeout, no getattr follows.
-  if (thread_id == 0 || S_ISDIR(node.mode) || context.options.attribute_timeout > 0s) return;
+  // With a timeout, no getattr follows.
+  if (S_ISDIR(node.mode) || context.options.attribute_timeout > 0s) return;
   node.recent_lookup = {thread_id, context.get_time()};
 }
 

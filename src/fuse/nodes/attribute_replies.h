@@ -34,8 +34,7 @@ Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
                               const FileAttributes& attributes, TimePoint request_time);
 
 // For a reply after KernelSession::write_next_reply_immediately(). A thread has applied it once it
-// sleeps again or has run for a while. One that cannot be inspected has applied it once it
-// has released the lock of `node`.
+// sleeps again. One that keeps running has applied it once it has released the lock of `node`.
 Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node, pid_t thread_id,
                                     TimePoint reply_time);
 

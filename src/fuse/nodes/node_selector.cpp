@@ -36,7 +36,7 @@ bool NodeSelector::report_other_name(const Lookup& lookup) {
 
 bool NodeSelector::has_found_other_name(const Lookup& lookup, const MountNode& node) const {
   const auto thread = threads_.find(lookup.thread_id);
-  return thread != threads_.end() && lookup.thread_id != 0 &&
+  return thread != threads_.end() &&
          std::ranges::any_of(thread->second.lookups, [&](const LookupRecord& earlier) {
            return earlier.node_id == node.node_id && earlier.entry != lookup.entry &&
                   earlier.time > node.rename_time;
@@ -50,8 +50,8 @@ NodeSelector::Selection NodeSelector::select_node(const Lookup& lookup) {
   } else if (lookup.attributes.is_directory() &&
              (node->offered_entry || node->entry.parent_id != lookup.entry.parent_id)) {
     // The kernel gives ELOOP instead of moving a dentry below itself.
-    const bool may_offer = lookup.thread_id != 0 && !may_be_retrying(lookup) &&
-                           !nodes_.is_within(lookup.entry.parent_id, *node);
+    const bool may_offer =
+        !may_be_retrying(lookup) && !nodes_.is_within(lookup.entry.parent_id, *node);
     return may_offer ? offer_move(lookup, *node) : select_new_node(lookup);
   }
   ++node->lookup_count;

@@ -16,7 +16,6 @@ namespace quorumfs {
 class NodeSelector {
  public:
   struct Lookup {
-    // All threads outside the mount's PID namespace have the id 0.
     pid_t thread_id = 0;
     EntryKey entry;
     const FileAttributes& attributes;

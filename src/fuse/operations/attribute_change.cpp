@@ -49,8 +49,7 @@ Task<Result<FileAttributes>> apply_as_caller(KernelRequest& request, const Mount
 // fail.
 bool limit_stale_opens(KernelRequest& request, const MountNode& node, bool is_file_gone) {
   auto& stale_opens = request.get_context().stale_opens;
-  // All threads outside the mount's PID namespace have id 0, so any of their opens may be one.
-  if (request.get_caller().pid == 0 || stale_opens.erase(request.get_caller().pid) > 0) return true;
+  if (stale_opens.erase(request.get_caller().pid) > 0) return true;
   if (is_file_gone) {
     if (stale_opens.size() >= kMaxStaleOpenerCount) stale_opens.clear();
     stale_opens[request.get_caller().pid] = {node.entry};

@@ -28,8 +28,8 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
   const auto has_latest_size = [&attributes = node.kernel_attributes] {
     return attributes.get_latest().size == attributes.get_expected_size();
   };
-  // Other threads can have the id 0. With a timeout, the open may have needed no getattr.
-  if (may_follow_create && thread_id != 0) {
+  // With a timeout, the open may have needed no getattr.
+  if (may_follow_create) {
     node.creator_thread_id.reset();
     if (context.options.attribute_timeout == 0s && has_latest_size())
       co_return node.kernel_attributes.get_latest();

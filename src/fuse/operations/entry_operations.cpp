@@ -29,6 +29,7 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
   }
 
   const SystemCall call = co_await context.caller_inspector.read_system_call(lookup.thread_id);
+  if (!call.is_inspectable) co_return make_inspection_error(lookup.thread_id);
   const std::optional<uint64_t> rename_flags = find_rename_flags(call);
   if (rename_flags && attributes.is_directory()) {
     // A second kernel inode would not share the directory's locks, watches and working directories.
@@ -47,9 +48,8 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
     // The kernel would give EEXIST. It now repeats both lookups.
     co_return make_error(ErrorCode::kFileGone, "the inode was renamed during a rename");
   }
-  // connect(2) would fail on an alias, and the kernel does not repeat it.
-  const bool may_be_rename = (call.number == SystemCall::kUnknown || call.is_running_io_uring()) &&
-                             !S_ISSOCK(attributes.mode);
+  // io_uring runs every rename on a worker.
+  const bool may_be_rename = call.number == SystemCall::kRingWorker;
   co_return rename_flags || may_be_rename ? selector.select_new_node(lookup)
                                           : selector.select_node(lookup);
 }

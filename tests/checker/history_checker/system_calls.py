@@ -22,7 +22,8 @@ _IO_SETUP, _IO_SUBMIT, _IO_GETEVENTS = {
 }[os.uname().machine]
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
 _IO_URING_SETUP, _IO_URING_ENTER = 425, 426
-_IORING_OP_READ, _IORING_OP_WRITE = 22, 23
+_IORING_OP_READ, _IORING_OP_WRITE, _IORING_OP_RENAMEAT = 22, 23, 35
+_AT_FDCWD = -100
 _IORING_OFF_SQES = 0x10000000
 _IORING_ENTER_GETEVENTS = 1
 _MAX_AIO_BATCH_LENGTH = 4
@@ -99,6 +100,17 @@ def read_with_splice(descriptor: int, length: int, offset: int) -> bytes:
 def read_with_sendfile(descriptor: int, length: int, offset: int) -> bytes:
     with _open_pipe() as (read_end, write_end):
         return os.read(read_end, os.sendfile(write_end, descriptor, offset, length))
+
+
+def rename_with_io_uring(source: os.PathLike[str], target: os.PathLike[str]) -> None:
+    source_path, target_path = (ctypes.create_string_buffer(os.fsencode(path))
+                                for path in (source, target))
+    ring = _get_ring(threading.get_native_id())
+    ring.submit_entry(struct.pack(
+        "B3xiQQi36x", _IORING_OP_RENAMEAT, _AT_FDCWD, ctypes.addressof(target_path),
+        ctypes.addressof(source_path), _AT_FDCWD,
+    ))
+    ring.wait_for_result()
 
 
 @functools.cache
@@ -200,16 +212,22 @@ class _Ring:
     ) -> int:
         with add_status_flags(descriptor, os.O_DIRECT):
             self.submit_request(opcode, descriptor, buffer, offset, flags)
-            while not self.has_completion():
-                _call_kernel(_IO_URING_ENTER, self._descriptor, 0, 1, _IORING_ENTER_GETEVENTS, 0, 0)
+            return self.wait_for_result()
+
+    def wait_for_result(self) -> int:
+        while not self.has_completion():
+            _call_kernel(_IO_URING_ENTER, self._descriptor, 0, 1, _IORING_ENTER_GETEVENTS, 0, 0)
         return self.take_result()
 
     def submit_request(
         self, opcode: int, descriptor: int, buffer: _Buffer, offset: int, flags: int
     ) -> None:
-        self._entry[:] = struct.pack(
+        self.submit_entry(struct.pack(
             "B3xiqQII32x", opcode, descriptor, offset, ctypes.addressof(buffer), len(buffer), flags
-        )
+        ))
+
+    def submit_entry(self, entry: bytes) -> None:
+        self._entry[:] = entry
         self._request_count += 1
         struct.pack_into("I", self._rings, self._submission_tail_offset, self._request_count)
         _call_kernel(_IO_URING_ENTER, self._descriptor, 1, 0, 0, 0, 0)

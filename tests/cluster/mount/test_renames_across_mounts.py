@@ -12,9 +12,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from mount_support import open_descriptor
 from mount_variants import mount_directory, repeat_in_background
+from test_system_calls import requires_io_uring
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 AT_FDCWD = -100
@@ -96,8 +98,11 @@ def test_one_of_two_renames_of_a_fifo_succeeds(directories):
 
 
 @pytest.mark.parametrize("directories", ["rw"], indirect=True)
-def test_one_of_two_renames_of_a_socket_succeeds(directories):
-    check_competing_renames(directories, lambda path: os.mknod(path, stat.S_IFSOCK), os.rename)
+@pytest.mark.parametrize("rename", [
+    os.rename, pytest.param(system_calls.rename_with_io_uring, marks=requires_io_uring),
+])
+def test_one_of_two_renames_of_a_socket_succeeds(directories, rename):
+    check_competing_renames(directories, lambda path: os.mknod(path, stat.S_IFSOCK), rename)
 
 
 @pytest.mark.parametrize("directories", ["rw"], indirect=True)

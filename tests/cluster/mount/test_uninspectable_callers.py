@@ -1,13 +1,21 @@
 """The mount refuses the callers whose system calls it cannot read."""
 
+import contextlib
+import ctypes
 import errno
 import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from local_cluster import wait_until
-from mount_support import expect_errno
+from mount_support import add_mount, expect_errno, open_descriptor
 from mount_variants import mount_directory
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_FOR_THREADS = 0x40000000
 
 
 @pytest.mark.parametrize("prefix, expected_remedy", [
@@ -30,3 +38,35 @@ def test_uninspectable_caller_is_refused_and_the_log_names_the_remedy(
         log_path = shared_cluster.directory / "log" / f"{directory.parent.name}.log"
         wait_until(lambda: expected_remedy in log_path.read_text())
     assert (shared_directories[1] / "file").read_bytes() == b"data"
+
+
+@contextlib.contextmanager
+def stop_thread(thread_id):
+    call_ptrace = ctypes.CDLL(None).ptrace
+    if call_ptrace(PTRACE_SEIZE, thread_id, None, None) != 0:
+        pytest.skip("ptrace is not permitted")
+    try:
+        assert call_ptrace(PTRACE_INTERRUPT, thread_id, None, None) == 0
+        os.waitpid(thread_id, WAIT_FOR_THREADS)
+        yield
+    finally:
+        call_ptrace(PTRACE_DETACH, thread_id, None, None)
+
+
+def test_slow_inspection_neither_tears_nor_refuses_a_write(shared_cluster, shared_directories):
+    length, remote_path = 5 << 20, shared_directories[1] / "file"
+    remote_path.write_bytes(b"a" * length)
+    with add_mount(shared_cluster) as (mount_point, pid), ThreadPoolExecutor(1) as executor, \
+            open_descriptor(mount_point / remote_path.parent.name / "file", os.O_WRONLY) as writer:
+        os.pwrite(writer, b"a", 0)
+        with contextlib.ExitStack() as stack:
+            reader_ids = [int(path.parent.name) for path in Path(f"/proc/{pid}").glob("task/*/comm")
+                          if path.read_text() == "caller-reader\n"]
+            assert reader_ids
+            for reader_id in reader_ids:
+                stack.enter_context(stop_thread(reader_id))
+            write = executor.submit(os.pwrite, writer, b"b" * length, 0)
+            time.sleep(2.5)
+            assert remote_path.read_bytes().count(b"b") in (0, length)
+        assert write.result(60) == length
+    assert remote_path.read_bytes().count(b"b") == length
