@@ -6,6 +6,7 @@
 #include "client/data/data_path_options.h"
 #include "common/time.h"
 #include "protocol/routing/group_client.h"
+#include "protocol/write_deadline.h"
 
 namespace quorumfs {
 
@@ -14,10 +15,10 @@ struct ClientOptions {
   // Shown on the dashboard. A configuration file defaults to <host name>:<process id>.
   std::string name;
   // Covers queueing, placement, shards, commit and retries of one write.
-  Duration write_timeout = 2s;
+  Duration write_timeout = kDefaultWriteTimeout;
   // A commit is sent only while this much of `write_timeout` is left, to survive a failover, plus
   // the recent latency of the leaders.
-  Duration commit_reserve = 900ms;
+  Duration commit_reserve = kDefaultCommitReserve;
   // Of reads and namespace operations.
   Duration operation_timeout = 10s;
   // Writes beyond this count are refused with kOverloaded.

@@ -2,12 +2,11 @@
 
 #include "common/end_of_file_offset.h"
 #include "common/stripe_geometry.h"
+#include "protocol/write_deadline.h"
 
 namespace quorumfs {
 namespace {
 
-// One in this many parts of the write timeout is left for returning the result to the caller.
-constexpr int kResponseMarginDivisor = 20;
 // A leader's queue is shorter than a storage node's, because after an election the next leader must
 // execute it again before the same deadlines.
 constexpr int kCommitLatencyDivisor = 3;
@@ -96,9 +95,9 @@ Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t off
 }
 
 void FileWriter::start_timeout(Write& write) const {
-  const Duration timeout = options_.write_timeout - options_.write_timeout / kResponseMarginDivisor;
-  write.commit_deadline = runtime_.get_time() + timeout;
-  write.data_deadline = write.commit_deadline - std::min(options_.commit_reserve, timeout * 3 / 4);
+  const TimePoint now = runtime_.get_time();
+  write.commit_deadline = now + get_commit_timeout(options_.write_timeout);
+  write.data_deadline = now + get_shard_timeout(options_.write_timeout, options_.commit_reserve);
 }
 
 Task<Result<WriteResult>> FileWriter::execute_in_parts(const Write& write, size_t part_length) {

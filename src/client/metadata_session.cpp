@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "protocol/write_deadline.h"
+
 namespace quorumfs {
 namespace {
 
@@ -9,8 +11,6 @@ namespace {
 constexpr Duration kMinAbortTimeout = 1s;
 constexpr Duration kMaxAbortTimeout = 16s;
 constexpr Duration kAbortRetryDelay = 20ms;
-// An unanswered mutation is aborted this long before its deadline.
-constexpr Duration kAbortMargin = 300ms;
 
 // Returns whether the result of an abort is that of its mutation. kSessionExpired, for one, is not.
 bool is_outcome(const Result<proto::MutationResponse>& abort_result) {
@@ -121,7 +121,7 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
         detail::store_result(send_abort(partition_id, sequence, epoch, deadline), abort_result));
   });
   const TimePoint now = runtime_.get_time();
-  runtime_.schedule_at(start_abort, deadline - std::min(kAbortMargin, (deadline - now) / 3));
+  runtime_.schedule_at(start_abort, deadline - std::min(kClientAbortMargin, (deadline - now) / 3));
 
   // A lock that was granted long ago may have expired, so its caller requests it again instead.
   const bool should_wait = waits_for_settlement_ && !request.has_set_file_lock();

@@ -12,6 +12,7 @@
 #include "protocol/metadata_methods.h"
 #include "protocol/repair_methods.h"
 #include "protocol/transaction_methods.h"
+#include "protocol/write_deadline.h"
 
 namespace quorumfs {
 namespace {
@@ -51,8 +52,6 @@ Task<Result<proto::MutationResponse>> serve_mutation(ServiceContext& context,
 Task<Result<proto::MutationResponse>> serve_repeated_mutation(
     ServiceContext& context, MutationHandler& handler, Replica& replica, Partition& partition,
     proto::MutationRequest request, RequestContext request_context) {
-  // Above the margins with which a wait for a lease or a lock ends.
-  constexpr Duration kAbortMargin = 150ms;
   QFS_CO_ASSIGN_OR_RETURN(const Deadline deadline,
                           get_caller_deadline(request_context, context.runtime.get_time()));
   proto::MutationRequest abort;
@@ -61,7 +60,7 @@ Task<Result<proto::MutationResponse>> serve_repeated_mutation(
   Result<proto::MutationResponse> response = co_await serve_mutation(
       context, handler, replica, partition, std::move(request), std::move(request_context));
   if (!has_error(response, ErrorCode::kUnavailable) ||
-      context.runtime.get_time() + kAbortMargin < deadline)
+      context.runtime.get_time() + kLeaderAbortMargin < deadline)
     co_return response;
   co_return co_await handler.handle_mutation(replica, partition, std::move(abort), deadline);
 }

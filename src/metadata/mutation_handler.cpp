@@ -11,12 +11,12 @@
 #include "metadata/sessions/read_lease_service.h"
 #include "metadata/transactions/key_lock_waits.h"
 #include "protocol/metadata_methods.h"
+#include "protocol/write_deadline.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr Duration kMinConflictDelay = 1ms;
-constexpr Duration kMaxConflictDelay = 64ms;
 // A queued mutation that takes longer probably waits for a lease or for a failed partition.
 constexpr Duration kMaxTurnDuration = 250ms;
 // Bounds a request whose caller set no deadline.
@@ -138,7 +138,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
   const proto::MutationRequest& mutation = *command.mutable_mutation() = std::move(request);
   if (const auto handle = find_mutated_handle(mutation); handle && !mutation.has_set_file_lock()) {
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(
-        runtime, partition, handle->inode_id, InodeAccess::kChange, deadline - kMaxConflictDelay));
+        runtime, partition, handle->inode_id, InodeAccess::kChange, deadline - kLockWaitMargin));
   }
   DirectoryMoveQueue& move_queue = context_.directory_move_queues[partition_id];
   std::shared_ptr<void> move_admission;
@@ -168,8 +168,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     }
     DirectoryMoveQueue::Turn turn;
     if (move_admission) {
-      turn =
-          co_await move_queue.wait_for_move_lock(partition, command, deadline - kMaxConflictDelay);
+      turn = co_await move_queue.wait_for_move_lock(partition, command, deadline - kLockWaitMargin);
     }
     co_await recall_read_leases(context_, partition, command, deadline);
     command.set_time_ns(runtime.get_wall_time_ns());
@@ -217,7 +216,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     may_be_pending = may_be_pending && !has_applied_command;
     conflict_counter_.Increment();
     const TimePoint retry_time = runtime.get_time() + runtime.add_jitter(delay);
-    if (retry_time + kMaxConflictDelay >= deadline) {
+    if (retry_time + kLockWaitMargin >= deadline) {
       result.error().code = may_be_pending ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable;
       co_return result;
     }
@@ -227,9 +226,8 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
 
 Task<Result<std::string>> MutationHandler::propose_removal(Replica& replica, std::string command,
                                                            Deadline deadline) {
-  // The margin lets the refusal reach the client before its deadline.
   const auto slot = co_await get_removal_throttle(replica.get_group_id())
-                        .admit_removal(deadline - kMaxConflictDelay);
+                        .admit_removal(deadline - kLockWaitMargin);
   if (!slot) {
     co_return make_error(ErrorCode::kOverloaded, "partition {} has too many removals queued",
                          replica.get_group_id());

@@ -267,10 +267,12 @@ const std::optional<Error>& GroupHost::get_disk_error() const {
   return state_->storage.get_disk_error();
 }
 
-Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& context,
-                                                        Routing routing) {
+Task<Result<GroupHost::Route>> GroupHost::route_request(RequestContext& context, Routing routing) {
   QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(context.payload));
   QFS_CO_ASSIGN_OR_RETURN(auto replica, state_->replicas.get_replica(header.group_id));
+  if (header.is_forwarded && context.principal.access == Access::kNode) {
+    context.principal = header.principal;
+  }
   Route route{replica, header.term};
   if (routing == Routing::kAnyReplica) co_return route;
   const NodeId node_id = state_->environment.node_id;
@@ -298,6 +300,7 @@ Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& co
     }
     RoutingHeader forwarded_header = header;
     forwarded_header.is_forwarded = true;
+    forwarded_header.principal = context.principal;
     route.forwarded_header = encode_routing_header(forwarded_header);
     co_return route;
   }
@@ -306,8 +309,10 @@ Task<Result<GroupHost::Route>> GroupHost::route_request(const RequestContext& co
                          "node_id={:016x} does not lead term={} of group_id={}", node_id,
                          header.term, header.group_id);
   }
-  route.forwarded_header =
-      encode_routing_header({header.group_id, header.term, /*is_forwarded=*/true});
+  route.forwarded_header = encode_routing_header({.group_id = header.group_id,
+                                                  .term = header.term,
+                                                  .is_forwarded = true,
+                                                  .principal = context.principal});
   co_return route;
 }
 

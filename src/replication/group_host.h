@@ -137,7 +137,8 @@ class GroupHost {
                       replica.get_group_id(), method_name);
   }
 
-  Task<Result<Route>> route_request(const RequestContext& context, Routing routing);
+  // Also replaces `context.principal` if a node has forwarded the request.
+  Task<Result<Route>> route_request(RequestContext& context, Routing routing);
   // Errors: kUnavailable.
   static Result<void> check_not_stalled(Replica& replica);
   static Task<void> run_until_leader_changes(Replica& replica, Task<void> call);

@@ -121,7 +121,7 @@ struct RpcServer::State {
       connections.at(origin.connection_id)->get_stream()->enable_scheduled_reads();
     }
     RequestContext context{.payload = std::move(frame.payload),
-                           .access = origin.access,
+                           .principal = {origin.access},
                            .connection_id = origin.connection_id,
                            .connection_start_time = origin.connection_start_time};
     if (frame.header.timeout_ms != 0) {

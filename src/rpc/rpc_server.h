@@ -9,6 +9,7 @@
 #include "io/runtime/sync.h"
 #include "io/runtime/task.h"
 #include "rpc/method.h"
+#include "rpc/principal.h"
 
 namespace quorumfs {
 
@@ -17,7 +18,8 @@ struct RequestContext {
   // disconnects; they pass it on to whatever they wait for.
   Deadline deadline = kNoDeadline;
   Buffer payload;
-  Access access = Access::kNode;
+  // For a group request that a replica has forwarded, the original caller.
+  Principal principal;
   // For send_notification(). A newer connection has a higher id. 0 for a datagram.
   uint64_t connection_id = 0;
   // The origin of RpcClient::get_connection_age_at().

@@ -66,6 +66,8 @@ class SimulatedStream final : public Stream, private WorkItem {
     peer.peer_ = this;
   }
 
+  Access get_peer_access() const override { return remote_host_.get_key_access(); }
+
   void start_receiving(Receiver& receiver) override {
     receiver_ = &receiver;
     host_.schedule(delivery_);

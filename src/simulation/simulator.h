@@ -42,6 +42,9 @@ class SimulatedHost final : public Runtime {
 
   // A paused host runs nothing; input waits for it, and its clock keeps running.
   void set_paused(bool is_paused);
+  // What this host proves to the peers of its connections.
+  Access get_key_access() const { return key_access_; }
+  void set_key_access(Access access) { key_access_ = access; }
   void shift_wall_clock(Duration offset) { wall_clock_offset_ += offset; }
   // Adds `delay` to everything that this host sends.
   void set_network_delay(Duration delay) { network_delay_ = delay; }
@@ -70,6 +73,7 @@ class SimulatedHost final : public Runtime {
   Simulator& simulator_;
   std::string name_;
   bool is_paused_ = false;
+  Access key_access_ = Access::kNode;
   uint64_t send_count_ = 0;
   TimePoint next_wakeup_time_ = kNoDeadline;
   Duration wall_clock_offset_{0};

@@ -4,12 +4,10 @@
 
 #include "metadata/operations/request_validation.h"
 #include "metadata/sessions/file_watch_table.h"
+#include "protocol/write_deadline.h"
 
 namespace quorumfs {
 namespace {
-
-// Above the margin at which a client aborts an unanswered mutation.
-constexpr Duration kResponseMargin = 400ms;
 
 FileWatchTable* find_table(const ServiceContext& context, PartitionId partition_id) {
   const auto found = context.file_watch_tables.find(partition_id);
@@ -55,7 +53,7 @@ Task<void> wait_for_watchers(const ServiceContext& context, PartitionId partitio
   const FileWatchTable* table = find_table(context, partition_id);
   if (table == nullptr) co_return;
   if (const std::shared_ptr<Event> finished = table->find_pending_change(mutation)) {
-    co_await finished->wait(deadline - kResponseMargin);
+    co_await finished->wait(deadline - kWatcherWaitMargin);
   }
 }
 

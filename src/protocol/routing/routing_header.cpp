@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint8_t kForwardedFlag = 1;
 constexpr uint8_t kRelayedFlag = 2;
+constexpr uint8_t kNodePrincipalFlag = 4;
 
 }  // namespace
 
@@ -18,8 +19,9 @@ Result<Duration> RoutingHeader::get_remaining_time(TimePoint connection_start_ti
 }
 
 Buffer encode_routing_header(RoutingHeader header) {
-  const uint8_t flags =
-      (header.is_forwarded ? kForwardedFlag : 0) | (header.is_relayed ? kRelayedFlag : 0);
+  const uint8_t flags = (header.is_forwarded ? kForwardedFlag : 0) |
+                        (header.is_relayed ? kRelayedFlag : 0) |
+                        (header.principal.access == Access::kNode ? kNodePrincipalFlag : 0);
   const uint64_t max_age_ns = header.max_connection_age / 1ns;
   return Buffer::copy_from(encode_key(header.group_id, header.term, max_age_ns, flags));
 }
@@ -32,14 +34,16 @@ Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
                       kHeaderBytes, payload.size());
   }
   const uint8_t flags = payload.get_view().back();
-  if (flags > (kForwardedFlag | kRelayedFlag)) {
+  if (flags > (kForwardedFlag | kRelayedFlag | kNodePrincipalFlag)) {
     return make_error(ErrorCode::kProtocolError, "routing header: unknown flags {:#x}", flags);
   }
-  return RoutingHeader{decode_key_integer<GroupId>(payload.get_view(), 0),
-                       decode_key_integer<uint64_t>(payload.get_view(), sizeof(GroupId)),
-                       (flags & kForwardedFlag) != 0,
-                       Duration(decode_key_integer<uint64_t>(payload.get_view(), kMaxAgeOffset)),
-                       (flags & kRelayedFlag) != 0};
+  return RoutingHeader{
+      decode_key_integer<GroupId>(payload.get_view(), 0),
+      decode_key_integer<uint64_t>(payload.get_view(), sizeof(GroupId)),
+      (flags & kForwardedFlag) != 0,
+      Duration(decode_key_integer<uint64_t>(payload.get_view(), kMaxAgeOffset)),
+      (flags & kRelayedFlag) != 0,
+      Principal{(flags & kNodePrincipalFlag) != 0 ? Access::kNode : Access::kClient}};
 }
 
 Buffer encode_leadership(const Leadership& leadership) {

@@ -6,6 +6,7 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/time.h"
+#include "rpc/principal.h"
 
 namespace quorumfs {
 
@@ -20,6 +21,8 @@ struct RoutingHeader {
   // The client has sent the request to a follower, for the leader of `term`. `max_connection_age`
   // is then a time of that leader's clock, so that no delay on the follower can extend it.
   bool is_relayed = false;
+  // With `is_forwarded`, the original caller. It is ignored unless the sender is a node.
+  Principal principal;
 
   // Returns the time that the call has left, on its leader. Errors: kUnavailable if there is none.
   Result<Duration> get_remaining_time(TimePoint connection_start_time, TimePoint now) const;

@@ -265,6 +265,30 @@ TEST(AvailabilityTest, ForwardedRequestEndsSoonAfterTheLeaderChanges) {
   }
 }
 
+std::string query_principal(ReplicatedCluster& cluster, NodeId node_id, RoutingHeader header) {
+  const auto response = get_value(cluster.run_on_client(cluster.rpc_client.call_with_payload(
+      cluster.get_peer(node_id), kGetLeader, proto::KeyValueRecord(), encode_routing_header(header),
+      cluster.get_deadline())));
+  return response.message.key();
+}
+
+TEST(RoutingTest, ForwardedRequestKeepsThePrincipalOfItsCaller) {
+  for (const Access access : {Access::kClient, Access::kNode}) {
+    ReplicatedCluster cluster;
+    cluster.client_host.set_key_access(access);
+    EXPECT_EQ(query_principal(cluster, cluster.get_followers().front(), {}),
+              access == Access::kNode ? "node" : "client");
+  }
+}
+
+TEST(RoutingTest, PrincipalInTheHeaderOfAClientIsIgnored) {
+  ReplicatedCluster cluster;
+  cluster.client_host.set_key_access(Access::kClient);
+  EXPECT_EQ(query_principal(cluster, cluster.find_leader(),
+                            {.is_forwarded = true, .principal = {Access::kNode}}),
+            "client");
+}
+
 TEST(RoutingTest, LeaderRefusesARequestForAnotherTerm) {
   ReplicatedCluster cluster;
   const NodeId leader_id = cluster.find_leader();

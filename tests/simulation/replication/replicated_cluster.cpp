@@ -71,8 +71,9 @@ ReplicatedCluster::Process::Process(SimulatedHost& host, Firewall& firewall, Nod
   group_host.register_read_handler<InsertionTable>(kLookUp, handle_look_up);
   group_host.register_handler<InsertionTable>(
       kGetLeader,
-      [node_id](Replica&, InsertionTable&, Record, RequestContext) -> Task<Result<Record>> {
-        co_return make_record({}, std::to_string(node_id));
+      [node_id](Replica&, InsertionTable&, Record, RequestContext context) -> Task<Result<Record>> {
+        co_return make_record(context.principal.access == Access::kNode ? "node" : "client",
+                              std::to_string(node_id));
       });
   group_host.add_leader_task([this](Replica&) -> Task<void> {
     ++running_leader_task_count;

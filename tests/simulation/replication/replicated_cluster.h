@@ -18,7 +18,7 @@ inline constexpr GroupMethod<proto::KeyValueRecord, proto::KeyValueRecord> kInse
 // Returns the insertion number after a read barrier, or fails with kNotFound.
 inline constexpr GroupMethod<proto::KeyValueRecord, proto::KeyValueRecord> kLookUp{
     {901, "look_up", Access::kClient}, Routing::kAnyReplica};
-// Runs on the leader, and returns its node id.
+// Runs on the leader, and returns its node id. The key is "node" or "client", for the principal.
 inline constexpr GroupMethod<proto::KeyValueRecord, proto::KeyValueRecord> kGetLeader{
     {902, "get_leader", Access::kClient}, Routing::kForwardedToLeader};
 
