@@ -1,0 +1,299 @@
+// Applies random logs in the formats of earlier releases. The expected checksums are those of the
+// state machine of version 0.5.0, so a different one means that an upgraded replica would diverge.
+#include <gtest/gtest.h>
+
+#include <boost/crc.hpp>
+#include <deque>
+#include <random>
+
+#include "metadata/state/partition.h"
+#include "replication/memory_group_store.h"
+#include "support/metadata_requests.h"
+
+namespace quorumfs {
+namespace {
+
+using Command = proto::PartitionCommand;
+using Record = proto::CoordinatorRecord;
+
+constexpr PartitionId kPartitionCount = 3;
+
+// Acts as the leaders of version 0.`minor_version`.0, and checksums the results and the stores.
+class ReleasedLogGenerator {
+ public:
+  ReleasedLogGenerator(int minor_version, uint64_t seed, boost::crc_32_type& checksum)
+      : minor_version_(minor_version), random_engine_(seed), checksum_(checksum) {
+    for (PartitionId id = 0; id < kPartitionCount; ++id) partitions_.emplace_back(id, stores_[id]);
+    inodes_.emplace_back().set_inode_id(kRootInodeId);
+    inodes_.back().set_generation(1);
+  }
+
+  void apply_random_commands(int count) {
+    for (int i = 0; i < count; ++i) {
+      const uint64_t choice = draw_below(10);
+      if (choice < 4) {
+        apply_mutation(draw_below(2) == 0 ? draw_entry_mutation() : draw_inode_mutation());
+      } else if (choice < 9) {
+        continue_transaction(draw_below(kPartitionCount));
+      } else {
+        apply_leader_command(draw_inode().inode_id());
+      }
+    }
+    for (PartitionId id = 0; id < kPartitionCount; ++id) {
+      partitions_[id].flush_to_store();
+      for (const auto& [key, value] : stores_[id].get_records()) {
+        // Sessions have error messages, which may change.
+        if (key[0] != keys::kSessionTag) add_to_checksum(key + value);
+      }
+    }
+  }
+
+ private:
+  uint64_t draw_below(uint64_t limit) { return random_engine_() % limit; }
+  std::string draw_name() { return std::to_string(draw_below(4)); }
+  // These prefer recent results, whose inodes are more often alive.
+  const proto::InodeAttributes& draw_inode() {
+    return inodes_.rbegin()[draw_below(std::min<size_t>(inodes_.size(), 8))];
+  }
+  InodeId draw_directory() {
+    if (directory_ids_.empty() || draw_below(4) == 0) return kRootInodeId;
+    return directory_ids_.rbegin()[draw_below(std::min<size_t>(directory_ids_.size(), 4))];
+  }
+
+  proto::MutationRequest draw_entry_mutation() {
+    const InodeId directory_id = draw_directory();
+    const InodeId target_id = draw_directory();
+    const std::string name = draw_name();
+    const uint64_t variant = draw_below(4);
+    switch (draw_below(9)) {
+      case 0:
+        return make_create(directory_id, name, S_IFDIR | (variant == 0 ? 02755 : 0755));
+      case 1:
+        return make_link(directory_id, name, draw_inode().inode_id());
+      case 2:
+      case 3:
+        return make_create(directory_id, name, S_IFREG | 06755,
+                           static_cast<proto::ExistingFileAction>(variant));
+      case 4:
+      case 5:
+        return make_remove(directory_id, name, variant == 0);
+      default:
+        return make_rename(directory_id, name, target_id, draw_name(), variant == 0);
+    }
+  }
+
+  proto::MutationRequest draw_inode_mutation() {
+    const proto::InodeAttributes inode = draw_inode();
+    const uint64_t offset = draw_below(2000);
+    const uint32_t length = 1 + draw_below(500);
+    const uint64_t flags = draw_below(16);
+    proto::MutationRequest request;
+    switch (draw_below(8)) {
+      case 0:
+        return make_truncate(inode.inode_id(), flags < 4 ? 0 : offset);
+      case 1:
+        request = make_chmod(inode.inode_id(), draw_below(010000));
+        if (flags % 2 == 0) request.mutable_set_attributes()->clear_mode();
+        if (flags % 3 == 0) request.mutable_set_attributes()->set_required_uid(0);
+        request.mutable_set_attributes()->set_uid(flags / 8);
+        request.mutable_set_attributes()->set_is_buffered(flags < 6);
+        request.mutable_set_attributes()->set_clears_set_id_bits(flags < 4);
+        return request;
+      case 2:
+        request.mutable_allocate_range()->set_inode_id(inode.inode_id());
+        request.mutable_allocate_range()->set_offset(offset);
+        request.mutable_allocate_range()->set_length(length);
+        request.mutable_allocate_range()->set_keeps_size(flags % 2 == 0);
+        request.mutable_allocate_range()->set_clears_range(flags % 3 == 0);
+        request.mutable_allocate_range()->set_clears_set_id_bits(flags < 4);
+        return request;
+      case 3:
+        request.mutable_set_extended_attribute()->set_inode_id(inode.inode_id());
+        request.mutable_set_extended_attribute()->set_name(draw_name());
+        request.mutable_set_extended_attribute()->set_must_create(flags % 4 == 0);
+        request.mutable_set_extended_attribute()->set_must_replace(flags % 4 == 1);
+        if (flags < 12) request.mutable_set_extended_attribute()->set_value(std::to_string(offset));
+        return request;
+      case 4:
+        return make_lock(inode.inode_id(), static_cast<proto::LockType>(flags % 3), offset,
+                         offset + length);
+      default:
+        request = make_write(inode, offset, make_extent(length, ++fragment_offset_));
+        request.mutable_commit_write()->set_is_append(flags % 2 == 0);
+        request.mutable_commit_write()->set_clears_set_id_bits(flags < 4);
+        for (size_t i = 0; flags == 5 && i < ExtentMap::kRemovalLimit + 50; ++i) {
+          *request.mutable_commit_write()->add_extents() = make_extent(1, ++fragment_offset_);
+        }
+        if (flags >= 14) request.add_required_lock_owners()->set_owner(1);
+        return request;
+    }
+  }
+
+  void apply_mutation(proto::MutationRequest request) {
+    const PartitionId partition_id = get_mutation_partition(request);
+    request = add_session(std::move(request), 1 + draw_below(2), ++sequence_, 1);
+    // The boolean fields 16, 50 and 51.
+    const bool changes_entries = !find_mutated_handle(request);
+    if (minor_version_ >= 4 && changes_entries) request.MergeFromString("\x80\x01\x01");
+    if (minor_version_ >= 4 && (changes_entries || request.has_set_attributes()))
+      request.MergeFromString("\x90\x03\x01");
+    if (minor_version_ >= 5 && changes_entries) request.MergeFromString("\x98\x03\x01");
+    Command command;
+    *command.mutable_mutation() = request;
+    command.set_inode_partition_id(draw_below(kPartitionCount));
+    apply_command<proto::MutationResponse>(partition_id, command);
+    if (draw_below(20) == 0) {
+      command.mutable_mutation()->mutable_abort_mutation();
+      apply_command<proto::MutationResponse>(partition_id, command);
+    }
+    record_session_result(partition_id, request.session());
+  }
+
+  void continue_transaction(PartitionId partition_id) {
+    const TransactionCoordinator& coordinator = partitions_[partition_id].get_coordinator();
+    const TransactionCoordinator::Records& records = coordinator.get_records();
+    if (records.empty()) return;
+    const Record record = std::next(records.begin(), draw_below(records.size()))->second;
+    Command command;
+    if (record.state() == Record::AWAITING_LEASES) {
+      command.set_commit_transaction_id(record.transaction_id());
+    } else if (record.state() == Record::PREPARING) {
+      *command.mutable_advance_transaction() = prepare_last_branch(coordinator, record);
+    } else {
+      *command.mutable_complete_transaction() = finish_branches(coordinator, record);
+    }
+    apply_command(partition_id, command);
+    record_session_result(partition_id, record.transaction().request().session());
+  }
+
+  proto::AdvanceTransaction prepare_last_branch(const TransactionCoordinator& coordinator,
+                                                const Record& record) {
+    const proto::Branch& branch = *record.branches().rbegin();
+    Command command;
+    *command.mutable_prepare_branch()->mutable_header() = coordinator.make_branch_header(branch);
+    *command.mutable_prepare_branch()->mutable_transaction() = record.transaction();
+    const auto response = apply_command<proto::BranchResponse>(branch.partition_id(), command);
+    proto::AdvanceTransaction advance;
+    advance.set_transaction_id(record.transaction_id());
+    advance.set_branch_id(branch.branch_id());
+    if (response) *advance.mutable_steps() = response->steps();
+    if (!response) *advance.mutable_error() = make_error_record(response.error());
+    return advance;
+  }
+
+  proto::CompleteTransaction finish_branches(const TransactionCoordinator& coordinator,
+                                             const Record& record) {
+    proto::CompleteTransaction complete;
+    complete.set_transaction_id(record.transaction_id());
+    for (const proto::Branch& branch : record.branches()) {
+      Command command;
+      proto::FinishBranchRequest& finish = *command.mutable_finish_branch();
+      *finish.mutable_header() = coordinator.make_branch_header(branch);
+      finish.set_is_committed(record.state() == Record::COMMITTING);
+      proto::Transaction& transaction = *finish.mutable_transaction() = record.transaction();
+      transaction.clear_steps();
+      for (const proto::TransactionStep& step : record.transaction().steps()) {
+        if (step.branch_id() == branch.branch_id()) *transaction.add_steps() = step;
+      }
+      complete.mutable_steps()->MergeFrom(
+          apply_command<proto::BranchResponse>(branch.partition_id(), command)->steps());
+    }
+    return complete;
+  }
+
+  void apply_leader_command(InodeId inode_id) {
+    const PartitionId partition_id = get_inode_partition(inode_id);
+    Command command;
+    switch (draw_below(8)) {
+      case 0:
+        command.mutable_collect_garbage();
+        break;
+      case 1:
+        command.mutable_delete_unclaimed_files()->add_inode_ids(inode_id);
+        break;
+      case 2:
+        command.set_delete_retained_before_ns(log_index_);
+        break;
+      case 3:
+        command.set_release_locks_client_id(1);
+        break;
+      case 4:
+        command.mutable_clear_hints()->add_files()->set_inode_id(inode_id);
+        break;
+      case 5:
+        command.mutable_update_read_leases()->add_added_file_ids(inode_id);
+        break;
+      default:
+        command.mutable_update_read_leases();
+        for (const auto& [leased_id, is_directory] :
+             partitions_[partition_id].get_tables().read_leases.get_inodes()) {
+          command.mutable_update_read_leases()->add_removed_inode_ids(leased_id);
+        }
+    }
+    apply_command(partition_id, command);
+  }
+
+  template <typename Response = proto::Empty>
+  Result<Response> apply_command(PartitionId partition_id, Command command) {
+    // The leaders' clocks differ.
+    command.set_time_ns(++log_index_ + 10 * int64_t{partition_id});
+    return record_result<Response>(partitions_[partition_id].apply_command(
+        '\x01' + command.SerializeAsString(), {static_cast<uint64_t>(log_index_)}));
+  }
+
+  void record_session_result(PartitionId partition_id, const proto::SessionHeader& session) {
+    const auto result = partitions_[partition_id].get_tables().sessions.find_result(session);
+    if (!result || !result->has_value()) return;
+    const auto response = record_result<proto::MutationResponse>(**result);
+    if (!response || !response->has_attributes()) return;
+    inodes_.push_back(response->attributes());
+    if (response->is_created() && S_ISDIR(inodes_.back().mode()))
+      directory_ids_.push_back(inodes_.back().inode_id());
+  }
+
+  template <typename Response>
+  Result<Response> record_result(const std::string& result) {
+    Result<Response> response = decode_result<Response>(result);
+    add_to_checksum(response ? result : std::to_string(static_cast<int>(response.error().code)));
+    return response;
+  }
+
+  void add_to_checksum(const std::string& bytes) {
+    checksum_.process_bytes(bytes.data(), bytes.size());
+  }
+
+  int minor_version_;
+  std::mt19937_64 random_engine_;
+  boost::crc_32_type& checksum_;
+  std::array<MemoryGroupStore, kPartitionCount> stores_;
+  std::deque<Partition> partitions_;
+  std::vector<proto::InodeAttributes> inodes_;
+  std::vector<InodeId> directory_ids_;
+  int64_t log_index_ = 0;
+  uint64_t sequence_ = 0;
+  uint32_t fragment_offset_ = 0;
+};
+
+uint32_t compute_replay_checksum(int minor_version) {
+  boost::crc_32_type checksum;
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    ReleasedLogGenerator generator(minor_version, seed, checksum);
+    for (int round = 0; round < 10; ++round) generator.apply_random_commands(1000);
+  }
+  return checksum.checksum();
+}
+
+TEST(ReleasedLogTest, LogOfVersion03GivesTheReleasedState) {
+  EXPECT_EQ(compute_replay_checksum(3), 2026778967U);
+}
+
+TEST(ReleasedLogTest, LogOfVersion04GivesTheReleasedState) {
+  EXPECT_EQ(compute_replay_checksum(4), 2492437725U);
+}
+
+TEST(ReleasedLogTest, LogOfVersion05GivesTheReleasedState) {
+  EXPECT_EQ(compute_replay_checksum(5), 3933084019U);
+}
+
+}  // namespace
+}  // namespace quorumfs
