@@ -1,4 +1,6 @@
 // Client's operations that read the namespace.
+#include <set>
+
 #include "client/attribute_conversion.h"
 #include "client/client_components.h"
 
@@ -32,6 +34,7 @@ Task<Result<FileAttributes>> fetch_attributes(MetadataCache& cache, FileHandle h
 Task<Result<FileAttributes>> fetch_entry(MetadataCache& cache, InodeId directory_id,
                                          const std::string& name, EventIndex start_index,
                                          Deadline deadline) {
+  std::set<InodeId> absent_inode_ids;
   for (int attempt = 0; attempt < kMaxLookupAttemptCount; ++attempt) {
     std::optional<InodeId> inode_id = co_await cache.find_entry(directory_id, name, start_index);
     if (!inode_id) {
@@ -49,6 +52,13 @@ Task<Result<FileAttributes>> fetch_entry(MetadataCache& cache, InodeId directory
         co_await fetch_attributes(cache, {*inode_id, 0}, start_index, deadline);
     if (attributes ? attributes->link_count > 0 : !has_error(attributes, ErrorCode::kFileGone))
       co_return attributes;
+    absent_inode_ids.insert(*inode_id);
+  }
+  if (absent_inode_ids.size() == 1) {
+    co_return make_error(ErrorCode::kCorruption,
+                         "an entry of directory {} names inode {}, which does not exist; run "
+                         "`quorumfs fsck`",
+                         directory_id, *absent_inode_ids.begin());
   }
   co_return make_error(ErrorCode::kUnavailable, "an entry of directory {} changed in {} lookups",
                        directory_id, kMaxLookupAttemptCount);

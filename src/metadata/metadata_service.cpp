@@ -2,6 +2,7 @@
 
 #include "metadata/lease_migration/lease_migrator.h"
 #include "metadata/mutation_handler.h"
+#include "metadata/operations/repair_operations.h"
 #include "metadata/operations/request_validation.h"
 #include "metadata/partition_leader.h"
 #include "metadata/proposal.h"
@@ -75,6 +76,7 @@ Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& contex
       co_await context.directory_move_queues[replica.get_group_id()].wait_for_move_lock(
           partition, command, request_context.deadline);
   co_await recall_read_leases(context, partition, command, request_context.deadline);
+  add_repair_state(*context.cluster_view.get_map(), command);
   co_return co_await propose_command<proto::BranchResponse>(replica, std::move(command),
                                                             request_context.deadline);
 }
@@ -86,6 +88,7 @@ Task<Result<proto::BranchResponse>> handle_finish_branch(ServiceContext& context
   const proto::SessionHeader session = request.transaction().request().session();
   proto::PartitionCommand command;
   *command.mutable_finish_branch() = std::move(request);
+  add_repair_state(*context.cluster_view.get_map(), command);
   Result<proto::BranchResponse> response = co_await propose_command<proto::BranchResponse>(
       replica, std::move(command), request_context.deadline);
   co_await wait_for_watchers(context, replica.get_group_id(), session, request_context.deadline);
@@ -121,7 +124,7 @@ Task<Result<proto::CorrectNamespaceResponse>> handle_correct_namespace(
   *command.mutable_correct_namespace() = std::move(request);
   co_await recall_read_leases(context, partition, command, request_context.deadline);
   command.set_time_ns(context.runtime.get_wall_time_ns());
-  *command.mutable_namespace_repair() = context.cluster_view.get_map()->namespace_repair();
+  add_repair_state(*context.cluster_view.get_map(), command);
   co_return co_await propose_command<proto::CorrectNamespaceResponse>(replica, std::move(command),
                                                                       request_context.deadline);
 }

@@ -72,13 +72,6 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
     file_gone_counter_.Increment();
     co_return Failure(std::move(alive.error()));
   }
-  if (const Result<void> allowed = check_repair_allows_mutation(
-          context_.cluster_view.get_map()->namespace_repair(), request);
-      !allowed) {
-    // This saves a log entry for each attempt. A mutation that has started gets its result.
-    const auto stored_result = partition.get_tables().sessions.find_result(request.session());
-    if (stored_result && !stored_result->has_value()) co_return Failure(allowed.error());
-  }
   if (request.has_set_file_lock()) {
     PartitionLeader* leader = context_.find_leader(partition_id);
     if (leader != nullptr) leader->renew_file_locks(request.session().client_id());
@@ -180,9 +173,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
         adds_records(mutation) &&
         (lacks_metadata_space(map, partition_id) ||
          (mutation.has_create_inode() && lacks_metadata_space(map, command.inode_partition_id()))));
-    if (map.has_namespace_repair() && changes_existing_names(mutation)) {
-      *command.mutable_namespace_repair() = map.namespace_repair();
-    }
+    if (changes_existing_names(mutation)) add_repair_state(map, command);
     std::string encoded_command = encode_partition_command(command);
     Result<std::string> applied =
         co_await (is_throttled ? propose_removal(replica, std::move(encoded_command), deadline)

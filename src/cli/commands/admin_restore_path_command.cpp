@@ -37,14 +37,16 @@ class AdminRestorePathCommand final : public FileCommand {
     BackupSource source(*backup, client);
     QFS_CO_ASSIGN_OR_RETURN(const SourceEntry root, source.find_entry(source_path_));
 
+    QFS_CO_RETURN_IF_ERROR(check_temporary_entries_allowed(client));
     const DestinationEntry partial = make_partial_entry(loop, entry.directory_id);
     ClusterDestination destination(client, /*preserves_buffering=*/true);
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
     TreeCopy copy(source, destination, operation, /*preserves_metadata=*/true);
     Result<void> result = operation.finish(co_await copy.copy_entry(root, partial));
     if (result) {
-      result = co_await client.rename_entry(entry.directory_id, partial.name, entry.directory_id,
-                                            entry.name, RenameMode::kNoReplace);
+      result = co_await rename_temporary_entry(client, partial.name,
+                                               {destination_path_, entry.directory_id, entry.name},
+                                               RenameMode::kNoReplace);
     }
     if (!result && co_await client.look_up_entry(entry.directory_id, partial.name)) {
       co_return make_error(result.error().code, "{}; what was restored is in {}",

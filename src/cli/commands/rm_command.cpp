@@ -43,7 +43,8 @@ class RemoveCommand final : public FileCommand {
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
     Result<FileAttributes> lookup = co_await client.look_up_entry(entry.directory_id, entry.name);
     // A dangling entry or a file with an unmigrated lease has no attributes, but can be removed.
-    if (has_error(lookup, ErrorCode::kUnavailable) && !entry.requires_directory) {
+    if ((has_error(lookup, ErrorCode::kCorruption) || has_error(lookup, ErrorCode::kUnavailable)) &&
+        !entry.requires_directory) {
       Result<void> result = co_await client.remove_file(entry.directory_id, entry.name);
       if (has_error(result, ErrorCode::kIsDirectory) && options_.is_recursive) {
         result = co_await client.remove_directory(entry.directory_id, entry.name);

@@ -1,9 +1,13 @@
 #include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
 #include "cli/files/mounted_inode.h"
+#include "cluster/namespace_repair_state.h"
 
 namespace quorumfs {
 namespace {
+
+constexpr Duration kRepairWaitTimeout = 10min;
+constexpr Duration kRepairPollInterval = 1s;
 
 using EntryCreator = std::function<Task<Result<FileAttributes>>(const std::string& name)>;
 using InodeInitializer = std::function<Task<Result<void>>(FileHandle)>;
@@ -23,6 +27,7 @@ Task<Result<InodeId>> replace_entry(Client& client, const DestinationEntry& entr
   std::string name = entry.name;
   Result<FileAttributes> inode = co_await create(name);
   if (has_error(inode, ErrorCode::kAlreadyExists)) {
+    QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, check_temporary_entries_allowed(client)));
     name = fmt::format(".quorumfs-put-{:016x}", client.get_runtime().get_random());
     inode = co_await create(name);
   }
@@ -30,7 +35,7 @@ Task<Result<InodeId>> replace_entry(Client& client, const DestinationEntry& entr
   Result<void> result;
   if (initialize) result = co_await initialize(inode->handle);
   if (result && name != entry.name) {
-    result = co_await client.rename_entry(entry.directory_id, name, entry.directory_id, entry.name);
+    result = co_await rename_temporary_entry(client, name, entry, RenameMode::kReplace);
     if (has_error(result, ErrorCode::kOutcomeUnknown)) {
       // The lookup waits until the rename is settled.
       const auto current = co_await client.look_up_entry(entry.directory_id, entry.name);
@@ -51,6 +56,26 @@ Task<Result<InodeId>> replace_entry(Client& client, const DestinationEntry& entr
 }
 
 }  // namespace
+
+Result<void> check_temporary_entries_allowed(Client& client) {
+  return check_no_repair_pending(client.get_cluster_view().get_map()->namespace_repair());
+}
+
+Task<Result<void>> rename_temporary_entry(Client& client, std::string temporary_name,
+                                          DestinationEntry entry, RenameMode mode) {
+  Runtime& runtime = client.get_runtime();
+  const Deadline deadline = runtime.get_time() + kRepairWaitTimeout;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    const Result<void> result = co_await client.rename_entry(entry.directory_id, temporary_name,
+                                                             entry.directory_id, entry.name, mode);
+    if (!has_error(result, ErrorCode::kBusy) || runtime.get_time() >= deadline) co_return result;
+    if (is_first_attempt) {
+      fmt::print(stderr, "Waiting to rename the copy to {}: {}.\n", entry.path,
+                 result.error().message);
+    }
+    co_await runtime.sleep_for(kRepairPollInterval);
+  }
+}
 
 Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
                                                       const CopiedMetadata& metadata) {

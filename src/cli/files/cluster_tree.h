@@ -10,6 +10,14 @@ namespace quorumfs {
 
 DataRangePage get_data_ranges(const proto::ExtentPage& page);
 
+// Errors: kBusy if a temporary entry could be neither renamed nor removed at present.
+Result<void> check_temporary_entries_allowed(Client& client);
+
+// Renames the entry `temporary_name` of the same directory to `entry`. If a namespace repair has
+// started since check_temporary_entries_allowed(), it waits up to 10 minutes for its end.
+Task<Result<void>> rename_temporary_entry(Client& client, std::string temporary_name,
+                                          DestinationEntry entry, RenameMode mode);
+
 class ClusterSource final : public TreeSource {
  public:
   explicit ClusterSource(Client& client)

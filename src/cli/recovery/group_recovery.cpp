@@ -23,7 +23,6 @@ namespace {
 constexpr uint64_t kVersionMargin = 1'000'000;
 constexpr Epoch kEpochMargin = 100;
 constexpr Duration kPollInterval = 20ms;
-constexpr Duration kRepairStateTimeout = 2s;
 
 std::string format_node_names(const ClusterView& view, const std::vector<NodeId>& node_ids) {
   std::vector<std::string> names;
@@ -104,13 +103,14 @@ Task<Result<void>> start_new_lineage(ClusterConnection& cluster, PartitionId par
   fmt::print(stderr, "Continuing partition {} from {}. {}.\n", partition_id,
              get_node_name(cluster.view, replicas.front().peer.node_id),
              describe_missing_members(cluster.view, survey));
-  // The other partitions must refuse removals before an old name returns. One that has no leader
-  // or is read-only learns the state from the map.
-  std::ignore = co_await distribute_repair_state(
-      cluster, cluster.view.get_map()->namespace_repair(), kRepairStateTimeout, partition_id);
+  // The other partitions should refuse removals before an old name returns. One that has no leader
+  // or is read-only learns the state from the map. Until then, the recovered one refuses its steps.
+  const proto::NamespaceRepairState repair_state = cluster.view.get_map()->namespace_repair();
+  std::ignore =
+      co_await distribute_repair_state(cluster, repair_state, kRepairStateTimeout, partition_id);
   proto::RecoverGroupRequest request;
   request.set_group_id(partition_id);
-  request.set_first_command(encode_fence_command(announced.epoch()));
+  request.set_first_command(encode_fence_command(announced.epoch(), repair_state));
   request.set_lineage(announced.lineage());
   QFS_CO_RETURN_IF_ERROR(
       co_await cluster.rpc_client.call(replicas.front().peer, kRecoverGroup, request,

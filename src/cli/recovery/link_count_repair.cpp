@@ -24,6 +24,14 @@ uint64_t make_repair_id(ClusterConnection& cluster) {
   return make_lineage(cluster.view.get_map()->version() + 1, cluster.loop.get_random());
 }
 
+Task<Result<void>> complete_repair(ClusterConnection& cluster, proto::NamespaceRepairState state) {
+  state.set_completed_repair_id(state.repair_id());
+  QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster, kUpdateNamespaceRepair, state));
+  // Otherwise a leader refuses removals until it has the new map.
+  std::ignore = co_await distribute_repair_state(cluster, state, kRepairStateTimeout);
+  co_return {};
+}
+
 class NamespaceRepair {
  public:
   explicit NamespaceRepair(ClusterConnection& cluster) : cluster_(cluster) {}
@@ -45,9 +53,7 @@ class NamespaceRepair {
     } else {
       QFS_CO_RETURN_IF_ERROR(co_await check_no_correction_needed(*read_only_ids.begin()));
     }
-    state_.set_completed_repair_id(state_.repair_id());
-    QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster_, kUpdateNamespaceRepair, state_));
-    co_return {};
+    co_return co_await complete_repair(cluster_, state_);
   }
 
  private:
@@ -210,8 +216,7 @@ Task<Result<void>> repair_link_counts(ClusterConnection& cluster, PartitionId pa
 Task<Result<void>> skip_link_count_repair(ClusterConnection& cluster) {
   proto::NamespaceRepairState state;
   state.set_repair_id(make_repair_id(cluster));
-  state.set_completed_repair_id(state.repair_id());
-  QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster, kUpdateNamespaceRepair, state));
+  QFS_CO_RETURN_IF_ERROR(co_await complete_repair(cluster, state));
   fmt::print(stderr, "Names and link counts are not corrected. Run `quorumfs fsck`.\n");
   co_return {};
 }

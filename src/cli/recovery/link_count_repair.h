@@ -6,6 +6,9 @@
 
 namespace quorumfs {
 
+// For a distribution that need not reach every partition.
+inline constexpr Duration kRepairStateTimeout = 2s;
+
 // Stores `state` in each partition but `skipped_id`, so that it also binds leaders with an old map.
 Task<Result<void>> distribute_repair_state(ClusterConnection& cluster,
                                            proto::NamespaceRepairState state, Duration timeout,

@@ -191,7 +191,7 @@ class BackupRestoration {
     request.set_lineage(suspension_.lineage());
     request.set_last_index(imports_[id].last_index);
     request.set_first_command(
-        encode_fence_command(suspension_.epoch(), /*discards_write_leases=*/true));
+        encode_fence_command(suspension_.epoch(), {}, /*discards_write_leases=*/true));
     return send_import_request(id, std::move(request));
   }
 

@@ -94,24 +94,28 @@ Result<void> correct_inode(PartitionTables& tables, const Request& request, int6
 
 }  // namespace
 
+void add_repair_state(const proto::ClusterMap& map, proto::PartitionCommand& command) {
+  if (!map.has_namespace_repair()) return;
+  *command.mutable_namespace_repair() = map.namespace_repair();
+  command.set_has_recovery_checks(true);
+}
+
 Result<void> check_repair_allows_mutation(const proto::NamespaceRepairState& state,
                                           const proto::MutationRequest& request) {
-  if (!is_repair_pending(state) || !changes_existing_names(request)) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "removals, renames and hard links are refused until `quorumfs admin recover` "
-                    "has corrected the names and link counts");
+  if (!changes_existing_names(request)) return {};
+  return check_no_repair_pending(state);
 }
 
 Result<proto::CorrectNamespaceResponse> correct_namespace(PartitionTables& tables,
                                                           const Request& request, int64_t time_ns) {
   proto::NamespaceRepairState& state = *tables.header.mutable_namespace_repair();
   merge_repair_state(state, request.state());
+  proto::CorrectNamespaceResponse response;
+  if (request.correction_case() == Request::CORRECTION_NOT_SET) return response;
   if (!is_repair_pending(state) || state.repair_id() != request.state().repair_id()) {
     return make_error(ErrorCode::kConflict, "a later command has superseded repair_id={:x}",
                       request.state().repair_id());
   }
-  proto::CorrectNamespaceResponse response;
-  if (request.correction_case() == Request::CORRECTION_NOT_SET) return response;
   QFS_RETURN_IF_ERROR(
       tables.read_leases.check_not_leased(request.inode_id()).map_error([](const Error& error) {
         return Error{ErrorCode::kUnavailable, error.message};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/state/partition_tables.h"
+#include "proto/cluster.pb.h"
 
 namespace quorumfs {
 
@@ -10,7 +11,10 @@ inline bool changes_existing_names(const proto::MutationRequest& request) {
   return request.has_remove_entry() || request.has_rename_entry() || request.has_link_inode();
 }
 
-// Errors: kUnavailable if `request` must wait for the repair.
+// Adds the repair state of the proposer's `map` to `command`, if there has been a recovery.
+void add_repair_state(const proto::ClusterMap& map, proto::PartitionCommand& command);
+
+// Errors: kBusy if `request` must wait for the repair.
 Result<void> check_repair_allows_mutation(const proto::NamespaceRepairState& state,
                                           const proto::MutationRequest& request);
 

@@ -19,12 +19,13 @@ std::string encode_segment_command(std::string_view command) {
   return std::string(1, kSegmentCommandFormat).append(command);
 }
 
-std::string encode_fence_command(Epoch epoch, bool discards_write_leases) {
+std::string encode_fence_command(Epoch epoch, const proto::NamespaceRepairState& repair_state,
+                                 bool discards_write_leases) {
   proto::PartitionCommand command;
   command.set_fence_epoch(epoch);
   command.set_is_complete_fence(true);
   // Its presence in the header makes orphaned branches keep their new inodes.
-  command.mutable_namespace_repair();
+  *command.mutable_namespace_repair() = repair_state;
   command.set_discards_write_leases(discards_write_leases);
   return encode_partition_command(command);
 }

@@ -25,8 +25,10 @@ std::string encode_segment_command(std::string_view command);
 // backup. It skips the ids and generations, and refuses the sessions and segments, of all epochs
 // below `epoch`. The leader then compares the segment table with the storage nodes.
 // It releases all file locks, because their records may be older than what their clients know.
+// A pending `repair_state` binds the partition before it serves any request.
 // A restore discards write leases, whose uncommitted writes are later than the backup.
-std::string encode_fence_command(Epoch epoch, bool discards_write_leases = false);
+std::string encode_fence_command(Epoch epoch, const proto::NamespaceRepairState& repair_state = {},
+                                 bool discards_write_leases = false);
 
 std::string encode_success(const google::protobuf::MessageLite& response);
 std::string encode_failure(const Error& error);

@@ -166,11 +166,13 @@ std::string Partition::apply_partition_command(const Command& command) {
 
 std::string Partition::apply_transaction_command(const Command& command) {
   if (command.has_prepare_branch()) {
-    return encode_result(state_->participant.prepare_branch(command.prepare_branch()));
+    return encode_result(state_->participant.prepare_branch(command.prepare_branch(),
+                                                            command.has_recovery_checks()));
   }
   transaction_progressed_.notify_all();
   if (command.has_finish_branch()) {
-    return encode_success(state_->participant.finish_branch(command.finish_branch()));
+    return encode_success(
+        state_->participant.finish_branch(command.finish_branch(), command.has_recovery_checks()));
   }
   if (command.has_advance_transaction()) {
     state_->coordinator.advance_transaction(command.advance_transaction());
@@ -198,6 +200,7 @@ std::string Partition::apply_mutation(const Command& command) {
   if (const Result<void> allowed =
           check_repair_allows_mutation(state_->tables.header.namespace_repair(), request);
       !allowed) {
+    if (command.has_recovery_checks()) return result = encode_failure(allowed.error());
     state_->tables.sessions.erase_result(request.session());
     return encode_failure(allowed.error());
   }

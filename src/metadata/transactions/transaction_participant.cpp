@@ -1,5 +1,8 @@
 #include "metadata/transactions/transaction_participant.h"
 
+#include <algorithm>
+
+#include "metadata/operations/repair_operations.h"
 #include "metadata/state/varint_codec.h"
 #include "metadata/transactions/transaction_steps.h"
 
@@ -14,6 +17,12 @@ proto::BranchResponse make_response(const proto::BranchRecord& record) {
   proto::BranchResponse response;
   *response.mutable_steps() = record.steps();
   return response;
+}
+
+bool drops_link(const StepList& steps) {
+  return std::ranges::any_of(steps, [](const proto::TransactionStep& step) {
+    return step.kind() == proto::TransactionStep::DROP_LINK;
+  });
 }
 
 // Only a recovery leaves a branch unfinished, and its transaction may have committed. A new inode
@@ -52,7 +61,7 @@ TransactionParticipant::TransactionParticipant(PartitionTables& tables) : tables
 }
 
 Result<proto::BranchResponse> TransactionParticipant::prepare_branch(
-    const proto::PrepareBranchRequest& request) {
+    const proto::PrepareBranchRequest& request, bool has_recovery_checks) {
   const LockOwner owner{request.header().coordinator_id(), request.header().branch_id()};
   const bool is_active = raise_watermark(request.header());
   const auto found = records_.find(owner);
@@ -60,6 +69,11 @@ Result<proto::BranchResponse> TransactionParticipant::prepare_branch(
     return make_error(ErrorCode::kConflict, "branch_id={} has finished", owner.id);
   }
   if (found != records_.end()) return make_response(found->second);
+  // The coordinator's cluster map may precede the recovery.
+  if (has_recovery_checks) {
+    QFS_RETURN_IF_ERROR(check_repair_allows_mutation(tables_.header.namespace_repair(),
+                                                     request.transaction().request()));
+  }
 
   proto::Transaction transaction = request.transaction();
   QFS_RETURN_IF_ERROR(prepare_steps(tables_, transaction, owner.id));
@@ -72,13 +86,17 @@ Result<proto::BranchResponse> TransactionParticipant::prepare_branch(
 }
 
 proto::BranchResponse TransactionParticipant::finish_branch(
-    const proto::FinishBranchRequest& request) {
+    const proto::FinishBranchRequest& request, bool has_recovery_checks) {
   const LockOwner owner{request.header().coordinator_id(), request.header().branch_id()};
   if (!raise_watermark(request.header())) return {};
+  const bool is_prepared = records_.contains(owner);
   proto::BranchRecord& record = records_[owner];
   if (record.is_finished()) return make_response(record);
 
-  if (request.is_committed()) {
+  if (has_recovery_checks && !is_prepared && drops_link(request.transaction().steps())) {
+    // The recovery may also have undone a link of the file, or the emptying of the directory.
+    *record.mutable_steps() = request.transaction().steps();
+  } else if (request.is_committed()) {
     proto::Transaction transaction = request.transaction();
     commit_steps(tables_, transaction);
     *record.mutable_steps() = std::move(*transaction.mutable_steps());

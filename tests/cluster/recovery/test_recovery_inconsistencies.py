@@ -1,6 +1,7 @@
 """`admin recover` from lagging members undoes one partition's half of a transaction."""
 
 import contextlib
+import errno
 import os
 import random
 import select
@@ -82,6 +83,7 @@ def test_entries_of_lost_inodes_can_be_removed(cluster):
     lose_changes_of_partition_1(cluster, create_directories)
     problems = cluster.get_report("fsck", check=False)["problems"]
     assert [problem["kind"] for problem in problems] == ["dangling_entry"] * 2
+    assert "does not exist; run" in cluster.run_command("stat", "/removed", check=False).stderr
     cluster.run_command("rm", "-r", "/removed", "/replaced")
     cluster.run_command("mkdir", "/replaced")
     cluster.run_command("fsck")
@@ -311,11 +313,16 @@ def test_removals_are_refused_while_the_repair_is_pending(cluster, tmp_path, res
                     executor.submit(client.unlink, "/frame"),
                     executor.submit(client.rename, "/scratch", "/frame")]
         for removal in removals:
-            with pytest.raises(OSError, match="admin recover"):
+            with pytest.raises(OSError, match="admin recover") as raised:
                 removal.result()
+            assert raised.value.errno == errno.EBUSY
         assert "has not corrected the link counts" in backup.result().stderr
         with client.open("/shot/log", "wb") as file:
             file.write(b"record")
+    for arguments in [("put", tmp_path / "first", "/scratch"),
+                      ("admin", "restore-path", tmp_path / "first", "/scratch", "/restored")]:
+        assert "admin recover" in cluster.run_command(*arguments, check=False).stderr
+    assert sorted(client.listdir("/")) == ["frame", "scratch", "shot"]
     status = cluster.get_report("status")
     assert not status["is_writable"] and "admin recover 1 --yes" in status["problems"][0]
 

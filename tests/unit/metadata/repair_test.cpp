@@ -21,24 +21,78 @@ class RepairTest : public PartitionTest {
     return apply<proto::CorrectNamespaceResponse>(command);
   }
 
-  Result<proto::MutationResponse> remove_file(const proto::NamespaceRepairState& proposer_state) {
+  Result<proto::MutationResponse> remove_file(const proto::NamespaceRepairState& proposer_state,
+                                              uint64_t sequence = 1,
+                                              bool has_recovery_checks = true) {
     proto::PartitionCommand command;
+    command.set_has_recovery_checks(has_recovery_checks);
     *command.mutable_namespace_repair() = proposer_state;
     proto::MutationRequest& request = *command.mutable_mutation();
     request.mutable_session()->set_client_id(kClientId + 1);
-    request.mutable_session()->set_sequence(1);
+    request.mutable_session()->set_sequence(sequence);
     request.mutable_remove_entry()->set_directory_id(kRootInodeId);
     request.mutable_remove_entry()->set_name("file");
     return apply<proto::MutationResponse>(command);
+  }
+
+  // Returns the removal of a name of `file` in partition 1, whose entry step is prepared.
+  proto::Transaction make_remote_removal() const {
+    proto::Transaction transaction;
+    transaction.mutable_request()->mutable_remove_entry()->set_directory_id(make_inode_id(1, 2));
+    proto::TransactionStep& step = *transaction.add_steps();
+    step.set_partition_id(1);
+    step.mutable_old_entry()->set_inode_id(file.inode_id());
+    step.mutable_old_entry()->set_file_type(S_IFREG);
+    return transaction;
   }
 };
 
 TEST_F(RepairTest, RemovalFromALeaderWithAnOldMapIsRefusedUntilTheRepairCompletes) {
   ASSERT_TRUE(is_ok(set_link_count(20, 1)));
   restart();
-  EXPECT_TRUE(has_error(remove_file(make_repair_state(10, 10)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(remove_file(make_repair_state(10, 10)), ErrorCode::kBusy));
   EXPECT_TRUE(is_ok(look_up(kRootInodeId, "file")));
-  EXPECT_TRUE(is_ok(remove_file(make_repair_state(20, 20))));
+  EXPECT_TRUE(is_ok(remove_file(make_repair_state(20, 20), /*sequence=*/2)));
+}
+
+TEST_F(RepairTest, LateAttemptOfARefusedRemovalIsRefusedAfterTheRepair) {
+  EXPECT_TRUE(has_error(remove_file(make_repair_state(20, 0)), ErrorCode::kBusy));
+  EXPECT_TRUE(has_error(remove_file(make_repair_state(20, 20)), ErrorCode::kBusy));
+}
+
+TEST_F(RepairTest, RefusalInAnOldLogEntryStoresNoResult) {
+  EXPECT_FALSE(remove_file(make_repair_state(20, 0), 1, /*has_recovery_checks=*/false));
+  EXPECT_TRUE(is_ok(remove_file(make_repair_state(20, 20), 1, /*has_recovery_checks=*/false)));
+}
+
+TEST_F(RepairTest, RecoveredPartitionRefusesTheBranchOfARemovalUntilTheRepairCompletes) {
+  get_partition().apply_command(encode_fence_command(3, make_repair_state(20, 0)), {});
+  restart();
+  proto::PartitionCommand command;
+  command.set_has_recovery_checks(true);
+  proto::PrepareBranchRequest& request = *command.mutable_prepare_branch();
+  request.mutable_header()->set_coordinator_id(1);
+  request.mutable_header()->set_branch_id(1);
+  *request.mutable_transaction() = make_remote_removal();
+  EXPECT_TRUE(has_error(apply<proto::BranchResponse>(command), ErrorCode::kBusy));
+  *command.mutable_namespace_repair() = make_repair_state(20, 20);
+  request.mutable_header()->set_branch_id(2);
+  EXPECT_TRUE(is_ok(apply<proto::BranchResponse>(command)));
+}
+
+TEST_F(RepairTest, CommitOfARemovalWhosePreparationWasUndoneKeepsTheFile) {
+  proto::PartitionCommand command;
+  command.set_has_recovery_checks(true);
+  proto::FinishBranchRequest& request = *command.mutable_finish_branch();
+  request.mutable_header()->set_coordinator_id(1);
+  request.mutable_header()->set_branch_id(1);
+  request.set_is_committed(true);
+  *request.mutable_transaction()->mutable_request() = make_remote_removal().request();
+  proto::TransactionStep& step = *request.mutable_transaction()->add_steps();
+  step.set_kind(proto::TransactionStep::DROP_LINK);
+  step.set_inode_id(file.inode_id());
+  EXPECT_EQ(get_value(apply<proto::BranchResponse>(command)).steps_size(), 1);
+  EXPECT_FALSE(get_tables().inodes.is_known_gone({file.inode_id(), 1}));
 }
 
 TEST_F(RepairTest, OrphanedBranchKeepsItsNewInodeAfterARecovery) {
