@@ -42,7 +42,9 @@ Result<void> connect_and_run(const std::string& config_path, Access access, bool
   ClusterView view;
   MapSubscriber subscriber(rpc_client, view, config.seeds);
   GroupClient group_client(rpc_client, view);
-  ClusterConnection cluster{config, loop, *network, rpc_client, view, group_client};
+  const auto print_progress = [](std::string_view message) { fmt::print(stderr, "{}\n", message); };
+  ClusterConnection cluster{
+      {loop, rpc_client, view, group_client, print_progress}, config, loop, *network};
   return loop.run_task(waits_for_map ? run_after_first_map(subscriber, cluster, function)
                                      : function(cluster));
 }

@@ -1,26 +1,19 @@
 #pragma once
 
+#include "admin/admin_context.h"
 #include "cli/command.h"
-#include "cluster/cluster_view.h"
 #include "config/client_config.h"
 #include "io/runtime/event_loop.h"
-#include "protocol/routing/group_client.h"
-#include "rpc/rpc_client.h"
 
 namespace quorumfs {
 
 // What a command needs to talk to a cluster. For file access, construct a
 // Client(loop, network, config.seeds, config.options).
-struct ClusterConnection {
+struct ClusterConnection : AdminContext {
   const ClientConfig& config;
+  // The same object as `runtime`.
   EventLoop& loop;
   Network& network;
-  RpcClient& rpc_client;
-  // Has a map, and is kept current.
-  ClusterView& view;
-  GroupClient& group_client;
-
-  Deadline get_deadline(Duration timeout) const { return loop.get_time() + timeout; }
 };
 
 using ConnectedFunction = std::function<Task<Result<void>>(ClusterConnection&)>;
@@ -56,26 +49,6 @@ class ClusterCommand : public Command {
  private:
   std::string config_path_;
 };
-
-// Calls a method of the controller, and waits until the view has the resulting map.
-template <typename Request, typename Response>
-Task<Result<Response>> change_cluster_map(ClusterConnection& cluster,
-                                          GroupMethod<Request, Response> method, Request request) {
-  const Deadline deadline = cluster.get_deadline(15s);
-  QFS_CO_ASSIGN_OR_RETURN(const Response response,
-                          co_await cluster.group_client.call(kControllerGroupId, method, request,
-                                                             deadline, {.is_long_running = true}));
-  while (cluster.view.get_map()->version() < response.map_version()) {
-    if (cluster.loop.get_time() >= deadline) {
-      co_return make_error(ErrorCode::kDeadlineExceeded, "no node has returned map version {}",
-                           response.map_version());
-    }
-    if (!co_await cluster.view.get_change_queue().wait(cluster.get_deadline(250ms))) {
-      cluster.view.request_refresh();
-    }
-  }
-  co_return response;
-}
 
 // Finds a node by name, address, hexadecimal id, or the index I of the name "node.I". A node that
 // replaces another has the same name and address; `prefers_up_node` selects between the two.

@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "cli/recovery/recovery_survey.h"
+#include "admin/recovery/recovery_survey.h"
 #include "cluster/map_records.h"
 #include "raft/membership.h"
 #include "replication/lineage.h"

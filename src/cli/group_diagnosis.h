@@ -3,7 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/node_survey.h"
+#include "admin/node_survey.h"
+#include "cli/cluster_command.h"
 
 namespace quorumfs {
 

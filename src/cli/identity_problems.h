@@ -1,6 +1,7 @@
 #pragma once
 
-#include "cli/node_survey.h"
+#include "admin/node_survey.h"
+#include "cli/cluster_command.h"
 
 namespace quorumfs {
 

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "admin/recovery/recovery_survey.h"
 #include "cli/group_diagnosis.h"
 #include "cli/identity_problems.h"
-#include "cli/recovery/recovery_survey.h"
 #include "cluster/capacity.h"
 #include "cluster/map_records.h"
 #include "cluster/namespace_repair_state.h"

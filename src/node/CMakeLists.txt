@@ -1,2 +1,2 @@
-add_quorumfs_module(node quorumfs_config quorumfs_controller quorumfs_maintenance quorumfs_metadata
-                    quorumfs_storage)
+add_quorumfs_module(node quorumfs_admin quorumfs_config quorumfs_controller quorumfs_maintenance
+                    quorumfs_metadata quorumfs_storage)

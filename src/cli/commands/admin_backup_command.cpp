@@ -1,5 +1,6 @@
+#include "admin/backup/backup.h"
+#include "cli/cluster_command.h"
 #include "cli/output.h"
-#include "cli/recovery/backup.h"
 #include "controller/retention_planning.h"
 #include "protocol/controller_methods.h"
 

@@ -1,8 +1,9 @@
 #include <absl/strings/numbers.h>
 
-#include "cli/recovery/group_recovery.h"
-#include "cli/recovery/link_count_repair.h"
-#include "cli/recovery/recovery_survey.h"
+#include "admin/recovery/group_recovery.h"
+#include "admin/recovery/link_count_repair.h"
+#include "admin/recovery/recovery_survey.h"
+#include "cli/cluster_command.h"
 #include "cluster/map_records.h"
 
 namespace quorumfs {

@@ -1,8 +1,9 @@
 #include <fmt/chrono.h>
 
-#include "cli/recovery/backup.h"
-#include "cli/recovery/backup_file.h"
-#include "cli/recovery/backup_segments.h"
+#include "admin/backup/backup.h"
+#include "admin/backup/backup_file.h"
+#include "admin/backup/backup_segments.h"
+#include "cli/cluster_command.h"
 
 namespace quorumfs {
 namespace {

@@ -1,7 +1,7 @@
+#include "admin/backup/backup.h"
+#include "cli/files/backup_source.h"
 #include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
-#include "cli/recovery/backup.h"
-#include "cli/recovery/backup_source.h"
 #include "client/path_resolution.h"
 #include "io/runtime/blocking_pool.h"
 

@@ -1,8 +1,8 @@
 #include <set>
 
-#include "cli/recovery/backup.h"
-#include "cli/recovery/backup_file.h"
-#include "cli/recovery/group_replicas.h"
+#include "admin/backup/backup.h"
+#include "admin/backup/backup_file.h"
+#include "admin/group_replicas.h"
 #include "cluster/backup_retention.h"
 #include "io/runtime/run_all_to_completion.h"
 #include "maintenance/partition_calls.h"
@@ -19,8 +19,7 @@ namespace {
 // restart has ended is staged again after the suspension.
 class BackupRestoration {
  public:
-  BackupRestoration(ClusterConnection& cluster, std::string path,
-                    SegmentIdsByOwner required_segments)
+  BackupRestoration(AdminContext& cluster, std::string path, SegmentIdsByOwner required_segments)
       : cluster_(cluster),
         path_(std::move(path)),
         required_segments_(std::move(required_segments)),
@@ -61,12 +60,12 @@ class BackupRestoration {
       QFS_CO_RETURN_IF_ERROR(check_ownership());
       if (confirmed) break;
       if (attempt == kMaxRecoveryAttemptCount) co_return confirmed;
-      fmt::print(stderr, "Staging again: {}\n", confirmed.error().message);
+      cluster_.report_progress("Staging again: {}", confirmed.error().message);
       QFS_CO_RETURN_IF_ERROR(co_await stage_missing_partitions());
     }
     // Suspended partitions delete no segment, so these results stay valid until the switch.
     QFS_CO_RETURN_IF_ERROR(co_await check_backup_segments_exist(cluster_, required_segments_));
-    co_return check_backup_usable(cluster_.loop, cluster_.view, *header_, allows_expired);
+    co_return check_backup_usable(cluster_.runtime, cluster_.view, *header_, allows_expired);
   }
 
   Task<Result<void>> switch_partitions() {
@@ -195,10 +194,10 @@ class BackupRestoration {
     return send_import_request(id, std::move(request));
   }
 
-  ClusterConnection& cluster_;
+  AdminContext& cluster_;
   const std::string path_;
   const SegmentIdsByOwner required_segments_;
-  const uint64_t restore_id_ = cluster_.loop.get_random() | 1;
+  const uint64_t restore_id_ = cluster_.runtime.get_random() | 1;
   std::optional<proto::BackupHeader> header_;
   std::vector<Import> imports_;
   proto::MapVersionResponse suspension_;
@@ -240,7 +239,7 @@ Result<void> check_backup_usable(const Runtime& runtime, const ClusterView& view
                     "so its files may be unreadable; --allow-expired accepts that");
 }
 
-Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path, bool allows_expired,
+Task<Result<void>> restore_backup(AdminContext& cluster, std::string path, bool allows_expired,
                                   SegmentIdsByOwner required_segments) {
   BackupRestoration restoration(cluster, std::move(path), std::move(required_segments));
   co_return co_await restoration.run(allows_expired);

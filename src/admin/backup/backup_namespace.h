@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "cli/recovery/backup_file.h"
+#include "admin/backup/backup_file.h"
 #include "metadata/state/partition_tables.h"
 
 namespace quorumfs {

@@ -1,4 +1,4 @@
-#include "cli/recovery/backup_namespace.h"
+#include "admin/backup/backup_namespace.h"
 
 #include <deque>
 #include <map>

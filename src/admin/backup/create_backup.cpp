@@ -1,6 +1,6 @@
-#include "cli/recovery/backup.h"
-#include "cli/recovery/backup_file.h"
-#include "cli/recovery/group_replicas.h"
+#include "admin/backup/backup.h"
+#include "admin/backup/backup_file.h"
+#include "admin/group_replicas.h"
 #include "cluster/backup_retention.h"
 #include "maintenance/operations/backup_reference_check.h"
 #include "maintenance/operations/lease_migration_check.h"
@@ -19,7 +19,7 @@ constexpr Duration kRetryDelay = 1s;
 // One attempt, which fails if a leader changes during the pause or a source loses its replica.
 class BackupCreation {
  public:
-  BackupCreation(ClusterConnection& cluster, BackupWriter& writer)
+  BackupCreation(AdminContext& cluster, BackupWriter& writer)
       : cluster_(cluster), writer_(writer), snapshots_(cluster.view.get_map()->partition_count()) {}
 
   // Returns the size of the file.
@@ -55,7 +55,7 @@ class BackupCreation {
     proto::BackupHeader header;
     header.set_cluster_id(cluster_.view.get_map()->cluster_id());
     header.set_partition_count(snapshots_.size());
-    header.set_creation_time_ns(cluster_.loop.get_wall_time_ns());
+    header.set_creation_time_ns(cluster_.runtime.get_wall_time_ns());
     header.set_retention_seconds(retention_seconds);
     header.set_map_version(retained.map_version());
     header.set_backup_id(backup_id_);
@@ -105,7 +105,7 @@ class BackupCreation {
         return make_error(ErrorCode::kUnavailable, "partition {} has no leader with map version {}",
                           id, min_map_version);
       }
-      std::ranges::shuffle(replicas, cluster_.loop.get_random_engine());
+      std::ranges::shuffle(replicas, cluster_.runtime.get_random_engine());
       snapshots_[id].source =
           std::ranges::min(replicas, {}, [&](const ReachableReplica& replica) {
             return std::pair(replica.is_slow, replica.status.role() != "follower");
@@ -190,18 +190,18 @@ class BackupCreation {
     co_return {};
   }
 
-  ClusterConnection& cluster_;
+  AdminContext& cluster_;
   BackupWriter& writer_;
   std::vector<Snapshot> snapshots_;
   BackupReferenceCheck reference_check_;
   Deadline pause_deadline_;
-  const uint64_t backup_id_ = cluster_.loop.get_random() | 1;
+  const uint64_t backup_id_ = cluster_.runtime.get_random() | 1;
   bool has_retention_ = false;
 };
 
 }  // namespace
 
-Task<Result<uint64_t>> create_backup(ClusterConnection& cluster, std::string path,
+Task<Result<uint64_t>> create_backup(AdminContext& cluster, std::string path,
                                      uint64_t retention_seconds) {
   for (int attempt = 1;; ++attempt) {
     QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<BackupWriter> writer, BackupWriter::create(path));
@@ -213,8 +213,8 @@ Task<Result<uint64_t>> create_backup(ClusterConnection& cluster, std::string pat
       co_return make_error(result.error().code, "no consistent snapshot in {} attempts: {}",
                            attempt, result.error().message);
     }
-    fmt::print(stderr, "Starting again: {}\n", result.error().message);
-    co_await cluster.loop.sleep_for(kRetryDelay);
+    cluster.report_progress("Starting again: {}", result.error().message);
+    co_await cluster.runtime.sleep_for(kRetryDelay);
   }
 }
 

@@ -1,4 +1,4 @@
-#include "cli/recovery/backup_file.h"
+#include "admin/backup/backup_file.h"
 
 #include <fcntl.h>
 #include <unistd.h>

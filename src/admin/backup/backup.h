@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cli/cluster_command.h"
-#include "cli/recovery/backup_segments.h"
+#include "admin/admin_context.h"
+#include "admin/backup/backup_segments.h"
 #include "proto/backup.pb.h"
 
 namespace quorumfs {
@@ -9,7 +9,7 @@ namespace quorumfs {
 // Writes the state that all partitions had at one instant to the new file `path`, and has the
 // cluster keep the data that it refers to for `retention_seconds`. Mutations wait for up to half a
 // second while the snapshots are created. Returns the size of the file.
-Task<Result<uint64_t>> create_backup(ClusterConnection& cluster, std::string path,
+Task<Result<uint64_t>> create_backup(AdminContext& cluster, std::string path,
                                      uint64_t retention_seconds);
 
 // Errors: kInvalidArgument (a backup of another cluster); kNotPermitted if the data that it refers
@@ -21,7 +21,7 @@ Result<void> check_backup_usable(const Runtime& runtime, const ClusterView& view
 // passed check_backup_usable(). Once the partitions are suspended, that check is repeated, and
 // `required_segments` must pass check_backup_segments_exist(). It can be repeated after any
 // failure.
-Task<Result<void>> restore_backup(ClusterConnection& cluster, std::string path, bool allows_expired,
+Task<Result<void>> restore_backup(AdminContext& cluster, std::string path, bool allows_expired,
                                   SegmentIdsByOwner required_segments);
 
 }  // namespace quorumfs

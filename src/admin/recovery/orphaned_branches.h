@@ -2,12 +2,12 @@
 // Such a branch keeps its locks until its participant learns the coordinator's watermark.
 #pragma once
 
-#include "cli/cluster_command.h"
+#include "admin/admin_context.h"
 
 namespace quorumfs {
 
 // Waits for the transactions that are active now, and sends each partition's branch watermark to
 // all others, which abort their unfinished branches below it. All partitions must be writable.
-Task<Result<void>> abort_orphaned_branches(ClusterConnection& cluster);
+Task<Result<void>> abort_orphaned_branches(AdminContext& cluster);
 
 }  // namespace quorumfs

@@ -1,4 +1,4 @@
-#include "cli/recovery/backup_source.h"
+#include "cli/files/backup_source.h"
 
 #include <absl/strings/str_split.h>
 

@@ -1,4 +1,4 @@
-#include "cli/recovery/correction_plan.h"
+#include "admin/recovery/correction_plan.h"
 
 #include <sys/stat.h>
 

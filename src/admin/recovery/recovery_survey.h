@@ -1,7 +1,7 @@
 // Finds out whether a group needs a recovery, and which replicas that can use.
 #pragma once
 
-#include "cli/recovery/group_replicas.h"
+#include "admin/group_replicas.h"
 
 namespace quorumfs {
 
@@ -26,10 +26,10 @@ struct RecoverySurvey {
 };
 
 // Asks the partition's members for their status, and waits some seconds for those that matter.
-Task<RecoverySurvey> survey_partition(ClusterConnection& cluster, PartitionId partition_id);
+Task<RecoverySurvey> survey_partition(AdminContext& cluster, PartitionId partition_id);
 
 // Returns a partition other than `recovered_id` that does not answer and cannot elect a leader.
-Task<std::optional<PartitionId>> find_unrecovered_partition(ClusterConnection& cluster,
+Task<std::optional<PartitionId>> find_unrecovered_partition(AdminContext& cluster,
                                                             PartitionId recovered_id);
 
 }  // namespace quorumfs

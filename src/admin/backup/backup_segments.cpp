@@ -1,11 +1,11 @@
-#include "cli/recovery/backup_segments.h"
+#include "admin/backup/backup_segments.h"
 
 #include <absl/container/flat_hash_map.h>
 
 #include <bitset>
 
-#include "cli/recovery/backup_file.h"
-#include "cli/recovery/group_replicas.h"
+#include "admin/backup/backup_file.h"
+#include "admin/group_replicas.h"
 #include "common/key_encoding.h"
 #include "common/stripe_geometry.h"
 #include "io/runtime/concurrent_loop.h"
@@ -17,7 +17,7 @@ namespace {
 
 using ShardIndexesBySegment = absl::flat_hash_map<SegmentId, std::bitset<kShardCount>>;
 
-Task<Result<void>> add_node_fragments(ClusterConnection& cluster, Peer peer, PartitionId owner,
+Task<Result<void>> add_node_fragments(AdminContext& cluster, Peer peer, PartitionId owner,
                                       ShardIndexesBySegment& shard_indexes) {
   proto::ListFragmentsRequest request;
   request.set_owner_partition(owner);
@@ -51,7 +51,7 @@ Result<SegmentIdsByOwner> list_backup_segments(const std::string& path) {
   }
 }
 
-Task<Result<void>> check_backup_segments_exist(ClusterConnection& cluster,
+Task<Result<void>> check_backup_segments_exist(AdminContext& cluster,
                                                const SegmentIdsByOwner& segment_ids) {
   // A peer is reset at its first error, so that a silent node costs one timeout.
   std::vector<std::optional<Peer>> peers;

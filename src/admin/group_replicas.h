@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "cli/node_survey.h"
+#include "admin/node_survey.h"
 
 namespace quorumfs {
 
@@ -37,16 +37,15 @@ std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, G
 // Makes the members that are up voters again, after an import or a recovery has left one voter.
 // Skips those that the controller is removing, and leaves slow ones to it once the group has enough
 // voters.
-Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id);
+Task<Result<void>> promote_replicas(AdminContext& cluster, GroupId group_id);
 
 // Returns those of `partition_ids` that have too few voters to accept changes.
-Task<Result<std::set<PartitionId>>> list_read_only_partitions(ClusterConnection& cluster,
+Task<Result<std::set<PartitionId>>> list_read_only_partitions(AdminContext& cluster,
                                                               std::set<PartitionId> partition_ids);
 
 // Has the controller replace the members that are down, and waits until these restored or recovered
 // partitions accept changes and have adopted the fragment locations of the storage nodes that are
 // up. If the cluster has too few metadata nodes for that, it prints a warning and succeeds.
-Task<Result<void>> wait_until_writable(ClusterConnection& cluster,
-                                       std::set<PartitionId> partition_ids);
+Task<Result<void>> wait_until_writable(AdminContext& cluster, std::set<PartitionId> partition_ids);
 
 }  // namespace quorumfs

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "cli/cluster_command.h"
+#include "admin/admin_context.h"
 #include "proto/node.pb.h"
 
 namespace quorumfs {
@@ -27,14 +27,14 @@ using NodeObservations = std::map<NodeId, NodeObservation>;
 
 // Asks every node that is not dead for its status, and updates the view to the newest map that any
 // of them has. Takes a few seconds at most, whatever the nodes do.
-Task<NodeObservations> survey_nodes(ClusterConnection& cluster);
+Task<NodeObservations> survey_nodes(AdminContext& cluster);
 
 // Repeats survey_nodes() until `check` succeeds. Returns its last error after `timeout`.
-Task<Result<void>> wait_for_nodes(ClusterConnection& cluster, Duration timeout,
+Task<Result<void>> wait_for_nodes(AdminContext& cluster, Duration timeout,
                                   std::function<Result<void>(const NodeObservations&)> check);
 
 // Replaces the statuses of `node_ids`, dead or not, with a timeout that a slow node can meet.
-Task<void> resurvey_nodes(ClusterConnection& cluster, std::vector<NodeId> node_ids,
+Task<void> resurvey_nodes(AdminContext& cluster, std::vector<NodeId> node_ids,
                           NodeObservations& observations);
 
 }  // namespace quorumfs

@@ -1,9 +1,9 @@
-#include "cli/recovery/group_recovery.h"
+#include "admin/recovery/group_recovery.h"
 
 #include <fmt/ranges.h>
 
-#include "cli/recovery/link_count_repair.h"
-#include "cli/recovery/recovery_survey.h"
+#include "admin/recovery/link_count_repair.h"
+#include "admin/recovery/recovery_survey.h"
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
@@ -41,7 +41,7 @@ std::string describe_missing_members(const ClusterView& view, const RecoverySurv
 
 // The old lineage may have regained a quorum since the survey. It commits nothing once the members
 // have `map_version`, so their statuses from then on are final.
-Task<Result<std::vector<ReachableReplica>>> list_fenced_replicas(ClusterConnection& cluster,
+Task<Result<std::vector<ReachableReplica>>> list_fenced_replicas(AdminContext& cluster,
                                                                  const RecoverySurvey& survey,
                                                                  uint64_t map_version) {
   std::vector<NodeId> pending_ids;
@@ -59,11 +59,11 @@ Task<Result<std::vector<ReachableReplica>>> list_fenced_replicas(ClusterConnecti
              observations[node_id].status->map_version() >= map_version;
     });
     if (pending_ids.empty()) break;
-    if (cluster.loop.get_time() >= deadline || !observations[pending_ids.front()].status) {
+    if (cluster.runtime.get_time() >= deadline || !observations[pending_ids.front()].status) {
       co_return make_error(ErrorCode::kConflict, "map version {} is not confirmed by {}",
                            map_version, format_node_names(cluster.view, pending_ids));
     }
-    co_await cluster.loop.sleep_for(kPollInterval);
+    co_await cluster.runtime.sleep_for(kPollInterval);
   }
   auto replicas = list_reachable_replicas(cluster.view, survey.group.group_id(), observations);
   if (replicas.size() == survey.replicas.size()) co_return replicas;
@@ -71,7 +71,7 @@ Task<Result<std::vector<ReachableReplica>>> list_fenced_replicas(ClusterConnecti
 }
 
 // Errors: kConflict if the group changed meanwhile.
-Task<Result<void>> start_new_lineage(ClusterConnection& cluster, PartitionId partition_id,
+Task<Result<void>> start_new_lineage(AdminContext& cluster, PartitionId partition_id,
                                      bool discards_unresponsive_members) {
   const RecoverySurvey survey = co_await survey_partition(cluster, partition_id);
   if (const Result<void> lost = check_majority_is_lost(survey.group, survey.replicas); !lost) {
@@ -100,9 +100,9 @@ Task<Result<void>> start_new_lineage(ClusterConnection& cluster, PartitionId par
                           co_await change_cluster_map(cluster, kAnnounceRecovery, announcement));
   QFS_CO_ASSIGN_OR_RETURN(std::vector<ReachableReplica> replicas,
                           co_await list_fenced_replicas(cluster, survey, announced.map_version()));
-  fmt::print(stderr, "Continuing partition {} from {}. {}.\n", partition_id,
-             get_node_name(cluster.view, replicas.front().peer.node_id),
-             describe_missing_members(cluster.view, survey));
+  cluster.report_progress("Continuing partition {} from {}. {}.", partition_id,
+                          get_node_name(cluster.view, replicas.front().peer.node_id),
+                          describe_missing_members(cluster.view, survey));
   // The other partitions should refuse removals before an old name returns. One that has no leader
   // or is read-only learns the state from the map. Until then, the recovered one refuses its steps.
   const proto::NamespaceRepairState repair_state = cluster.view.get_map()->namespace_repair();
@@ -136,7 +136,7 @@ std::vector<NodeId> choose_controller_members(const proto::ClusterMap& map,
   return member_ids;
 }
 
-Task<Result<void>> install_map(ClusterConnection& cluster, const proto::ClusterMap& map,
+Task<Result<void>> install_map(AdminContext& cluster, const proto::ClusterMap& map,
                                const NodeObservations& observations) {
   const proto::ClusterMapUpdate update = create_map_update(map, 0);
   const auto send_map = [&](const proto::NodeRecord& node) -> Task<Result<void>> {
@@ -146,8 +146,8 @@ Task<Result<void>> install_map(ClusterConnection& cluster, const proto::ClusterM
     // Such a node uses the map without having stored it. Only the founding member must store it.
     if ((has_error(result, ErrorCode::kNoSpace) || has_error(result, ErrorCode::kIoError)) &&
         node.node_id() != map.groups().rbegin()->member_ids(0)) {
-      fmt::print(stderr, "{} cannot store the cluster map: {}\n", node.name(),
-                 result.error().message);
+      cluster.report_progress("{} cannot store the cluster map: {}", node.name(),
+                              result.error().message);
       co_return {};
     }
     co_return result.map([](const auto&) {});
@@ -162,14 +162,14 @@ Task<Result<void>> install_map(ClusterConnection& cluster, const proto::ClusterM
 
 }  // namespace
 
-Task<Result<std::string>> describe_partition_recovery(ClusterConnection& cluster,
+Task<Result<std::string>> describe_partition_recovery(AdminContext& cluster,
                                                       PartitionId partition_id) {
   const RecoverySurvey survey = co_await survey_partition(cluster, partition_id);
   QFS_CO_RETURN_IF_ERROR(check_majority_is_lost(survey.group, survey.replicas));
   co_return describe_missing_members(cluster.view, survey);
 }
 
-Task<Result<void>> recover_partition(ClusterConnection& cluster, PartitionId partition_id,
+Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partition_id,
                                      bool discards_unresponsive_members) {
   // Without the controller, the map has lost members as up.
   if (const auto answer = co_await query_partition(cluster.group_client, kControllerGroupId,
@@ -181,7 +181,7 @@ Task<Result<void>> recover_partition(ClusterConnection& cluster, PartitionId par
   for (int attempt = 1;; ++attempt) {
     auto result = co_await start_new_lineage(cluster, partition_id, discards_unresponsive_members);
     if (has_error(result, ErrorCode::kConflict) && attempt < kMaxRecoveryAttemptCount) {
-      fmt::print(stderr, "Starting again: {}\n", result.error().message);
+      cluster.report_progress("Starting again: {}", result.error().message);
       continue;
     }
     QFS_CO_RETURN_IF_ERROR(std::move(result));
@@ -190,7 +190,7 @@ Task<Result<void>> recover_partition(ClusterConnection& cluster, PartitionId par
   }
 }
 
-Task<Result<void>> recover_controller(ClusterConnection& cluster, std::string new_node_address) {
+Task<Result<void>> recover_controller(AdminContext& cluster, std::string new_node_address) {
   const uint64_t old_lineage = cluster.view.find_group(kControllerGroupId)->lineage();
   NodeObservations observations = co_await survey_nodes(cluster);
   // The members are the first to have a new map.
@@ -232,7 +232,7 @@ Task<Result<void>> recover_controller(ClusterConnection& cluster, std::string ne
   repair.set_repair_id(make_lineage(map.version()));
   proto::GroupRecord group;
   group.set_group_id(kControllerGroupId);
-  group.set_lineage(make_lineage(map.version(), cluster.loop.get_random()));
+  group.set_lineage(make_lineage(map.version(), cluster.runtime.get_random()));
   group.mutable_member_ids()->Add(member_ids.begin(), member_ids.end());
   replace_group_record(map, group);
   // The new leader needs a down timeout to find out which nodes are up.

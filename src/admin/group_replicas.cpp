@@ -1,10 +1,9 @@
-#include "cli/recovery/group_replicas.h"
+#include "admin/group_replicas.h"
 
 #include <fmt/ranges.h>
 
 #include <algorithm>
 
-#include "cli/output.h"
 #include "cluster/map_records.h"
 #include "maintenance/partition_calls.h"
 #include "protocol/controller_methods.h"
@@ -22,7 +21,7 @@ constexpr Duration kAdoptionTimeout = 10min;
 
 // A large snapshot takes long, so this waits for as long as the node is up. Returns false if it
 // skips the node.
-Task<Result<bool>> promote_replica(ClusterConnection& cluster, GroupId group_id, NodeId node_id) {
+Task<Result<bool>> promote_replica(AdminContext& cluster, GroupId group_id, NodeId node_id) {
   proto::ReplaceVoterRequest request;
   request.set_added_node_id(node_id);
   while (true) {
@@ -39,13 +38,13 @@ Task<Result<bool>> promote_replica(ClusterConnection& cluster, GroupId group_id,
                                            cluster.get_deadline(kRecoveryRequestTimeout),
                                            {.is_long_running = true}));
     if (response.is_complete()) co_return true;
-    co_await cluster.loop.sleep_for(kRetryDelay);
+    co_await cluster.runtime.sleep_for(kRetryDelay);
   }
 }
 
 }  // namespace
 
-Task<Result<std::set<PartitionId>>> list_read_only_partitions(ClusterConnection& cluster,
+Task<Result<std::set<PartitionId>>> list_read_only_partitions(AdminContext& cluster,
                                                               std::set<PartitionId> partition_ids) {
   std::set<PartitionId> read_only_ids;
   const auto check_partition = [&](PartitionId id) -> Task<Result<void>> {
@@ -65,7 +64,7 @@ Task<Result<std::set<PartitionId>>> list_read_only_partitions(ClusterConnection&
 
 std::string get_node_name(const ClusterView& view, NodeId node_id) {
   const proto::NodeRecord* node = view.find_node(node_id);
-  return node == nullptr ? format_id(node_id) : node->name();
+  return node == nullptr ? fmt::format("{:016x}", node_id) : node->name();
 }
 
 bool is_slow_replica_host(const NodeObservation& observation) {
@@ -94,7 +93,7 @@ std::vector<ReachableReplica> list_reachable_replicas(const ClusterView& view, G
   return replicas;
 }
 
-Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id) {
+Task<Result<void>> promote_replicas(AdminContext& cluster, GroupId group_id) {
   const auto member_ids = cluster.view.find_group(group_id)->member_ids();
   int pending_count = member_ids.size();
   int voter_count = 0;
@@ -107,7 +106,7 @@ Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id
     --pending_count;
     promotion_ended.notify_all();
   };
-  TaskScope scope(cluster.loop);
+  TaskScope scope(cluster.runtime);
   for (const NodeId node_id : member_ids) scope.spawn(run_promotion(node_id));
   co_await promotion_ended.wait_until(
       [&] { return pending_count == 0 || voter_count >= kMinWritableVoterCount; });
@@ -116,13 +115,12 @@ Task<Result<void>> promote_replicas(ClusterConnection& cluster, GroupId group_id
   co_return {};
 }
 
-Task<Result<void>> wait_until_writable(ClusterConnection& cluster,
-                                       std::set<PartitionId> partition_ids) {
+Task<Result<void>> wait_until_writable(AdminContext& cluster, std::set<PartitionId> partition_ids) {
   QFS_CO_ASSIGN_OR_RETURN(std::set<PartitionId> read_only_ids,
                           co_await list_read_only_partitions(cluster, partition_ids));
   if (!read_only_ids.empty()) {
-    fmt::print(stderr, "Partition {} is read-only until it has {} voters.\n",
-               fmt::join(read_only_ids, ", "), kMinWritableVoterCount);
+    cluster.report_progress("Partition {} is read-only until it has {} voters.",
+                            fmt::join(read_only_ids, ", "), kMinWritableVoterCount);
   }
   while (!read_only_ids.empty()) {
     const auto node_count =
@@ -131,14 +129,14 @@ Task<Result<void>> wait_until_writable(ClusterConnection& cluster,
                  !node.is_draining();
         });
     if (node_count < kMinWritableVoterCount) {
-      fmt::print(stderr, "Only {} metadata nodes are up and not draining; start new ones.\n",
-                 node_count);
+      cluster.report_progress("Only {} metadata nodes are up and not draining; start new ones.",
+                              node_count);
       co_return {};
     }
     // The next iteration repeats a failed request.
     std::ignore =
         co_await call_partition(cluster.group_client, kControllerGroupId, kReplaceDownVoters);
-    co_await cluster.loop.sleep_for(kVoterPollInterval);
+    co_await cluster.runtime.sleep_for(kVoterPollInterval);
     QFS_CO_ASSIGN_OR_RETURN(read_only_ids,
                             co_await list_read_only_partitions(cluster, read_only_ids));
   }

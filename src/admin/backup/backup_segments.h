@@ -4,7 +4,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include "cli/cluster_command.h"
+#include "admin/admin_context.h"
 
 namespace quorumfs {
 
@@ -16,7 +16,7 @@ Result<SegmentIdsByOwner> list_backup_segments(const std::string& path);
 
 // Asks the storage nodes, so it also works while the partitions are suspended or lost.
 // Errors: kNotPermitted if the nodes that answer hold fewer than ten shard indexes of a segment.
-Task<Result<void>> check_backup_segments_exist(ClusterConnection& cluster,
+Task<Result<void>> check_backup_segments_exist(AdminContext& cluster,
                                                const SegmentIdsByOwner& segment_ids);
 
 }  // namespace quorumfs

@@ -2,23 +2,23 @@
 // Errors of both functions: kBusy if the group has a leader, or enough members to elect one.
 #pragma once
 
-#include "cli/cluster_command.h"
+#include "admin/admin_context.h"
 
 namespace quorumfs {
 
 // Returns a sentence that names the members that a recovery of the partition would discard.
-Task<Result<std::string>> describe_partition_recovery(ClusterConnection& cluster,
+Task<Result<std::string>> describe_partition_recovery(AdminContext& cluster,
                                                       PartitionId partition_id);
 
 // Continues the partition from its most complete reachable replica. Mutations that only the lost
 // replicas had are lost. Needs the controller. It can be repeated after any failure.
 // Errors: kNotPermitted if a member may be running but does not answer, unless
 // `discards_unresponsive_members`.
-Task<Result<void>> recover_partition(ClusterConnection& cluster, PartitionId partition_id,
+Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partition_id,
                                      bool discards_unresponsive_members);
 
 // Rebuilds the controller from the newest map that any reachable node has stored. If no node of
 // that map has a working metadata role, `new_node_address` must name one that waits to join.
-Task<Result<void>> recover_controller(ClusterConnection& cluster, std::string new_node_address);
+Task<Result<void>> recover_controller(AdminContext& cluster, std::string new_node_address);
 
 }  // namespace quorumfs

@@ -1,9 +1,10 @@
-#include "cli/node_survey.h"
+#include "admin/node_survey.h"
 
 #include <algorithm>
 
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
+#include "io/runtime/task_scope.h"
 
 namespace quorumfs {
 namespace {
@@ -19,17 +20,17 @@ constexpr int kSlowFactor = 5;
 constexpr Duration kAlwaysSlowLatency = 200ms;
 constexpr int kMaxSampleCount = 3;
 
-Task<void> sample_node(ClusterConnection& cluster, NodeId node_id, bool probes_disks,
-                       Deadline deadline, NodeObservation& observation) {
+Task<void> sample_node(AdminContext& cluster, NodeId node_id, bool probes_disks, Deadline deadline,
+                       NodeObservation& observation) {
   const std::optional<Peer> peer = cluster.view.find_peer(node_id);
   if (!peer) co_return;
   proto::GetNodeStatusRequest request;
   request.set_probe_disks(probes_disks);
-  const TimePoint start_time = cluster.loop.get_time();
+  const TimePoint start_time = cluster.runtime.get_time();
   Result<proto::NodeStatus> status =
       co_await cluster.rpc_client.call(*peer, kGetNodeStatus, request, deadline);
   if (!status) {
-    const TimePoint now = cluster.loop.get_time();
+    const TimePoint now = cluster.runtime.get_time();
     observation.has_timed_out |= now >= std::min(deadline, start_time + kRequestTimeout / 2);
     // The node has stopped since an earlier sample.
     if (!observation.has_timed_out) observation = {};
@@ -43,17 +44,17 @@ Task<void> sample_node(ClusterConnection& cluster, NodeId node_id, bool probes_d
     observation.disk_latency = std::min(observation.disk_latency, from_seconds(disk_seconds));
   }
   observation.round_trip =
-      std::min(observation.round_trip,
-               cluster.loop.get_time() - start_time - from_seconds(status->disk_probe_seconds()));
+      std::min(observation.round_trip, cluster.runtime.get_time() - start_time -
+                                           from_seconds(status->disk_probe_seconds()));
   observation.status = std::move(*status);
 }
 
 // Opens connections to the nodes of the view that have no observation yet.
-Task<void> contact_new_nodes(ClusterConnection& cluster, NodeObservations& observations) {
+Task<void> contact_new_nodes(AdminContext& cluster, NodeObservations& observations) {
   const auto& nodes = cluster.view.get_map()->nodes();
   const Deadline deadline =
       cluster.get_deadline(kRequestTimeout + kHandshakeTimePerNode * nodes.size());
-  TaskScope scope(cluster.loop);
+  TaskScope scope(cluster.runtime);
   for (const proto::NodeRecord& node : nodes) {
     if (node.state() == proto::NODE_STATE_DEAD || observations.contains(node.node_id())) continue;
     scope.spawn(
@@ -63,7 +64,7 @@ Task<void> contact_new_nodes(ClusterConnection& cluster, NodeObservations& obser
 }
 
 // The seed that supplied the map may be cut off from the controller.
-Task<void> fetch_newest_map(ClusterConnection& cluster, const NodeObservations& observations,
+Task<void> fetch_newest_map(AdminContext& cluster, const NodeObservations& observations,
                             Duration timeout) {
   proto::GetClusterMapRequest request;
   request.set_known_version(cluster.view.get_map()->version());
@@ -107,7 +108,7 @@ void mark_slow_nodes(NodeObservations& observations) {
 
 }  // namespace
 
-Task<NodeObservations> survey_nodes(ClusterConnection& cluster) {
+Task<NodeObservations> survey_nodes(AdminContext& cluster) {
   NodeObservations observations;
   co_await contact_new_nodes(cluster, observations);
   co_await fetch_newest_map(cluster, observations, kRequestTimeout);
@@ -115,7 +116,7 @@ Task<NodeObservations> survey_nodes(ClusterConnection& cluster) {
   const Deadline deadline = cluster.get_deadline(kRequestTimeout);
   // Only suspects are sampled again, so that one delayed response does not make a node slow.
   for (int sample = 0; sample < kMaxSampleCount; ++sample) {
-    TaskScope scope(cluster.loop);
+    TaskScope scope(cluster.runtime);
     for (auto& [node_id, observation] : observations) {
       if (observation.status && (sample == 0 || observation.is_slow)) {
         scope.spawn(sample_node(cluster, node_id, true, deadline, observation));
@@ -127,19 +128,19 @@ Task<NodeObservations> survey_nodes(ClusterConnection& cluster) {
   co_return observations;
 }
 
-Task<Result<void>> wait_for_nodes(ClusterConnection& cluster, Duration timeout,
+Task<Result<void>> wait_for_nodes(AdminContext& cluster, Duration timeout,
                                   std::function<Result<void>(const NodeObservations&)> check) {
   const Deadline deadline = cluster.get_deadline(timeout);
   while (true) {
     const Result<void> result = check(co_await survey_nodes(cluster));
-    if (result || cluster.loop.get_time() >= deadline) co_return result;
-    co_await cluster.loop.sleep_for(kPollInterval);
+    if (result || cluster.runtime.get_time() >= deadline) co_return result;
+    co_await cluster.runtime.sleep_for(kPollInterval);
   }
 }
 
-Task<void> resurvey_nodes(ClusterConnection& cluster, std::vector<NodeId> node_ids,
+Task<void> resurvey_nodes(AdminContext& cluster, std::vector<NodeId> node_ids,
                           NodeObservations& observations) {
-  TaskScope scope(cluster.loop);
+  TaskScope scope(cluster.runtime);
   for (const NodeId node_id : node_ids) {
     observations[node_id].status.reset();
     scope.spawn(sample_node(cluster, node_id, false, cluster.get_deadline(kSlowNodeTimeout),

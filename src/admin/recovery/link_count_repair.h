@@ -2,7 +2,7 @@
 // the removal of one name could delete a file that has another.
 #pragma once
 
-#include "cli/cluster_command.h"
+#include "admin/admin_context.h"
 
 namespace quorumfs {
 
@@ -10,8 +10,8 @@ namespace quorumfs {
 inline constexpr Duration kRepairStateTimeout = 2s;
 
 // Stores `state` in each partition but `skipped_id`, so that it also binds leaders with an old map.
-Task<Result<void>> distribute_repair_state(ClusterConnection& cluster,
-                                           proto::NamespaceRepairState state, Duration timeout,
+Task<Result<void>> distribute_repair_state(AdminContext& cluster, proto::NamespaceRepairState state,
+                                           Duration timeout,
                                            std::optional<PartitionId> skipped_id = std::nullopt);
 
 // Has all partitions refuse changes of existing names, aborts orphaned branches, scans the
@@ -19,9 +19,9 @@ Task<Result<void>> distribute_repair_state(ClusterConnection& cluster,
 // after a failure the refusal can last until the next. `partition_id` is for the advice of
 // `status`. Errors: kUnavailable if a partition does not answer, or is read-only while anything is
 // left to do; kConflict if it is superseded.
-Task<Result<void>> repair_link_counts(ClusterConnection& cluster, PartitionId partition_id);
+Task<Result<void>> repair_link_counts(AdminContext& cluster, PartitionId partition_id);
 
 // Ends the refusal without a correction.
-Task<Result<void>> skip_link_count_repair(ClusterConnection& cluster);
+Task<Result<void>> skip_link_count_repair(AdminContext& cluster);
 
 }  // namespace quorumfs

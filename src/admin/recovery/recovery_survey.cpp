@@ -1,4 +1,4 @@
-#include "cli/recovery/recovery_survey.h"
+#include "admin/recovery/recovery_survey.h"
 
 #include "cluster/map_records.h"
 #include "maintenance/partition_calls.h"
@@ -78,7 +78,7 @@ Result<void> check_majority_is_lost(const proto::GroupRecord& group,
                     has_leader ? ", and one leads" : "");
 }
 
-Task<RecoverySurvey> survey_partition(ClusterConnection& cluster, PartitionId partition_id) {
+Task<RecoverySurvey> survey_partition(AdminContext& cluster, PartitionId partition_id) {
   const Deadline deadline = cluster.get_deadline(kUpMemberTimeout);
   const auto is_up = [&](NodeId node_id) { return is_member_up(cluster.view, node_id); };
   while (true) {
@@ -91,13 +91,14 @@ Task<RecoverySurvey> survey_partition(ClusterConnection& cluster, PartitionId pa
     co_await resurvey_nodes(cluster, std::vector(awaited_ids.begin(), awaited_ids.end()),
                             observations);
     survey = evaluate_observations(cluster.view, group, observations);
-    if (std::ranges::none_of(survey.unresponsive_ids, is_up) || cluster.loop.get_time() >= deadline)
+    if (std::ranges::none_of(survey.unresponsive_ids, is_up) ||
+        cluster.runtime.get_time() >= deadline)
       co_return survey;
-    co_await cluster.loop.sleep_for(kRetryDelay);
+    co_await cluster.runtime.sleep_for(kRetryDelay);
   }
 }
 
-Task<std::optional<PartitionId>> find_unrecovered_partition(ClusterConnection& cluster,
+Task<std::optional<PartitionId>> find_unrecovered_partition(AdminContext& cluster,
                                                             PartitionId recovered_id) {
   const auto probe_partition = [&](PartitionId id) -> Task<Result<void>> {
     if (id == recovered_id) co_return {};

@@ -1,11 +1,11 @@
-#include "cli/recovery/link_count_repair.h"
+#include "admin/recovery/link_count_repair.h"
 
 #include <absl/strings/escaping.h>
 #include <sys/stat.h>
 
-#include "cli/recovery/correction_plan.h"
-#include "cli/recovery/group_replicas.h"
-#include "cli/recovery/orphaned_branches.h"
+#include "admin/group_replicas.h"
+#include "admin/recovery/correction_plan.h"
+#include "admin/recovery/orphaned_branches.h"
 #include "io/runtime/concurrent_loop.h"
 #include "maintenance/operations/partition_check.h"
 #include "maintenance/partition_calls.h"
@@ -20,11 +20,11 @@ constexpr int kScanAttemptCount = 3;
 constexpr size_t kConcurrentCorrectionCount = 32;
 
 // The result is above the ids in the map, and differs from that of a concurrent command.
-uint64_t make_repair_id(ClusterConnection& cluster) {
-  return make_lineage(cluster.view.get_map()->version() + 1, cluster.loop.get_random());
+uint64_t make_repair_id(AdminContext& cluster) {
+  return make_lineage(cluster.view.get_map()->version() + 1, cluster.runtime.get_random());
 }
 
-Task<Result<void>> complete_repair(ClusterConnection& cluster, proto::NamespaceRepairState state) {
+Task<Result<void>> complete_repair(AdminContext& cluster, proto::NamespaceRepairState state) {
   state.set_completed_repair_id(state.repair_id());
   QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster, kUpdateNamespaceRepair, state));
   // Otherwise a leader refuses removals until it has the new map.
@@ -34,7 +34,7 @@ Task<Result<void>> complete_repair(ClusterConnection& cluster, proto::NamespaceR
 
 class NamespaceRepair {
  public:
-  explicit NamespaceRepair(ClusterConnection& cluster) : cluster_(cluster) {}
+  explicit NamespaceRepair(AdminContext& cluster) : cluster_(cluster) {}
 
   Task<Result<void>> run(PartitionId partition_id) {
     QFS_CO_ASSIGN_OR_RETURN(std::set<PartitionId> read_only_ids,
@@ -155,16 +155,17 @@ class NamespaceRepair {
       request.mutable_surplus_entry()->set_directory_id(entry.directory_id);
       request.mutable_surplus_entry()->set_name(entry.name);
       QFS_CO_RETURN_IF_ERROR(co_await send_correction(entry.directory_id, request));
-      fmt::print(stderr, "Removed the surplus name \"{}\" of inode {} from {}.\n",
-                 absl::CHexEscape(entry.name), inode_id, names_.get_path(entry.directory_id));
+      cluster_.report_progress("Removed the surplus name \"{}\" of inode {} from {}.",
+                               absl::CHexEscape(entry.name), inode_id,
+                               names_.get_path(entry.directory_id));
     }
     if (correction.is_orphan) {
       request.set_orphan_file_type(correction.file_type);
       QFS_CO_ASSIGN_OR_RETURN(const proto::CorrectNamespaceResponse response,
                               co_await send_correction(kRootInodeId, request));
       if (S_ISDIR(correction.file_type)) correction.parent_id = response.orphan_directory_id();
-      fmt::print(stderr, "Inode {0} had no path, and is now /{1}/{0}.\n", inode_id,
-                 get_orphan_directory_name(state_.repair_id()));
+      cluster_.report_progress("Inode {0} had no path, and is now /{1}/{0}.", inode_id,
+                               get_orphan_directory_name(state_.repair_id()));
     }
     if (correction.parent_id != 0) {
       request.set_parent_id(correction.parent_id);
@@ -173,8 +174,8 @@ class NamespaceRepair {
     if (correction.link_count != 0) {
       request.set_link_count(correction.link_count);
       QFS_CO_RETURN_IF_ERROR(co_await send_correction(inode_id, request));
-      fmt::print(stderr, "Set the link count of {} (inode {}) to {}.\n", names_.get_path(inode_id),
-                 inode_id, correction.link_count);
+      cluster_.report_progress("Set the link count of {} (inode {}) to {}.",
+                               names_.get_path(inode_id), inode_id, correction.link_count);
     }
     co_return {};
   }
@@ -186,7 +187,7 @@ class NamespaceRepair {
                                       {.is_long_running = true});
   }
 
-  ClusterConnection& cluster_;
+  AdminContext& cluster_;
   proto::NamespaceRepairState state_;
   // By partition.
   std::vector<proto::NamespaceStatus> statuses_{cluster_.view.get_map()->partition_count()};
@@ -195,8 +196,8 @@ class NamespaceRepair {
 
 }  // namespace
 
-Task<Result<void>> distribute_repair_state(ClusterConnection& cluster,
-                                           proto::NamespaceRepairState state, Duration timeout,
+Task<Result<void>> distribute_repair_state(AdminContext& cluster, proto::NamespaceRepairState state,
+                                           Duration timeout,
                                            std::optional<PartitionId> skipped_id) {
   proto::CorrectNamespaceRequest request;
   *request.mutable_state() = std::move(state);
@@ -209,15 +210,15 @@ Task<Result<void>> distribute_repair_state(ClusterConnection& cluster,
   co_return co_await run_for_all_partitions(cluster.view, send_state);
 }
 
-Task<Result<void>> repair_link_counts(ClusterConnection& cluster, PartitionId partition_id) {
+Task<Result<void>> repair_link_counts(AdminContext& cluster, PartitionId partition_id) {
   co_return co_await NamespaceRepair(cluster).run(partition_id);
 }
 
-Task<Result<void>> skip_link_count_repair(ClusterConnection& cluster) {
+Task<Result<void>> skip_link_count_repair(AdminContext& cluster) {
   proto::NamespaceRepairState state;
   state.set_repair_id(make_repair_id(cluster));
   QFS_CO_RETURN_IF_ERROR(co_await complete_repair(cluster, state));
-  fmt::print(stderr, "Names and link counts are not corrected. Run `quorumfs fsck`.\n");
+  cluster.report_progress("Names and link counts are not corrected. Run `quorumfs fsck`.");
   co_return {};
 }
 

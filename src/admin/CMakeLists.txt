@@ -1,0 +1,1 @@
+add_quorumfs_module(admin quorumfs_controller quorumfs_maintenance)
