@@ -11,8 +11,9 @@ namespace quorumfs {
 
 struct MountContext;
 
-// Serves a FUSE mount from `client`, which is connected and runs on `loop`. Both must outlive it.
-// Destroying it fails the requests in progress and unmounts, even if files are open.
+// Serves a FUSE mount from `client`, which runs on `loop`. Both must outlive it. Requests wait
+// until `client` is connected. Destroying it fails the requests in progress and unmounts, even if
+// files are open.
 class Mount {
  public:
   Mount(EventLoop& loop, Client& client, MountOptions options);

@@ -28,6 +28,8 @@ struct MountOptions {
   // for this long. Raise it for trees that are only read. See
   // journal/decisions/mount-round-trips.md.
   Duration attribute_timeout{0};
+  // How long a request waits for the first cluster map, unless `is_hard`.
+  Duration connection_timeout = 0s;
   // Polls for input around reads, lookups and opens while cores are idle, instead of sleeping.
   bool is_polling_enabled = true;
   // Options that libfuse and the kernel interpret, such as ro.

@@ -46,6 +46,12 @@ def kill_process(pid):
         os.close(descriptor)
 
 
+def detach_unless_root(mount_point):
+    """Only root can mount over a dead mount."""
+    if os.geteuid() != 0:
+        subprocess.run(["fusermount3", "-uz", mount_point], check=True, timeout=60)
+
+
 def has_active_thread(pid):
     try:
         return any(path.read_text().rpartition(") ")[2].startswith(("R", "S"))
@@ -116,6 +122,7 @@ class LocalCluster:
 
     def kill_mount(self, index):
         kill_process(self.get_pid(index, role="client"))
+        detach_unless_root(self.mounts[index])
 
     def read_log(self, index, role="node"):
         return (self.directory / "log" / f"{role}.{index}.log").read_text(errors="replace")

@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -20,9 +21,11 @@ namespace quorumfs {
 namespace {
 
 constexpr int kFuseUnavailableExitStatus = 3;
+constexpr Duration kConnectionWarningInterval = 60s;
 
-// Continues in a child process in a new session, and returns the descriptor on which that reports
-// readiness. The parent exits once it has, or else with the child's status.
+// Continues in a child process, and returns the descriptor on which that reports
+// readiness with a line that is empty or a warning. The parent exits once it has, or else with the
+// child's status.
 Result<int> fork_daemon() {
   std::array<int, 2> pipe_ends{};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error(errno, "pipe");
@@ -30,15 +33,32 @@ Result<int> fork_daemon() {
   if (child_id < 0) return make_system_error(errno, "fork");
   if (child_id == 0) {
     close(pipe_ends[0]);
-    setsid();
     return pipe_ends[1];
   }
   close(pipe_ends[1]);
-  char byte = 0;
-  if (read(pipe_ends[0], &byte, 1) == 1) _exit(0);
+  std::array<char, PIPE_BUF> line{};
+  const ssize_t length = read(pipe_ends[0], line.data(), line.size() - 1);
+  if (length > 1) fmt::print(stderr, "quorumfs: warning: {}", line.data());
+  if (length > 0) _exit(0);
   int status = 0;
   waitpid(child_id, &status, 0);
   _exit(WIFEXITED(status) && WEXITSTATUS(status) != 0 ? WEXITSTATUS(status) : 1);
+}
+
+// The protocol of sd_notify(3).
+Result<void> notify_service_manager() {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return {};
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t length = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
+  if (path[0] == '@') address.sun_path[0] = '\0';
+  const Descriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  constexpr std::string_view kMessage = "READY=1";
+  if (sendto(sender.get_number(), kMessage.data(), kMessage.size(), 0,
+             reinterpret_cast<sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length) < 0) {
+    return make_system_error(errno, fmt::format("send to NOTIFY_SOCKET={}", path));
+  }
+  return {};
 }
 
 std::string format_process_id() { return fmt::format("{}\n", getpid()); }
@@ -57,7 +77,8 @@ class MountCommand final : public Command {
     app.add_option("--log-file", log_path_, "Append the log to this file, instead of to syslog");
     app.add_option("--metrics-address", metrics_address_,
                    "host:port of the Prometheus endpoint, instead of the configured one");
-    app.add_option("--timeout", connect_timeout_seconds_, "Seconds to wait for the cluster")
+    app.add_option("--timeout", connect_timeout_seconds_,
+                   "Seconds to wait for the cluster after mounting, before a warning")
         ->check(CLI::Range(0.0, 86400.0))
         ->capture_default_str();
   }
@@ -82,8 +103,9 @@ class MountCommand final : public Command {
     QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path_));
     config.options.pins_directories = true;
     config.options.waits_for_settlement = options.is_hard;
-    QFS_RETURN_IF_ERROR(check_fuse_available());
+    options.connection_timeout = config.options.operation_timeout;
     QFS_RETURN_IF_ERROR(prepare_mount_point(mount_point_));
+    QFS_RETURN_IF_ERROR(check_fuse_available());
     QFS_RETURN_IF_ERROR(resolve_paths());
 
     EventLoop loop;
@@ -93,8 +115,6 @@ class MountCommand final : public Command {
                          start_metrics_endpoint(loop.get_metrics(),
                                                 metrics_address_.value_or(config.metrics_address)));
     Client client(loop, *network, config.seeds, config.options);
-    QFS_RETURN_IF_ERROR(
-        loop.run_task(client.connect(loop.get_time() + from_seconds(connect_timeout_seconds_))));
 
     const absl::Cleanup remove_pid_file = [this] {
       // A later mount may have replaced the file.
@@ -105,9 +125,14 @@ class MountCommand final : public Command {
     Mount mount(loop, client, std::move(options));
     loop.handle_termination_signals([&mount] { mount.request_stop(); });
     QFS_RETURN_IF_ERROR(mount.start(mount_point_));
-    QFS_RETURN_IF_ERROR(report_ready());
+    QFS_RETURN_IF_ERROR(detach_from_caller());
+    if (const Result<void> result = notify_service_manager(); !result) {
+      QFS_LOG_WARNING("{}", result.error().message);
+    }
     set_log_level(LogLevel::kInfo);
     QFS_LOG_INFO("mounted {}", mount_point_);
+    TaskScope scope(loop);
+    scope.spawn(report_connection(client));
     loop.run_task(mount.run_until_stopped());
     QFS_LOG_INFO("unmounting {}", mount_point_);
     return {};
@@ -131,7 +156,7 @@ class MountCommand final : public Command {
   }
 
   // Until here, errors go to the caller's standard error.
-  Result<void> report_ready() {
+  Result<void> detach_from_caller() {
     if (!pid_path_.empty()) {
       QFS_RETURN_IF_ERROR(write_text_file(pid_path_, format_process_id()));
       has_pid_file_ = true;
@@ -139,6 +164,8 @@ class MountCommand final : public Command {
     if (chdir("/") != 0) return make_system_error(errno, "chdir /");
     if (!log_path_.empty()) QFS_RETURN_IF_ERROR(redirect_stream(STDERR_FILENO, log_path_));
     if (is_foreground_) return {};
+    // Not earlier, because autofs admits only its own process group to the mount point.
+    setsid();
     QFS_RETURN_IF_ERROR(redirect_stream(STDIN_FILENO, "/dev/null"));
     QFS_RETURN_IF_ERROR(redirect_stream(STDOUT_FILENO, "/dev/null"));
     if (log_path_.empty()) {
@@ -146,9 +173,27 @@ class MountCommand final : public Command {
       QFS_RETURN_IF_ERROR(redirect_stream(STDERR_FILENO, "/dev/null"));
     }
     std::signal(SIGPIPE, SIG_IGN);
-    if (write(ready_descriptor_, "r", 1) != 1) return make_system_error(errno, "report readiness");
-    close(ready_descriptor_);
     return {};
+  }
+
+  // Ends the parent process, and logs the cause for as long as the cluster does not answer.
+  Task<void> report_connection(Client& client) {
+    Runtime& runtime = client.get_runtime();
+    Result<void> result =
+        co_await client.connect(runtime.get_time() + from_seconds(connect_timeout_seconds_));
+    const auto format_warning = [&] {
+      return fmt::format("{} is mounted, but unusable until the cluster answers: {}", mount_point_,
+                         result.error().message);
+    };
+    if (!is_foreground_) {
+      dprintf(ready_descriptor_, "%s\n", result ? "" : format_warning().c_str());
+      close(ready_descriptor_);
+    }
+    while (!result) {
+      QFS_LOG_WARNING("{}", format_warning());
+      result = co_await client.connect(runtime.get_time() + kConnectionWarningInterval);
+      if (result) QFS_LOG_INFO("connected to the cluster");
+    }
   }
 
   static Result<void> redirect_stream(int stream_descriptor, const std::string& path) {

@@ -6,7 +6,9 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <cstring>
 
+#include "common/log.h"
 #include "io/process/descriptor.h"
 
 namespace quorumfs {
@@ -25,11 +27,19 @@ Descriptor open_abort_file(dev_t device_number) {
   return Descriptor(openat(root.get_number(), path.c_str(), O_WRONLY | O_CLOEXEC));
 }
 
+void log_missing_watchdog(const char* operation) {
+  QFS_LOG_WARNING("cannot {}: {}. If this process is killed, it may not exit before `umount -f`",
+                  operation, std::strerror(errno));
+}
+
 }  // namespace
 
 ConnectionWatchdog::ConnectionWatchdog(dev_t device_number) {
   const Descriptor abort_file = open_abort_file(device_number);
-  if (abort_file.get_number() < 0) return;
+  if (abort_file.get_number() < 0) {
+    log_missing_watchdog("open the connection's file in fusectl");
+    return;
+  }
   sigset_t all_signals, old_signals, abort_signals;
   sigfillset(&all_signals);
   sigemptyset(&abort_signals);
@@ -45,6 +55,7 @@ ConnectionWatchdog::ConnectionWatchdog(dev_t device_number) {
     if (getppid() == parent_id) sigwait(&abort_signals, &signal_number);
     _exit(write(STDIN_FILENO, "1", 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
   }
+  if (process_id_ < 0) log_missing_watchdog("fork");
   pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);
 }
 

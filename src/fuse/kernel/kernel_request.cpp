@@ -73,6 +73,14 @@ bool is_answered(const std::optional<Result<FileAttributes>>& result) {
   return result && (*result || !is_cluster_failure(result->error()));
 }
 
+Task<Result<void>> wait_for_connection(MountContext& context) {
+  const MountOptions& options = context.options;
+  QFS_CO_RETURN_IF_ERROR(co_await context.client.connect(
+      options.is_hard ? kNoDeadline : context.get_time() + options.connection_timeout));
+  context.is_connected = true;
+  co_return Result<void>{};
+}
+
 }  // namespace
 
 KernelRequest::KernelRequest(fuse_req_t raw_request)
@@ -223,6 +231,7 @@ Task<void> KernelRequest::run_handler(Handler handler) {
     result = co_await context_.caller_inspector.verify_caller(caller_.pid);
     if (!result) context_.failed_request_log.record_failure(get_origin(), result.error());
   }
+  if (result && !context_.is_connected) result = co_await wait_for_connection(context_);
   if (result) result = co_await handler;
   record_mutation(context_, opcode_);
   if (should_poll(opcode_)) context_.poller.start_polling();

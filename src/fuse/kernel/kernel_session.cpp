@@ -85,8 +85,16 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
                       mount_point);
   };
   covers_dead_mount_ = is_dead_mount(mount_point);
-  QFS_RETURN_IF_ERROR(covers_dead_mount_ ? replace_dead_mount(mount_point, mount_at_path)
-                                         : mount_at_path(mount_point));
+  if (covers_dead_mount_) {
+    // libfuse refuses a mount point that it cannot stat, but takes ownership of /dev/fd/N.
+    QFS_ASSIGN_OR_RETURN(const Descriptor device, Descriptor::open_path("/dev/fuse", O_RDWR));
+    QFS_ASSIGN_OR_RETURN(const Descriptor tree, create_detached_mount(device, kernel_options));
+    QFS_RETURN_IF_ERROR(
+        mount_at_path(fmt::format("/dev/fd/{}", fcntl(device.get_number(), F_DUPFD_CLOEXEC, 0))));
+    QFS_RETURN_IF_ERROR(replace_dead_mount(mount_point, tree));
+  } else {
+    QFS_RETURN_IF_ERROR(mount_at_path(mount_point));
+  }
   QFS_ASSIGN_OR_RETURN(identity_, MountIdentity::read_from_path(mount_point));
   watchdog_.emplace(identity_.device_number);
 

@@ -1,6 +1,6 @@
 #include "fuse/mount_point/mount_point.h"
 
-#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <mntent.h>
 #include <spawn.h>
@@ -15,6 +15,7 @@
 #include <climits>
 #include <cstring>
 #include <filesystem>
+#include <map>
 
 namespace quorumfs {
 namespace {
@@ -53,6 +54,19 @@ Result<dev_t> read_device_number(const Descriptor& file) {
     return make_system_error(errno, "statx of the mount point");
   }
   return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+// `option` is a flag or KEY=VALUE, as for libfuse.
+Result<void> set_file_system_option(const Descriptor& context, const std::string& option) {
+  auto [key, value] =
+      std::pair<std::string, std::string>(absl::StrSplit(option, absl::MaxSplits('=', 1)));
+  if (key == "fsname") key = "source";
+  std::erase(value, '"');
+  if (fsconfig(context.get_number(), value.empty() ? FSCONFIG_SET_FLAG : FSCONFIG_SET_STRING,
+               key.c_str(), value.empty() ? nullptr : value.c_str(), 0) == 0) {
+    return {};
+  }
+  return make_system_error(errno, "mount option " + option);
 }
 
 }  // namespace
@@ -119,25 +133,39 @@ Result<void> detach_dead_mounts(const std::string& path) {
   return {};
 }
 
-Result<void> replace_dead_mount(
-    const std::string& path, const std::function<Result<void>(const std::string&)>& mount_at_path) {
-  if (geteuid() != 0) {
-    QFS_RETURN_IF_ERROR(detach_dead_mounts(path));
-    return mount_at_path(path);
+Result<Descriptor> create_detached_mount(const Descriptor& device,
+                                         std::vector<std::string> options) {
+  options.insert(options.end(),
+                 {fmt::format("fd={}", device.get_number()), fmt::format("rootmode={:o}", S_IFDIR),
+                  fmt::format("user_id={}", getuid()), fmt::format("group_id={}", getgid())});
+  const std::map<std::string, unsigned> attributes_by_option{{"ro", MOUNT_ATTR_RDONLY},
+                                                             {"nosuid", MOUNT_ATTR_NOSUID},
+                                                             {"nodev", MOUNT_ATTR_NODEV},
+                                                             {"noexec", MOUNT_ATTR_NOEXEC},
+                                                             {"noatime", MOUNT_ATTR_NOATIME}};
+  const Descriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
+  if (context.get_number() < 0) return make_system_error(errno, "fsopen");
+  unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV;
+  for (const std::string& option : options) {
+    const std::string negation = option == "rw" ? "ro" : "no" + option;
+    if (attributes_by_option.contains(option)) {
+      attributes |= attributes_by_option.at(option);
+    } else if (attributes_by_option.contains(negation)) {
+      attributes &= ~attributes_by_option.at(negation);
+    } else {
+      QFS_RETURN_IF_ERROR(set_file_system_option(context, option));
+    }
   }
-  // libfuse refuses a mount point that it cannot stat.
-  std::string temporary_path = P_tmpdir "/quorumfs-mount-XXXXXX";
-  if (mkdtemp(temporary_path.data()) == nullptr) {
-    return make_system_error(errno, "create a temporary mount point in " P_tmpdir);
+  if (attributes & MOUNT_ATTR_RDONLY) QFS_RETURN_IF_ERROR(set_file_system_option(context, "ro"));
+  if (fsconfig(context.get_number(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+    return make_system_error(errno, "create the FUSE file system");
   }
-  const absl::Cleanup remove_temporary_path = [&] {
-    umount2(temporary_path.c_str(), MNT_DETACH);
-    rmdir(temporary_path.c_str());
-  };
-  QFS_RETURN_IF_ERROR(mount_at_path(temporary_path));
-  const Descriptor tree(
-      open_tree(AT_FDCWD, temporary_path.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
-  if (tree.get_number() < 0) return make_system_error(errno, "open_tree " + temporary_path);
+  Descriptor tree(fsmount(context.get_number(), FSMOUNT_CLOEXEC, attributes));
+  if (tree.get_number() < 0) return make_system_error(errno, "fsmount");
+  return tree;
+}
+
+Result<void> replace_dead_mount(const std::string& path, const Descriptor& tree) {
   const auto attach_tree = [&](unsigned flags) {
     return move_mount(tree.get_number(), "", AT_FDCWD, path.c_str(),
                       MOVE_MOUNT_F_EMPTY_PATH | flags) == 0;
@@ -148,7 +176,13 @@ Result<void> replace_dead_mount(
 }
 
 Result<void> prepare_mount_point(const std::string& path) {
-  if (is_dead_mount(path)) return {};
+  if (is_dead_mount(path)) {
+    if (geteuid() == 0) return {};
+    return make_error(ErrorCode::kNotPermitted,
+                      "{0} is a dead mount, which only root can replace without exposing the local "
+                      "directory. Stop the programs that use it, and run `fusermount3 -u {0}`",
+                      path);
+  }
   if (is_mounted(path)) return make_error(ErrorCode::kBusy, "{} is mounted already", path);
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return make_system_error(errno, "mount point " + path);

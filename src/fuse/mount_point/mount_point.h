@@ -2,8 +2,8 @@
 // while its process is paused or dead.
 #pragma once
 
-#include <functional>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "io/process/descriptor.h"
@@ -33,19 +33,23 @@ bool is_mounted(const std::string& path);
 // Detaches the quorumfs mounts at `path`, even if files are open. Succeeds if there is none.
 Result<void> detach_mount(const std::string& path);
 
+// Creates a mount without a mount point, which `device`, a descriptor of /dev/fuse, serves.
+// `options` are those of libfuse. It needs CAP_SYS_ADMIN.
+Result<Descriptor> create_detached_mount(const Descriptor& device,
+                                         std::vector<std::string> options);
+
 // The functions below call statvfs(2) on `path`.
 
 // Returns whether `path` leads to a quorumfs mount whose process has ended.
 bool is_dead_mount(const std::string& path);
 // Detaches such mounts until `path` leads to something else.
 Result<void> detach_dead_mounts(const std::string& path);
-// Replaces the dead mount at `path` by the one that `mount_at_path` creates, so that no program
-// reaches the local directory. Before Linux 6.5, the dead one stays below it. For users other than
-// root, it has to detach the dead one first.
-Result<void> replace_dead_mount(
-    const std::string& path, const std::function<Result<void>(const std::string&)>& mount_at_path);
+// Replaces the dead mount at `path` by the detached mount `tree`, so that no program reaches the
+// local directory. Before Linux 6.5, the dead one stays below it.
+Result<void> replace_dead_mount(const std::string& path, const Descriptor& tree);
 
-// Checks that `path` is a directory or a dead mount. Errors: kBusy if a live mount is there.
+// Checks that `path` is a directory or a dead mount. Errors: kBusy if a live mount is there;
+// kNotPermitted for a dead one, unless the user is root.
 Result<void> prepare_mount_point(const std::string& path);
 
 }  // namespace quorumfs

@@ -16,7 +16,7 @@ import pytest
 
 from history_checker import system_calls
 from known_issue import check_known_issue
-from local_cluster import kill_process
+from local_cluster import detach_unless_root, kill_process
 from mount_support import add_mount, join_processes, open_descriptor, start_process
 from mount_variants import mark_known_race
 from test_system_calls import ASYNCHRONOUS_WRITES
@@ -145,6 +145,7 @@ def test_mount_can_be_killed_while_it_reads_a_buffer_that_maps_its_own_file(star
         kill_process(pid)
         process.join(60)
         cluster.resume_nodes(range(14))
+        detach_unless_root(mount_point)
         cluster.run_command("mount", mount_point, "--pid-file", mount_point.with_suffix(".pid"))
 
 

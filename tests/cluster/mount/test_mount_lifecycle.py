@@ -1,12 +1,15 @@
 """Starting and stopping a mount, and its behaviour while the cluster is away."""
 
+import contextlib
 import errno
 import os
 import re
 import shlex
 import signal
+import socket
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -15,6 +18,7 @@ from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, is_process_running, join_processes, open_descriptor,
     start_process,
 )
+from test_kernel_attributes import requires_root
 
 
 def try_write(descriptor, data):
@@ -69,20 +73,94 @@ def test_foreground_mount_exits_when_unmounted(shared_cluster, tmp_path):
         process.terminate()
 
 
-def is_mount_unit_ready(mount_point):
-    """Run the unit's ExecStartPost. Without MAINPID, it checks the mount point only once."""
+def test_mount_covers_its_directory_before_the_cluster_answers(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0,
+                            settings={"client.operation_timeout_ms": 2000})
+    cluster.run_command("mkdir", "/show")
+    cluster.kill_nodes(range(14))
+    with add_mount(cluster, "--timeout", 0) as (soft_path, _), \
+            add_mount(cluster, "--timeout", 0, "-o", "hard") as (hard_path, _):
+        waiter = start_process((hard_path / "show").stat)
+        with expect_errno(errno.EIO):
+            (soft_path / "frame").write_bytes(b"data")
+        assert waiter.is_alive()
+        cluster.start()
+        join_processes(waiter)
+        wait_until(lambda: os.path.isdir(soft_path / "show"))
+    assert os.listdir(soft_path) == []
+
+
+def test_mount_without_a_cluster_notifies_systemd_and_warns(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    cluster.kill_nodes(range(14))
+    pid_path = cluster.directory / "mount.pid"
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as service_manager:
+        service_manager.bind(str(cluster.directory / "notify"))
+        monkeypatch.setenv("NOTIFY_SOCKET", service_manager.getsockname())
+        result = cluster.run_command("mount", tmp_path, "--timeout", 0.2, "--pid-file", pid_path)
+        os.kill(int(pid_path.read_text()), signal.SIGTERM)
+        assert service_manager.recv(100, socket.MSG_DONTWAIT) == b"READY=1"
+    assert "until the cluster answers: none of the" in result.stderr
+    wait_until(lambda: not pid_path.exists())
+    assert os.listdir(tmp_path) == []
+
+
+def test_mount_stays_in_the_process_group_of_an_automounter_until_it_has_mounted(tmp_path):
+    os.mkfifo(config_path := tmp_path / "client.toml")
+    with subprocess.Popen([BINARY, "mount", "--config", config_path, tmp_path / "absent"]) as \
+            command, open(config_path, "w"):
+        parent_line = f"\nPPid:\t{command.pid}\n"
+        group_ids = []
+        for path in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if parent_line in (path / "status").read_text():
+                    group_ids.append(os.getpgid(int(path.name)))
+    assert group_ids == [os.getpgrp()]
+
+
+@requires_root
+@pytest.mark.parametrize("exit_code", ["killed", "exited"])
+def test_unit_aborts_the_connection_of_a_killed_mount_without_unmounting(shared_cluster, exit_code):
     unit = (REPOSITORY_DIRECTORY / "packaging/quorumfs-mount@.service").read_text()
-    command = re.search("^ExecStartPost=(.*) %f", unit, re.MULTILINE)[1].replace("$$", "$")
-    return subprocess.run([*shlex.split(command), mount_point], env={}).returncode == 0
-
-
-def test_dead_mount_is_replaced(shared_cluster, shared_directories):
+    command = re.search("^ExecStopPost=-(.*) %f", unit, re.MULTILINE)[1].replace("$$", "$")
+    script = 'mountpoint -q "$0" || mount -t fusectl fusectl "$0"; exec "$@"'
     with add_mount(shared_cluster) as (mount_point, pid):
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            subprocess.run(
+                ["unshare", "--mount", "sh", "-ec", script, "/sys/fs/fuse/connections",
+                 *shlex.split(command), mount_point],
+                env=os.environ | {"EXIT_CODE": exit_code}, check=True, timeout=60)
+            if exit_code == "killed":
+                result = subprocess.run(["ls", mount_point], capture_output=True, timeout=30)
+                assert b"not connected" in result.stderr
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        if exit_code == "killed":
+            wait_until(lambda: not is_process_running(pid))
+        assert os.path.ismount(mount_point) == (exit_code == "exited")
+
+
+@requires_root
+@pytest.mark.parametrize("options", ["rw", "ro,suid,noexec,noatime,sync"])
+def test_dead_mount_is_replaced_with_its_options_despite_a_read_only_tmp(
+    shared_cluster, shared_directories, options
+):
+    def read_mount_entry():
+        command = ["findmnt", "--noheadings", "--raw", "--mountpoint", mount_point]
+        return subprocess.run(command, capture_output=True, check=True).stdout.splitlines()[-1]
+
+    script = """mount --rbind /tmp /tmp; mount -o remount,bind,ro /tmp
+        "$0" mount --config "$1" "$2"; ls "$2"; umount "$2" """
+    with add_mount(shared_cluster, "-o", options) as (mount_point, pid):
+        expected_entry = read_mount_entry()
         kill_process(pid)
-        assert not is_mount_unit_ready(mount_point)
+        result = subprocess.run(["unshare", "--mount", "sh", "-ec", script, BINARY,
+                                 shared_cluster.config_path, mount_point], timeout=60)
         shared_cluster.run_command(
-            "mount", mount_point, "--pid-file", mount_point.with_suffix(".pid"))
-        assert is_mount_unit_ready(mount_point)
+            "mount", mount_point, "-o", options, "--pid-file", mount_point.with_suffix(".pid"))
+        assert result.returncode == 0
+        assert read_mount_entry() == expected_entry
         assert (mount_point / shared_directories[0].name).is_dir()
 
 

@@ -34,6 +34,7 @@ def test_termination_of_a_detached_mount_leaves_its_successor(shared_cluster):
         assert is_process_running(int(pid_path.read_text()))
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 def test_replacement_of_a_dead_mount_never_exposes_the_local_directory(shared_cluster):
     def create_file():
         with contextlib.suppress(OSError):
