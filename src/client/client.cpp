@@ -50,13 +50,12 @@ Task<Result<void>> Client::connect(Deadline deadline) {
 }
 
 Task<Result<WriteResult>> Client::write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                             SetIdBits set_id_bits, Event* commit_gate,
-                                             size_t part_length) {
+                                             WriteOptions options) {
   Components& client = *components_;
   const TimePoint start_time = client.runtime.get_time();
   const size_t byte_count = data.size();
-  Result<WriteResult> result = co_await client.writer.write_file(
-      handle, offset, std::move(data), set_id_bits, commit_gate, part_length);
+  Result<WriteResult> result =
+      co_await client.writer.write_file(handle, offset, std::move(data), options);
   if (result) {
     client.activity_reporter.record_write(byte_count, client.runtime.get_time() - start_time);
   } else {
@@ -65,8 +64,9 @@ Task<Result<WriteResult>> Client::write_file(FileHandle handle, uint64_t offset,
   co_return result;
 }
 
-Task<Result<Buffer>> Client::read_file(FileHandle handle, uint64_t offset, uint64_t length) {
-  Result<Buffer> data = co_await components_->reader.read_file(handle, offset, length);
+Task<Result<Buffer>> Client::read_file(FileHandle handle, uint64_t offset, uint64_t length,
+                                       std::vector<FileExtent>* extents) {
+  Result<Buffer> data = co_await components_->reader.read_file(handle, offset, length, extents);
   if (data) components_->activity_reporter.record_read(data->size());
   co_return data;
 }

@@ -19,6 +19,19 @@ namespace quorumfs {
 
 class LockManager;
 class MetadataSession;
+struct FileExtent;
+
+struct WriteOptions {
+  SetIdBits set_id_bits = SetIdBits::kKeep;
+  // If present, the data is stored at once, but committed only after this event is set. Until then
+  // a cancellation applies nothing. If it is set too late, the error is kOverloaded.
+  Event* commit_gate = nullptr;
+  // Longer data is stored in parts, each with its own timeout, and then committed at once.
+  size_t part_length = SIZE_MAX;
+  // If present, the write gives kWouldBlock unless its range is within the file and has exactly
+  // these extents, which are at most kMaxExtentPageLength.
+  const std::vector<FileExtent>* expected_extents = nullptr;
+};
 
 // One session with a cluster, with its own connections, cluster map and segments. Operations name
 // inodes; client/path_resolution.h maps paths to them. Any number may run concurrently, and each
@@ -40,17 +53,14 @@ class Client {
 
   // Stores `data` (at most kMaxWriteLength bytes) at `offset`, which may be kAppendOffset, as one
   // atomic write. Returns within ClientOptions::write_timeout. `data` must not change afterwards.
-  // With `commit_gate`, the data is stored at once, but committed only after that event is set.
-  // Until then a cancellation applies nothing. If it is set too late, the error is kOverloaded.
-  // Data longer than `part_length` is stored in parts, each with its own timeout, and then
-  // committed at once. Errors: kFileGone (final), kNoSpace, kFileTooLarge.
+  // Errors: kFileGone (final), kNoSpace, kFileTooLarge.
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                       SetIdBits set_id_bits = SetIdBits::kKeep,
-                                       Event* commit_gate = nullptr, size_t part_length = SIZE_MAX);
+                                       WriteOptions options = {});
   // Returns up to `length` (at most kMaxWriteLength) bytes of one version of the file that includes
   // every write acknowledged before the call. Short only at the end of the file.
-  // Errors: kFileGone, kUnavailable.
-  Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length);
+  // `extents`, if present, receives those of the result. Errors: kFileGone, kUnavailable.
+  Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length,
+                                 std::vector<FileExtent>* extents = nullptr);
   // Keeps the file readable, after the end of its generation too, while the result exists. Call it
   // directly after the lookup or creation. It sends no request. A client that is paused or cut off
   // for too long can lose the contents; its reads then fail with kFileGone.

@@ -59,7 +59,8 @@ FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& dat
       read_ahead_bytes_(get_read_ahead_budget(options)),
       scope_(runtime) {}
 
-Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, uint64_t length) {
+Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, uint64_t length,
+                                           std::vector<FileExtent>* extents) {
   if (length > kMaxWriteLength) {
     co_return make_error(ErrorCode::kTooLarge, "read length {} exceeds the limit of {} bytes",
                          length, kMaxWriteLength);
@@ -69,7 +70,7 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
   const TimePoint start_time = runtime_.get_time();
   const Deadline deadline = start_time + options_.operation_timeout;
   for (int restart_count = 0;; ++restart_count) {
-    Result<Buffer> data = co_await read_one_version(handle, range, deadline);
+    Result<Buffer> data = co_await read_one_version(handle, range, deadline, extents);
     if (data) {
       latency_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
       read_bytes_counter_.Increment(static_cast<double>(data->size()));
@@ -119,9 +120,13 @@ Task<Result<MappedRange>> FileReader::map_range(FileHandle handle, Range range, 
   co_return mapped;
 }
 
-Task<Result<Buffer>> FileReader::read_one_version(FileHandle handle, Range range,
-                                                  Deadline deadline) {
+Task<Result<Buffer>> FileReader::read_one_version(FileHandle handle, Range range, Deadline deadline,
+                                                  std::vector<FileExtent>* extents) {
   QFS_CO_ASSIGN_OR_RETURN(MappedRange mapped, co_await map_range(handle, range, deadline));
+  if (extents != nullptr) {
+    extents->resize(mapped.extents.size());
+    std::ranges::transform(mapped.extents, extents->begin(), FileExtent::from_proto);
+  }
   if (mapped.range.get_length() == 0) co_return Buffer();
   start_read_ahead(handle, mapped);
   co_return co_await data_path_.read_data(std::move(mapped.extents), mapped.range.begin,

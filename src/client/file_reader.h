@@ -5,6 +5,7 @@
 #include "client/extent_query_batcher.h"
 #include "client/file_types.h"
 #include "client/read_ahead_planner.h"
+#include "protocol/file_extent.h"
 
 namespace quorumfs {
 
@@ -23,12 +24,14 @@ class FileReader {
   FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
              const ClientOptions& options);
 
-  Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length);
+  Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length,
+                                 std::vector<FileExtent>* extents);
 
  private:
   // Errors: kConflict if the file was rewritten between two pages, and the second has no update.
   Task<Result<MappedRange>> map_range(FileHandle handle, Range range, Deadline deadline);
-  Task<Result<Buffer>> read_one_version(FileHandle handle, Range range, Deadline deadline);
+  Task<Result<Buffer>> read_one_version(FileHandle handle, Range range, Deadline deadline,
+                                        std::vector<FileExtent>* extents);
   void start_read_ahead(FileHandle handle, const MappedRange& mapped);
   Task<void> fetch_into_cache(FileHandle handle, Range range, Semaphore::Permit permit);
 

@@ -2,6 +2,7 @@
 
 #include "common/end_of_file_offset.h"
 #include "common/stripe_geometry.h"
+#include "protocol/file_extent.h"
 #include "protocol/write_deadline.h"
 
 namespace quorumfs {
@@ -68,16 +69,13 @@ FileWriter::Target::Target(Runtime& runtime, const ClientOptions& options, std::
       background_query(runtime) {}
 
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                                 SetIdBits set_id_bits, Event* commit_gate,
-                                                 size_t part_length) {
+                                                 WriteOptions write_options) {
   const TimePoint start_time = runtime_.get_time();
-  Write write{.handle = handle,
-              .offset = offset,
-              .data = std::move(data),
-              .set_id_bits = set_id_bits,
-              .commit_gate = commit_gate};
+  Write write{
+      .handle = handle, .offset = offset, .data = std::move(data), .options = write_options};
   start_timeout(write);
 
+  const size_t part_length = write_options.part_length;
   Result<WriteResult> result =
       co_await (write.data.size() > part_length ? execute_in_parts(write, part_length)
                                                 : execute_write(write));
@@ -205,8 +203,10 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
       if (!write.is_last_part) co_return WriteResult{};
       extents = *write.stored_extents;
     }
-    if (write.commit_gate != nullptr && !co_await write.commit_gate->wait(write.data_deadline)) {
-      co_return make_error(ErrorCode::kOverloaded, "the preceding write has not finished");
+    if (write.options.commit_gate != nullptr &&
+        !co_await write.options.commit_gate->wait(write.data_deadline)) {
+      co_return make_error(ErrorCode::kOverloaded,
+                           "the write still waits for an earlier write, a lock or mapped pages");
     }
 
     QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
@@ -240,8 +240,14 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   commit.set_generation(write.handle.generation);
   commit.set_is_append(write.offset >= kEndOfFileOffsetFlag);
   if (write.offset != kAppendOffset) commit.set_offset(write.offset);
-  commit.set_clears_set_id_bits(write.set_id_bits == SetIdBits::kClear);
+  commit.set_clears_set_id_bits(write.options.set_id_bits == SetIdBits::kClear);
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
+  if (write.options.expected_extents != nullptr) {
+    commit.set_is_conditional(true);
+    for (const FileExtent& extent : *write.options.expected_extents) {
+      extent.copy_to_proto(*commit.add_expected_extents());
+    }
+  }
 
   const TimePoint start_time = runtime_.get_time();
   Result<proto::MutationResponse> response = co_await lock_manager_.send_mutation(

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/client_options.h"
+#include "client/client.h"
 #include "client/data/data_path.h"
 #include "client/file_types.h"
 #include "client/gone_file_table.h"
@@ -20,8 +20,7 @@ class FileWriter {
              LockManager& lock_manager, const ClientOptions& options);
 
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
-                                       SetIdBits set_id_bits, Event* commit_gate,
-                                       size_t part_length);
+                                       WriteOptions write_options);
   GoneFileTable& get_gone_files() { return gone_files_; }
 
  private:
@@ -29,8 +28,7 @@ class FileWriter {
     FileHandle handle;
     uint64_t offset = 0;
     Buffer data;
-    SetIdBits set_id_bits = SetIdBits::kKeep;
-    Event* commit_gate = nullptr;
+    WriteOptions options;
     // Present in a part of a longer write, which starts at `offset`: the extents of the parts so
     // far.
     std::vector<proto::Extent>* stored_extents = nullptr;

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import has_active_thread, wait_until
 
 FORK_CONTEXT = multiprocessing.get_context("fork")
 
@@ -60,6 +60,16 @@ def is_process_running(pid):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
     except (FileNotFoundError, ProcessLookupError):
         return False
+
+
+@contextlib.contextmanager
+def pause_mount(pid):
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: not has_active_thread(pid))
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
 
 @contextlib.contextmanager

@@ -106,18 +106,25 @@ Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session
 
 Task<Result<WriteResult>> write_under_caller_locks(
     KernelRequest& request, InodeId written_inode_id,
-    std::function<Task<Result<WriteResult>>(Event*)> write) {
+    std::function<Task<Result<WriteResult>>(Event*)> write,
+    std::optional<Task<Result<void>>> precondition) {
   Client& client = request.get_context().client;
-  if (!client.get_lock_manager().has_locks()) co_return co_await write(nullptr);
+  if (!precondition && !client.get_lock_manager().has_locks()) co_return co_await write(nullptr);
   std::optional<Event> commit_gate(std::in_place);
   std::optional<Result<WriteResult>> result;
   TaskScope scope(client.get_runtime());
   scope.spawn(detail::store_result(write(&*commit_gate), result));
-  const Result<void> verified = co_await verify_locks_before_write(request, written_inode_id);
-  if (!verified && !result) co_return Failure(verified.error());
-  commit_gate->set();
-  // Each part of a large write has its own deadline, so its commit needs a recent check.
-  const auto refresh_gate = [&]() -> Task<void> {
+  const auto control_gate = [&]() -> Task<void> {
+    Result<void> verified;
+    if (precondition) verified = co_await std::move(*precondition);
+    if (verified) verified = co_await verify_locks_before_write(request, written_inode_id);
+    if (result) co_return;
+    if (!verified) {
+      result.emplace(Failure(verified.error()));
+      co_return scope.cancel_all();
+    }
+    commit_gate->set();
+    // Each part of a large write has its own deadline, so its commit needs a recent check.
     while (true) {
       co_await client.get_runtime().sleep_for(kVerificationLifetime);
       // Nothing waits for an open gate.
@@ -125,8 +132,8 @@ Task<Result<WriteResult>> write_under_caller_locks(
       if (co_await verify_locks_before_write(request, written_inode_id)) commit_gate->set();
     }
   };
-  TaskScope refresh_scope(client.get_runtime());
-  refresh_scope.spawn(refresh_gate());
+  TaskScope gate_scope(client.get_runtime());
+  gate_scope.spawn(control_gate());
   co_await scope.join();
   co_return std::move(*result);
 }

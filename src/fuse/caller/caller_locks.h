@@ -6,6 +6,7 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <optional>
 
 #include "client/file_types.h"
 #include "common/ids.h"
@@ -27,9 +28,11 @@ Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session
                                         InodeId written_inode_id);
 
 // Runs `write` during that check, with a commit gate for Client::write_file(), which may be null.
+// The check starts once `precondition` has succeeded, so both count towards the write's deadline.
 Task<Result<WriteResult>> write_under_caller_locks(
     KernelRequest& request, InodeId written_inode_id,
-    std::function<Task<Result<WriteResult>>(Event*)> write);
+    std::function<Task<Result<WriteResult>>(Event*)> write,
+    std::optional<Task<Result<void>>> precondition);
 
 // Returns `attempt`, after the same check if the opcode is a change other than a write.
 Task<Result<void>> add_lock_verification(KernelRequest& request, uint32_t opcode,

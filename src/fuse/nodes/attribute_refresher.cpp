@@ -1,5 +1,6 @@
 #include "fuse/nodes/attribute_refresher.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/xattr.h>
 
 #include "fuse/mount_context.h"
@@ -25,6 +26,8 @@ constexpr Duration kMaxReplyDelay = 250ms;
 constexpr Duration kBarrierLockTimeout = 10ms;
 // How long a barrier blocks writes for a refresh.
 constexpr Duration kMaxBarrierDuration = 50ms;
+// A notification that has raised the size can still be blocked by the lock of a page.
+constexpr Duration kPageLockTimeout = 20ms;
 
 bool is_same_time(statx_timestamp stored, timespec sent) {
   return stored.tv_sec == sent.tv_sec && stored.tv_nsec == sent.tv_nsec;
@@ -101,11 +104,33 @@ Task<void> AttributeRefresher::run_discard(std::shared_ptr<MountNode> node,
                                            std::shared_ptr<Discard> discard) {
   const std::optional<Semaphore::Permit> permit = co_await discard_slots_.acquire();
   if (discard->may_open_file) co_await run_file_call(node, write_dirty_pages);
-  PageAccessQueue::Access change(node->page_accesses, PageAccessQueue::Kind::kRemoteChange,
-                                 {0, UINT64_MAX});
-  discard->result = co_await context_.page_invalidator.invalidate_pages(node->node_id, change);
+  const RangeSet all_pages({0, UINT64_MAX});
+  discard->result = co_await context_.page_invalidator.invalidate_ranges(
+      node->node_id, node->page_accesses, all_pages);
   if (discard->result) discard->result = co_await refresh_attributes(node);
   discard->finished.set();
+}
+
+Task<void> AttributeRefresher::raise_size(MountNode& node) {
+  KernelAttributes& attributes = node.kernel_attributes;
+  if (attributes.is_confirmed(attributes.get_change_count())) co_return;
+  co_await wait_for_smaller_size(node, attributes.get_expected_size());
+  const uint64_t size = attributes.get_expected_size();
+  attributes.add_possible_size(size);
+  const absl::Cleanup finish_raise = [this, position = raised_node_ids_.insert(node.node_id)] {
+    raised_node_ids_.erase(position);
+    size_raised_.notify_all();
+  };
+  TaskScope notification(loop_);
+  notification.spawn(context_.page_invalidator.raise_size(node.node_id, size));
+  while (!co_await notification.join(loop_.get_time() + kPageLockTimeout)) {
+    if (node.page_accesses.may_have_pages({size - 1, size})) break;
+  }
+}
+
+Task<bool> AttributeRefresher::wait_for_size_raises(const MountNode& node) {
+  return size_raised_.wait_until([this, &node] { return !raised_node_ids_.contains(node.node_id); },
+                                 loop_.get_time() + kMaxReplyDelay);
 }
 
 Task<void> AttributeRefresher::run_file_call(std::shared_ptr<MountNode> node,
@@ -179,15 +204,19 @@ Task<void> AttributeRefresher::record_write(MountNode& node, uint64_t end_offset
     co_await run_with_deadline(refresh_attributes(context_.nodes.get_node(node.node_id)),
                                loop_.get_time() + kMaxBarrierDuration);
   }
-  const std::shared_ptr<Refresh> refresh = find_refresh(node);
-  if (!refresh || end_offset <= refresh->sent_size.value_or(UINT64_MAX)) co_return;
-  co_await wait_for_sent_attributes(node);
+  co_await wait_for_smaller_size(node, end_offset);
 }
 
 Task<void> AttributeRefresher::wait_for_sent_attributes(const MountNode& node) {
+  co_await wait_for_size_raises(node);
+  co_await wait_for_smaller_size(node, UINT64_MAX);
+}
+
+Task<void> AttributeRefresher::wait_for_smaller_size(const MountNode& node, uint64_t size) {
   const std::shared_ptr<Refresh> refresh = find_refresh(node);
-  if (refresh && !co_await refresh->progressed.wait_until([&] { return !refresh->sent_size; },
-                                                          refresh->send_time + kMaxReplyDelay)) {
+  if (!refresh || size <= refresh->sent_size.value_or(UINT64_MAX)) co_return;
+  if (!co_await refresh->progressed.wait_until([&] { return !refresh->sent_size; },
+                                               refresh->send_time + kMaxReplyDelay)) {
     refresh->node->kernel_attributes.record_change();
     if (refresh->sent_size) refresh->node->kernel_attributes.add_possible_size(*refresh->sent_size);
   }
@@ -234,6 +263,12 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
   if (const auto reply = node.kernel_attributes.take_outdated_reply()) {
     co_await wait_until_reply_applied(context_, node, reply->thread_id, reply->time);
   }
+  co_await wait_for_size_raises(node);
+  // A larger size must not expose the zeros after the old end of the file.
+  const RangeSet zeroed_ranges =
+      node.page_accesses.find_zeroed_ranges(node.kernel_attributes.get_expected_size());
+  std::ignore = co_await context_.page_invalidator.invalidate_ranges(
+      node.node_id, node.page_accesses, zeroed_ranges);
   const PossibleSizes& sizes = node.kernel_attributes.get_possible_sizes();
   // An asynchronous write whose submission overlaps a change of the size may have to be refused.
   if (node.has_asynchronous_writes && node.writer_count > 0 && sizes.has_several_sizes()) {

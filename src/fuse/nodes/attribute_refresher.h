@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
+#include <set>
 
 #include "fuse/kernel/failure_log.h"
 #include "fuse/mount_point/mount_accessor.h"
@@ -32,11 +33,13 @@ class AttributeRefresher {
   // The same, and the kernel writes the file's dirty pages and drops all of its pages.
   // With `may_open_file`, an open and close of the file writes them in large requests.
   Task<Result<void>> discard_cached_pages(std::shared_ptr<MountNode> node, bool may_open_file);
+  // Raises the kernel's size to the recorded one. Unlike a refresh, it waits for no other request.
+  Task<void> raise_size(MountNode& node);
 
   // Call it directly before a reply after which the kernel raises its size to `end_offset`.
   Task<void> record_write(MountNode& node, uint64_t end_offset);
   void record_setattr_reply(MountNode& node);
-  // Waits until a refresh can no longer undo the effect of the next reply.
+  // Waits until a refresh or raise_size() can no longer undo the effect of the next reply.
   Task<void> wait_for_sent_attributes(const MountNode& node);
   // The kernel ignores attributes during a truncation and an extending copy or fallocate. Call this
   // before one starts, so that a series of them cannot starve a refresh.
@@ -96,6 +99,9 @@ class AttributeRefresher {
   std::shared_ptr<Refresh> find_refresh(const MountNode& node) const;
   std::shared_ptr<Refresh> start_refresh(const std::shared_ptr<MountNode>& node);
   Task<Result<void>> wait_for_result(std::shared_ptr<Refresh> refresh);
+  // Waits until a refresh can no longer store a size below `size`.
+  Task<void> wait_for_smaller_size(const MountNode& node, uint64_t size);
+  Task<bool> wait_for_size_raises(const MountNode& node);
   Task<void> run_refresh(std::shared_ptr<Refresh> refresh);
   Task<Result<void>> attempt_refresh(Refresh& refresh);
   void reply_with_directory(fuse_req_t request, size_t index);
@@ -107,6 +113,9 @@ class AttributeRefresher {
   const std::string directory_name_prefix_;
   FailureLog failure_log_;
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<Refresh>> refreshes_;
+  // The nodes of the calls of raise_size() whose notification is in progress.
+  std::multiset<fuse_ino_t> raised_node_ids_;
+  WaitQueue size_raised_;
   Semaphore discard_slots_{kMaxDiscardCount};
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<WriteBarrier>> barriers_;
   Semaphore barrier_slots_{kMaxBarrierCount};

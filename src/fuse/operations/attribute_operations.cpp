@@ -8,6 +8,7 @@
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/nodes/link_removal.h"
 #include "fuse/operations/attribute_change.h"
+#include "fuse/pages/page_truncation.h"
 #include "protocol/metadata_methods.h"
 
 namespace quorumfs {
@@ -115,10 +116,16 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
   node->recent_lookup.reset();
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(*node);
-  QFS_CO_ASSIGN_OR_RETURN(
-      const FileAttributes attributes,
-      co_await apply_attribute_changes(request, *node, changes, has_descriptor));
+  Task<Result<FileAttributes>> change =
+      apply_attribute_changes(request, *node, changes, has_descriptor);
+  if (changes.size) change = run_truncation(context, *node, *changes.size, std::move(change));
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, co_await change);
+  record_attributes(context, *node, attributes, request_time);
   co_await context.attribute_refresher.wait_for_sent_attributes(*node);
+  // The kernel keeps the truncated pages if a later change has restored its size.
+  if (changes.size && node->kernel_attributes.get_latest().size != *changes.size) {
+    context.open_file_updater.start_invalidation(node->handle, {*changes.size, UINT64_MAX});
+  }
   const Result<void> result = reply_to_setattr(request, *node, attributes, request_time);
   context.attribute_refresher.record_setattr_reply(*node);
   co_return result;

@@ -20,7 +20,8 @@ constexpr size_t kMaxCopyBytes = 8 << 20;
 // The kernel's pipe has 16 pages, and an unaligned range spans one more than its length.
 constexpr size_t kMaxSingleSpliceBytes = 60 << 10;
 constexpr Duration kSizeUpdateTimeout = 1s;
-constexpr Duration kInvalidationTimeout = 1s;
+// For the calls that do not have the deadline of a write.
+constexpr Duration kInvalidationTimeout = 10s;
 
 Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle, uint64_t offset,
                                     uint64_t length) {
@@ -58,9 +59,12 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
   if (page_read) {
-    node->shared_pages.record_contents(offset, length, node->writer_count > 0 ? data : Buffer());
+    if (node->writer_count > 0) node->shared_pages.record_contents(offset, length, data.get_view());
     // The kernel takes a short read for the end of the file.
-    if (data.size() < length) node->kernel_attributes.add_possible_size(offset + data.size());
+    if (data.size() < length) {
+      node->kernel_attributes.add_possible_size(offset + data.size());
+      node->page_accesses.record_end_of_file(offset + data.size());
+    }
   } else if (!context.writable_mapping_node_ids.empty() && !data.empty()) {
     const TransferRequest read{node->handle.inode_id, static_cast<uint64_t>(offset), file.flags,
                                data};
@@ -71,12 +75,14 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   co_return Result<void>{};
 }
 
-// Call it before the commit of `change`. Page reads in its range wait until it is destroyed.
-Task<Result<void>> invalidate_pages(MountContext& context, const MountNode& node,
-                                    PageAccessQueue::Access& change) {
-  return context.page_invalidator.invalidate_pages(
-      node.node_id, change,
-      context.options.is_hard ? kNoDeadline : context.get_time() + kInvalidationTimeout);
+Task<Result<void>> invalidate_with_timeout(MountContext& context, const MountNode& node,
+                                           PageAccessQueue::Access& change) {
+  const std::optional<Result<void>> result =
+      co_await run_with_deadline(context.page_invalidator.invalidate_pages(node.node_id, change),
+                                 context.get_time() + kInvalidationTimeout);
+  if (result) co_return *result;
+  co_return make_error(ErrorCode::kUnavailable, "the kernel has not dropped the pages within {} s",
+                       to_seconds(kInvalidationTimeout));
 }
 
 struct WriteArguments {
@@ -87,6 +93,11 @@ struct WriteArguments {
   bool may_be_buffered = true;
   // Where the kernel expects an append to start.
   uint64_t kernel_offset = UINT64_MAX;
+
+  Range get_possible_range() const {
+    return kernel_offset == UINT64_MAX ? Range{offset, offset + data.size()}
+                                       : Range{kernel_offset, UINT64_MAX};
+  }
 };
 
 // A buffered write could be committed after the loss or release of a lock on another file.
@@ -103,8 +114,15 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
   const OpenFile file = context.open_files.at(write.open_handle);
   const InodeId inode_id = file.node->handle.inode_id;
   WriteSizer& sizer = file.write_buffer ? file.write_buffer->get_sizer() : context.write_sizer;
+  PageAccessQueue& pages = file.node->page_accesses;
+  PageAccessQueue::Access change(pages, PageAccessQueue::Kind::kLocalChange,
+                                 write.get_possible_range());
+  const auto may_have_pages = [&] { return pages.may_have_pages(write.get_possible_range()); };
   if (file.write_buffer && write.may_be_buffered && write.data.size() <= sizer.get_part_length() &&
       !has_lock_on_other_file(request, inode_id)) {
+    if (may_have_pages()) {
+      QFS_CO_RETURN_IF_ERROR(co_await invalidate_with_timeout(context, *file.node, change));
+    }
     QFS_CO_RETURN_IF_ERROR(
         co_await file.write_buffer->add_write(write.offset, write.data, write.set_id_bits));
     // The caller's next write follows at once.
@@ -121,10 +139,16 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
     const size_t part_length = std::min(write.data.size(), sizer.get_part_length());
     const auto start_write = [&](Event* commit_gate) {
       return context.client.write_file(file.node->handle, write.offset, write.data,
-                                       write.set_id_bits, commit_gate, part_length);
+                                       {write.set_id_bits, commit_gate, part_length});
     };
-    Result<WriteResult> result = co_await sizer.measure_write(
-        write.data.size(), write_under_caller_locks(request, inode_id, start_write));
+    std::optional<Task<Result<void>>> invalidation;
+    if (may_have_pages()) {
+      invalidation = context.page_invalidator.invalidate_pages(file.node->node_id, change);
+    }
+    Task<Result<WriteResult>> attempt =
+        write_under_caller_locks(request, inode_id, start_write, std::move(invalidation));
+    Result<WriteResult> result =
+        co_await sizer.measure_write(write.data.size(), std::move(attempt));
     if (result && result->offset > write.kernel_offset) {
       co_await context.open_file_updater.update_after_append(*file.node, result->version,
                                                              start_time + kSizeUpdateTimeout);
@@ -264,12 +288,7 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
       co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
     }
   }
-  std::optional<PageAccessQueue::Access> change(
-      std::in_place, node->page_accesses, PageAccessQueue::Kind::kLocalChange,
-      Range{split.written_offset, is_overwrite ? end_offset : UINT64_MAX});
-  Result<void> result = co_await invalidate_pages(context, *node, *change);
-  if (result) result = co_await request.run_attempts<write_atomically>(std::move(write));
-  change.reset();
+  const Result<void> result = co_await request.run_attempts<write_atomically>(std::move(write));
   // A failed synchronous call has no further parts, so a write at its end offset is a new call.
   if (!is_overwrite && last_append)
     last_append->allows_next_part = result || call.is_synchronous_write();
@@ -361,30 +380,23 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
   request.set_write_origin(context.open_files.at(write.open_handle).origin);
-  const std::shared_ptr<void> page_write =
-      context.open_file_updater.record_page_write(node->handle);
   const Range pages{write.offset, write.offset + write.data.size()};
   const PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageWrite,
                                        pages);
-  Result<void> result;
-  if (!node->page_accesses.has_cached_pages(pages)) {
-    result = make_error(ErrorCode::kUnavailable, "the pages in [{}, {}) were already invalidated",
-                        pages.begin, pages.end);
-  }
+  node->page_accesses.record_end_of_file(pages.end);
   co_await wait_for_buffered_writes(*node);
-  for (const Range& range : node->shared_pages.list_ranges_to_write(write.offset, write.data)) {
-    if (!result) break;
-    const Buffer data = write.data.get_slice(range.begin - write.offset, range.end - range.begin);
-    result = co_await context.page_writer.write_pages(
-        node->handle, range.begin, data,
-        context.open_files.at(write.open_handle).process_session_id);
-  }
+  const PageWriter::Target target{node->handle, node->shared_pages,
+                                  context.open_files.at(write.open_handle).process_session_id};
+  const Result<void> result =
+      co_await context.page_writer.write_pages(target, write.offset, write.data);
   if (!result) {
-    node->shared_pages.record_contents(write.offset, write.data.size());
+    // The kernel keeps the discarded stores in its pages, and marks those as clean.
+    if (has_error(result, ErrorCode::kConflict)) {
+      context.open_file_updater.start_invalidation(node->handle, pages);
+    }
     record_page_write_error(context, *node, result.error());
     co_return Failure(result.error());
   }
-  node->shared_pages.record_page_write(write.offset, write.data);
   fuse_reply_write(request.get_raw_request(), write.data.size());
   co_return Result<void>{};
 }
@@ -450,8 +462,6 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
     }
   }
   request.set_end_offset(range.end);
-  PageAccessQueue::Access change(node->page_accesses, PageAccessQueue::Kind::kLocalChange, range);
-  QFS_CO_RETURN_IF_ERROR(co_await invalidate_pages(context, *node, change));
   QFS_CO_RETURN_IF_ERROR(co_await write_atomically(request, write));
   co_return co_await reply_to_write(request, write, write.data.size());
 }
@@ -478,7 +488,7 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   if ((flags & kClearingFlags) != 0) {
     change.emplace(node->page_accesses, PageAccessQueue::Kind::kLocalChange,
                    Range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)});
-    QFS_CO_RETURN_IF_ERROR(co_await invalidate_pages(context, *node, *change));
+    QFS_CO_RETURN_IF_ERROR(co_await invalidate_with_timeout(context, *node, *change));
   }
   co_await wait_for_buffered_writes(*node);
   request.set_end_offset(offset + length);

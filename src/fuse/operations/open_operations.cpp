@@ -100,6 +100,8 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
     co_await context.attribute_refresher.wait_for_inode_lock(node, copy_time);
     if (node->unaligned_copy_time == copy_time) node->unaligned_copy_time.reset();
   }
+  // Pages cannot be written after the last writer's release has cleared their recorded contents.
+  if (node->writer_count == 0) file.keep_cache = 0;
   add_open_file(request, node, file, std::move(watch));
   fuse_reply_open(request.get_raw_request(), &file);
   co_return Result<void>{};
@@ -177,6 +179,10 @@ KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_fil
   if (open_file.write_buffer) result = co_await open_file.write_buffer->flush_writes();
   co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
   QFS_CO_RETURN_IF_ERROR(std::move(result));
+  // The kernel reports lost pages to only one close, of any descriptor of the file.
+  if (open_file.page_write_error && open_file.process_session_id) {
+    co_return Failure(*open_file.page_write_error);
+  }
   co_return request.reply_success();
 }
 
@@ -187,7 +193,7 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   remove_open_file(context, file.fh);
   if (is_writable(file.flags)) {
     if (--open_file.node->writer_count == 0) {
-      open_file.node->shared_pages.record_contents(0, UINT64_MAX);
+      open_file.node->shared_pages.clear_contents();
       context.writable_mapping_node_ids.erase(open_file.node->node_id);
     }
     context.last_mutation_time = context.get_time();

@@ -7,13 +7,19 @@
 namespace quorumfs {
 namespace {
 
-constexpr Duration kResizePollInterval = 20ms;
+constexpr Duration kUpdatePollInterval = 20ms;
 constexpr Duration kRetryDelay = 200ms;
 
-bool has_pending_resize(MountContext& context, InodeId inode_id, uint64_t min_end_offset) {
-  return std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
-    return link.request->may_resize_file(inode_id, min_end_offset);
-  });
+// Returns whether an update can be blocked by a request of this mount that waits for the mount of
+// the change, which ends at `end_offset`.
+bool may_wait_for_writer(MountContext& context, const MountNode& node, uint64_t end_offset) {
+  // The kernel ignores attributes during a resize. Of two mounts that resize a file, the one whose
+  // request extends it at least as far does not wait.
+  const auto is_resize = [&](const KernelRequest::Link& link) {
+    return link.request->may_resize_file(node.handle.inode_id, end_offset);
+  };
+  return std::ranges::any_of(context.pending_requests, is_resize) ||
+         node.page_accesses.has_page_write() || node.page_accesses.has_blocked_page_read();
 }
 
 }  // namespace
@@ -29,8 +35,6 @@ struct OpenFileUpdater::FileState {
   RangeSet changed_ranges;
   // The last update dropped only notified ranges, so the pages can be older than `attributes`.
   bool is_partially_updated = false;
-  // Alive while a page write is in progress.
-  std::weak_ptr<void> page_write;
   WaitQueue progressed;
 };
 
@@ -46,48 +50,30 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
   }
 
   FileState& get_file() { return *file_; }
+  void record_change(Range range) { updater_.record_change(file_, range); }
 
   Task<void> handle_registration(const proto::WatchedFileState& state) override {
     if (file_->is_partially_updated || state.version() != file_->attributes.version ||
         state.ctime_ns() != file_->attributes.ctime_ns) {
       updater_.record_change(file_);
     }
-    return wait_for_update(updater_.context_, file_,
-                           std::make_shared<uint64_t>(file_->change_count), 0);
+    return updater_.wait_for_update(file_, std::make_shared<uint64_t>(file_->change_count), {});
   }
 
   Task<void> handle_change(const proto::WatchNotification& notification) override {
     const std::shared_ptr<MountNode> node =
         updater_.context_.nodes.find_node(file_->attributes.handle);
-    updater_.record_change(file_, {notification.begin_offset(), notification.end_offset()});
+    const Range range{notification.begin_offset(), notification.end_offset()};
+    record_change(range);
     const auto change_count = std::make_shared<uint64_t>(file_->change_count);
     if (notification.is_truncation() && node && node->writer_count > 0) {
       *change_count = UINT64_MAX;
       updater_.tasks_.spawn(updater_.record_change_after_writes(file_, node, change_count));
     }
-    return wait_for_update(updater_.context_, file_, change_count, notification.end_offset());
+    return updater_.wait_for_update(file_, change_count, range);
   }
 
  private:
-  static Task<void> wait_for_update(MountContext& context, std::shared_ptr<FileState> file,
-                                    std::shared_ptr<const uint64_t> change_count,
-                                    uint64_t end_offset) {
-    const auto may_acknowledge = [&] {
-      return file->applied_count >= *change_count || !file->is_open;
-    };
-    while (!co_await file->progressed.wait_until(may_acknowledge,
-                                                 context.get_time() + kResizePollInterval)) {
-      // The kernel ignores the update until that request ends, which may wait for the other mount.
-      // So one of the two must not wait: the one whose request extends the file at least as far.
-      if (has_pending_resize(context, file->attributes.handle.inode_id, end_offset)) co_return;
-      // The update writes the dirty pages, and that write may wait for the other mount too.
-      if (!file->page_write.expired()) co_return;
-      // A new size needs the lock of the last page, whose read may wait for this mount's write.
-      const std::shared_ptr<MountNode> node = context.nodes.find_node(file->attributes.handle);
-      if (node && node->page_accesses.has_waiting_page_read()) co_return;
-    }
-  }
-
   OpenFileUpdater& updater_;
   const std::shared_ptr<FileState> file_;
 };
@@ -114,23 +100,22 @@ Task<std::shared_ptr<void>> OpenFileUpdater::watch_file(FileAttributes& attribut
   co_return watch;
 }
 
-bool OpenFileUpdater::should_keep_pages(const MountNode& node) const {
-  if (!node.may_have_cached_pages || node.writer_count == 0) return false;
-  const auto watch = watches_.find(node.handle);
-  if (watch == watches_.end()) return false;
-  const FileState& file = watch->second.lock()->get_file();
-  return file.applied_count == file.change_count &&
-         node.kernel_attributes.is_confirmed(node.kernel_attributes.get_change_count());
-}
-
 Task<bool> OpenFileUpdater::verify_cached_pages(const MountNode& node) {
-  if (!should_keep_pages(node)) co_return false;
+  if (!node.may_have_cached_pages || node.writer_count == 0 || !watches_.contains(node.handle)) {
+    co_return false;
+  }
   const std::shared_ptr<Watch> watch = watches_.at(node.handle).lock();
+  const FileState& file = watch->get_file();
+  if (file.applied_count != file.change_count || file.is_partially_updated ||
+      !node.kernel_attributes.is_confirmed(node.kernel_attributes.get_change_count())) {
+    co_return false;
+  }
+  const uint64_t page_version = file.attributes.version;
   // A former leader can answer too, and lack this version.
   const uint64_t known_version = node.kernel_attributes.get_latest().version;
   const Result<proto::WatchedFileState> state = co_await watcher_->fetch_file_state(node.handle);
   const bool is_current = state && state->version() >= known_version;
-  co_return is_current && state->last_remote_version() <= watch->get_file().attributes.version;
+  co_return is_current && state->last_remote_version() <= page_version;
 }
 
 Task<void> OpenFileUpdater::update_after_append(const MountNode& node, uint64_t version,
@@ -146,13 +131,10 @@ Task<void> OpenFileUpdater::update_after_append(const MountNode& node, uint64_t 
   co_await scope.join(deadline);
 }
 
-std::shared_ptr<void> OpenFileUpdater::record_page_write(FileHandle handle) {
-  const auto watch = watches_.find(handle);
-  if (watch == watches_.end()) return nullptr;
-  FileState& file = watch->second.lock()->get_file();
-  std::shared_ptr<void> page_write = file.page_write.lock();
-  if (!page_write) file.page_write = page_write = std::make_shared<bool>();
-  return page_write;
+void OpenFileUpdater::start_invalidation(FileHandle handle, Range range) {
+  if (const auto watch = watches_.find(handle); watch != watches_.end()) {
+    watch->second.lock()->record_change(range);
+  }
 }
 
 void OpenFileUpdater::record_change(const std::shared_ptr<FileState>& file, Range range) {
@@ -174,6 +156,30 @@ Task<void> OpenFileUpdater::record_change_after_writes(std::shared_ptr<FileState
   *change_count = file->change_count;
 }
 
+Task<void> OpenFileUpdater::wait_for_update(std::shared_ptr<FileState> file,
+                                            std::shared_ptr<const uint64_t> change_count,
+                                            Range range) {
+  const FileHandle handle = file->attributes.handle;
+  const auto is_updated = [&] { return file->applied_count >= *change_count || !file->is_open; };
+  bool is_size_raised = false;
+  while (!co_await file->progressed.wait_until(is_updated,
+                                               context_.get_time() + kUpdatePollInterval)) {
+    const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle);
+    if (!node) continue;
+    // AIO and io_uring reads need only a size that is not too small.
+    if (!is_size_raised && co_await fetch_attributes(handle)) {
+      co_await context_.attribute_refresher.raise_size(*node);
+      is_size_raised = true;
+    }
+    if (!may_wait_for_writer(context_, *node, range.end)) continue;
+    // Unlike the update, this waits only for the dirty pages in `range`.
+    co_await run_with_deadline(context_.page_invalidator.invalidate_ranges(
+                                   node->node_id, node->page_accesses, RangeSet(range)),
+                               context_.get_time() + kUpdatePollInterval);
+    co_return;
+  }
+}
+
 Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
   Runtime& runtime = context_.client.get_runtime();
   while (file->applied_count < file->change_count) {
@@ -190,8 +196,7 @@ Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
   }
 }
 
-Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet changed_ranges) {
-  const FileHandle handle = file.attributes.handle;
+Task<Result<FileAttributes>> OpenFileUpdater::fetch_attributes(FileHandle handle) {
   std::shared_ptr<MountNode> node = context_.nodes.find_node(handle);
   // Two mounts must not wait for each other's buffered writes. The result may lack those, so it
   // counts as requested before them.
@@ -200,14 +205,23 @@ Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet chan
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                           co_await context_.client.get_attributes(handle));
   node = context_.nodes.find_node(handle);
+  if (node) {
+    co_await wait_for_link_removal(context_, *node, attributes);
+    record_attributes(context_, *node, attributes, request_time);
+  }
+  co_return attributes;
+}
+
+Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet changed_ranges) {
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await fetch_attributes(file.attributes.handle));
+  const std::shared_ptr<MountNode> node = context_.nodes.find_node(file.attributes.handle);
   if (!node) {
     // The reply to the creation passes them to the kernel.
     file.attributes = attributes;
     co_return Result<void>{};
   }
   if (!file.is_open) co_return Result<void>{};
-  co_await wait_for_link_removal(context_, *node, attributes);
-  record_attributes(context_, *node, attributes, request_time);
   AttributeRefresher& refresher = context_.attribute_refresher;
   if (changed_ranges.contains({0, UINT64_MAX})) {
     if (node->may_have_cached_pages &&
@@ -218,12 +232,8 @@ Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet chan
     file.is_partially_updated = false;
   } else {
     file.is_partially_updated = true;
-    for (const Range& range : changed_ranges) {
-      PageAccessQueue::Access change(node->page_accesses, PageAccessQueue::Kind::kRemoteChange,
-                                     range);
-      QFS_CO_RETURN_IF_ERROR(
-          co_await context_.page_invalidator.invalidate_pages(node->node_id, change));
-    }
+    QFS_CO_RETURN_IF_ERROR(co_await context_.page_invalidator.invalidate_ranges(
+        node->node_id, node->page_accesses, std::move(changed_ranges)));
   }
   QFS_CO_RETURN_IF_ERROR(co_await refresher.refresh_attributes(node));
   file.attributes = attributes;

@@ -22,16 +22,15 @@ class OpenFileUpdater {
   // ones, and are replaced by newer ones. The wait for the partition's leader is bounded, and no
   // failure fails the open.
   Task<std::shared_ptr<void>> watch_file(FileAttributes& attributes);
-  // Returns whether `node` may have a writable mapping, and no known change by another client. An
-  // open or a new mtime must then not drop its pages, which loses the data of a read(2) into them.
-  bool should_keep_pages(const MountNode& node) const;
-  // The same, but the partition's leader must confirm that the watch has missed no change.
+  // Returns whether `node` may have a writable mapping, and the partition's leader confirms that no
+  // other client has changed it. An open must then not drop its pages, which loses the data of a
+  // read(2) into them.
   Task<bool> verify_cached_pages(const MountNode& node);
   // For an append that was committed as `version` beyond the kernel's size, because of changes that
   // can precede the watch.
   Task<void> update_after_append(const MountNode& node, uint64_t version, Deadline deadline);
-  // Keep the result while pages of a mapping are being written.
-  [[nodiscard]] std::shared_ptr<void> record_page_write(FileHandle handle);
+  // Makes the kernel drop the pages in `range`, without waiting for that.
+  void start_invalidation(FileHandle handle, Range range);
 
  private:
   struct FileState;
@@ -42,6 +41,11 @@ class OpenFileUpdater {
   Task<void> record_change_after_writes(std::shared_ptr<FileState> file,
                                         std::shared_ptr<MountNode> node,
                                         std::shared_ptr<uint64_t> change_count);
+  // Waits until the change of `range` may be acknowledged.
+  Task<void> wait_for_update(std::shared_ptr<FileState> file,
+                             std::shared_ptr<const uint64_t> change_count, Range range);
+  // Records the result for the file's node, if the kernel knows the file.
+  Task<Result<FileAttributes>> fetch_attributes(FileHandle handle);
   Task<void> run_updates(std::shared_ptr<FileState> file);
   Task<Result<void>> update_kernel(FileState& file, RangeSet changed_ranges);
 

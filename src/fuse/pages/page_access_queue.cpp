@@ -13,6 +13,10 @@ Range align_to_pages(Range range) {
   return {std::min(range.begin, end) & ~page_mask, (end + page_mask) & ~page_mask};
 }
 
+bool has_overlap(Range first, Range second) {
+  return first.begin < second.end && second.begin < first.end;
+}
+
 }  // namespace
 
 PageAccessQueue::Access::Access(PageAccessQueue& queue, Kind kind, Range range)
@@ -23,6 +27,7 @@ PageAccessQueue::Access::Access(PageAccessQueue& queue, Kind kind, Range range)
   if (kind != Kind::kPageRead) return;
   // The request proves that the kernel has written and dropped any earlier copy of these pages.
   queue.cached_pages_.remove(pages_);
+  queue.zeroed_ranges_.remove(pages_);
   for (Access* other : queue.accesses_) other->pending_pages_.remove(pages_);
   queue.progressed_.notify_all();
 }
@@ -33,21 +38,46 @@ PageAccessQueue::Access::~Access() {
   queue_.progressed_.notify_all();
 }
 
-Task<bool> PageAccessQueue::Access::wait_for_predecessors(Deadline deadline) {
-  const auto is_conflict = [this](const Access* other) {
-    if (other->pages_.begin >= pages_.end || pages_.begin >= other->pages_.end) return false;
-    if (kind_ == Kind::kPageRead) return other->kind_ == Kind::kLocalChange;
-    return other->kind_ == Kind::kPageRead && (kind_ == Kind::kLocalChange || other->has_started_);
-  };
-  has_started_ = co_await queue_.progressed_.wait_until(
-      [&] { return std::none_of(queue_.accesses_.begin(), position_, is_conflict); }, deadline);
-  co_return has_started_;
+Task<void> PageAccessQueue::Access::wait_for_predecessors() {
+  has_started_ = co_await queue_.progressed_.wait_until([this] { return !has_predecessor(); });
 }
 
-bool PageAccessQueue::has_waiting_page_read() const {
-  return std::ranges::any_of(accesses_, [](const Access* access) {
-    return access->kind_ == Kind::kPageRead && !access->has_started_;
+bool PageAccessQueue::Access::has_common_page(const Access& other) const {
+  return has_overlap(pages_, other.pages_);
+}
+
+bool PageAccessQueue::Access::has_predecessor() const {
+  return std::any_of(queue_.accesses_.begin(), position_, [this](const Access* other) {
+    if (!has_common_page(*other)) return false;
+    if (kind_ == Kind::kPageRead) return other->kind_ == Kind::kLocalChange;
+    return other->kind_ == Kind::kPageRead && (kind_ == Kind::kLocalChange || other->has_started_);
   });
+}
+
+bool PageAccessQueue::may_have_pages(Range range) const {
+  return !cached_pages_.get_intersection(range).empty() ||
+         std::ranges::any_of(accesses_, [&](const Access* access) {
+           return (access->kind_ == Kind::kPageRead || access->kind_ == Kind::kPageWrite) &&
+                  has_overlap(access->pages_, range);
+         });
+}
+
+bool PageAccessQueue::has_page_write() const {
+  return std::ranges::count(accesses_, Kind::kPageWrite, &Access::kind_) > 0;
+}
+
+bool PageAccessQueue::has_blocked_page_read() const {
+  return std::ranges::any_of(accesses_, [](const Access* access) {
+    return access->kind_ == Kind::kPageRead && access->has_predecessor();
+  });
+}
+
+void PageAccessQueue::record_end_of_file(uint64_t offset) {
+  zeroed_ranges_.add({offset, align_to_pages({offset, offset}).end});
+}
+
+RangeSet PageAccessQueue::find_zeroed_ranges(uint64_t size) const {
+  return zeroed_ranges_.get_intersection({0, size}).get_intersection(cached_pages_);
 }
 
 }  // namespace quorumfs

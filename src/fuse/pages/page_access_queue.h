@@ -24,12 +24,14 @@ class PageAccessQueue {
 
     // A page read waits for the earlier local changes, and a local change for the earlier page
     // reads. A remote change waits only for the earlier page reads that have started to fetch data.
-    // Returns false if `deadline` passed first.
-    Task<bool> wait_for_predecessors(Deadline deadline = kNoDeadline);
+    Task<void> wait_for_predecessors();
 
    private:
     friend class PageAccessQueue;
     friend class PageInvalidator;
+
+    bool has_common_page(const Access& other) const;
+    bool has_predecessor() const;
 
     PageAccessQueue& queue_;
     const Kind kind_;
@@ -40,9 +42,16 @@ class PageAccessQueue {
     RangeSet pending_pages_;
   };
 
-  bool has_cached_pages(Range range) const { return cached_pages_.contains(range); }
+  // Returns whether the kernel may have, or is reading or writing, a page that overlaps `range`.
+  bool may_have_pages(Range range) const;
+  bool has_page_write() const;
   // Returns whether a page read holds the locks of its pages while it waits for a local change.
-  bool has_waiting_page_read() const;
+  bool has_blocked_page_read() const;
+
+  // Records that the kernel has zeroed a page from `offset` on, because the file ended there.
+  void record_end_of_file(uint64_t offset);
+  // Returns those offsets below `size` that are zeroed in a cached page.
+  RangeSet find_zeroed_ranges(uint64_t size) const;
 
  private:
   friend class PageInvalidator;
@@ -50,6 +59,7 @@ class PageAccessQueue {
   std::list<Access*> accesses_;
   WaitQueue progressed_;
   RangeSet cached_pages_;
+  RangeSet zeroed_ranges_;
 };
 
 }  // namespace quorumfs

@@ -1,9 +1,11 @@
 #include "fuse/pages/page_invalidator.h"
 
 #include <linux/fuse.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "fuse/kernel/kernel_session.h"
 #include "io/runtime/task_scope.h"
@@ -11,72 +13,100 @@
 namespace quorumfs {
 namespace {
 
-// A notification can block on the lock of a page whose read waits for the change. The other pages
-// then need another notification.
-constexpr Duration kNotificationRetryInterval = 1ms;
-
-struct InvalidationMessage {
+template <typename Body>
+struct Notification {
   fuse_out_header header;
-  fuse_notify_inval_inode_out body;
+  Body body;
 };
 
-// Returns false if a notification failed. ENOENT means that the kernel has no such inode.
-bool write_notifications(int descriptor, fuse_ino_t node_id, const RangeSet& pages) {
-  return std::ranges::all_of(pages, [&](const Range& range) {
-    const InvalidationMessage message{
+Result<void> write_invalidations(int descriptor, fuse_ino_t node_id, const RangeSet& pages) {
+  for (const Range& range : pages) {
+    const Notification<fuse_notify_inval_inode_out> message{
         .header = {.len = sizeof message, .error = FUSE_NOTIFY_INVAL_INODE},
         .body = {.ino = node_id,
                  .off = static_cast<int64_t>(range.begin),
                  .len = static_cast<int64_t>(range.get_length())}};
-    return write(descriptor, &message, sizeof message) > 0 || errno == ENOENT;
-  });
+    // ENOENT means that the kernel has no such inode.
+    if (write(descriptor, &message, sizeof message) < 0 && errno != ENOENT) {
+      return make_system_error(errno, "FUSE_NOTIFY_INVAL_INODE");
+    }
+  }
+  return {};
+}
+
+// fuse_notify_store() raises the size before it copies the data. The one byte of data is at a null
+// address, so the call then fails with EFAULT, and changes no page.
+ssize_t write_size(int descriptor, fuse_ino_t node_id, uint64_t size) {
+  Notification<fuse_notify_store_out> message{
+      .header = {.len = sizeof message + 1, .error = FUSE_NOTIFY_STORE},
+      .body = {.nodeid = node_id, .offset = size - 1, .size = 1}};
+  const std::array parts{iovec{&message, sizeof message}, iovec{nullptr, 1}};
+  return writev(descriptor, parts.data(), parts.size());
 }
 
 }  // namespace
 
+PageInvalidator::PageInvalidator(EventLoop& loop, KernelSession& session)
+    : loop_(loop), session_(session), threads_(loop, kMaxThreadCount) {
+  // A pool that cannot create its first thread would run a notification on the loop, and deadlock.
+  threads_.submit([] {});
+}
+
 Task<Result<void>> PageInvalidator::invalidate_pages(fuse_ino_t node_id,
-                                                     PageAccessQueue::Access& change,
-                                                     Deadline deadline) {
+                                                     PageAccessQueue::Access& change) {
   PageAccessQueue& queue = change.queue_;
-  const auto make_timeout_error = [&] {
-    return make_error(ErrorCode::kUnavailable, "timeout invalidating the pages in [{}, {})",
-                      change.pages_.begin, change.pages_.end);
-  };
-  if (!co_await change.wait_for_predecessors(deadline)) co_return make_timeout_error();
-  change.pending_pages_ = queue.cached_pages_.get_intersection(change.pages_);
+  co_await change.wait_for_predecessors();
+  RangeSet& pending_pages = change.pending_pages_;
+  pending_pages = queue.cached_pages_.get_intersection(change.pages_);
+  Result<void> result;
   TaskScope notifications(loop_);
-  for (RangeSet notified_pages; !change.pending_pages_.empty();) {
-    if (loop_.get_time() >= deadline) co_return make_timeout_error();
-    if (notified_pages != change.pending_pages_) {
-      notified_pages = change.pending_pages_;
-      notifications.spawn(send_notifications(node_id, change, notified_pages));
-    }
-    co_await queue.progressed_.wait_until([&] { return change.pending_pages_.empty(); },
-                                          loop_.get_time() + kNotificationRetryInterval);
+  while (!pending_pages.empty()) {
+    const RangeSet notified_pages = pending_pages;
+    notifications.spawn(send_notifications(node_id, change, notified_pages, result));
+    // A notification can block on the lock of a page whose read waits for the change. The other
+    // pages then need another notification.
+    co_await queue.progressed_.wait_until([&] {
+      return pending_pages.empty() || !result ||
+             (pending_pages != notified_pages && queue.has_blocked_page_read());
+    });
+    if (!result) co_return result;
   }
+  if (change.kind_ != PageAccessQueue::Kind::kLocalChange) co_return Result<void>{};
   // Before Linux 6.16, the kernel can drop a page while a temporary copy of it is being written.
-  const auto is_page_write = [&](const PageAccessQueue::Access* other) {
-    return other->kind_ == PageAccessQueue::Kind::kPageWrite &&
-           other->pages_.begin < change.pages_.end && change.pages_.begin < other->pages_.end;
-  };
-  if (change.kind_ == PageAccessQueue::Kind::kLocalChange &&
-      !co_await queue.progressed_.wait_until(
-          [&] { return std::ranges::none_of(queue.accesses_, is_page_write); }, deadline)) {
-    co_return make_timeout_error();
+  co_await queue.progressed_.wait_until([&] {
+    return std::ranges::none_of(queue.accesses_, [&](const PageAccessQueue::Access* other) {
+      return other->kind_ == PageAccessQueue::Kind::kPageWrite && change.has_common_page(*other);
+    });
+  });
+  co_return Result<void>{};
+}
+
+Task<Result<void>> PageInvalidator::invalidate_ranges(fuse_ino_t node_id, PageAccessQueue& queue,
+                                                      RangeSet ranges) {
+  for (const Range& range : ranges) {
+    PageAccessQueue::Access change(queue, PageAccessQueue::Kind::kRemoteChange, range);
+    QFS_CO_RETURN_IF_ERROR(co_await invalidate_pages(node_id, change));
   }
   co_return Result<void>{};
 }
 
-Task<void> PageInvalidator::send_notifications(fuse_ino_t node_id, PageAccessQueue::Access& change,
-                                               RangeSet pages) {
+Task<void> PageInvalidator::raise_size(fuse_ino_t node_id, uint64_t size) {
   const int descriptor = session_.get_device_descriptor();
-  if (!co_await threads_.run_call(
-          [=] { return write_notifications(descriptor, node_id, pages); })) {
-    co_return;
+  if (size > 0) co_await threads_.run_call([=] { return write_size(descriptor, node_id, size); });
+}
+
+Task<void> PageInvalidator::send_notifications(fuse_ino_t node_id, PageAccessQueue::Access& change,
+                                               RangeSet pages, Result<void>& result) {
+  const auto write_messages = [descriptor = session_.get_device_descriptor(), node_id, pages] {
+    return write_invalidations(descriptor, node_id, pages);
+  };
+  if (Result<void> written = co_await threads_.run_call(write_messages); !written) {
+    result = std::move(written);
+  } else {
+    // A page that the kernel has read again meanwhile is no longer pending, and stays cached.
+    change.queue_.cached_pages_.remove(change.pending_pages_.get_intersection(pages));
+    change.pending_pages_.remove(pages);
   }
-  // A page that the kernel has read again meanwhile is no longer pending, and stays cached.
-  change.queue_.cached_pages_.remove(change.pending_pages_.get_intersection(pages));
-  change.pending_pages_.remove(pages);
   change.queue_.progressed_.notify_all();
 }
 

@@ -8,8 +8,6 @@
 namespace quorumfs {
 namespace {
 
-uint64_t get_page_begin(uint64_t offset) { return offset - offset % getpagesize(); }
-
 // Returns the first boundary after `offset`, or the end of its page.
 uint64_t find_piece_end(const std::multiset<uint64_t>& boundaries, uint64_t offset) {
   const uint64_t page_end = get_page_begin(offset) + getpagesize();
@@ -25,7 +23,19 @@ bool is_partial(std::string_view page) { return std::cmp_less(page.size(), getpa
 
 bool has_only_zeros(std::string_view bytes) { return bytes.find_first_not_of('\0') == bytes.npos; }
 
+std::string pad_page(std::string_view page) {
+  std::string padded_page(page);
+  padded_page.resize(getpagesize());
+  return padded_page;
+}
+
+size_t compute_checksum(std::string_view page) {
+  return is_partial(page) ? absl::HashOf(pad_page(page)) : absl::HashOf(page);
+}
+
 }  // namespace
+
+uint64_t get_page_begin(uint64_t offset) { return offset - offset % getpagesize(); }
 
 void SharedPages::record_lock(const FileLock& lock) {
   if (lock.is_flock) return;
@@ -46,54 +56,83 @@ void SharedPages::record_lock(const FileLock& lock) {
   if (adds_boundaries && locks_.emplace(lock.owner, lock.begin, lock.end).second) {
     boundaries_.insert({lock.begin, lock.end});
   }
-  std::erase_if(pages_, [&](const auto& page) {
-    return !is_divided(boundaries_, page.first) && !is_partial(page.second.get_view());
+  std::erase_if(copies_, [&](const auto& copy) {
+    return !is_divided(boundaries_, copy.first) && !is_partial(copy.second);
   });
 }
 
-void SharedPages::record_contents(uint64_t offset, uint64_t length, const Buffer& data) {
-  pages_.erase(pages_.lower_bound(get_page_begin(offset)), pages_.lower_bound(offset + length));
-  for (size_t position = 0; position < data.size(); position += getpagesize()) {
-    const std::string_view page = data.get_view().substr(position, getpagesize());
-    if (offset == get_page_begin(offset) &&
-        (is_divided(boundaries_, offset + position) || is_partial(page))) {
-      pages_[offset + position] = Buffer::copy_from(page);
+void SharedPages::record_contents(uint64_t offset, uint64_t length, std::string_view data) {
+  for (size_t position = 0; position < length; position += getpagesize()) {
+    const std::string_view page = data.substr(std::min(position, data.size()), getpagesize());
+    checksums_[offset + position] = compute_checksum(page);
+    if (is_divided(boundaries_, offset + position) || is_partial(page)) {
+      copies_[offset + position] = page;
+    } else {
+      copies_.erase(offset + position);
     }
   }
 }
 
-void SharedPages::record_page_write(uint64_t offset, const Buffer& data) {
-  for (size_t position = 0; position < data.size(); position += getpagesize()) {
-    std::string_view bytes = data.get_view().substr(position, getpagesize());
-    // The zeros after the old end of the file were not written, and stay a separate piece.
-    if (const auto page = pages_.find(offset + position);
-        page != pages_.end() && page->second.size() < bytes.size() &&
-        has_only_zeros(bytes.substr(page->second.size()))) {
-      bytes = bytes.substr(0, page->second.size());
-    }
-    record_contents(offset + position, bytes.size(), data.get_slice(position, bytes.size()));
-  }
+void SharedPages::clear_contents() {
+  copies_.clear();
+  checksums_.clear();
 }
 
-std::vector<Range> SharedPages::list_ranges_to_write(uint64_t offset, const Buffer& data) const {
+std::vector<Range> SharedPages::list_ranges_to_write(uint64_t offset, std::string_view data) const {
   std::vector<Range> ranges;
   for (uint64_t begin = offset, end = 0; begin < offset + data.size(); begin = end) {
-    end = std::min(find_piece_end(boundaries_, begin), offset + data.size());
-    const auto page = pages_.find(get_page_begin(begin));
-    if (page != pages_.end()) {
-      const uint64_t copy_end = page->first + page->second.size();
-      if (begin < copy_end) end = std::min(end, copy_end);
-      const std::string_view piece = data.get_view().substr(begin - offset, end - begin);
-      const bool is_unchanged =
-          begin < copy_end ? page->second.get_view().substr(begin - page->first).starts_with(piece)
-                           : has_only_zeros(piece);
-      // Without a lock's boundary, a store of the same values must replace other clients' writes.
-      if (is_unchanged && (begin >= copy_end || is_divided(boundaries_, page->first))) continue;
+    end = std::min(get_page_begin(begin) + getpagesize(), offset + data.size());
+    if (const auto found = copies_.find(get_page_begin(begin)); found != copies_.end()) {
+      const auto& [page_begin, copy] = *found;
+      const uint64_t copy_end = page_begin + copy.size();
+      end = std::min({end, find_piece_end(boundaries_, begin), begin < copy_end ? copy_end : end});
+      const std::string_view piece = data.substr(begin - offset, end - begin);
+      const bool is_clean = begin < copy_end
+                                ? copy.compare(begin - page_begin, piece.size(), piece) == 0
+                                : has_only_zeros(piece);
+      // Without a lock's boundary, a store of the same values must conflict with other writes too.
+      if (is_clean && (begin >= copy_end || is_divided(boundaries_, page_begin))) continue;
     }
     if (ranges.empty() || ranges.back().end != begin) ranges.push_back({begin, end});
     ranges.back().end = end;
   }
   return ranges;
+}
+
+bool SharedPages::is_unchanged(Range range, std::string_view stored_page) const {
+  const uint64_t page_begin = get_page_begin(range.begin);
+  if (page_begin + stored_page.size() < range.end) return false;
+  if (const auto copy = copies_.find(page_begin); copy != copies_.end()) {
+    const size_t position = range.begin - page_begin;
+    return pad_page(copy->second).substr(position, range.get_length()) ==
+           stored_page.substr(position, range.get_length());
+  }
+  const auto checksum = checksums_.find(page_begin);
+  return checksum != checksums_.end() && checksum->second == compute_checksum(stored_page);
+}
+
+void SharedPages::record_page_write(uint64_t offset, std::string_view data) {
+  while (!data.empty()) {
+    const uint64_t page_begin = get_page_begin(offset);
+    const size_t position = offset - page_begin;
+    const std::string_view piece = data.substr(0, getpagesize() - position);
+    if (const auto found = copies_.find(page_begin); found != copies_.end()) {
+      std::string& copy = found->second;
+      copy.resize(std::max(copy.size(), position + piece.size()));
+      checksums_[page_begin] = compute_checksum(copy.replace(position, piece.size(), piece));
+    } else if (position == 0) {
+      record_contents(page_begin, piece.size(), piece);
+    } else {
+      // An unlock has removed the copy during the write.
+      checksums_.erase(page_begin);
+    }
+    offset += piece.size();
+    data.remove_prefix(piece.size());
+  }
+}
+
+bool SharedPages::has_only_checksum(uint64_t offset) const {
+  return checksums_.contains(get_page_begin(offset)) && !copies_.contains(get_page_begin(offset));
 }
 
 }  // namespace quorumfs

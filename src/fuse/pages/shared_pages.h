@@ -1,39 +1,52 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 #include <set>
+#include <string_view>
 #include <tuple>
 #include <vector>
 
 #include "client/file_types.h"
-#include "common/buffer.h"
 #include "common/range_set.h"
 
 namespace quorumfs {
 
-// The cached pages of one file in which a byte-range lock of this mount begins or ends, or in which
-// the file ended.
+uint64_t get_page_begin(uint64_t offset);
+
+// What the kernel's pages of one file held when they were last read or written, so that a page
+// write replaces no bytes of another client.
 //
-// The kernel writes whole pages, but another client can change or append the rest of such a page.
-// So the page is divided at those boundaries, and a piece that the kernel has not changed is
-// not written.
+// Each page has a checksum. A page in which a byte-range lock of this mount begins or ends, or in
+// which the file ended, also has a copy: another client may change the rest of it. Such a page is
+// divided at those boundaries, and a piece that the kernel has not changed is not written.
 class SharedPages {
  public:
   // Call it after a lock was granted or released.
   void record_lock(const FileLock& lock);
-  // The kernel's pages in the `length` bytes at `offset` now hold `data`. If it is shorter, the
-  // rest of its last page has zeros, and later pages are unknown.
-  void record_contents(uint64_t offset, uint64_t length, const Buffer& data = {});
-  void record_page_write(uint64_t offset, const Buffer& data);
+  // The kernel's pages in the `length` bytes at the page boundary `offset` now hold `data`,
+  // followed by zeros.
+  void record_contents(uint64_t offset, uint64_t length, std::string_view data);
+  void clear_contents();
+
   // Returns the ranges of the file that a page write of `data` at `offset` must store.
-  std::vector<Range> list_ranges_to_write(uint64_t offset, const Buffer& data) const;
+  std::vector<Range> list_ranges_to_write(uint64_t offset, std::string_view data) const;
+  // Returns whether nobody else has changed `range`, which is within one page. `stored_page` is
+  // that page in the cluster, and is short at the end of the file.
+  bool is_unchanged(Range range, std::string_view stored_page) const;
+  // Records the commit of a part of list_ranges_to_write().
+  void record_page_write(uint64_t offset, std::string_view data);
+  // Returns whether the page at `offset` has a checksum, but no copy.
+  bool has_only_checksum(uint64_t offset) const;
 
  private:
   // Owner, begin and end of each lock, and of each unlock that has shortened or split one.
   std::set<std::tuple<uint64_t, uint64_t, uint64_t>> locks_;
   std::multiset<uint64_t> boundaries_;
-  // Keyed by the offset of the page. A short copy is followed by zeros.
-  std::map<uint64_t, Buffer> pages_;
+  // Both are keyed by the offset of the page. A short copy is followed by zeros.
+  std::map<uint64_t, std::string> copies_;
+  absl::btree_map<uint64_t, size_t> checksums_;
 };
 
 }  // namespace quorumfs

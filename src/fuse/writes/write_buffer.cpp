@@ -102,7 +102,7 @@ Task<Result<WriteResult>> WriteBuffer::write_run(Run& run, Event* commit_gate) {
   run.is_sealed = true;
   return sizer_.measure_write(
       run.length, client_.write_file(handle_, run.offset, run.storage.get_slice(0, run.length),
-                                     run.set_id_bits, commit_gate));
+                                     {run.set_id_bits, commit_gate}));
 }
 
 Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {

@@ -31,6 +31,24 @@ void clear_set_id_bits(proto::InodeAttributes& attributes) {
   attributes.set_mode(mode & ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID));
 }
 
+Result<void> check_expected_extents(const PartitionTables& tables, const proto::InodeRecord& inode,
+                                    Range range, const proto::CommitWrite& request) {
+  auto expected = request.expected_extents().begin();
+  bool is_equal = true;
+  tables.extent_map.scan_range(inode, range, [&](const FileExtent& actual) {
+    is_equal =
+        expected != request.expected_extents().end() && actual == FileExtent::from_proto(*expected);
+    if (is_equal) ++expected;
+    return is_equal;
+  });
+  if (is_equal && expected == request.expected_extents().end() &&
+      range.end <= inode.attributes().size()) {
+    return {};
+  }
+  return make_error(ErrorCode::kWouldBlock, "the bytes [{}, {}) of inode_id={} have other extents",
+                    range.begin, range.end, request.inode_id());
+}
+
 proto::MutationResponse make_attributes_response(const proto::InodeRecord& inode) {
   proto::MutationResponse response;
   *response.mutable_attributes() = export_attributes(inode);
@@ -74,6 +92,9 @@ Result<proto::MutationResponse> commit_write(PartitionTables& tables,
   if (offset > kMaxFileSize - length) {
     return make_error(ErrorCode::kFileTooLarge, "offset={} and length={} exceed {} bytes", offset,
                       length, kMaxFileSize);
+  }
+  if (request.is_conditional()) {
+    QFS_RETURN_IF_ERROR(check_expected_extents(tables, *inode, {offset, offset + length}, request));
   }
 
   tables.extent_map.clear_range(*inode, {offset, offset + length});

@@ -34,8 +34,9 @@ Result<void> validate_extent(const proto::Extent& extent) {
   return {};
 }
 
-Result<void> validate_sorted_extents(std::string_view field_name, const ExtentList& extents) {
-  QFS_RETURN_IF_ERROR(validate_list_length(field_name, extents.size(), kMaxSwapExtentCount));
+Result<void> validate_sorted_extents(std::string_view field_name, const ExtentList& extents,
+                                     size_t max_extent_count = kMaxSwapExtentCount) {
+  QFS_RETURN_IF_ERROR(validate_list_length(field_name, extents.size(), max_extent_count));
   uint64_t previous_end = 0;
   for (const proto::Extent& extent : extents) {
     QFS_RETURN_IF_ERROR(validate_extent(extent));
@@ -61,7 +62,8 @@ Result<void> validate_commit(const proto::CommitWrite& request) {
     return make_argument_error("a write has {} bytes, expected 1 to {}", length, kMaxWriteLength);
   }
   if (request.generation() == 0) return make_argument_error("a write needs a generation");
-  return {};
+  return validate_sorted_extents("expected_extents", request.expected_extents(),
+                                 kMaxExtentPageLength);
 }
 
 Result<void> validate_create(const proto::CreateInode& request) {

@@ -1,7 +1,6 @@
 """A mount that its path no longer leads to, while processes still use it."""
 
 import contextlib
-import errno
 import fcntl
 import mmap
 import os
@@ -41,17 +40,11 @@ def check_lock_of_mapped_file(descriptor, remote_path):
         assert mapping[:] == b"old"
         with open_descriptor(remote_path, os.O_WRONLY) as writer:
             os.write(writer, b"new")
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-        except OSError as error:
-            check_known_issue(error.errno != errno.EOPNOTSUPP, "flock failed with EOPNOTSUPP")
-            raise
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
         assert mapping[:] == b"new"
 
 
-@pytest.mark.parametrize("directory_use", ["descriptor", "working_directory", pytest.param(
-    None, marks=pytest.mark.xfail(raises=KnownIssue, strict=True, reason="no directory is in use")
-)])
+@pytest.mark.parametrize("directory_use", ["descriptor", "working_directory", None])
 def test_mapped_file_of_a_hidden_mount_can_be_locked(hide_mount, shared_directories, directory_use):
     with contextlib.ExitStack() as stack:
         directory = hide_mount()

@@ -19,10 +19,14 @@ from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from library_support import run_python_program
 from local_cluster import has_active_thread, wait_until
-from mount_support import join_processes, open_descriptor, run_as_user, start_process
+from mount_support import join_processes, open_descriptor, pause_mount, run_as_user, start_process
 from mount_variants import repeat_in_background
+from test_mappings_beside_calls import delay_change
 from test_monitoring import list_metrics_addresses
+from test_page_writes import map_file
 
+# The renewal interval of 5 s, and the search for a new leader.
+MAX_UPDATE_SECONDS = 10
 LONG_TIMEOUT_SETTINGS = {
     "metadata.watch_timeout_ms": 20_000, "client.write_timeout_ms": 30_000,
     "client.operation_timeout_ms": 30_000,
@@ -32,11 +36,10 @@ LONG_TIMEOUT_SETTINGS = {
 }
 
 
-@pytest.fixture(scope="module", params=[False, True], ids=["default", "write_leases"])
-def shared_cluster(request):
+@pytest.fixture(scope="module")
+def shared_cluster():
     """No reader times out and no leader changes in this cluster, even on a loaded machine."""
-    settings = LONG_TIMEOUT_SETTINGS | {"client.use_write_leases": request.param}
-    with run_cluster(node_count=14, mount_count=2, settings=settings) as cluster:
+    with run_cluster(node_count=14, mount_count=2, settings=LONG_TIMEOUT_SETTINGS) as cluster:
         yield cluster
 
 
@@ -184,8 +187,7 @@ def test_size_is_current_after_concurrent_allocations(shared_directories):
             assert [count_readable_bytes(first), count_readable_bytes(second)] == [size, size]
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel ignores sizes meanwhile")
-def test_size_is_current_during_a_concurrent_truncation(shared_directories):
+def test_size_is_not_too_small_during_a_concurrent_truncation(shared_directories):
     def truncate_and_read_size(descriptor, size, other_descriptor):
         os.ftruncate(descriptor, size)
         return count_readable_bytes(other_descriptor)
@@ -197,7 +199,9 @@ def test_size_is_current_during_a_concurrent_truncation(shared_directories):
             sizes = [index, index + 100]
             results = executor.map(truncate_and_read_size, [first, second], sizes, [second, first],
                                    timeout=60)
-            check_known_issue(set(results) <= set(sizes), "the kernel had the old size")
+            assert min(results) >= index
+            size = (shared_directories[1] / "file").stat().st_size
+            wait_until(lambda: count_readable_bytes(first) == size, MAX_UPDATE_SECONDS)
 
 
 def test_size_is_current_after_a_truncation_beside_a_write(shared_directories):
@@ -289,7 +293,6 @@ def test_size_is_current_after_a_page_write(shared_directories):
         assert count_readable_bytes(descriptor) == 10
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="no writer waits for a page write")
 def test_size_is_current_during_a_page_write(shared_directories):
     local, remote = (directory / "file" for directory in shared_directories)
     size = 16 << 20
@@ -298,23 +301,61 @@ def test_size_is_current_during_a_page_write(shared_directories):
     with open_descriptor(local, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
         mapping[:] = b"x" * size
         os.truncate(remote, size + 1)
-        first_size = count_readable_bytes(descriptor)
-        wait_until(lambda: count_readable_bytes(descriptor) == size + 1)
-    check_known_issue(first_size == size + 1, "the kernel had the old size")
+        assert count_readable_bytes(descriptor) == size + 1
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a page write defers updates for 5 s")
 def test_bytes_are_current_after_a_page_write(shared_directories):
     local, remote = (directory / "file" for directory in shared_directories)
     remote.write_bytes(b"..")
-    with open(local, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping, \
-            open_descriptor(remote, os.O_WRONLY) as writer:
+    with map_file(local) as (_, mapping), open_descriptor(remote, os.O_WRONLY) as writer:
         mapping[:1] = b"a"
-        os.pwrite(writer, b"b", 1)
+        # Its update finds the page dirty. Another value would be a conflict.
+        os.pwrite(writer, b".", 1)
         mapping.flush()
         assert mapping[:1] == b"a"
         os.pwrite(writer, b"c", 1)
-        check_known_issue(mapping[1:] == b"c", "the mapping had an old byte")
+        assert mapping[1:] == b"c"
+
+
+def test_mapping_has_the_appended_bytes_that_fstat_reports(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    remote.write_bytes(b"x" * mmap.PAGESIZE)
+    with map_file(local) as (descriptor, mapping), open(remote, "ab", 0) as log:
+        log.truncate(1)
+        with repeat_in_background(lambda: log.write(b"x")):
+            while (size := os.fstat(descriptor).st_size) < 300:
+                assert mapping[size - 1:size] == b"x"
+
+
+def truncate_file(descriptor, _):
+    os.ftruncate(descriptor, 8)
+
+
+def write_locked_records(descriptor, mapping):
+    """Each record is a separate commit."""
+    for offset in range(0, 8, 2):
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
+    mapping[::2] = b"xxxx"
+    os.fsync(descriptor)
+
+
+@pytest.mark.parametrize("change_file", [truncate_file, write_locked_records])
+def test_asynchronous_reads_see_an_append_during_a_local_change(start_cluster, change_file):
+    """A paused watcher delays each write for 1.5 s, and a truncation for 20 s."""
+    cluster = start_cluster(node_count=14, mount_count=3,
+                            settings=LONG_TIMEOUT_SETTINGS | {"client.write_timeout_ms": 2000})
+    local, remote, watched = (mount / "file" for mount in cluster.mounts)
+    local.write_bytes(b"." * 8)
+    with map_file(local) as (descriptor, mapping), open(remote, "ab", 0) as log, open(watched), \
+            open_descriptor(local, os.O_RDONLY | os.O_DIRECT) as reader, \
+            delay_change(cluster.get_pid(2, "client"), change_file, descriptor, mapping):
+        for offset in (8, 8 + 2 * mmap.PAGESIZE):
+            log.write(b"a" * 2 * mmap.PAGESIZE)
+            assert count_readable_bytes(reader) == offset + 2 * mmap.PAGESIZE
+            assert system_calls.read_with_aio(reader, 1, offset + mmap.PAGESIZE) == b"a"
+            if system_calls.is_io_uring_available():
+                assert system_calls.read_with_io_uring(reader, 1, offset + mmap.PAGESIZE) == b"a"
+    assert local.read_bytes()[8:] == b"a" * 4 * mmap.PAGESIZE
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="switching users needs root")
@@ -346,17 +387,15 @@ def open_file_in_private_cluster(start_cluster):
         yield cluster, reader, writer
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a paused mount updates no kernel")
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_direct_IO trusts the kernel's size")
 def test_paused_mount_does_not_report_the_old_size(open_file_in_private_cluster):
     cluster, reader, writer = open_file_in_private_cluster
-    os.kill(cluster.get_pid(0, "client"), signal.SIGSTOP)
-    try:
+    fcntl.fcntl(reader, fcntl.F_SETFL, os.O_DIRECT)
+    with pause_mount(cluster.get_pid(0, "client")):
         assert write_until_acknowledged(writer, b"data") < 2
-        first_size = count_readable_bytes(reader)
-    finally:
-        os.kill(cluster.get_pid(0, "client"), signal.SIGCONT)
-    wait_until(lambda: count_readable_bytes(reader) == 4)
-    check_known_issue(first_size == 4, "the kernel had the old size")
+        data = system_calls.read_with_aio(reader, 3, 1)
+    wait_until(lambda: system_calls.read_with_aio(reader, 3, 1) == b"ata", MAX_UPDATE_SECONDS)
+    check_known_issue(data == b"ata", "an AIO read ended at the old size")
 
 
 def slow_down_first_mount(cluster):
@@ -401,7 +440,7 @@ def test_size_is_current_after_a_leader_failure(open_file_in_private_cluster, fa
     getattr(cluster, fault)(cluster.get_leader_indexes()[:1])
     write_until_acknowledged(writer, b"data")
     first_size = count_readable_bytes(reader)
-    wait_until(lambda: count_readable_bytes(reader) == 4)
+    wait_until(lambda: count_readable_bytes(reader) == 4, MAX_UPDATE_SECONDS)
     check_known_issue(first_size == 4, "the kernel had the old size")
 
 
@@ -437,12 +476,8 @@ def test_mount_that_has_timed_out_loses_its_next_session_too(start_cluster):
     for index in range(4):
         with open_descriptor(cluster.mounts[1] / str(index), os.O_WRONLY | os.O_CREAT) as writer, \
                 open_descriptor(cluster.mounts[0] / str(index), os.O_RDONLY) as reader:
-            os.kill(process_id, signal.SIGSTOP)
-            try:
-                wait_until(lambda: not has_active_thread(process_id))
+            with pause_mount(process_id):
                 write_until_acknowledged(writer, b"x")
-            finally:
-                os.kill(process_id, signal.SIGCONT)
             wait_until(lambda: count_readable_bytes(reader) == 1)
     assert sum_counter(cluster, "metadata_watch_timeouts_total") >= 3
 

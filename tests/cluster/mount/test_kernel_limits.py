@@ -14,21 +14,7 @@ import pytest
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import FORK_CONTEXT, add_mount, expect_errno, open_descriptor, start_process
-from test_page_writes import map_file, pytestmark as requires_shared_mappings
 from test_system_calls import APPEND_FLAGS
-
-
-@requires_shared_mappings
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel writes whole pages")
-def test_store_without_a_lock_keeps_the_other_bytes_of_its_page(shared_directories):
-    first_path, second_path = (directory / "file" for directory in shared_directories)
-    first_path.write_bytes(b"..")
-    with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_RDWR) as second:
-        mapping[:1] = b"a"
-        os.pwrite(second, b"b", 1)
-        mapping.flush()
-    contents = second_path.read_bytes()
-    check_known_issue(contents == b"ab", f"the file has {contents}")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the kernel sends no request for syncfs")

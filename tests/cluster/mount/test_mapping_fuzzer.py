@@ -11,10 +11,8 @@ import random
 import pytest
 
 from mount_support import join_processes, open_descriptor, start_process
-from test_mappings_beside_calls import (
-    clear_range, requires_invalidation_after_writes, start_page_writes,
-)
-from test_page_writes import FALLOC_FL_KEEP_SIZE, map_file
+from test_mappings_beside_calls import clear_range, start_page_writes
+from test_page_writes import FALLOC_FL_KEEP_SIZE, pytestmark  # noqa: F401
 
 FALLOC_FL_ZERO_RANGE = 16
 PROCESS_COUNT = 4
@@ -124,16 +122,10 @@ def fuzz_file(local_path, remote_path, seed, operation_names, operation_count):
         max_length = generator.choice([500, 3 * mmap.PAGESIZE])
         boundaries.append(boundaries[-1] + generator.randint(1, max_length))
     local_path.write_bytes(bytes(boundaries[-1]))
-    with map_file(local_path) as (_, first_mapping):
-        # The first fault of a page beside a copy is a known issue.
-        assert not any(first_mapping[:])
-        processes = [start_process(fuzz_record, index) for index in range(PROCESS_COUNT)]
-        for process in processes:
-            process.join(120)
-    join_processes(*processes)
+    processes = [start_process(fuzz_record, index) for index in range(PROCESS_COUNT)]
+    join_processes(*processes, timeout=120)
 
 
-@requires_invalidation_after_writes
 @pytest.mark.parametrize("seed", range(3))
 def test_random_operations_keep_the_records_of_a_mapped_file(shared_directories, seed):
     local_path, remote_path = (directory / "file" for directory in shared_directories)

@@ -16,19 +16,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
-from mount_support import FORK_CONTEXT, add_mount, join_processes, open_descriptor, start_process
-from mount_variants import mark_known_race, repeat_in_background
+from mount_support import (
+    FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
+)
+from mount_variants import repeat_in_background
 from test_page_writes import (  # noqa: F401
     FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, map_file, pytestmark,
 )
 
 SYNC_FILE_RANGE_WRITE = 2
 
-requires_invalidation_after_writes = pytest.mark.skipif(
-    not system_calls.has_kernel_version(7, 0), reason="older kernels can keep a page after a write"
-)
 # A new program has no queue of AIO or io_uring, which another test may have left in this process.
 FILL_PROGRAM = """
 import mmap, os, sys
@@ -102,7 +100,6 @@ sys.stdout.buffer.write(b"%d " % length + private_buffer)
     assert (shared_directories[1] / "target").read_bytes() == expected
 
 
-@requires_invalidation_after_writes
 def test_stores_keep_the_writes_of_their_mount_to_the_same_page(shared_directories):
     path = shared_directories[0] / "file"
     path.write_bytes(bytes(200))
@@ -119,7 +116,6 @@ def test_stores_keep_the_writes_of_their_mount_to_the_same_page(shared_directori
     assert (shared_directories[1] / "file").read_bytes() == b"\1" + b"w" * 198 + b"\2"
 
 
-@requires_invalidation_after_writes
 def test_copy_keeps_the_stores_to_the_rest_of_its_page(shared_directories):
     source_path, target_path = (shared_directories[0] / name for name in ("source", "target"))
     source_path.write_bytes(b"c" * 100)
@@ -165,10 +161,8 @@ def count_first_stores_lost_beside_copies(directory, round_count):
     return lost_count
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel drops the dirty page")
 def test_copy_keeps_the_first_store_to_the_rest_of_its_page(shared_directories):
-    lost_count = count_first_stores_lost_beside_copies(shared_directories[0], 100)
-    check_known_issue(lost_count == 0, f"{lost_count} stores were lost")
+    assert count_first_stores_lost_beside_copies(shared_directories[0], 100) == 0
 
 
 def test_store_after_a_killed_large_write_is_stored(shared_directories):
@@ -198,11 +192,9 @@ def test_store_after_a_killed_large_write_is_stored(shared_directories):
             assert os.pread(descriptor, 1, offset) == bytes([value])
 
 
-@pytest.mark.parametrize("mapped_offset", [
-    0, mark_known_race(32 << 20, "the kernel copies by writes of 64 KiB"),
-])
-def test_copy_into_a_mapped_file_is_not_torn(shared_directories, mapped_offset):
-    path, offset, length = shared_directories[0] / "file", (32 << 20) + 1, 500_000
+@pytest.mark.parametrize("offset, length", [(32 << 20, 500_000), ((32 << 20) + 1, 60 << 10)])
+def test_copy_into_a_mapped_file_is_not_torn(shared_directories, offset, length):
+    path = shared_directories[0] / "file"
     path.touch()
     os.truncate(path, offset + length)
 
@@ -212,13 +204,24 @@ def test_copy_into_a_mapped_file_is_not_torn(shared_directories, mapped_offset):
 
     with map_file(path) as (descriptor, mapping):
         mapping.madvise(mmap.MADV_RANDOM)
-        assert mapping[mapped_offset] == 0
+        assert mapping[offset] == 0
         with repeat_in_background(copy_new_data):
             torn_count = sum(len(set(os.pread(descriptor, length, offset))) > 1 for _ in range(30))
-    check_known_issue(torn_count == 0, f"{torn_count} reads saw a part of a copy")
+    assert torn_count == 0
 
 
-@requires_invalidation_after_writes
+def test_long_unaligned_copy_is_refused_only_if_its_target_can_be_mapped(shared_directories):
+    source_path, target_path = (shared_directories[0] / name for name in ("source", "target"))
+    data = random.randbytes((60 << 10) + 1)
+    source_path.write_bytes(data)
+    with open_descriptor(source_path, os.O_RDONLY) as source, \
+            open_descriptor(target_path, os.O_WRONLY | os.O_CREAT) as target:
+        assert os.copy_file_range(source, target, len(data), 0, 1) == len(data)
+        with open_descriptor(target_path, os.O_RDWR), expect_errno(errno.EINVAL):
+            os.copy_file_range(source, target, len(data), 0, 2)
+    assert target_path.read_bytes() == b"\0" + data
+
+
 def test_store_keeps_the_end_of_a_large_write(shared_directories):
     def store_and_unmap():
         with mmap.mmap(descriptor, 0) as mapping:
@@ -233,7 +236,6 @@ def test_store_keeps_the_end_of_a_large_write(shared_directories):
                 assert os.pread(descriptor, 1, length - 1) == bytes([value])
 
 
-@requires_invalidation_after_writes
 def test_store_keeps_the_other_bytes_of_an_aligned_copy(shared_directories):
     def store_and_unmap():
         with mmap.mmap(descriptor, 1) as mapping:
@@ -284,13 +286,11 @@ def count_lost_stores(path, reader_path, write_count):
     return lost_count
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the page was read before the commit")
 def test_store_to_a_write_that_another_mount_has_read_is_stored(shared_directories):
     local, remote = (directory / "file" for directory in shared_directories)
-    check_known_issue(count_lost_stores(local, remote, 3) == 0, "a store was lost")
+    assert count_lost_stores(local, remote, 3) == 0
 
 
-@requires_invalidation_after_writes
 def test_store_to_the_visible_end_of_a_large_write_is_stored(shared_directories):
     path = shared_directories[0] / "file"
     assert count_lost_stores(path, path, 3) == 0
@@ -338,16 +338,25 @@ def delay_change(watcher_pid, change, *arguments):
         call.result(60)
 
 
-@requires_invalidation_after_writes
 def test_first_store_to_a_page_during_the_commit_of_a_copy_is_stored(start_cluster):
     with map_watched_file(start_cluster, b"abc") as (descriptor, mapping, _, watcher_pid):
         with delay_change(watcher_pid, os.copy_file_range, descriptor, descriptor, 1, 2, 1):
             process = start_process(mapping.write, b"x")
-            # Shorter than the 0.5 s for which the first page read waits for the commit.
             time.sleep(0.2)
         join_processes(process)
         mapping.flush()
         assert os.pread(descriptor, 3, 0) == b"xcc"
+
+
+def start_store(descriptor, mapping, offsets, data):
+    """Return a process that stores `data`. Its page fault waits for the change in progress."""
+    def store_and_start_page_writes():
+        mapping[offsets] = data
+        start_page_writes(descriptor)
+
+    process = start_process(store_and_start_page_writes)
+    process.join(0.2)
+    return process
 
 
 @pytest.mark.parametrize("is_locked", [False, True])
@@ -357,8 +366,8 @@ def test_page_write_during_a_hole_punch_keeps_the_hole(start_cluster, is_locked)
             fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
         assert mapping[:] == b"abc"
         with delay_change(watcher_pid, clear_range, descriptor, 1, 1):
-            mapping[:1] = b"x"
-            start_page_writes(descriptor)
+            process = start_store(descriptor, mapping, slice(1), b"x")
+        join_processes(process)
         mapping.flush()
         assert os.pread(descriptor, 3, 0) == b"x\0c"
         mapping[1:2] = b"b"
@@ -376,14 +385,15 @@ def test_page_write_during_a_hole_punch_keeps_later_stores_to_another_page(start
         assert mapping[:1] == b"a"
         with delay_change(watcher_pid, clear_range, descriptor, page_size - 1, 2):
             # Each locked byte is a commit, so this page write ends after that of the second page.
-            mapping[:2 * lock_count:2] = b"x" * lock_count
-            start_page_writes(descriptor)
+            process = start_store(descriptor, mapping, slice(0, 2 * lock_count, 2),
+                                  b"x" * lock_count)
             os.kill(watcher_pid, signal.SIGCONT)
             deadline = time.monotonic() + 60
             while os.pread(reader, 1, 0) != b"x":
                 assert time.monotonic() < deadline
             mapping[page_size] = 1
             start_page_writes(descriptor)
+        join_processes(process)
         mapping.flush()
         mapping[page_size] = 0
         mapping.flush()
@@ -406,12 +416,10 @@ def count_undone_holes(directory):
     return undone_count
 
 
-@requires_invalidation_after_writes
 def test_store_keeps_a_hole_that_its_mount_punches_in_the_same_page(shared_directories):
     assert count_undone_holes(shared_directories[0]) == 0
 
 
-@requires_invalidation_after_writes
 def test_store_refills_a_locked_record_that_was_punched_during_its_page_read(shared_directories):
     path = shared_directories[0] / "file"
     # Many extents make the page read slower than the punch.

@@ -8,10 +8,12 @@ import mmap
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
 from history_checker import system_calls
+from local_cluster import wait_until
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
 )
@@ -83,6 +85,25 @@ def test_page_write_is_attempted_just_after_another_request_timed_out(start_clus
     assert path.read_bytes() == b"new"
 
 
+def test_mount_can_be_killed_while_a_notification_waits_for_a_page_write(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    local, remote = (mount / "file" for mount in cluster.mounts)
+    threads_path = Path(f"/proc/{cluster.get_pid(0, 'client')}/task")
+
+    def store_and_resize():
+        mapping = mmap.mmap(os.open(local, os.O_RDWR), 0)
+        mapping[:] = b"new"
+        cluster.pause_nodes(PAUSED_NODES)
+        os.truncate(remote, 4)
+        wait_until(lambda: any("folio" in path.read_text()
+                               for path in threads_path.glob("*/wchan")))
+        cluster.kill_mount(0)
+
+    local.write_bytes(b"old")
+    join_processes(start_process(store_and_resize))
+    cluster.resume_nodes(PAUSED_NODES)
+
+
 def test_page_writes_are_not_applied_after_a_truncating_open(shared_directories):
     length = 1 << 20
     for index in range(60):
@@ -102,6 +123,19 @@ def test_page_writes_are_not_applied_after_a_truncating_open(shared_directories)
 def map_file(path):
     with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
         yield descriptor, mapping
+
+
+@contextlib.contextmanager
+def map_with_lost_stores(path):
+    """Yield a mapping whose msync, fsync and close must fail after the block."""
+    descriptor = os.open(path, os.O_RDWR)
+    with mmap.mmap(descriptor, 0) as mapping:
+        yield mapping
+        with expect_errno(errno.EIO):
+            mapping.flush()
+    for call in (os.fsync, os.close):
+        with expect_errno(errno.EIO):
+            call(descriptor)
 
 
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
@@ -142,7 +176,6 @@ def test_record_that_is_stored_under_a_lock_file_is_not_torn(shared_directories)
     with map_file(first_path) as (_, mapping), open_descriptor(second_path, os.O_RDWR) as second, \
             open(first_path.with_name("lock"), "w") as lock:
         mapping[:] = b"a1"
-        # A write during which the page is dirty defers the mount's next updates.
         os.pwrite(second, b"a1", 0)
         mapping.flush()
         assert mapping[:] == b"a1"
@@ -204,7 +237,7 @@ def test_store_fails_after_the_loss_of_a_lock_on_another_file(start_cluster):
     first_mount, second_mount = cluster.mounts
     (first_mount / "data").write_bytes(b"...")
     mount_pid = cluster.get_pid(0, role="client")
-    with map_file(first_mount / "data") as (_, mapping), \
+    with map_with_lost_stores(first_mount / "data") as mapping, \
             open_descriptor(first_mount / "lock", os.O_RDONLY | os.O_CREAT) as first_lock, \
             open_descriptor(second_mount / "lock", os.O_RDONLY) as second_lock:
         fcntl.flock(first_lock, fcntl.LOCK_EX)

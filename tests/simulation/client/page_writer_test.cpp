@@ -8,13 +8,31 @@ namespace {
 
 class PageWriterTest : public ClientFixture {
  protected:
+  PageWriterTest() {
+    constexpr uint64_t kFileSize = 64 << 20;
+    get_value(run(*second, second->set_attributes(file, {.size = kFileSize})));
+    pages.record_contents(0, kFileSize, "");
+  }
+
+  // Writes the first page, and calls `interfere` after `delay`.
+  Result<void> write_page_beside(const std::string& page, Duration delay, auto interfere) {
+    std::optional<Result<void>> result;
+    TaskScope scope(first->get_runtime());
+    scope.spawn(detail::store_result(writer.write_pages({file, pages}, 0, Buffer::copy_from(page)),
+                                     result));
+    simulator.run_for(delay);
+    interfere();
+    QFS_CHECK(simulator.run_until([&] { return result.has_value(); }, 8s));
+    return *result;
+  }
+
   // Starts all requests at once, as the kernel does. Returns the number that failed.
   int write_pages(int request_count, size_t request_bytes) {
     const Buffer data = Buffer::copy_from(std::string(request_bytes, 'p'));
     std::vector<Task<Result<void>>> writes;
     writes.reserve(request_count);
     for (int i = 0; i < request_count; ++i) {
-      writes.push_back(writer.write_pages(file, i * request_bytes, data));
+      writes.push_back(writer.write_pages({file, pages}, i * request_bytes, data));
     }
     return static_cast<int>(
         std::ranges::count(run(*first, run_all(std::move(writes))), false,
@@ -25,6 +43,7 @@ class PageWriterTest : public ClientFixture {
     return get_value(run(*second, second->get_attributes(file))).allocated_bytes;
   }
 
+  SharedPages pages;
   MountOptions options;
   PageWriter writer{*first, options};
 };
@@ -43,16 +62,29 @@ TEST_F(PageWriterTest, RequestsOfOneStripeSucceedOnALinkThatIsTooSlowForAStripe)
 }
 
 TEST_F(PageWriterTest, UnknownOutcomeIsRepeated) {
+  for (int i = 0; i < 2; ++i) ASSERT_EQ(write_pages(1, 4096), 0);
+  const Duration write_duration = elapsed;
+  for (int step = 0; step < 16; ++step) {
+    const std::string text = fmt::format("new{:02}", step);
+    EXPECT_TRUE(is_ok(write_page_beside(text, write_duration * step / 16, [&] {
+      step % 2 == 0 ? block_requests_to_metadata("first") : block_responses_from_metadata("first");
+      simulator.run_for(4s);
+      simulator.unblock_all_links();
+    })));
+    EXPECT_TRUE(read_text(*second).starts_with(text));
+  }
+}
+
+TEST_F(PageWriterTest, ChangeBetweenTheComparisonAndTheCommitIsKept) {
   ASSERT_EQ(write_pages(1, 4096), 0);
-  block_requests_to_metadata("first");
-  std::optional<Result<void>> result;
-  TaskScope scope(first->get_runtime());
-  scope.spawn(detail::store_result(writer.write_pages(file, 0, Buffer::copy_from("new")), result));
-  simulator.run_for(4s);
-  simulator.unblock_all_links();
-  ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 8s));
-  EXPECT_TRUE(is_ok(*result));
-  EXPECT_TRUE(read_text(*second).starts_with("new"));
+  const Result<void> result = write_page_beside("new", 0s, [&] {
+    set_three_storage_nodes_paused(true);
+    simulator.run_for(400ms);
+    get_value(run(*second, second->allocate_range(file, 1, 1, {.clears_range = true})));
+    set_three_storage_nodes_paused(false);
+  });
+  EXPECT_TRUE(is_error(result, ErrorCode::kConflict));
+  EXPECT_TRUE(read_text(*second).starts_with(std::string_view("p\0p", 3)));
 }
 
 TEST_F(PageWriterTest, LongOutageFailsAllQueuedWritesAfterOneRetryTimeout) {

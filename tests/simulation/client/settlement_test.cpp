@@ -68,8 +68,11 @@ TEST_F(SettlementTest, BufferedAppendsApplyOnceThroughLongOutages) {
 
 TEST_F(SettlementTest, PageWriteSurvivesALongOutage) {
   PageWriter writer(*hard, mount_options);
+  SharedPages pages;
+  pages.record_contents(0, 1, "a");
   block_requests_to_metadata("hard");
-  EXPECT_TRUE(is_ok(run_through_outage(writer.write_pages(file, 0, Buffer::copy_from("b")))));
+  EXPECT_TRUE(
+      is_ok(run_through_outage(writer.write_pages({file, pages}, 0, Buffer::copy_from("b")))));
   EXPECT_EQ(read_text(*second), "b");
 }
 

@@ -30,6 +30,28 @@ TEST_F(FileTest, WriteOfSeveralExtentsBeyondTheEndLeavesAHole) {
   EXPECT_EQ(page.attributes().mtime_ns(), time_ns);
 }
 
+TEST_F(FileTest, ConditionalWriteAppliesOnlyOverTheExpectedExtents) {
+  const auto write_conditionally = [&](const std::vector<proto::Extent>& expected_extents) {
+    proto::MutationRequest write = make_write(file, 0, make_extent(20, 900));
+    write.mutable_commit_write()->set_is_conditional(true);
+    write.mutable_commit_write()->mutable_expected_extents()->Add(expected_extents.begin(),
+                                                                  expected_extents.end());
+    return mutate(write);
+  };
+  const proto::Extent first_extent = make_extent(10);
+  get_value(mutate(make_write(file, 0, first_extent)));
+  EXPECT_TRUE(is_error(write_conditionally({first_extent}), ErrorCode::kWouldBlock));
+  get_value(mutate(make_write(file, 15, make_extent(10, 500))));
+  EXPECT_TRUE(is_error(write_conditionally({first_extent}), ErrorCode::kWouldBlock));
+  get_value(mutate(make_truncate(file.inode_id(), 0)));
+  get_value(mutate(make_write(file, 20, make_extent(10, 500))));
+  EXPECT_TRUE(is_error(write_conditionally({first_extent}), ErrorCode::kWouldBlock));
+  get_value(mutate(make_write(file, 0, first_extent)));
+  EXPECT_TRUE(is_error(write_conditionally({}), ErrorCode::kWouldBlock));
+  EXPECT_TRUE(is_error(write_conditionally({make_extent(10, 700)}), ErrorCode::kWouldBlock));
+  EXPECT_TRUE(is_ok(write_conditionally({first_extent})));
+}
+
 TEST_F(FileTest, ExtentKeepsEveryFieldAtItsLimit) {
   proto::Extent extent = make_extent(3, (1 << 30) - (1 << 20), UINT64_MAX, kMaxFileSize - 3);
   extent.set_stripe_length(4 << 20);

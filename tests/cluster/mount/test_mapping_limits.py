@@ -1,0 +1,104 @@
+"""Known issues of shared mappings, where the kernel acts without a request."""
+
+import ctypes
+import mmap
+import os
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from history_checker import system_calls
+from known_issue import KnownIssue, check_known_issue
+from local_cluster import wait_until
+from mount_support import FORK_CONTEXT, join_processes, open_descriptor, pause_mount, start_process
+from mount_variants import repeat_with_scheduling_delays
+from test_mappings_beside_calls import clear_range, map_again
+from test_page_writes import map_file, pytestmark  # noqa: F401
+
+
+def wait_for_request(process):
+    wait_until(lambda: Path(f"/proc/{process.pid}/wchan").read_text().startswith(
+        ("request_wait", "fuse_", "__fuse_")), description="a FUSE request")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_file_mmap drops pinned pages")
+def test_read_from_another_mount_into_a_mapping_is_stored(shared_cluster, shared_directories):
+    source_path, target_path = shared_directories[1] / "source", shared_directories[0] / "target"
+    source_path.write_bytes(b"new")
+    target_path.write_bytes(b"old")
+    with map_file(target_path) as (target, mapping), \
+            open_descriptor(source_path, os.O_RDONLY) as source:
+        with pause_mount(shared_cluster.get_pid(1, "client")):
+            reader = start_process(os.preadv, source, [mapping], 0)
+            wait_for_request(reader)
+            map_again(target)
+        join_processes(reader)
+        mapping.flush()
+    assert target_path.read_bytes() in (b"old", b"new")
+    check_known_issue(target_path.read_bytes() == b"new", "the data of the read is lost")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="fuse_file_fallocate clears pages late")
+def test_store_to_the_hole_of_an_unfinished_punch_is_stored(shared_directories):
+    """Only a store that overlaps the call, in time and in range, may be lost."""
+    path, is_punch_pending = shared_directories[0] / "file", FORK_CONTEXT.RawValue("b")
+
+    def punch_on_demand():
+        if is_punch_pending.value:
+            clear_range(descriptor, 0, 1)
+            is_punch_pending.value = False
+
+    lost_count = 0
+    path.write_bytes(bytes(2))
+    with map_file(path) as (descriptor, mapping), repeat_with_scheduling_delays(punch_on_demand):
+        for _ in range(10):
+            os.pwrite(descriptor, b"..", 0)
+            is_punch_pending.value = True
+            deadline = time.monotonic() + 60
+            while mapping[0] != 0:
+                assert time.monotonic() < deadline
+            mapping[:] = b"xx"
+            overlaps_call = is_punch_pending.value
+            wait_until(lambda: not is_punch_pending.value)
+            mapping.flush()
+            if (stored := os.pread(descriptor, 2, 0)) != b"xx":
+                assert overlaps_call and stored == b"\0x"
+                lost_count += 1
+    check_known_issue(lost_count == 0, f"{lost_count} stores were lost")
+
+
+@pytest.mark.skipif(not system_calls.has_kernel_version(6, 9), reason="Linux 6.9 added the wait")
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_file_cached_io_open deadlocks")
+def test_first_mapping_returns_beside_an_overwrite_from_an_absent_page(
+    shared_cluster, shared_directories
+):
+    path = shared_directories[0] / "file"
+
+    def wait_for_page_lock(thread_id):
+        wait_until(lambda: "folio" in Path(f"/proc/{thread_id}/wchan").read_text())
+
+    def map_during_write():
+        writer = threading.Thread(target=os.pwrite, args=(descriptor, mmap.mmap(-1, 1), 0))
+        writer.start()
+        wait_for_page_lock(writer.native_id)
+        # mmap.mmap() would call fstat, which waits for the paused mount.
+        ctypes.CDLL(None).mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_SHARED,
+                               descriptor, ctypes.c_long(0))
+
+    path.write_bytes(b".")
+    with open_descriptor(path, os.O_RDWR) as descriptor, \
+            mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE) as private_mapping:
+        # This page read holds the page's lock, and so makes both calls start together.
+        with pause_mount(shared_cluster.get_pid(0, "client")):
+            wait_for_request(reader := start_process(private_mapping.read))
+            process = start_process(map_during_write)
+            wait_for_page_lock(process.pid)
+        process.join(2)
+        has_returned = not process.is_alive()
+        process.kill()
+        process.join(10)
+        assert not process.is_alive(), "SIGKILL did not end the deadlock"
+        join_processes(reader)
+    check_known_issue(has_returned, "pwrite and mmap did not return")
