@@ -17,6 +17,7 @@ struct ReachableReplica {
   proto::ReplicaStatus status;
   bool is_slow = false;
 
+  bool is_active_voter() const { return status.role() == "leader" || status.role() == "follower"; }
   // Describes the state that a recovery from this replica would continue.
   const proto::ReplicaStatus& get_recoverable_status() const {
     return status.has_superseded() ? status.superseded() : status;

@@ -205,7 +205,7 @@ class GuardedStore final : public KeyValueStore {
   }
 
   // A start calls none of these.
-  std::unique_ptr<KeyValueReader> create_snapshot() override { return store_->create_snapshot(); }
+  std::unique_ptr<KeyValueSnapshot> create_snapshot() override { return store_->create_snapshot(); }
   void start_compaction() override { store_->start_compaction(); }
   std::vector<std::string> list_files() override { return store_->list_files(); }
   Result<uint64_t> verify_file(const std::string& name) override {

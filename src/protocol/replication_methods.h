@@ -44,6 +44,9 @@ inline constexpr Method<proto::ImportGroupRequest, proto::ImportGroupResponse> k
     303, "import_group", Access::kNode};
 inline constexpr Method<proto::RecoverGroupRequest, proto::Empty> kRecoverGroup{
     304, "recover_group", Access::kNode};
+// Errors: kUnavailable (the group has no leader); kNotPermitted (it has fewer than 3 voters).
+inline constexpr Method<proto::RecopyReplicaRequest, proto::Empty> kRecopyReplica{
+    330, "recopy_replica", Access::kNode};
 
 // Between replicas.
 inline constexpr Method<proto::RaftBatch, proto::Empty> kDeliverRaftBatch{

@@ -87,6 +87,12 @@ void GroupHost::State::register_handlers(RpcServer& rpc_server) {
   rpc_server.register_handler(kImportGroup, [this](auto request, RequestContext) {
     return replicas.import_records(std::move(request));
   });
+  rpc_server.register_handler(
+      kRecopyReplica, [this](auto request, RequestContext context) -> Task<Result<proto::Empty>> {
+        QFS_CO_RETURN_IF_ERROR(
+            co_await replicas.recopy_replica(request.group_id(), context.deadline));
+        co_return proto::Empty();
+      });
   rpc_server.register_handler(kRecoverGroup,
                               [this](auto request, RequestContext) -> Task<Result<proto::Empty>> {
                                 QFS_CO_RETURN_IF_ERROR(co_await replicas.recover_group(request));

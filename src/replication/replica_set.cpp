@@ -8,6 +8,7 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kMapWaitTimeout = 10s;
+constexpr Duration kRecopyPollInterval = 10ms;
 
 // The base is not 0, so that an empty replica always starts from a snapshot.
 proto::RaftState make_initial_state(raft::Membership membership, uint64_t base_index) {
@@ -112,6 +113,24 @@ Task<void> ReplicaSet::supersede_replica(std::shared_ptr<RaftReplica> replica, u
     start_empty_replica(replica->get_group_id(), lineage, std::move(*superseded));
   }
   superseding_group_ids_.erase(replica->get_group_id());
+}
+
+Task<Result<void>> ReplicaSet::recopy_replica(GroupId group_id, Deadline deadline) {
+  QFS_CO_ASSIGN_OR_RETURN(const auto replica, get_replica(group_id));
+  QFS_CO_RETURN_IF_ERROR(co_await replica->wait_for_read_index(deadline));
+  const raft::Membership& membership = replica->get_consensus().get_log().get_membership();
+  if (membership.voter_ids_size() <= raft::get_quorum_size(membership)) {
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "group_id={} has {} voters, and no quorum without this replica", group_id,
+                         membership.voter_ids_size());
+  }
+  if (superseding_group_ids_.insert(group_id).second) {
+    QFS_LOG_WARNING("group_id={}: replacing the replica with a copy of the leader's", group_id);
+    tasks_.spawn(supersede_replica(replica, replica->get_descriptor().lineage()));
+  }
+  while (superseding_group_ids_.contains(group_id) && !storage_.get_failure())
+    co_await environment_.runtime.sleep_for(kRecopyPollInterval);
+  co_return storage_.check_result({});
 }
 
 Task<Result<std::optional<proto::SupersededReplica>>> ReplicaSet::stop_and_save_replica(

@@ -29,11 +29,12 @@ class ReplicaSet {
   // Demotes all present and future replicas.
   void avoid_leadership_until(TimePoint end_time);
 
-  // See GroupHost::bootstrap_group(), kImportGroup and kRecoverGroup.
+  // See GroupHost::bootstrap_group(), kImportGroup, kRecoverGroup and kRecopyReplica.
   Task<Result<void>> bootstrap_group(GroupId group_id, std::vector<NodeId> voter_ids,
                                      std::string initial_command);
   Task<Result<proto::ImportGroupResponse>> import_records(proto::ImportGroupRequest request);
   Task<Result<void>> recover_group(proto::RecoverGroupRequest request);
+  Task<Result<void>> recopy_replica(GroupId group_id, Deadline deadline);
 
  private:
   StoredReplica make_stored_replica(GroupId group_id, uint64_t lineage,

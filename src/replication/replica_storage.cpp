@@ -277,7 +277,7 @@ Task<Result<void>> ReplicaStorage::scrub_journal() {
 Result<void> ReplicaStorage::erase_records(uint64_t data_id) {
   const std::string begin = get_data_prefix(data_id);
   const std::string end = get_prefix_end(begin);
-  const KeyValueUpdate update{KeyValueUpdate::Kind::kEraseRange, begin, end};
+  const KeyValueUpdate update{KeyValueUpdate::Kind::kDiscardRange, begin, end};
   return store_->write({&update, 1});
 }
 

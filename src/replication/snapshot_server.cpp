@@ -1,6 +1,6 @@
 #include "replication/snapshot_server.h"
 
-#include "common/key_encoding.h"
+#include "replication/snapshot_page.h"
 
 namespace quorumfs {
 namespace {
@@ -8,29 +8,12 @@ namespace {
 // A backup reads all groups at once, so there is no limit for the whole node.
 constexpr int kMaxSnapshotCountPerGroup = 64;
 constexpr size_t kPageBytes = 256 << 10;
-constexpr size_t kRecordOverheadBytes = 16;
+constexpr size_t kDigestPageBytes = 4 << 20;
 
-Result<void> fill_page(const KeyValueReader& reader, uint64_t data_id, std::string_view start_key,
-                       size_t page_bytes, proto::ReadSnapshotResponse& page) {
-  const std::string prefix = get_data_prefix(data_id);
-  size_t byte_count = 0;
-  proto::KeyValueRecordList list;
-  const auto add_record = [&](std::string_view key, std::string_view value) {
-    key.remove_prefix(prefix.size());
-    if (byte_count >= page_bytes) {
-      page.set_next_key(std::string(key));
-      return false;
-    }
-    proto::KeyValueRecord& record = *list.add_records();
-    record.set_key(std::string(key));
-    record.set_value(std::string(value));
-    byte_count += key.size() + value.size() + kRecordOverheadBytes;
-    return true;
-  };
-  QFS_RETURN_IF_ERROR(
-      reader.scan(encode_key(prefix, start_key), get_prefix_end(prefix), add_record));
-  page.set_encoded_records(list.SerializeAsString());
-  return {};
+size_t get_page_bytes(const proto::ReadSnapshotRequest& request) {
+  // A backup has paused all partitions until their first pages arrive, so these have one record.
+  if (request.is_linearizable() && request.snapshot_id() == 0) return 1;
+  return request.omits_records() ? kDigestPageBytes : kPageBytes;
 }
 
 }  // namespace
@@ -79,17 +62,15 @@ Task<Result<proto::ReadSnapshotResponse>> SnapshotServer::read_page(
   }
   const std::shared_ptr<Snapshot> snapshot = found->second;
   snapshot->expiry_time = runtime_.get_time() + raft::kMaxCatchUpInterruption;
-  // A backup has paused all partitions until their first pages arrive, so these have one record.
-  const size_t page_bytes =
-      request.is_linearizable() && request.snapshot_id() == 0 ? 1 : kPageBytes;
-  proto::ReadSnapshotResponse page;
+  Result<proto::ReadSnapshotResponse> result = co_await storage_.get_disk().run([&] {
+    return read_snapshot_page(*snapshot->reader, get_data_prefix(snapshot->descriptor.data_id()),
+                              request, get_page_bytes(request));
+  });
+  QFS_CO_RETURN_IF_ERROR(storage_.check_result(result.map([](const auto&) {})));
+  proto::ReadSnapshotResponse page = std::move(*result);
   page.set_snapshot_id(snapshot_id);
   page.set_lineage(snapshot->descriptor.lineage());
   *page.mutable_metadata() = snapshot->descriptor.applied();
-  QFS_CO_RETURN_IF_ERROR(storage_.check_result(co_await storage_.get_disk().run([&] {
-    return fill_page(*snapshot->reader, snapshot->descriptor.data_id(), request.start_key(),
-                     page_bytes, page);
-  })));
   snapshot->is_complete = page.next_key().empty();
   if (snapshot->is_complete && request.snapshot_id() == 0) snapshots_.erase(snapshot_id);
   co_return page;

@@ -13,7 +13,7 @@ class SnapshotServer {
   SnapshotServer(Runtime& runtime, ReplicaStorage& storage)
       : runtime_(runtime), storage_(storage) {}
 
-  // Errors: kNotFound (the snapshot has expired); kOverloaded; kUnavailable; kIoError.
+  // Errors: kNotFound (the snapshot has expired); kOverloaded; kUnavailable; kIoError; kCorruption.
   Task<Result<proto::ReadSnapshotResponse>> read_page(RaftReplica& replica,
                                                       proto::ReadSnapshotRequest request,
                                                       Deadline deadline);
@@ -22,7 +22,7 @@ class SnapshotServer {
 
  private:
   struct Snapshot {
-    std::unique_ptr<KeyValueReader> reader;
+    std::unique_ptr<KeyValueSnapshot> reader;
     proto::ReplicaDescriptor descriptor;
     TimePoint expiry_time;
     // It is kept only in case the last page was lost.

@@ -17,6 +17,47 @@ void apply_batch(const std::vector<SimulatedStoreData::Update>& batch, Entries& 
   }
 }
 
+Result<void> check_key_readable(const KeyPredicate& is_key_unreadable, std::string_view key) {
+  if (!is_key_unreadable || !is_key_unreadable(key)) return {};
+  return make_error(ErrorCode::kCorruption, "injected read failure");
+}
+
+class SimulatedSnapshot final : public KeyValueSnapshot {
+ public:
+  explicit SimulatedSnapshot(const SimulatedStoreData& data)
+      : entries_(data.current), is_key_unreadable_(data.is_key_unreadable) {}
+
+  Result<std::optional<std::string>> get(std::string_view key) const override {
+    QFS_RETURN_IF_ERROR(check_key_readable(is_key_unreadable_, key));
+    const auto found = entries_.find(key);
+    return found == entries_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  Result<void> scan(std::string_view begin, std::string_view end,
+                    const Visitor& visitor) const override {
+    return visit_entries(entries_.lower_bound(begin), entries_.lower_bound(end), visitor);
+  }
+
+  Result<void> scan_descending(std::string_view begin, std::string_view end,
+                               const Visitor& visitor) const override {
+    return visit_entries(std::reverse_iterator(entries_.lower_bound(end)),
+                         std::reverse_iterator(entries_.lower_bound(begin)), visitor);
+  }
+
+ private:
+  template <typename Iterator>
+  Result<void> visit_entries(Iterator entry, Iterator end, const Visitor& visitor) const {
+    for (; entry != end; ++entry) {
+      QFS_RETURN_IF_ERROR(check_key_readable(is_key_unreadable_, entry->first));
+      if (!visitor(entry->first, entry->second)) break;
+    }
+    return {};
+  }
+
+  const Entries entries_;
+  const KeyPredicate is_key_unreadable_;
+};
+
 class SimulatedStore final : public KeyValueStore {
  public:
   SimulatedStore(std::shared_ptr<SimulatedStoreData> data,
@@ -66,10 +107,8 @@ class SimulatedStore final : public KeyValueStore {
     return std::make_unique<SimulatedStore>(data_, nullptr, is_key_uncached_, std::move(runner));
   }
 
-  std::unique_ptr<KeyValueReader> create_snapshot() override {
-    auto copy = std::make_shared<SimulatedStoreData>();
-    copy->current = data_->current;
-    return std::make_unique<SimulatedStore>(std::move(copy), nullptr);
+  std::unique_ptr<KeyValueSnapshot> create_snapshot() override {
+    return std::make_unique<SimulatedSnapshot>(*data_);
   }
 
   Result<void> flush() override {
@@ -93,8 +132,7 @@ class SimulatedStore final : public KeyValueStore {
   }
 
   Result<void> check_readable(std::string_view key) const {
-    if (!data_->is_key_unreadable || !data_->is_key_unreadable(key)) return {};
-    return make_error(ErrorCode::kCorruption, "injected read failure");
+    return check_key_readable(data_->is_key_unreadable, key);
   }
 
   std::shared_ptr<SimulatedStoreData> data_;

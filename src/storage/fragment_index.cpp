@@ -116,12 +116,18 @@ Result<proto::ScrubProgress> FragmentIndex::get_scrub_progress() const {
 
 Result<void> FragmentIndex::visit_fragments(SegmentId first, SegmentId last,
                                             const std::function<bool(FragmentKey)>& visitor) const {
-  return access_store([&](const KeyValueStore& store) {
-    return store.scan(encode_fragment_key({first, 0}), encode_fragment_key({last, kShardCount}),
-                      [&](std::string_view key, std::string_view) {
-                        return visitor({decode_key_integer<SegmentId>(key, 1),
-                                        decode_key_integer<uint8_t>(key, 1 + sizeof(SegmentId))});
-                      });
+  return access_store([&](const KeyValueStore& store) -> Result<void> {
+    Result<std::optional<std::string>> row;
+    QFS_RETURN_IF_ERROR(
+        store.scan(encode_fragment_key({first, 0}), encode_fragment_key({last, kShardCount}),
+                   [&](std::string_view key, std::string_view) {
+                     // Releases up to 0.5 emptied a replacement index with kDiscardRange.
+                     row = store.get(key);
+                     if (!row || !*row) return row.has_value();
+                     return visitor({decode_key_integer<SegmentId>(key, 1),
+                                     decode_key_integer<uint8_t>(key, 1 + sizeof(SegmentId))});
+                   }));
+    return row.map([](const auto&) {});
   });
 }
 

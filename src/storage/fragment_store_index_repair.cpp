@@ -13,8 +13,15 @@ constexpr size_t kCopyBatchSize = 1024;
 Result<std::unique_ptr<KeyValueStore>> open_empty_replacement(Disk& disk) {
   QFS_ASSIGN_OR_RETURN(auto store, disk.open_key_value_store(kReplacementPath));
   // An interrupted repair may have left rows.
-  const KeyValueUpdate erasure{KeyValueUpdate::Kind::kEraseRange, "", "\xff"};
-  QFS_RETURN_IF_ERROR(store->write({&erasure, 1}));
+  std::vector<std::string> keys;
+  QFS_RETURN_IF_ERROR(store->scan("", "\xff", [&](std::string_view key, std::string_view) {
+    keys.emplace_back(key);
+    return true;
+  }));
+  for (const std::string& key : keys) {
+    const KeyValueUpdate erasure{KeyValueUpdate::Kind::kErase, key};
+    QFS_RETURN_IF_ERROR(store->write({&erasure, 1}));
+  }
   return store;
 }
 

@@ -6,11 +6,17 @@
 
 namespace quorumfs {
 
+struct BackupOptions {
+  uint64_t retention_seconds = 0;
+  // Skips BackupRowCounts::check_counts().
+  bool allows_incomplete = false;
+};
+
 // Writes the state that all partitions had at one instant to the new file `path`, and has the
-// cluster keep the data that it refers to for `retention_seconds`. Mutations wait for up to half a
-// second while the snapshots are created. Returns the size of the file.
+// cluster keep the data that it refers to. Mutations wait for up to half a second while the
+// snapshots are created. Returns the size of the file.
 Task<Result<uint64_t>> create_backup(AdminContext& cluster, std::string path,
-                                     uint64_t retention_seconds);
+                                     BackupOptions options);
 
 // Errors: kInvalidArgument (a backup of another cluster); kNotPermitted if the data that it refers
 // to may have been reclaimed, unless `allows_expired`.

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "admin/backup/backup_row_counts.h"
 #include "common/checksum.h"
 #include "common/ids.h"
 #include "common/key_encoding.h"
@@ -134,12 +135,16 @@ Result<void> BackupReader::read_record(google::protobuf::MessageLite& record) {
   return make_error(ErrorCode::kCorruption, "{} fails its checksum at offset {}", path_, offset);
 }
 
-Result<proto::BackupHeader> verify_backup_file(const std::string& path) {
+Result<proto::BackupHeader> verify_backup_file(const std::string& path, bool allows_incomplete) {
   QFS_ASSIGN_OR_RETURN(BackupReader reader, BackupReader::open(path));
+  BackupRowCounts row_counts;
   while (true) {
     QFS_ASSIGN_OR_RETURN(const std::optional<proto::BackupPage> page, reader.read_page());
-    if (!page) return reader.get_header();
+    if (!page) break;
+    row_counts.add_page(*page);
   }
+  if (!allows_incomplete) QFS_RETURN_IF_ERROR(row_counts.check_counts());
+  return reader.get_header();
 }
 
 }  // namespace quorumfs

@@ -63,7 +63,8 @@ class BackupReader {
   uint32_t complete_partition_count_ = 0;
 };
 
-// Reads the whole file, and returns its header if it is intact.
-Result<proto::BackupHeader> verify_backup_file(const std::string& path);
+// Reads the whole file, and returns its header if it is intact. Unless `allows_incomplete`, it must
+// also pass BackupRowCounts::check_counts().
+Result<proto::BackupHeader> verify_backup_file(const std::string& path, bool allows_incomplete);
 
 }  // namespace quorumfs

@@ -1,44 +1,43 @@
 #include "admin/backup/backup.h"
 #include "admin/backup/backup_file.h"
+#include "admin/backup/backup_row_counts.h"
 #include "admin/group_replicas.h"
+#include "admin/replica_snapshot.h"
 #include "cluster/backup_retention.h"
+#include "io/runtime/run_all_to_completion.h"
 #include "maintenance/operations/backup_reference_check.h"
 #include "maintenance/operations/lease_migration_check.h"
 #include "maintenance/partition_calls.h"
 #include "protocol/controller_methods.h"
-#include "protocol/replication_methods.h"
+#include "replication/record_digest.h"
 
 namespace quorumfs {
 namespace {
 
-constexpr Duration kPauseDuration = 500ms;
-constexpr Duration kResumeTimeout = 2s;
 constexpr Duration kLeaderTimeout = 2s;
 constexpr Duration kRetryDelay = 1s;
 
 // One attempt, which fails if a leader changes during the pause or a source loses its replica.
 class BackupCreation {
  public:
-  BackupCreation(AdminContext& cluster, BackupWriter& writer)
-      : cluster_(cluster), writer_(writer), snapshots_(cluster.view.get_map()->partition_count()) {}
+  BackupCreation(AdminContext& cluster, BackupWriter& writer, BackupOptions options)
+      : cluster_(cluster),
+        writer_(writer),
+        options_(options),
+        snapshots_(cluster.view.get_map()->partition_count()) {}
 
   // Returns the size of the file.
-  Task<Result<uint64_t>> run(uint64_t retention_seconds) {
-    const Result<uint64_t> result = co_await write_file(retention_seconds);
+  Task<Result<uint64_t>> run() {
+    const Result<uint64_t> result = co_await write_file(options_.retention_seconds);
     if (!result) {
       // Otherwise both expire.
-      std::ignore = co_await run_step(&BackupCreation::release_snapshot);
+      std::ignore = co_await run_step(&BackupCreation::release_snapshots);
       if (has_retention_) std::ignore = co_await retain_data(0, /*follows_snapshots=*/false);
     }
     co_return result;
   }
 
  private:
-  struct Snapshot {
-    Peer source;
-    proto::ReadSnapshotResponse page;
-  };
-
   Task<Result<uint64_t>> write_file(uint64_t retention_seconds) {
     QFS_CO_ASSIGN_OR_RETURN(const proto::MapVersionResponse retained,
                             co_await retain_data(retention_seconds, /*follows_snapshots=*/false));
@@ -64,7 +63,8 @@ class BackupCreation {
     QFS_CO_RETURN_IF_ERROR(co_await retain_data(retention_seconds, /*follows_snapshots=*/true));
     QFS_CO_RETURN_IF_ERROR(check_no_later_repair(completed_repair_id));
     // A snapshot expires when it is not read, so all are read at the same time.
-    QFS_CO_RETURN_IF_ERROR(co_await run_step(&BackupCreation::copy_snapshot));
+    QFS_CO_RETURN_IF_ERROR(co_await run_step(&BackupCreation::copy_partition));
+    if (!options_.allows_incomplete) QFS_CO_RETURN_IF_ERROR(row_counts_.check_counts());
     QFS_CO_RETURN_IF_ERROR(reference_check_.check_references());
     QFS_CO_ASSIGN_OR_RETURN(const proto::DeletionConstraints constraints,
                             co_await query_partition(cluster_.group_client, kControllerGroupId,
@@ -105,11 +105,18 @@ class BackupCreation {
         return make_error(ErrorCode::kUnavailable, "partition {} has no leader with map version {}",
                           id, min_map_version);
       }
+      std::erase_if(replicas, std::not_fn(&ReachableReplica::is_active_voter));
+      if (replicas.size() == 1 && replicas[0].status.membership().voter_ids_size() > 1)
+        return make_error(ErrorCode::kUnavailable, "no follower of partition {} answers", id);
       std::ranges::shuffle(replicas, cluster_.runtime.get_random_engine());
-      snapshots_[id].source =
-          std::ranges::min(replicas, {}, [&](const ReachableReplica& replica) {
-            return std::pair(replica.is_slow, replica.status.role() != "follower");
-          }).peer;
+      std::ranges::sort(replicas, {}, [&](const ReachableReplica& replica) {
+        return std::pair(replica.is_slow, replica.status.role() != "follower");
+      });
+      snapshots_[id].clear();
+      using enum ReplicaSnapshot::Contents;
+      snapshots_[id].emplace_back(cluster_, replicas[0].peer, id, kRecords);
+      if (replicas.size() > 1)
+        snapshots_[id].emplace_back(cluster_, replicas[1].peer, id, kDigestOnly);
     }
     return {};
   }
@@ -117,43 +124,49 @@ class BackupCreation {
   // If no partition has committed anything between its snapshot and the creation of the last
   // snapshot, all had their states at that instant. The pause only makes that likely.
   Task<Result<void>> create_consistent_snapshots() {
-    pause_deadline_ = cluster_.get_deadline(kPauseDuration);
     Result<void> result = co_await run_step(&BackupCreation::pause_partition);
-    if (result) result = co_await run_step(&BackupCreation::create_snapshot);
+    if (result) result = co_await run_step(&BackupCreation::create_snapshots);
     const Result<void> resumed = co_await run_step(&BackupCreation::resume_partition);
     co_return result ? resumed : result;
   }
 
-  Task<Result<void>> pause_partition(PartitionId id) {
-    proto::PauseProposalsRequest request;
-    request.set_duration_ms(kPauseDuration / 1ms);
-    QFS_CO_RETURN_IF_ERROR(co_await cluster_.group_client.call(
-        id, kPauseProposals, request, pause_deadline_, {.is_long_running = true}));
-    co_return {};
-  }
+  Task<Result<void>> pause_partition(PartitionId id) { return pause_group(cluster_, id); }
 
-  Task<Result<void>> create_snapshot(PartitionId id) {
-    proto::ReadSnapshotRequest request;
-    request.set_group_id(id);
-    request.set_is_linearizable(true);
-    QFS_CO_ASSIGN_OR_RETURN(snapshots_[id].page, co_await cluster_.rpc_client.call(
-                                                     snapshots_[id].source, kReadSnapshot, request,
-                                                     pause_deadline_ + kResumeTimeout));
-    co_return {};
+  Task<Result<void>> create_snapshots(PartitionId id) {
+    return run_for_snapshots(snapshots_[id], &ReplicaSnapshot::read_next_page);
   }
 
   Task<Result<void>> resume_partition(PartitionId id) {
-    QFS_CO_ASSIGN_OR_RETURN(const proto::PauseProposalsResponse response,
-                            co_await cluster_.group_client.call(
-                                id, kPauseProposals, {}, cluster_.get_deadline(kResumeTimeout),
-                                {.is_long_running = true}));
-    if (response.last_index() == snapshots_[id].page.metadata().last_index()) co_return {};
-    co_return make_error(ErrorCode::kConflict, "partition {} changed during the pause", id);
+    QFS_CO_ASSIGN_OR_RETURN(const uint64_t last_index, co_await resume_group(cluster_, id));
+    for (const ReplicaSnapshot& snapshot : snapshots_[id]) {
+      if (snapshot.get_last_index() != last_index)
+        co_return make_error(ErrorCode::kConflict, "partition {} changed during the pause", id);
+    }
+    co_return {};
   }
 
-  Task<Result<void>> copy_snapshot(PartitionId id) {
-    auto& [source, response] = snapshots_[id];
+  Task<Result<void>> copy_partition(PartitionId id) {
+    ReplicaSnapshot& source = snapshots_[id].front();
+    ReplicaSnapshot& digest_source = snapshots_[id].back();
+    proto::RecordDigest written_digest;
+    std::vector<Task<Result<void>>> reads;
+    reads.push_back(write_pages(id, source, written_digest));
+    if (&digest_source != &source) reads.push_back(digest_source.read_remaining_pages());
+    QFS_CO_RETURN_IF_ERROR(co_await run_all_to_completion(std::move(reads)));
+    if (is_same_digest(written_digest, digest_source.get_digest())) co_return {};
+    co_return make_error(ErrorCode::kCorruption,
+                         "the replicas of partition {} differ: {} has {} records, and {} has {}; "
+                         "run `quorumfs admin verify-replicas`",
+                         id, get_node_name(cluster_.view, source.get_node_id()),
+                         written_digest.record_count(),
+                         get_node_name(cluster_.view, digest_source.get_node_id()),
+                         digest_source.get_digest().record_count());
+  }
+
+  Task<Result<void>> write_pages(PartitionId id, ReplicaSnapshot& source,
+                                 proto::RecordDigest& written_digest) {
     for (uint64_t page_index = 0;; ++page_index) {
+      const proto::ReadSnapshotResponse& response = source.get_page();
       proto::BackupPage page;
       page.set_partition_id(id);
       page.set_page_index(page_index);
@@ -167,34 +180,26 @@ class BackupCreation {
       page.set_is_last(response.next_key().empty());
       page.set_last_index(response.metadata().last_index());
       QFS_CO_RETURN_IF_ERROR(writer_.write_record(page));
+      row_counts_.add_page(page);
+      for (const proto::KeyValueRecord& record : page.records())
+        add_record_to_digest(record.key(), record.value(), written_digest);
       if (page.is_last()) co_return {};
-
-      proto::ReadSnapshotRequest request;
-      request.set_group_id(id);
-      request.set_snapshot_id(response.snapshot_id());
-      request.set_start_key(response.next_key());
-      QFS_CO_ASSIGN_OR_RETURN(response,
-                              co_await cluster_.rpc_client.call(
-                                  source, kReadSnapshot, request,
-                                  cluster_.get_deadline(kRecoveryRequestTimeout), Lane::kBulk));
+      QFS_CO_RETURN_IF_ERROR(co_await source.read_next_page());
     }
   }
 
-  Task<Result<void>> release_snapshot(PartitionId id) {
-    const auto& [source, page] = snapshots_[id];
-    if (page.next_key().empty()) co_return {};
-    proto::ReleaseSnapshotRequest request;
-    request.set_snapshot_id(page.snapshot_id());
-    QFS_CO_RETURN_IF_ERROR(co_await cluster_.rpc_client.call(
-        source, kReleaseSnapshot, request, cluster_.get_deadline(kResumeTimeout)));
-    co_return {};
+  Task<Result<void>> release_snapshots(PartitionId id) {
+    return run_for_snapshots(snapshots_[id], &ReplicaSnapshot::release_snapshot);
   }
 
   AdminContext& cluster_;
   BackupWriter& writer_;
-  std::vector<Snapshot> snapshots_;
+  const BackupOptions options_;
+  // Per partition: the source of the records, and then that of the digest, unless it has only
+  // one voter.
+  std::vector<std::vector<ReplicaSnapshot>> snapshots_;
   BackupReferenceCheck reference_check_;
-  Deadline pause_deadline_;
+  BackupRowCounts row_counts_;
   const uint64_t backup_id_ = cluster_.runtime.get_random() | 1;
   bool has_retention_ = false;
 };
@@ -202,11 +207,10 @@ class BackupCreation {
 }  // namespace
 
 Task<Result<uint64_t>> create_backup(AdminContext& cluster, std::string path,
-                                     uint64_t retention_seconds) {
+                                     BackupOptions options) {
   for (int attempt = 1;; ++attempt) {
     QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<BackupWriter> writer, BackupWriter::create(path));
-    const Result<uint64_t> result =
-        co_await BackupCreation(cluster, *writer).run(retention_seconds);
+    const Result<uint64_t> result = co_await BackupCreation(cluster, *writer, options).run();
     if (result || writer->has_failed() || has_error(result, ErrorCode::kInvalidArgument))
       co_return result;
     if (attempt == kMaxRecoveryAttemptCount) {

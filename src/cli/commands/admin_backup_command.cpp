@@ -17,6 +17,9 @@ class AdminBackupCommand final : public ClusterCommand {
                        "How long the cluster keeps the file data that the backup refers to")
             ->check(CLI::Range(0.001, kMaxRetentionSeconds / kSecondsPerHour))
             ->capture_default_str();
+    app.add_flag("--allow-incomplete", allows_incomplete_,
+                 "Accept a partition whose replicas all lack records")
+        ->needs(file);
     app.add_flag("--release", is_releasing_,
                  "Take no backup, and stop keeping data for earlier ones")
         ->excludes(file, retention);
@@ -31,9 +34,10 @@ class AdminBackupCommand final : public ClusterCommand {
       co_return {};
     }
     if (path_.empty()) co_return make_error(ErrorCode::kInvalidArgument, "give FILE or --release");
-    const auto retention_seconds = static_cast<uint64_t>(retention_hours_ * kSecondsPerHour);
+    const BackupOptions options{static_cast<uint64_t>(retention_hours_ * kSecondsPerHour),
+                                allows_incomplete_};
     QFS_CO_ASSIGN_OR_RETURN(const uint64_t byte_count,
-                            co_await create_backup(cluster, path_, retention_seconds));
+                            co_await create_backup(cluster, path_, options));
     fmt::print("Wrote {} to {}. It can be restored for {} hours.\n", format_byte_count(byte_count),
                path_, retention_hours_);
     co_return {};
@@ -41,6 +45,7 @@ class AdminBackupCommand final : public ClusterCommand {
 
   std::string path_;
   double retention_hours_ = 24;
+  bool allows_incomplete_ = false;
   bool is_releasing_ = false;
 };
 

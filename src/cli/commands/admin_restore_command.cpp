@@ -16,12 +16,14 @@ class AdminRestoreCommand final : public ClusterCommand {
     app.add_flag("--yes", is_confirmed_, "Restore. Without it, the file is only verified");
     app.add_flag("--allow-expired", allows_expired_,
                  "Accept a backup whose file data may have been reclaimed");
+    app.add_flag("--allow-incomplete", allows_incomplete_, "Accept a backup that lacks records");
   }
 
   Access get_required_access() const override { return Access::kNode; }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
-    QFS_CO_ASSIGN_OR_RETURN(const proto::BackupHeader header, verify_backup_file(path_));
+    QFS_CO_ASSIGN_OR_RETURN(const proto::BackupHeader header,
+                            verify_backup_file(path_, allows_incomplete_));
     const std::time_t creation_time = header.creation_time_ns() / kNanosecondsPerSecond;
     const std::string time_text = fmt::format("{:%F %T} UTC", fmt::gmtime(creation_time));
     QFS_CO_RETURN_IF_ERROR(
@@ -49,6 +51,7 @@ class AdminRestoreCommand final : public ClusterCommand {
   std::string path_;
   bool is_confirmed_ = false;
   bool allows_expired_ = false;
+  bool allows_incomplete_ = false;
 };
 
 const CommandRegistration<AdminRestoreCommand> kRegistration{

@@ -17,6 +17,7 @@ class AdminRestorePathCommand final : public FileCommand {
     options_.add_progress_options(app);
     app.add_flag("--allow-expired", allows_expired_,
                  "Accept a backup whose file data may have been reclaimed");
+    app.add_flag("--allow-incomplete", allows_incomplete_, "Accept a backup that lacks records");
   }
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
@@ -34,6 +35,7 @@ class AdminRestorePathCommand final : public FileCommand {
     QFS_CO_ASSIGN_OR_RETURN(const auto backup, co_await pool.run_call(open_backup));
     QFS_CO_RETURN_IF_ERROR(check_backup_usable(loop, client.get_cluster_view(),
                                                backup->get_header(), allows_expired_));
+    if (!allows_incomplete_) QFS_CO_RETURN_IF_ERROR(backup->get_row_counts().check_counts());
     BackupSource source(*backup, client);
     QFS_CO_ASSIGN_OR_RETURN(const SourceEntry root, source.find_entry(source_path_));
 
@@ -66,6 +68,7 @@ class AdminRestorePathCommand final : public FileCommand {
   std::string destination_path_;
   TreeOptions options_;
   bool allows_expired_ = false;
+  bool allows_incomplete_ = false;
 };
 
 const CommandRegistration<AdminRestorePathCommand> kRegistration{

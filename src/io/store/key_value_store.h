@@ -14,6 +14,7 @@
 
 namespace quorumfs {
 
+// A read that meets a damaged or unreadable block fails. It never omits a key.
 class KeyValueReader {
  public:
   // Returns false to stop the scan. The views are valid during the call only.
@@ -36,12 +37,22 @@ class KeyValueReader {
   }
 };
 
+// A view that later writes do not change.
+class KeyValueSnapshot : public KeyValueReader {
+ public:
+  // Visits the keys in [begin, end) in descending order.
+  virtual Result<void> scan_descending(std::string_view begin, std::string_view end,
+                                       const Visitor& visitor) const = 0;
+};
+
 struct KeyValueUpdate {
-  enum class Kind { kPut, kErase, kEraseRange };
+  // kDiscardRange is for a range that is never used again. get() no longer finds its keys, but
+  // scans may visit them until a compaction has freed their space.
+  enum class Kind { kPut, kErase, kDiscardRange };
 
   Kind kind = Kind::kPut;
   std::string_view key;
-  // The value for kPut, and the exclusive end key for kEraseRange.
+  // The value for kPut, and the exclusive end key for kDiscardRange.
   std::string_view value;
 };
 
@@ -59,8 +70,8 @@ class KeyValueStore : public KeyValueReader {
   virtual std::unique_ptr<KeyValueReader> create_reader(DiskReadRunner runner) = 0;
   // Applies `updates` in order, atomically.
   virtual Result<void> write(std::span<const KeyValueUpdate> updates) = 0;
-  // Returns a view that later writes do not change. It must not outlive the store.
-  virtual std::unique_ptr<KeyValueReader> create_snapshot() = 0;
+  // The result must not outlive the store.
+  virtual std::unique_ptr<KeyValueSnapshot> create_snapshot() = 0;
   // Makes all earlier writes durable. Blocks; call it inside Disk::run().
   virtual Result<void> flush() = 0;
   // Starts to free the space of deleted keys in the background. It does nothing while such a

@@ -106,7 +106,7 @@ class BlockCacheSizer final : public rocksdb::EventListener {
 };
 
 // Reads `snapshot`, or the current contents if it is null.
-class RocksDbReader final : public KeyValueReader {
+class RocksDbReader final : public KeyValueSnapshot {
  public:
   // Both functions may be null. `skip_observer` is called after kMaxSkippedKeyCount deleted keys.
   RocksDbReader(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
@@ -138,9 +138,7 @@ class RocksDbReader final : public KeyValueReader {
                                   const Visitor& visitor,
                                   const GapHandler& gap_handler) const override {
     const rocksdb::Slice upper_bound(end);
-    rocksdb::ReadOptions options;
-    options.snapshot = snapshot_;
-    options.iterate_upper_bound = &upper_bound;
+    rocksdb::ReadOptions options = make_scan_options(upper_bound);
     if (gap_handler) options.max_skippable_internal_keys = kMaxSkippedKeyCount;
     std::unique_ptr<rocksdb::Iterator> iterator;
     std::string resume_key(begin);
@@ -168,7 +166,30 @@ class RocksDbReader final : public KeyValueReader {
     }
   }
 
+  Result<void> scan_descending(std::string_view begin, std::string_view end,
+                               const Visitor& visitor) const override {
+    const rocksdb::Slice lower_bound(begin);
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options = make_scan_options(upper_bound);
+    options.iterate_lower_bound = &lower_bound;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
+    for (iterator->SeekForPrev(upper_bound); iterator->Valid(); iterator->Prev()) {
+      if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
+    }
+    return convert_status(iterator->status(), database_.GetName());
+  }
+
  private:
+  rocksdb::ReadOptions make_scan_options(const rocksdb::Slice& upper_bound) const {
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot_;
+    options.iterate_upper_bound = &upper_bound;
+    // Before RocksDB 8.7, the code that applies range deletions drops read errors, even in a store
+    // without such deletions (MergingIterator::SkipNextDeleted() and SeekImpl()).
+    options.ignore_range_deletions = true;
+    return options;
+  }
+
   // Runs `step`. If that needs the disk, the runner runs `replacement` instead.
   void run_step(absl::FunctionRef<void()> step, absl::FunctionRef<void()> replacement) const {
     if (!runner_) return step();
@@ -219,7 +240,7 @@ class RocksDbStore final : public KeyValueStore {
     return convert_status(database_->Write(options, &batch), database_->GetName());
   }
 
-  std::unique_ptr<KeyValueReader> create_snapshot() override {
+  std::unique_ptr<KeyValueSnapshot> create_snapshot() override {
     return std::make_unique<RocksDbReader>(*database_, database_->GetSnapshot(), nullptr, nullptr);
   }
 

@@ -3,6 +3,7 @@
 
 namespace quorumfs::keys {
 
-inline constexpr char kSegmentTag = 's';  // segment id -> SegmentRecord
+inline constexpr char kSegmentTag = 's';        // segment id -> SegmentRecord
+inline constexpr char kSegmentHeaderTag = 'h';  // -> SegmentTableHeader
 
 }  // namespace quorumfs::keys

@@ -11,7 +11,7 @@ namespace {
 
 // Keys are a tag and big-endian integers.
 using keys::kSegmentTag;
-constexpr char kHeaderTag = 'h';     // -> SegmentTableHeader
+constexpr char kHeaderTag = keys::kSegmentHeaderTag;
 constexpr char kNodeTag = 'n';       // node id -> StorageNodeRecord
 constexpr char kFragmentTag = 'f';   // node id, segment id -> empty
 constexpr char kPendingTag = 'p';    // segment id -> empty

@@ -1,0 +1,178 @@
+#include "admin/replica_verification.h"
+
+#include "admin/group_replicas.h"
+#include "admin/replica_snapshot.h"
+#include "io/runtime/concurrent_loop.h"
+#include "protocol/replication_methods.h"
+#include "replication/record_digest.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kConcurrentGroupCount = 8;
+constexpr Duration kRetryDelay = 1s;
+// A copy comes from the leader, which may be another replica that differs.
+constexpr int kMaxReplacementCount = 2 * kVoterCount;
+
+// Compares the records that the replicas of one group have at one log index.
+class GroupVerification {
+ public:
+  GroupVerification(AdminContext& cluster, GroupId group_id)
+      : cluster_(cluster),
+        group_id_(group_id),
+        group_name_(group_id == kControllerGroupId ? "controller"
+                                                   : fmt::format("partition {}", group_id)) {}
+
+  // Prints the outcome. Returns true if all replicas are equal in the end.
+  Task<bool> verify_group(bool replaces_replicas) {
+    const Result<void> result = co_await compare_and_replace(replaces_replicas);
+    if (result) {
+      cluster_.report_progress("{}: {} replicas have the same {} records", group_name_,
+                               snapshots_.size(), snapshots_.front().get_digest().record_count());
+    } else {
+      cluster_.report_progress("{}: {}", group_name_, result.error().message);
+    }
+    co_return result.has_value();
+  }
+
+ private:
+  Task<Result<void>> compare_and_replace(bool replaces_replicas) {
+    for (int replacement_count = 0;; ++replacement_count) {
+      QFS_CO_RETURN_IF_ERROR(co_await read_digests_with_retries());
+      QFS_CO_ASSIGN_OR_RETURN(const std::vector<NodeId> differing_ids, report_differences());
+      QFS_CO_RETURN_IF_ERROR(check_all_members_compared());
+      if (differing_ids.empty()) co_return {};
+      if (!replaces_replicas || replacement_count == kMaxReplacementCount) {
+        co_return make_error(ErrorCode::kCorruption,
+                             "{} of {} replicas differ; --replace copies them again",
+                             differing_ids.size(), snapshots_.size());
+      }
+      QFS_CO_RETURN_IF_ERROR(co_await replace_replica(differing_ids.front()));
+    }
+  }
+
+  Task<Result<void>> read_digests_with_retries() {
+    for (int attempt = 1;; ++attempt) {
+      const Result<void> result = co_await read_digests();
+      std::ignore = co_await run_for_snapshots(snapshots_, &ReplicaSnapshot::release_snapshot);
+      if (result || attempt == kMaxRecoveryAttemptCount) co_return result;
+      co_await cluster_.runtime.sleep_for(kRetryDelay);
+    }
+  }
+
+  Task<std::vector<ReachableReplica>> query_replicas() {
+    const NodeObservations observations = co_await survey_nodes(cluster_);
+    co_return list_reachable_replicas(cluster_.view, group_id_, observations);
+  }
+
+  // The leader's snapshot is the first, so that it is replaced before others are copied from it.
+  Task<Result<void>> read_digests() {
+    std::vector<ReachableReplica> replicas = co_await query_replicas();
+    std::ranges::partition(replicas,
+                           [](const auto& replica) { return replica.status.role() == "leader"; });
+    snapshots_.clear();
+    for (const ReachableReplica& replica : replicas) {
+      if (!replica.is_active_voter()) continue;
+      snapshots_.emplace_back(cluster_, replica.peer, group_id_,
+                              ReplicaSnapshot::Contents::kDigestOnly);
+    }
+    if (snapshots_.empty()) co_return make_error(ErrorCode::kUnavailable, "no voter answers");
+    QFS_CO_RETURN_IF_ERROR(co_await pause_group(cluster_, group_id_));
+    const Result<void> created =
+        co_await run_for_snapshots(snapshots_, &ReplicaSnapshot::read_next_page);
+    std::ignore = co_await resume_group(cluster_, group_id_);
+    QFS_CO_RETURN_IF_ERROR(Result<void>(created));
+    const auto [earliest, latest] =
+        std::ranges::minmax_element(snapshots_, {}, &ReplicaSnapshot::get_last_index);
+    if (earliest->get_last_index() != latest->get_last_index()) {
+      co_return make_error(ErrorCode::kConflict, "{} created no snapshot within {} ms",
+                           get_node_name(cluster_.view, latest->get_node_id()),
+                           kGroupPauseDuration / 1ms);
+    }
+    co_return co_await run_for_snapshots(snapshots_, &ReplicaSnapshot::read_remaining_pages);
+  }
+
+  // Prints and returns the nodes whose digest is not the most frequent one.
+  // Errors: kCorruption if one of them may have the correct records.
+  Result<std::vector<NodeId>> report_differences() const {
+    const auto count_equal_snapshots = [&](const ReplicaSnapshot& snapshot) {
+      return std::ranges::count_if(snapshots_, [&](const ReplicaSnapshot& other) {
+        return is_same_digest(snapshot.get_digest(), other.get_digest());
+      });
+    };
+    const proto::RecordDigest& expected =
+        std::ranges::max_element(snapshots_, {}, count_equal_snapshots)->get_digest();
+    std::vector<NodeId> differing_ids;
+    bool has_additional_records = false;
+    for (const ReplicaSnapshot& snapshot : snapshots_) {
+      const proto::RecordDigest& actual = snapshot.get_digest();
+      if (is_same_digest(actual, expected)) continue;
+      differing_ids.push_back(snapshot.get_node_id());
+      has_additional_records |= actual.record_count() > expected.record_count();
+      cluster_.report_progress(
+          "{}: {} differs: {} records with digest {:016x}, expected {} with {:016x}", group_name_,
+          get_node_name(cluster_.view, snapshot.get_node_id()), actual.record_count(),
+          actual.checksum_sum(), expected.record_count(), expected.checksum_sum());
+    }
+    if (!has_additional_records && 2 * differing_ids.size() < snapshots_.size())
+      return differing_ids;
+    return make_error(ErrorCode::kCorruption, "{}, so none is replaced; see docs/operations.md",
+                      has_additional_records
+                          ? "a replica that differs has more records than the others"
+                          : "no majority of the replicas is equal");
+  }
+
+  Result<void> check_all_members_compared() const {
+    for (const NodeId node_id : cluster_.view.find_group(group_id_)->member_ids()) {
+      if (std::ranges::count(snapshots_, node_id, &ReplicaSnapshot::get_node_id) > 0) continue;
+      return make_error(ErrorCode::kUnavailable,
+                        "{} was not compared, because it is down or catching up",
+                        get_node_name(cluster_.view, node_id));
+    }
+    return {};
+  }
+
+  Task<Result<void>> replace_replica(NodeId node_id) {
+    const std::string node_name = get_node_name(cluster_.view, node_id);
+    const std::optional<Peer> peer = cluster_.view.find_peer(node_id);
+    if (!peer) co_return make_error(ErrorCode::kNotFound, "{} was removed", node_name);
+    proto::RecopyReplicaRequest request;
+    request.set_group_id(group_id_);
+    QFS_CO_RETURN_IF_ERROR(co_await cluster_.rpc_client.call(
+        *peer, kRecopyReplica, request, cluster_.get_deadline(kRecoveryRequestTimeout)));
+    cluster_.report_progress("{}: copying the replica of {} again", group_name_, node_name);
+    while (true) {
+      co_await cluster_.runtime.sleep_for(kRetryDelay);
+      std::vector<ReachableReplica> replicas = co_await query_replicas();
+      std::erase_if(replicas, [&](const auto& replica) { return replica.peer.node_id != node_id; });
+      if (replicas.empty())
+        co_return make_error(ErrorCode::kUnavailable, "{} stopped answering during the copy",
+                             node_name);
+      if (replicas.front().is_active_voter()) co_return {};
+    }
+  }
+
+  AdminContext& cluster_;
+  const GroupId group_id_;
+  const std::string group_name_;
+  std::vector<ReplicaSnapshot> snapshots_;
+};
+
+}  // namespace
+
+Task<Result<void>> verify_replicas(AdminContext& cluster, bool replaces_replicas) {
+  const std::shared_ptr<const proto::ClusterMap> map = cluster.view.get_map();
+  int failed_count = 0;
+  const auto verify_group = [&](size_t index) -> Task<void> {
+    GroupVerification verification(cluster, map->groups(static_cast<int>(index)).group_id());
+    const bool is_verified = co_await verification.verify_group(replaces_replicas);
+    if (!is_verified) ++failed_count;
+  };
+  co_await run_with_concurrency(map->groups_size(), kConcurrentGroupCount, verify_group);
+  if (failed_count == 0) co_return {};
+  co_return make_error(ErrorCode::kConflict,
+                       "{} of {} groups have replicas that differ or were not compared",
+                       failed_count, map->groups_size());
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "admin/admin_context.h"
+
+namespace quorumfs {
+
+// Compares the records of the replicas of every group, and prints each outcome. With
+// `replaces_replicas`, a replica that differs from the majority copies the leader's records.
+// Errors: kConflict unless all members of all groups are equal in the end.
+Task<Result<void>> verify_replicas(AdminContext& cluster, bool replaces_replicas);
+
+}  // namespace quorumfs

@@ -1,0 +1,27 @@
+#include "admin/replica_verification.h"
+#include "cli/cluster_command.h"
+
+namespace quorumfs {
+namespace {
+
+class AdminVerifyReplicasCommand final : public ClusterCommand {
+  void add_command_options(CLI::App& app) override {
+    app.add_flag("--replace", replaces_replicas_,
+                 "Copy each replica that differs from the majority again, one at a time per group");
+  }
+
+  Access get_required_access() const override { return Access::kNode; }
+
+  Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
+    cluster.progress_handler = [](std::string_view line) { fmt::print("{}\n", line); };
+    return verify_replicas(cluster, replaces_replicas_);
+  }
+
+  bool replaces_replicas_ = false;
+};
+
+const CommandRegistration<AdminVerifyReplicasCommand> kRegistration{
+    "admin verify-replicas", "Compare the replicas of all metadata, and replace those that differ"};
+
+}  // namespace
+}  // namespace quorumfs
