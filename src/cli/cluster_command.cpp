@@ -30,7 +30,7 @@ Result<void> connect_and_run(const std::string& config_path, Access access, bool
     QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
     if (key.access != Access::kNode) {
       return make_error(
-          ErrorCode::kPermissionDenied,
+          ErrorCode::kUnauthenticated,
           "{} is a client key; this command needs the node key as admin_key_file in {}",
           config.key_file, config_path);
     }
@@ -38,7 +38,8 @@ Result<void> connect_and_run(const std::string& config_path, Access access, bool
   EventLoop loop;
   QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
                        create_configured_network(loop, config));
-  RpcClient rpc_client(loop, *network);
+  RpcClient rpc_client(loop, *network,
+                       make_client_hello(config.options.name, config.options.max_feature_version));
   ClusterView view;
   MapSubscriber subscriber(rpc_client, view, config.seeds);
   GroupClient group_client(rpc_client, view);

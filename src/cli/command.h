@@ -24,7 +24,7 @@ class Command {
 };
 
 struct CommandDefinition {
-  // One word, or two for a nested command: "cluster up".
+  // One word, or several for a nested command: "cluster up".
   std::string name;
   std::string description;
   std::function<std::unique_ptr<Command>()> create;

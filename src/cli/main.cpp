@@ -10,6 +10,7 @@
 #include "cli/verbatim_arguments.h"
 #include "common/log.h"
 #include "io/process/descriptor_table.h"
+#include "rpc/program_version.h"
 
 namespace quorumfs {
 namespace {
@@ -50,36 +51,34 @@ void exit_on_uncaught_system_errors() {
   });
 }
 
-// Returns the parser of `definition`. A nested command's parent lists its children as description.
-CLI::App& add_subcommand(CLI::App& app, std::map<std::string, CLI::App*>& parents,
-                         const CommandDefinition& definition) {
-  const size_t separator = definition.name.find(' ');
-  if (separator == std::string::npos) {
-    return *(parents[definition.name] =
-                 app.add_subcommand(definition.name, definition.description));
-  }
-  const std::string parent_name = definition.name.substr(0, separator);
-  const std::string child_name = definition.name.substr(separator + 1);
-  CLI::App*& parent = parents[parent_name];
-  if (parent == nullptr) {
-    parent = app.add_subcommand(parent_name, "Subcommands: " + child_name)->require_subcommand(1);
-  } else {
+// Adds the parser of the command `name` to `parsers`, after those of its missing parents. A parent
+// lists its children as its description.
+CLI::App& add_subcommand(CLI::App& app, std::map<std::string, CLI::App*>& parsers,
+                         const std::string& name, const std::string& description) {
+  const size_t separator = name.rfind(' ');
+  if (separator == std::string::npos)
+    return *(parsers[name] = app.add_subcommand(name, description));
+  const std::string parent_name = name.substr(0, separator);
+  const std::string child_name = name.substr(separator + 1);
+  if (CLI::App* parent = parsers[parent_name]) {
     parent->description(parent->get_description() + ", " + child_name);
+  } else {
+    add_subcommand(app, parsers, parent_name, "Subcommands: " + child_name).require_subcommand(1);
   }
-  return *parent->add_subcommand(child_name, definition.description);
+  return *(parsers[name] = parsers[parent_name]->add_subcommand(child_name, description));
 }
 
 int run_program(int argument_count, char** arguments) {
   CLI::App app("quorumfs: an erasure-coded shared file system", "quorumfs");
-  app.set_version_flag("--version", "quorumfs " QUORUMFS_VERSION);
+  app.set_version_flag("--version", fmt::format("quorumfs {}", get_release()));
   app.require_subcommand(1);
 
   std::vector<CommandDefinition>& definitions = get_command_definitions();
   std::ranges::sort(definitions, {}, &CommandDefinition::name);
-  std::map<std::string, CLI::App*> parents;
+  std::map<std::string, CLI::App*> parsers;
   std::vector<std::pair<CLI::App*, std::unique_ptr<Command>>> commands;
   for (const CommandDefinition& definition : definitions) {
-    CLI::App& parser = add_subcommand(app, parents, definition);
+    CLI::App& parser = add_subcommand(app, parsers, definition.name, definition.description);
     commands.emplace_back(&parser, definition.create()).second->add_options(parser);
   }
   try {

@@ -7,6 +7,7 @@
 #include "admin/recovery/recovery_survey.h"
 #include "cli/group_diagnosis.h"
 #include "cli/identity_problems.h"
+#include "cli/version_report.h"
 #include "cluster/capacity.h"
 #include "cluster/map_records.h"
 #include "cluster/namespace_repair_state.h"
@@ -24,14 +25,6 @@ constexpr uint64_t kLowSpacePercent = 15;
 
 Json to_milliseconds(Duration latency) {
   return latency == Duration::max() ? Json() : Json(std::round(to_seconds(latency) * 1e5) / 100);
-}
-
-// Orders "node.2" before "node.10".
-bool is_name_less(const proto::NodeRecord& left, const proto::NodeRecord& right) {
-  const auto get_sort_key = [](std::string_view name) {
-    return std::tuple(name.substr(0, name.find_first_of("0123456789")), name.size(), name);
-  };
-  return get_sort_key(left.name()) < get_sort_key(right.name());
 }
 
 Json describe_disks(const proto::NodeStatus& status) {
@@ -64,6 +57,7 @@ Json describe_node(const proto::NodeRecord& node, const NodeObservation& observa
           {"address", node.address()},
           {"rack", node.rack()},
           {"roles", roles},
+          {"version", describe_program_version(node.program_version())},
           {"state", get_node_state_name(node.state())},
           {"is_responding", observation.status.has_value()},
           {"is_slow", observation.is_slow},
@@ -84,10 +78,8 @@ Json describe_node(const proto::NodeRecord& node, const NodeObservation& observa
 }
 
 Json describe_nodes(const proto::ClusterMap& map, NodeObservations& observations) {
-  std::vector<proto::NodeRecord> records(map.nodes().begin(), map.nodes().end());
-  std::ranges::sort(records, is_name_less);
   Json nodes = Json::array();
-  for (const proto::NodeRecord& node : records) {
+  for (const proto::NodeRecord& node : sort_nodes_by_name(map)) {
     nodes.push_back(describe_node(node, observations[node.node_id()]));
   }
   return nodes;
@@ -303,6 +295,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
   Json report = {
       {"cluster_id", format_id(map->cluster_id())},
       {"map_version", map->version()},
+      {"cluster_version", get_cluster_version(*map)},
       {"epoch", map->epoch()},
       {"are_partitions_suspended", map->are_partitions_suspended()},
       {"backup_retention_seconds", map->backup_retention().duration_seconds()},

@@ -25,7 +25,7 @@ Client::Components::Components(Runtime& runtime, Network& network,
                                const ClientOptions& client_options)
     : runtime(runtime),
       options(scale_congestion_latency(client_options)),
-      rpc_client(runtime, network),
+      rpc_client(runtime, network, make_client_hello(options.name, options.max_feature_version)),
       map_subscriber(rpc_client, cluster_view, std::move(seed_addresses)),
       group_client(rpc_client, cluster_view, options.group_client),
       segment_directory(runtime, group_client, cluster_view),

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "client/data/data_path_options.h"
+#include "common/feature_version.h"
 #include "common/time.h"
 #include "protocol/routing/group_client.h"
 #include "protocol/write_deadline.h"
@@ -14,6 +15,8 @@ namespace quorumfs {
 struct ClientOptions {
   // Shown on the dashboard. A configuration file defaults to <host name>:<process id>.
   std::string name;
+  // The client reports no higher feature version, so that a rolling upgrade can be rehearsed.
+  FeatureVersion max_feature_version = kMaxFeatureVersion;
   // Covers queueing, placement, shards, commit and retries of one write.
   Duration write_timeout = kDefaultWriteTimeout;
   // A commit is sent only while this much of `write_timeout` is left, to survive a failover, plus
@@ -49,6 +52,7 @@ struct ClientOptions {
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
     visit("name", name);
+    visit("max_feature_version", max_feature_version);
     visit("write_timeout_ms", write_timeout);
     visit("commit_reserve_ms", commit_reserve);
     visit("operation_timeout_ms", operation_timeout);

@@ -1,9 +1,20 @@
 #include "cluster/cluster_view.h"
 
+#include <algorithm>
+
 namespace quorumfs {
+
+FeatureVersion get_cluster_version(const proto::ClusterMap& map) {
+  return std::max(map.cluster_version(), kInitialFeatureVersion);
+}
 
 bool ClusterView::update_map(proto::ClusterMap map) {
   if (map.version() <= map_->version()) return false;
+  const FeatureVersion cluster_version = quorumfs::get_cluster_version(map);
+  if (cluster_version_handler_ &&
+      (map_->version() == 0 || cluster_version != get_cluster_version())) {
+    cluster_version_handler_(cluster_version);
+  }
   map_ = std::make_shared<proto::ClusterMap>(std::move(map));
   nodes_by_id_.clear();
   for (const proto::NodeRecord& node : map_->nodes()) nodes_by_id_[node.node_id()] = &node;

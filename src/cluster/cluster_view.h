@@ -2,15 +2,19 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 
+#include "common/feature_version.h"
 #include "common/ids.h"
 #include "io/runtime/sync.h"
 #include "proto/cluster.pb.h"
 #include "rpc/method.h"
 
 namespace quorumfs {
+
+FeatureVersion get_cluster_version(const proto::ClusterMap& map);
 
 // A process's newest copy of the cluster map. Returned pointers and references are valid until the
 // caller next suspends; hold get_map() to keep a version for longer.
@@ -28,6 +32,17 @@ class ClusterView {
 
   WaitQueue& get_change_queue() { return changed_; }
 
+  FeatureVersion get_cluster_version() const { return quorumfs::get_cluster_version(*map_); }
+  // For all code but a partition's (see metadata/format_version.h). Errors: kNotSupported.
+  Result<void> check_feature(Feature feature) const {
+    return quorumfs::check_feature(feature, get_cluster_version());
+  }
+  // update_map() calls `handler` before it installs the first map, or one with another cluster
+  // version.
+  void set_cluster_version_handler(std::function<void(FeatureVersion)> handler) {
+    cluster_version_handler_ = std::move(handler);
+  }
+
   // True if the controller's leader accepted this node's last heartbeat. Otherwise, any node that
   // the map calls up may have failed long ago.
   bool is_confirmed() const { return is_confirmed_; }
@@ -44,6 +59,7 @@ class ClusterView {
  private:
   std::shared_ptr<const proto::ClusterMap> map_ = std::make_shared<proto::ClusterMap>();
   absl::flat_hash_map<NodeId, const proto::NodeRecord*> nodes_by_id_;
+  std::function<void(FeatureVersion)> cluster_version_handler_;
   bool is_confirmed_ = false;
   bool is_unverified_ = false;
   WaitQueue changed_;

@@ -41,6 +41,15 @@ bool replace_group_record(proto::ClusterMap& map, proto::GroupRecord group) {
   return true;
 }
 
+std::vector<proto::NodeRecord> sort_nodes_by_name(const proto::ClusterMap& map) {
+  std::vector<proto::NodeRecord> nodes(map.nodes().begin(), map.nodes().end());
+  std::ranges::sort(nodes, {}, [](const proto::NodeRecord& node) {
+    const std::string_view name = node.name();
+    return std::tuple(name.substr(0, name.find_first_of("0123456789")), name.size(), name);
+  });
+  return nodes;
+}
+
 bool is_group_member(const proto::GroupRecord& group, NodeId node_id) {
   return std::ranges::find(group.member_ids(), node_id) != group.member_ids().end();
 }

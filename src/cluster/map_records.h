@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "common/ids.h"
 #include "proto/cluster.pb.h"
@@ -15,6 +16,9 @@ void put_node_record(proto::ClusterMap& map, proto::NodeRecord node);
 void erase_node_record(proto::ClusterMap& map, NodeId node_id);
 // Returns false if `map` has no record with the same group_id.
 bool replace_group_record(proto::ClusterMap& map, proto::GroupRecord group);
+
+// Orders "node.2" before "node.10".
+std::vector<proto::NodeRecord> sort_nodes_by_name(const proto::ClusterMap& map);
 
 bool is_group_member(const proto::GroupRecord& group, NodeId node_id);
 // Returns the number of groups that `node_id` is a member of.

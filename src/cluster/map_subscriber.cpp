@@ -38,7 +38,8 @@ MapSubscriber::MapSubscriber(RpcClient& rpc_client, ClusterView& view,
 Task<Result<void>> MapSubscriber::wait_for_map(Deadline deadline) {
   if (co_await view_.get_change_queue().wait_until(
           [this] { return view_.get_map()->version() != 0; }, deadline)) {
-    co_return {};
+    co_return check_program_version("this program", rpc_client_.get_program_version(),
+                                    view_.get_cluster_version());
   }
   co_return make_error(ErrorCode::kUnavailable, "none of the {} seeds returned a cluster map ({})",
                        seed_addresses_.size(), latest_failure_);

@@ -28,7 +28,8 @@ class MapSubscriber {
                 MapSource source = MapSource::kAnyNode);
 
   // Succeeds once the view has a map.
-  // Errors: kUnavailable at `deadline`, with the cause of the latest failed request.
+  // Errors: kUnavailable at `deadline`, with the cause of the latest failed request;
+  // kUnsupportedVersion if the RpcClient does not support the cluster version.
   Task<Result<void>> wait_for_map(Deadline deadline);
   // Takes the first map from the cluster with the most seeds that have answered, or else from the
   // next one to answer. For commands that diagnose or repair a cluster without a controller.

@@ -1,23 +1,33 @@
 #include "cluster/map_update.h"
 
+#include <google/protobuf/util/field_mask_util.h>
+
 #include "cluster/map_records.h"
 
 namespace quorumfs {
 namespace {
 
+google::protobuf::FieldMask make_header_mask() {
+  google::protobuf::FieldMask mask;
+  const google::protobuf::Descriptor& descriptor = *proto::ClusterMap::descriptor();
+  for (int index = 0; index < descriptor.field_count(); ++index) {
+    const google::protobuf::FieldDescriptor& field = *descriptor.field(index);
+    if (field.number() != proto::ClusterMap::kNodesFieldNumber &&
+        field.number() != proto::ClusterMap::kGroupsFieldNumber) {
+      mask.add_paths(field.name());
+    }
+  }
+  return mask;
+}
+
+// Copies all but the nodes and groups, including the fields that only a newer release knows.
 proto::ClusterMap copy_header_fields(const proto::ClusterMap& source) {
+  // Never destroyed, because the threads of a library client can outlast static destructors.
+  static const auto& kHeaderMask = *new google::protobuf::FieldMask(make_header_mask());
   proto::ClusterMap map;
-  map.set_cluster_id(source.cluster_id());
-  map.set_version(source.version());
-  map.set_epoch(source.epoch());
-  map.set_partition_count(source.partition_count());
-  map.set_oldest_delta_base_version(source.oldest_delta_base_version());
-  if (source.has_backup_retention()) *map.mutable_backup_retention() = source.backup_retention();
-  map.set_are_partitions_suspended(source.are_partitions_suspended());
-  if (source.has_suspension_owner()) *map.mutable_suspension_owner() = source.suspension_owner();
-  map.set_rollback_epoch(source.rollback_epoch());
-  *map.mutable_banned_node_ids() = source.banned_node_ids();
-  if (source.has_namespace_repair()) *map.mutable_namespace_repair() = source.namespace_repair();
+  google::protobuf::util::FieldMaskUtil::MergeMessageTo(source, kHeaderMask, {}, &map);
+  const google::protobuf::Reflection& reflection = *proto::ClusterMap::GetReflection();
+  reflection.MutableUnknownFields(&map)->MergeFrom(reflection.GetUnknownFields(source));
   return map;
 }
 

@@ -8,6 +8,7 @@
 
 namespace quorumfs {
 
+// Also served to a program that does not support the cluster version, which thereby learns that.
 inline constexpr Method<proto::GetClusterMapRequest, proto::ClusterMapUpdate> kGetClusterMap{
     100, "get_cluster_map", Access::kClient};
 // Answered also before the node has joined a cluster.
@@ -26,5 +27,7 @@ inline constexpr Method<proto::ClusterMapUpdate, proto::Empty> kInstallMap{104, 
                                                                            Access::kNode};
 inline constexpr Method<proto::Empty, proto::NodeTime> kGetNodeTime{
     105, "get_node_time", Access::kClient, Queueing::kNone};
+inline constexpr Method<proto::Empty, proto::ConnectedClientList> kListConnectedClients{
+    180, "list_connected_clients", Access::kNode};
 
 }  // namespace quorumfs

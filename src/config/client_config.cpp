@@ -21,6 +21,8 @@ Result<ClientConfig> read_client_config(ConfigReader& reader) {
   ::uname(&system);
   config.options.name = fmt::format("{}:{}", system.nodename, ::getpid());
   reader.read_section("client", config.options);
+  require_valid_feature_version(reader, "client.max_feature_version",
+                                config.options.max_feature_version);
   QFS_RETURN_IF_ERROR(reader.finish());
   return config;
 }
@@ -32,6 +34,13 @@ void read_connection_config(ConfigReader& reader, ConnectionConfig& config) {
   reader.require(!config.key_file.empty(), "key_file", "is required");
   reader("encrypt", config.encrypt);
   reader.read_address("metrics_address", config.metrics_address);
+}
+
+void require_valid_feature_version(ConfigReader& reader, std::string_view key,
+                                   FeatureVersion version) {
+  reader.require(
+      version >= kMinFeatureVersion && version <= kMaxFeatureVersion, key,
+      fmt::format("expected {} to {}, actual {}", kMinFeatureVersion, kMaxFeatureVersion, version));
 }
 
 }  // namespace quorumfs

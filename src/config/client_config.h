@@ -34,6 +34,8 @@ struct ClientConfig : ConnectionConfig {
 Result<ClientConfig> load_client_config(const std::string& path);
 Result<ClientConfig> read_client_config(ConfigReader& reader);
 void read_connection_config(ConfigReader& reader, ConnectionConfig& config);
+void require_valid_feature_version(ConfigReader& reader, std::string_view key,
+                                   FeatureVersion version);
 
 // Reads the key file and returns an authenticating network over TCP.
 Result<std::unique_ptr<Network>> create_configured_network(EventLoop& loop,

@@ -97,6 +97,8 @@ Result<NodeConfig> read_node_config(ConfigReader& reader) {
   read_roles(reader, options);
   read_memory_size(reader, config);
   reader("allow_fault_injection", options.allow_fault_injection);
+  reader("max_feature_version", options.max_feature_version);
+  require_valid_feature_version(reader, "max_feature_version", options.max_feature_version);
   reader.read_section("storage", options.storage);
   reader.read_section("replication", options.replication);
   require_valid_section(reader, validate_storage_options(options.storage));

@@ -27,6 +27,9 @@ struct NodeOptions {
   // On: obeys `quorumfs fault`, which tests need. Off because it lets an administrator's mistake
   // stall a production node.
   bool allow_fault_injection = false;
+  // The node behaves like a release that supports no higher feature version. A new cluster starts
+  // at the lowest value of its nodes. See journal/decisions/version-gate.md.
+  FeatureVersion max_feature_version = kMaxFeatureVersion;
 
   StorageOptions storage;
   ReplicationOptions replication;

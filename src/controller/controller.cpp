@@ -62,6 +62,7 @@ bool Controller::apply_change(proto::MapChange& change) {
     map_.set_epoch(change.epoch());
     epoch_start_time_ = replica_.get_runtime().get_time();
   }
+  if (change.cluster_version() != 0) map_.set_cluster_version(change.cluster_version());
   if (change.announces_rollback()) map_.set_rollback_epoch(map_.epoch());
   if (change.has_backup_retention()) *map_.mutable_backup_retention() = change.backup_retention();
   if (change.has_are_partitions_suspended()) {
@@ -102,6 +103,9 @@ void Controller::log_change(const proto::MapChange& change) const {
     QFS_LOG_INFO("{} has {} members, joining_node_id={:016x} leaving_node_id={:016x}",
                  get_group_name(group.group_id()), group.member_ids_size(), group.joining_node_id(),
                  group.leaving_node_id());
+  }
+  if (change.cluster_version() != 0) {
+    QFS_LOG_INFO("finalized the upgrade to feature version {}", change.cluster_version());
   }
   if (change.removed_node_id() != 0) QFS_LOG_INFO("removed node {:016x}", change.removed_node_id());
 }

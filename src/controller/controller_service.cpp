@@ -9,6 +9,7 @@
 #include "controller/replica_placement.h"
 #include "controller/retention_planning.h"
 #include "controller/rollback_planning.h"
+#include "controller/upgrade_planning.h"
 #include "io/runtime/task_scope.h"
 #include "protocol/controller_methods.h"
 
@@ -118,6 +119,18 @@ Task<Result<proto::MapVersionResponse>> handle_retain_data(Replica& replica, Con
       context.deadline);
 }
 
+Task<Result<proto::MapVersionResponse>> handle_finalize_upgrade(
+    Replica& replica, Controller& controller, proto::FinalizeUpgradeRequest request,
+    RequestContext context) {
+  return change_current_map(
+      replica, controller,
+      [version = request.cluster_version()](const proto::ClusterMap& map,
+                                            proto::MapChange& change) {
+        return plan_finalization(map, version, change);
+      },
+      context.deadline);
+}
+
 Task<Result<proto::DeletionConstraints>> handle_get_deletion_constraints(Replica& replica,
                                                                          Controller& controller,
                                                                          proto::Empty,
@@ -222,6 +235,7 @@ void ControllerService::register_with(GroupHost& group_host, CloneDetector& clon
   group_host.register_handler<Controller>(
       kUpdateNamespaceRepair,
       std::bind_front(&handle_rollback_request<proto::NamespaceRepairState>, &plan_repair_update));
+  group_host.register_handler<Controller>(kFinalizeUpgrade, &handle_finalize_upgrade);
   group_host.register_handler<Controller>(kGetClusterUsage, &handle_get_cluster_usage);
   group_host.add_leader_task([this, &group_host](Replica& replica) -> Task<void> {
     auto* controller = dynamic_cast<Controller*>(&replica.get_state_machine());

@@ -4,9 +4,11 @@
 #include <cstdlib>
 
 #include "cluster/capacity.h"
+#include "cluster/cluster_view.h"
 #include "cluster/map_records.h"
 #include "common/stripe_geometry.h"
 #include "io/network/address.h"
+#include "rpc/program_version.h"
 
 namespace quorumfs {
 namespace {
@@ -26,6 +28,8 @@ bool has_material_difference(const proto::NodeRecord& left, const proto::NodeRec
          left.is_reserve_exhausted() != right.is_reserve_exhausted() ||
          left.is_repair_space_exhausted() != right.is_repair_space_exhausted() ||
          left.is_metadata_space_low() != right.is_metadata_space_low() ||
+         left.program_version().SerializeAsString() !=
+             right.program_version().SerializeAsString() ||
          std::abs(int64_t{left.used_percent()} - right.used_percent()) >= kUsageHysteresisPercent ||
          high_capacity - low_capacity > high_capacity / 100 * kUsageHysteresisPercent;
 }
@@ -70,6 +74,8 @@ Result<bool> NodeMonitor::record_heartbeat(const proto::ClusterMap& map,
                       node.name(), heartbeat.cluster_id(), map.cluster_id());
   }
   QFS_RETURN_IF_ERROR(validate_node_record(node));
+  QFS_RETURN_IF_ERROR(
+      check_program_version(node.name(), node.program_version(), get_cluster_version(map)));
   const proto::NodeRecord* current = find_node_record(map, node_id);
   if (current == nullptr && std::max<size_t>(map.nodes_size(), reports_.size()) >= kMaxNodeCount) {
     return make_error(ErrorCode::kInvalidArgument, "the cluster has the maximum of {} nodes",

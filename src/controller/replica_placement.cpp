@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -198,6 +199,9 @@ Result<proto::ClusterMap> create_initial_map(uint64_t cluster_id,
   map.set_version(1);
   map.set_epoch(1);
   map.set_partition_count(partition_count);
+  map.set_cluster_version(std::ranges::min(nodes | std::views::transform([](const auto& node) {
+                                             return node.program_version().max_feature_version();
+                                           })));
   std::set<std::string> addresses;
   for (proto::NodeRecord& node : nodes) {
     QFS_RETURN_IF_ERROR(validate_node_record(node));

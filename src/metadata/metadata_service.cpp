@@ -1,5 +1,6 @@
 #include "metadata/metadata_service.h"
 
+#include "metadata/format_version.h"
 #include "metadata/lease_migration/lease_migrator.h"
 #include "metadata/mutation_handler.h"
 #include "metadata/operations/repair_operations.h"
@@ -70,6 +71,8 @@ Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& contex
                                                           Partition& partition,
                                                           proto::PrepareBranchRequest request,
                                                           RequestContext request_context) {
+  QFS_CO_RETURN_IF_ERROR(co_await raise_format_version(
+      replica, partition, request.header().format_version(), request_context.deadline));
   proto::PartitionCommand command;
   *command.mutable_prepare_branch() = std::move(request);
   const auto turn =
@@ -77,14 +80,18 @@ Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& contex
           partition, command, request_context.deadline);
   co_await recall_read_leases(context, partition, command, request_context.deadline);
   add_repair_state(*context.cluster_view.get_map(), command);
-  co_return co_await propose_command<proto::BranchResponse>(replica, std::move(command),
-                                                            request_context.deadline);
+  Result<proto::BranchResponse> response = co_await propose_command<proto::BranchResponse>(
+      replica, std::move(command), request_context.deadline);
+  if (response) response->set_format_version(partition.get_format_version());
+  co_return response;
 }
 
 Task<Result<proto::BranchResponse>> handle_finish_branch(ServiceContext& context, Replica& replica,
                                                          Partition& partition,
                                                          proto::FinishBranchRequest request,
                                                          RequestContext request_context) {
+  QFS_CO_RETURN_IF_ERROR(co_await raise_format_version(
+      replica, partition, request.header().format_version(), request_context.deadline));
   const proto::SessionHeader session = request.transaction().request().session();
   proto::PartitionCommand command;
   *command.mutable_finish_branch() = std::move(request);
@@ -201,8 +208,9 @@ MetadataService::MetadataService(Runtime& runtime, GroupClient& group_client,
 
 MetadataService::~MetadataService() = default;
 
-std::unique_ptr<StateMachine> MetadataService::create_partition(Replica& replica) {
-  return std::make_unique<Partition>(replica.get_group_id(), replica.get_store());
+std::unique_ptr<StateMachine> MetadataService::create_partition(Replica& replica,
+                                                                FeatureVersion max_version) {
+  return std::make_unique<Partition>(replica.get_group_id(), replica.get_store(), max_version);
 }
 
 void MetadataService::register_with(GroupHost& group_host) {

@@ -20,7 +20,8 @@ class MetadataService {
 
   // For the GroupHost's factory, for every group but the controller. The result is a Partition. A
   // partition needs no initial command.
-  std::unique_ptr<StateMachine> create_partition(Replica& replica);
+  std::unique_ptr<StateMachine> create_partition(Replica& replica,
+                                                 FeatureVersion max_version = kMaxFeatureVersion);
 
   // Registers the handlers and the leader task. Call it before GroupHost::start().
   void register_with(GroupHost& group_host);

@@ -77,9 +77,6 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
     if (leader != nullptr) leader->renew_file_locks(request.session().client_id());
   }
 
-  request.set_retains_ended_generation(!find_mutated_handle(request));
-  request.set_skips_lease_wait(request.retains_ended_generation() || request.has_set_attributes());
-  request.set_limits_last_branches(request.retains_ended_generation());
   if (request.has_commit_write()) get_removal_throttle(partition_id).record_commit();
   if (request.has_create_inode()) get_removal_throttle(partition_id).record_creation();
 

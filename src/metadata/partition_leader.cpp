@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "io/runtime/task_scope.h"
+#include "metadata/format_version.h"
 #include "metadata/proposal.h"
 #include "protocol/claim_timing.h"
 #include "protocol/metadata_methods.h"
@@ -34,6 +35,7 @@ PartitionLeader::~PartitionLeader() { context_.leaders.erase(partition_id_); }
 
 Task<void> PartitionLeader::run_background_work() {
   TaskScope tasks(runtime_);
+  tasks.spawn(follow_cluster_version(replica_, partition_, context_.cluster_view));
   tasks.spawn(transaction_driver_.drive_transactions());
   tasks.spawn(spill_policy_.track_load());
   tasks.spawn(collect_garbage());

@@ -16,10 +16,10 @@ MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_ser
       maintenance_service_(rpc_client, group_client, view, options.maintenance),
       host_(rpc_client.get_runtime(), disk, rpc_client, rpc_server, view, node_id,
             options.replication,
-            [this](Replica& replica) {
+            [this, max_version = options.max_feature_version](Replica& replica) {
               return replica.get_group_id() == kControllerGroupId
                          ? controller_service_.create_controller(replica)
-                         : metadata_service_.create_partition(replica);
+                         : metadata_service_.create_partition(replica, max_version);
             }),
       map_verification_(rpc_client.get_runtime()) {
   view.set_unverified(true);

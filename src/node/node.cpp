@@ -37,7 +37,8 @@ Node::Node(NodeEnvironment environment, NodeOptions options, NodeIdentity identi
       options_(std::move(options)),
       identity_(std::move(identity)),
       start_id_(environment_.runtime.get_random()),
-      rpc_client_(environment_.runtime, environment_.network),
+      rpc_client_(environment_.runtime, environment_.network,
+                  make_node_hello(options_.max_feature_version)),
       rpc_server_(environment_.runtime, environment_.network, identity_.node_id),
       group_client_(rpc_client_, view_),
       map_cache_(environment_.runtime, get_metadata_disk(), view_),
@@ -47,6 +48,7 @@ Node::Node(NodeEnvironment environment, NodeOptions options, NodeIdentity identi
 Node::~Node() { rpc_server_.stop(); }
 
 Task<Result<void>> Node::start_roles() {
+  view_.set_cluster_version_handler(std::bind_front(&Node::handle_cluster_version, this));
   QFS_CO_RETURN_IF_ERROR(map_cache_.load_map(identity_.disks));
   had_fragments_without_map_ =
       view_.get_map()->version() == 0 && may_hold_fragments(environment_.disks);
@@ -111,6 +113,14 @@ Task<Result<void>> Node::start_roles() {
                options_.listen_address,
                view_.get_map()->version() == 0 ? " and waits for a cluster map" : "");
   co_return {};
+}
+
+// The exit precedes the next command of a controller replica, which this node may not understand.
+void Node::handle_cluster_version(FeatureVersion cluster_version) {
+  const Result<void> supported =
+      check_program_version("this node", rpc_client_.get_program_version(), cluster_version);
+  if (!supported) exit_on_unsupported_version(supported.error().message);
+  rpc_server_.set_cluster_version(cluster_version);
 }
 
 bool Node::has_fragments_without_map() const {
@@ -200,6 +210,12 @@ void Node::register_handlers() {
         update.set_is_confirmed(heartbeat_sender_->is_confirmed());
         co_return update;
       });
+  rpc_server_.allow_any_version(kGetClusterMap.id);
+  rpc_server_.register_handler(
+      kListConnectedClients,
+      [this](proto::Empty, RequestContext) -> Task<Result<proto::ConnectedClientList>> {
+        co_return rpc_server_.list_connected_clients();
+      });
   rpc_server_.register_handler(kGetNodeStatus, [this](auto request, RequestContext) {
     return get_status(std::move(request));
   });
@@ -251,6 +267,7 @@ proto::HeartbeatRequest Node::create_report() {
   node.set_name(options_.name);
   node.set_address(options_.advertised_address);
   node.set_rack(options_.rack);
+  *node.mutable_program_version() = rpc_client_.get_program_version();
   node.set_has_storage_role(options_.has_storage_role);
   node.set_has_metadata_role(has_working_replicas());
   node.set_is_metadata_space_low(has_started_replicas_ && metadata_space_monitor_->is_space_low());

@@ -41,7 +41,8 @@ struct NodeEnvironment {
 class Node {
  public:
   // Formats or recovers the disks and listens. A node that is in no cluster yet then waits for
-  // bootstrap_cluster(), or joins the cluster of its seeds.
+  // bootstrap_cluster(), or joins the cluster of its seeds. It ends the process when it loads or
+  // receives a map whose cluster version it does not support.
   // Errors: those of establish_identity(), StorageService::open() and RpcServer::listen().
   static Task<Result<std::unique_ptr<Node>>> start(NodeEnvironment environment,
                                                    NodeOptions options);
@@ -66,6 +67,7 @@ class Node {
 
   Task<Result<void>> start_roles();
   void stop_roles();
+  void handle_cluster_version(FeatureVersion cluster_version);
   bool has_fragments_without_map() const;
   void subscribe_to_map();
   Task<void> subscribe_to_map_once_listed();

@@ -162,6 +162,7 @@ Result<NodeIdentity> establish_identity(Runtime& runtime, const std::vector<Node
   proto::DiskIdentity identity;
   identity.set_node_id(result.node_id);
   identity.set_cluster_name(cluster_name);
+  identity.set_format_version(kRecordFileVersion);
   const auto replica_disk = std::ranges::find_if(readable_disks, &DiskContents::has_replicas);
   if (replica_disk != readable_disks.end()) std::swap(*replica_disk, readable_disks.front());
   identity.mutable_mount_points()->Add(mount_points.begin(), mount_points.end());

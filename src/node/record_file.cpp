@@ -7,7 +7,6 @@ namespace quorumfs {
 namespace {
 
 constexpr std::string_view kMagic = "QFSR";
-constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kVersionOffset = 4;
 constexpr size_t kChecksumOffset = 8;
 constexpr size_t kHeaderLength = 12;
@@ -21,8 +20,8 @@ uint32_t compute_record_checksum(uint32_t version, std::string_view message) {
 Result<void> write_record_file(Disk& disk, const std::string& path,
                                const google::protobuf::MessageLite& record) {
   const std::string message = record.SerializeAsString();
-  const uint32_t checksum = compute_record_checksum(kFormatVersion, message);
-  return disk.replace_file(path, encode_key(kMagic, kFormatVersion, checksum, message));
+  const uint32_t checksum = compute_record_checksum(kRecordFileVersion, message);
+  return disk.replace_file(path, encode_key(kMagic, kRecordFileVersion, checksum, message));
 }
 
 Result<void> read_record_file(Disk& disk, const std::string& path,
@@ -35,10 +34,10 @@ Result<void> read_record_file(Disk& disk, const std::string& path,
   const std::string message = contents.substr(kHeaderLength);
   const bool is_intact = compute_record_checksum(version, message) ==
                          decode_key_integer<uint32_t>(contents, kChecksumOffset);
-  if (is_intact && version > kFormatVersion) {
+  if (is_intact && version > kRecordFileVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "the file \"{}\" has format version {}; this release reads versions up to {}",
-                      path, version, kFormatVersion);
+                      path, version, kRecordFileVersion);
   }
   if (!is_intact || !record.ParseFromString(message)) {
     return make_error(ErrorCode::kCorruption, "the file \"{}\" fails its checksum", path);

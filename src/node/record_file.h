@@ -9,6 +9,8 @@
 
 namespace quorumfs {
 
+inline constexpr uint32_t kRecordFileVersion = 3;
+
 // Replaces `path` atomically and durably.
 Result<void> write_record_file(Disk& disk, const std::string& path,
                                const google::protobuf::MessageLite& record);

@@ -10,7 +10,8 @@ namespace quorumfs {
 
 // Registers the node or keeps it up.
 // Errors: kConflict (another cluster, or a clone); kNotPermitted (the node was removed);
-// kAlreadyExists (a process at another address has the same id); kInvalidArgument.
+// kAlreadyExists (a process at another address has the same id); kInvalidArgument;
+// kUnsupportedVersion.
 inline constexpr GroupMethod<proto::HeartbeatRequest, proto::ClusterMapUpdate> kHeartbeat{
     {600, "heartbeat", Access::kNode}, Routing::kLeader};
 // Returns an epoch above every epoch that was announced before the call.
@@ -52,5 +53,9 @@ inline constexpr GroupMethod<proto::SuspendPartitionsRequest, proto::MapVersionR
 // Errors: kConflict if the map has a higher repair_id; kNotPermitted during a restore.
 inline constexpr GroupMethod<proto::NamespaceRepairState, proto::MapVersionResponse>
     kUpdateNamespaceRepair{{613, "update_namespace_repair", Access::kNode}, Routing::kLeader};
+// Raises ClusterMap.cluster_version. Succeeds if that is at least the request's already.
+// Errors: kUnsupportedVersion if a node of the map does not support it.
+inline constexpr GroupMethod<proto::FinalizeUpgradeRequest, proto::MapVersionResponse>
+    kFinalizeUpgrade{{680, "finalize_upgrade", Access::kNode}, Routing::kLeader};
 
 }  // namespace quorumfs

@@ -29,7 +29,7 @@ Result<void> validate_header(const FrameHeader& header) {
                       "peer uses protocol version {}, this program supports version {}",
                       header.version, kProtocolVersion);
   }
-  if (header.kind < FrameKind::kRequest || header.kind > FrameKind::kError) {
+  if (header.kind < FrameKind::kRequest || header.kind > FrameKind::kHello) {
     return make_error(ErrorCode::kProtocolError, "malformed frame: unknown kind {}",
                       static_cast<int>(header.kind));
   }

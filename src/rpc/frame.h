@@ -13,9 +13,16 @@
 namespace quorumfs {
 
 inline constexpr uint32_t kFrameMagic = 0x31534651;  // "QFS1"
-inline constexpr uint8_t kProtocolVersion = 3;
+inline constexpr uint8_t kProtocolVersion = 4;
 
-enum class FrameKind : uint8_t { kRequest = 1, kOneWayRequest = 2, kResponse = 3, kError = 4 };
+enum class FrameKind : uint8_t {
+  kRequest = 1,
+  kOneWayRequest = 2,
+  kResponse = 3,
+  kError = 4,
+  // The message is a ConnectionHello. It gets no response.
+  kHello = 5,
+};
 
 // Precedes the message and the payload of every frame, little-endian. The message of a kError
 // frame is an ErrorRecord; with request_id 0 it explains why the connection is being closed.

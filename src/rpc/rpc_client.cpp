@@ -33,10 +33,11 @@ std::atomic<size_t> process_socket_count = 0;
 class RpcClient::Channel {
  public:
   Channel(Runtime& runtime, Network& network, const NotificationHandlers& notification_handlers,
-          const Peer& peer, Lane lane, bool has_datagrams)
+          std::string_view hello, const Peer& peer, Lane lane, bool has_datagrams)
       : runtime_(runtime),
         network_(network),
         notification_handlers_(notification_handlers),
+        hello_(hello),
         address_(peer.address),
         lane_(lane),
         scope_(runtime) {
@@ -70,6 +71,9 @@ class RpcClient::Channel {
     const TimePoint now = runtime_.get_time();
     QFS_RETURN_IF_ERROR(check_sendable(request, now));
     record_use(now);
+    if (!std::exchange(has_sent_hello_, true)) {
+      connection_->send_frame({.kind = FrameKind::kHello}, hello_, {});
+    }
     const FrameHeader header{.kind = kind,
                              .method_id = request.method_id,
                              .request_id = request_id,
@@ -146,6 +150,7 @@ class RpcClient::Channel {
     last_use_time_ = now;
     if (has_connection()) return;
     discard_connection_.cancel();
+    has_sent_hello_ = false;
     connection_ = std::make_unique<FrameConnection>(
         runtime_, [this](Frame frame) { handle_frame(std::move(frame)); },
         [this](const Error& cause) { handle_close(cause); });
@@ -203,10 +208,12 @@ class RpcClient::Channel {
   Runtime& runtime_;
   Network& network_;
   const NotificationHandlers& notification_handlers_;
+  std::string_view hello_;
   std::string address_;
   Lane lane_;
   std::unique_ptr<DatagramChannel> datagrams_;
   std::unique_ptr<FrameConnection> connection_;
+  bool has_sent_hello_ = false;
   Callback discard_connection_{[this] { connection_.reset(); }};
   absl::btree_map<uint64_t, PendingCall*> pending_calls_;
   uint64_t last_request_id_ = 0;
@@ -273,6 +280,8 @@ struct RpcClient::State {
 
   Runtime& runtime;
   Network& network;
+  // A serialized ConnectionHello.
+  std::string hello;
   size_t socket_limit = SIZE_MAX;
   size_t published_socket_count = 0;
   NotificationHandlers notification_handlers;
@@ -284,8 +293,11 @@ struct RpcClient::State {
   Callback idle_timer{[this] { close_idle_channels(); }};
 };
 
-RpcClient::RpcClient(Runtime& runtime, Network& network)
-    : runtime_(runtime), state_(std::make_unique<State>(runtime, network)) {
+RpcClient::RpcClient(Runtime& runtime, Network& network, const proto::ConnectionHello& hello)
+    : runtime_(runtime),
+      program_version_(hello.version()),
+      state_(std::make_unique<State>(runtime, network)) {
+  state_->hello = hello.SerializeAsString();
   state_->close_idle_channels();
 }
 
@@ -342,7 +354,7 @@ std::shared_ptr<RpcClient::Channel> RpcClient::get_channel(const Peer& peer, Lan
   }
   if (!channel) {
     channel = std::make_shared<Channel>(runtime_, state_->network, state_->notification_handlers,
-                                        peer, lane, lane == state_->datagram_lane);
+                                        state_->hello, peer, lane, lane == state_->datagram_lane);
   }
   channels.emplace(key, channel);
   if (state_->publish_socket_count() > state_->socket_limit) runtime_.schedule(state_->limit_check);

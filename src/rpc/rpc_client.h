@@ -11,6 +11,7 @@
 #include "io/runtime/runtime.h"
 #include "io/runtime/task.h"
 #include "rpc/method.h"
+#include "rpc/program_version.h"
 
 namespace quorumfs {
 
@@ -24,7 +25,9 @@ inline constexpr size_t kLaneCount = 3;
 // outlive its calls.
 class RpcClient {
  public:
-  RpcClient(Runtime& runtime, Network& network);
+  // Sends `hello` before the first request of each connection.
+  RpcClient(Runtime& runtime, Network& network,
+            const proto::ConnectionHello& hello = make_node_hello());
   ~RpcClient();
 
   // Calls on `lane` whose method allows it then travel as datagrams where possible (see
@@ -93,6 +96,7 @@ class RpcClient {
 
   Runtime& get_runtime() { return runtime_; }
   Network& get_network();
+  const proto::ProgramVersion& get_program_version() const { return program_version_; }
 
  private:
   class Channel;
@@ -132,6 +136,7 @@ class RpcClient {
   }
 
   Runtime& runtime_;
+  const proto::ProgramVersion program_version_;
   std::unique_ptr<State> state_;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <set>
 
 #include "common/log.h"
 #include "io/runtime/admission_queue.h"
@@ -20,6 +21,7 @@ constexpr size_t kRequestOverheadBytes = 2048;
 // A peer that leaves this much unread is disconnected.
 constexpr size_t kMaxQueuedResponseBytes = 256 << 20;
 constexpr size_t kMaxQueuedNotificationBytes = 32 << 20;
+constexpr size_t kMaxHelloBytes = 4096;
 
 bool is_request(const FrameHeader& header) {
   return header.kind == FrameKind::kRequest || header.kind == FrameKind::kOneWayRequest;
@@ -47,6 +49,7 @@ struct RpcServer::State {
     RawHandler handler;
     prometheus::Counter& request_counter;
     size_t running_request_bytes = 0;
+    bool allows_any_version = false;
     // The other half is left for the handler and the response.
     QueueTimeoutFunction get_queue_timeout = [](Duration timeout) { return timeout / 2; };
   };
@@ -59,7 +62,12 @@ struct RpcServer::State {
     const Origin origin{stream->get_peer_access(), connection_id,
                         runtime.get_time() - stream->get_handshake_duration()};
     auto connection = std::make_unique<FrameConnection>(
-        runtime, [this, origin](Frame frame) { accept_request(origin, std::move(frame)); },
+        runtime,
+        [this, origin](Frame frame) {
+          if (frame.header.kind == FrameKind::kHello)
+            return accept_hello(origin.connection_id, frame.message);
+          accept_request(origin, std::move(frame));
+        },
         [this, connection_id](const Error& cause) {
           scope.spawn(remove_connection(connection_id, cause));
         });
@@ -75,8 +83,29 @@ struct RpcServer::State {
                       format_error(cause));
     }
     connections.erase(connection_id);
+    hellos.erase(connection_id);
+    version_refusals.erase(connection_id);
     connection_gauge.Set(static_cast<double>(connections.size()));
     co_return;
+  }
+
+  void accept_hello(uint64_t connection_id, const Buffer& message) {
+    proto::ConnectionHello hello;
+    if (message.size() > kMaxHelloBytes ||
+        !hello.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+      return connections.at(connection_id)
+          ->close({ErrorCode::kProtocolError, fmt::format("malformed hello of {} bytes (limit {})",
+                                                          message.size(), kMaxHelloBytes)});
+    }
+    update_version_refusal(connection_id, hellos[connection_id] = std::move(hello));
+  }
+
+  void update_version_refusal(uint64_t connection_id, const proto::ConnectionHello& hello) {
+    version_refusals.erase(connection_id);
+    if (!cluster_version) return;
+    const Result<void> result = check_program_version(
+        hello.has_client_name() ? "this client" : "this node", hello.version(), *cluster_version);
+    if (!result) version_refusals.emplace(connection_id, result.error());
   }
 
   Result<Registration*> find_registration(const FrameHeader& header, const Origin& origin) {
@@ -91,6 +120,10 @@ struct RpcServer::State {
     Registration& registration = found->second;
     if (origin.access < registration.required_access) {
       return make_error(ErrorCode::kUnauthenticated, "{} requires the node key", registration.name);
+    }
+    if (const auto refusal = version_refusals.find(origin.connection_id);
+        refusal != version_refusals.end() && !registration.allows_any_version) {
+      return Failure(refusal->second);
     }
     if (origin.is_datagram() && !registration.allows_datagrams) {
       return make_error(ErrorCode::kProtocolError, "{} requires a connection", registration.name);
@@ -196,6 +229,10 @@ struct RpcServer::State {
   NodeId node_id;
   std::map<uint16_t, Registration> registrations;
   absl::btree_map<uint64_t, std::unique_ptr<FrameConnection>> connections;
+  std::optional<FeatureVersion> cluster_version;
+  // Both by connection id.
+  absl::btree_map<uint64_t, proto::ConnectionHello> hellos;
+  absl::btree_map<uint64_t, Error> version_refusals;
   uint64_t last_connection_id = 0;
   prometheus::Counter& expired_request_counter = runtime.get_metrics().get_counter(
       "rpc_expired_requests_total", "Requests that were refused after waiting for their turn");
@@ -237,6 +274,8 @@ void RpcServer::stop() {
   state_->listener.reset();
   state_->scope.cancel_all();
   state_->connections.clear();
+  state_->hellos.clear();
+  state_->version_refusals.clear();
   state_->datagram_listener.reset();
 }
 
@@ -248,6 +287,34 @@ void RpcServer::set_queue_timeout(uint16_t method_id, QueueTimeoutFunction get_q
 
 bool RpcServer::is_connection_open(uint64_t connection_id) const {
   return state_->connections.contains(connection_id);
+}
+
+void RpcServer::set_cluster_version(FeatureVersion cluster_version) {
+  state_->cluster_version = cluster_version;
+  for (const auto& [connection_id, hello] : state_->hellos) {
+    state_->update_version_refusal(connection_id, hello);
+  }
+}
+
+void RpcServer::allow_any_version(uint16_t method_id) {
+  state_->registrations.at(method_id).allows_any_version = true;
+}
+
+proto::ConnectedClientList RpcServer::list_connected_clients() const {
+  proto::ConnectedClientList list;
+  std::set<std::string> listed_clients;
+  for (const auto& [connection_id, hello] : state_->hellos) {
+    if (!hello.has_client_name()) continue;
+    const std::string address =
+        state_->connections.at(connection_id)->get_stream()->get_remote_address();
+    proto::ConnectedClient client;
+    *client.mutable_hello() = hello;
+    client.set_host(address.substr(0, address.rfind(':')));
+    if (listed_clients.insert(client.SerializeAsString()).second) {
+      *list.add_clients() = std::move(client);
+    }
+  }
+  return list;
 }
 
 bool RpcServer::send_raw_notification(uint64_t connection_id, uint16_t method_id,

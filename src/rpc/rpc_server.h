@@ -10,6 +10,7 @@
 #include "io/runtime/task.h"
 #include "rpc/method.h"
 #include "rpc/principal.h"
+#include "rpc/program_version.h"
 
 namespace quorumfs {
 
@@ -46,6 +47,14 @@ class RpcServer {
   // Counts completed handshakes, including those of connections that have closed.
   uint64_t get_accepted_connection_count() const;
   bool is_connection_open(uint64_t connection_id) const;
+
+  // From now on, the requests of each connection whose hello does not support `cluster_version` get
+  // kUnsupportedVersion. The connection stays open, so that running requests keep their results.
+  void set_cluster_version(FeatureVersion cluster_version);
+  // Exempts a method that has a handler from that check.
+  void allow_any_version(uint16_t method_id);
+  // Has one element for all connections with the same hello and host.
+  proto::ConnectedClientList list_connected_clients() const;
 
   // `handler` is called as handler(Request, RequestContext) and returns Task<Result<Response>>
   // or Task<Result<Envelope<Response>>>. It lives as long as the server, so it may capture.

@@ -90,7 +90,7 @@ void write_partition(PartitionId id, uint32_t partition_count, uint64_t director
                      const std::string& path) {
   std::filesystem::create_directories(path);
   proto::PartitionHeader header;
-  header.set_format_version(PartitionTables::kFormatVersion);
+  header.set_format_version(kInitialFeatureVersion);
   header.set_next_inode_counter(kFirstInodeCounter + directory_count * (kFilesPerDirectory + 1));
   header.set_next_transaction_id(1);
   header.mutable_statistics()->set_directory_count(directory_count + (id == 0 ? 1 : 0));

@@ -36,11 +36,11 @@ def wait_until(predicate, timeout=60, description=None):
     return value
 
 
-def kill_process(pid):
-    """Send SIGKILL and wait until the process has exited."""
+def kill_process(pid, signal_number=signal.SIGKILL):
+    """Send signal_number and wait until the process has exited."""
     descriptor = os.pidfd_open(pid)
     try:
-        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+        signal.pidfd_send_signal(descriptor, signal_number)
         assert select.select([descriptor], [], [], 60)[0], f"process {pid} did not exit"
     finally:
         os.close(descriptor)

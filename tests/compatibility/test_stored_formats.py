@@ -228,8 +228,8 @@ def test_node_refuses_unknown_versions_and_leaves_the_file_unchanged(cluster):
     cluster.start()
     cluster.stop()
     for name, old_prefix, new_prefix, expected_message in [
-        ("node.0/identity", b"QFSR\0\0\0\2", b"QFSR\0\0\0\x63", "version 99"),
-        ("node.0/cluster_map", b"QFSR\0\0\0\2", b"QFSR\0\0\0\x63", "version 99"),
+        ("node.0/identity", b"QFSR\0\0\0\3", b"QFSR\0\0\0\x63", "version 99"),
+        ("node.0/cluster_map", b"QFSR\0\0\0\3", b"QFSR\0\0\0\x63", "version 99"),
         ("node.key", b"quorumfs-node-key-v1", b"quorumfs-node-key-v99", "quorumfs-node-key-v1"),
     ]:
         path = cluster.directory / name

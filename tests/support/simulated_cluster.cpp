@@ -49,6 +49,9 @@ Result<void> SimulatedCluster::start_node(int index, const std::set<int>& absent
   options.name = get_node_name(index);
   options.listen_address = options.advertised_address = get_node_address(index);
   if (index < std::ssize(options_.racks)) options.rack = options_.racks[index];
+  if (max_feature_versions_.contains(index)) {
+    options.max_feature_version = max_feature_versions_[index];
+  }
   if (options_.metadata_node_count > 0) {
     options.has_metadata_role = index < options_.metadata_node_count;
     options.has_storage_role = !options.has_metadata_role;

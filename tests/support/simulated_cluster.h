@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -40,6 +41,10 @@ class SimulatedCluster {
   // Resumes the node's host, and starts the node unless it is running. Runs the simulation.
   // It cannot open the disks in `absent_disks`.
   Result<void> start_node(int index, const std::set<int>& absent_disks = {});
+  // Overrides Options::node for the later starts of one node.
+  void set_max_feature_version(int index, FeatureVersion version) {
+    max_feature_versions_[index] = version;
+  }
   // Starts an empty node with the next index, and returns that index. Runs the simulation.
   int add_node();
   // Kills the node and drops or tears its unsynced writes.
@@ -59,6 +64,7 @@ class SimulatedCluster {
   Simulator& simulator_;
   Options options_;
   std::vector<std::string> seed_addresses_;
+  std::map<int, FeatureVersion> max_feature_versions_;
   std::vector<std::unique_ptr<Node>> nodes_;
 };
 

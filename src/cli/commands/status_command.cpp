@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/status_report.h"
+#include "cli/version_report.h"
 #include "common/stripe_geometry.h"
 
 namespace quorumfs {
@@ -72,8 +73,9 @@ void print_summary(const Json& report) {
     return std::ranges::count_if(nodes, [&](const Json& node) { return node["state"] == state; });
   };
   print_table(
-      {{"Cluster", fmt::format("{}, {}; map version {}, epoch {}",
+      {{"Cluster", fmt::format("{}, {}; feature version {}, map version {}, epoch {}",
                                format_cell(report["cluster_id"]), format_verdict(report),
+                               format_cell(report["cluster_version"]),
                                format_cell(report["map_version"]), format_cell(report["epoch"]))},
        {"Nodes",
         fmt::format("{} up, {} down, {} dead; {} slow", count_state("up"), count_state("down"),
@@ -101,15 +103,15 @@ void print_rows(const std::vector<std::vector<std::string>>& rows, size_t total_
 }
 
 void print_nodes(const Json& nodes, bool shows_all) {
-  std::vector<std::vector<std::string>> rows{
-      {"NODE", "ID", "ADDRESS", "RACK", "STATE", "USED", "RTT_MS", "DISK_MS", "REPLICAS", "LEADS"}};
+  std::vector<std::vector<std::string>> rows{{"NODE", "ID", "ADDRESS", "RACK", "STATE", "USED",
+                                              "RTT_MS", "DISK_MS", "REPLICAS", "LEADS", "VERSION"}};
   for (const Json& node : nodes) {
     const std::string state = format_node_state(node);
     if (state == "up" && nodes.size() > kMaxFullTableLength && !shows_all) continue;
     rows.push_back({node["name"], node["id"], node["address"], format_cell(node["rack"]), state,
                     format_bytes(node["used_bytes"]), format_cell(node["round_trip_ms"]),
                     format_cell(node["disk_latency_ms"]), format_cell(node["replica_count"]),
-                    format_cell(node["leader_count"])});
+                    format_cell(node["leader_count"]), format_program_version(node["version"])});
   }
   print_rows(rows, nodes.size(), "nodes");
 }

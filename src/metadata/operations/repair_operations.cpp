@@ -97,7 +97,6 @@ Result<void> correct_inode(PartitionTables& tables, const Request& request, int6
 void add_repair_state(const proto::ClusterMap& map, proto::PartitionCommand& command) {
   if (!map.has_namespace_repair()) return;
   *command.mutable_namespace_repair() = map.namespace_repair();
-  command.set_has_recovery_checks(true);
 }
 
 Result<void> check_repair_allows_mutation(const proto::NamespaceRepairState& state,

@@ -204,6 +204,7 @@ void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
   register_query(group_host, kGetPartitionStatistics,
                  [&context](const PartitionTables& tables, const proto::Empty&) {
                    proto::PartitionStatistics statistics = tables.header.statistics();
+                   statistics.set_format_version(tables.header.format_version());
                    statistics.set_unclaimed_file_count(tables.retained_files.get_unclaimed_count());
                    statistics.set_commit_watermark(
                        tables.write_leases.limit_watermark(statistics.commit_watermark()));

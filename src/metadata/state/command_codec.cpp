@@ -23,8 +23,6 @@ std::string encode_fence_command(Epoch epoch, const proto::NamespaceRepairState&
                                  bool discards_write_leases) {
   proto::PartitionCommand command;
   command.set_fence_epoch(epoch);
-  command.set_is_complete_fence(true);
-  // Its presence in the header makes orphaned branches keep their new inodes.
   *command.mutable_namespace_repair() = repair_state;
   command.set_discards_write_leases(discards_write_leases);
   return encode_partition_command(command);

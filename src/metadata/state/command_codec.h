@@ -11,9 +11,10 @@
 
 namespace quorumfs {
 
-// The first byte of a command.
-inline constexpr char kPartitionCommandFormat = 1;
+// The first byte of a command. Releases up to 0.5.0 wrote the legacy format; see log_revision.h.
+inline constexpr char kLegacyPartitionCommandFormat = 1;
 inline constexpr char kSegmentCommandFormat = 2;
+inline constexpr char kPartitionCommandFormat = 3;
 // The first byte of a result.
 inline constexpr char kSuccessResultTag = 0;
 inline constexpr char kErrorResultTag = 1;

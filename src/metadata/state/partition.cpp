@@ -44,8 +44,9 @@ Result<void> check_not_leased(PartitionTables& tables, const Request& request) {
 
 }  // namespace
 
-Partition::Partition(PartitionId partition_id, GroupStore& store)
-    : state_(std::make_unique<State>(partition_id, store)), segment_table_(partition_id, store) {}
+Partition::Partition(PartitionId partition_id, GroupStore& store, FeatureVersion max_version)
+    : state_(std::make_unique<State>(partition_id, store, max_version)),
+      segment_table_(partition_id, store) {}
 
 std::string Partition::apply_command(std::string_view command, const ApplyContext& context) {
   if (command.starts_with(kSegmentCommandFormat)) {
@@ -56,7 +57,8 @@ std::string Partition::apply_command(std::string_view command, const ApplyContex
   google::protobuf::Arena arena(arena_block.data(), arena_block.size());
   Command& parsed = *google::protobuf::Arena::CreateMessage<Command>(&arena);
   PartitionTables& tables = state_->tables;
-  if (!command.starts_with(kPartitionCommandFormat) ||
+  const bool is_legacy = command.starts_with(kLegacyPartitionCommandFormat);
+  if ((!is_legacy && !command.starts_with(kPartitionCommandFormat)) ||
       !parsed.ParseFromArray(command.data() + 1, static_cast<int>(command.size() - 1)) ||
       parsed.command_case() == Command::COMMAND_NOT_SET) {
     exit_on_unsupported_format(
@@ -65,6 +67,8 @@ std::string Partition::apply_command(std::string_view command, const ApplyContex
   }
 
   has_unflushed_changes_ = true;
+  tables.log_revision =
+      is_legacy ? infer_legacy_revision(parsed, tables.header) : LogRevision::kCurrent;
   tables.extents.set_log_index(context.log_index);
   const size_t contended_count = tables.read_leases.get_contended_inodes().size();
   std::string result = apply_partition_command(parsed);
@@ -82,7 +86,8 @@ void Partition::flush_to_store() {
 }
 
 void Partition::handle_snapshot_installed() {
-  state_ = std::make_unique<State>(state_->tables.partition_id, state_->tables.store);
+  state_ = std::make_unique<State>(state_->tables.partition_id, state_->tables.store,
+                                   state_->tables.max_format_version);
   has_unflushed_changes_ = false;
   segment_table_.handle_snapshot_installed();
   transaction_progressed_.notify_all();
@@ -145,11 +150,14 @@ std::string Partition::apply_partition_command(const Command& command) {
       fence_earlier_epochs(tables.header, command.fence_epoch());
       segment_table_.raise_epoch(command.fence_epoch());
       if (command.discards_write_leases()) tables.write_leases.erase_all_records();
-      if (command.is_complete_fence()) {
+      if (tables.log_revision >= LogRevision::kRelease04) {
         tables.file_locks.release_all_locks(tables.inodes);
         tables.header.set_generation_floor(uint64_t{command.fence_epoch()} << 24);
         segment_table_.invalidate_locations();
       }
+      return encode_empty_success();
+    case Command::kRaiseFormatVersion:
+      tables.raise_format_version(command.raise_format_version());
       return encode_empty_success();
     case Command::kSwapExtents:
       return encode_result(swap_extents(tables, command.swap_extents()));
@@ -166,13 +174,11 @@ std::string Partition::apply_partition_command(const Command& command) {
 
 std::string Partition::apply_transaction_command(const Command& command) {
   if (command.has_prepare_branch()) {
-    return encode_result(state_->participant.prepare_branch(command.prepare_branch(),
-                                                            command.has_recovery_checks()));
+    return encode_result(state_->participant.prepare_branch(command.prepare_branch()));
   }
   transaction_progressed_.notify_all();
   if (command.has_finish_branch()) {
-    return encode_success(
-        state_->participant.finish_branch(command.finish_branch(), command.has_recovery_checks()));
+    return encode_success(state_->participant.finish_branch(command.finish_branch()));
   }
   if (command.has_advance_transaction()) {
     state_->coordinator.advance_transaction(command.advance_transaction());
@@ -200,7 +206,9 @@ std::string Partition::apply_mutation(const Command& command) {
   if (const Result<void> allowed =
           check_repair_allows_mutation(state_->tables.header.namespace_repair(), request);
       !allowed) {
-    if (command.has_recovery_checks()) return result = encode_failure(allowed.error());
+    if (state_->tables.log_revision >= LogRevision::kCurrent) {
+      return result = encode_failure(allowed.error());
+    }
     state_->tables.sessions.erase_result(request.session());
     return encode_failure(allowed.error());
   }
@@ -234,6 +242,7 @@ bool Partition::needs_transaction(const Request& request) {
 std::string Partition::begin_transaction(const Command& command) {
   proto::Transaction transaction;
   *transaction.mutable_request() = command.mutation();
+  set_log_revision(transaction, state_->tables.log_revision);
   transaction.set_time_ns(command.time_ns());
   transaction.set_inode_partition_id(command.inode_partition_id());
   const size_t record_count = get_coordinator().get_records().size();

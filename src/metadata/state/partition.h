@@ -18,7 +18,9 @@ namespace quorumfs {
 // command_codec.h, and the requests in them have passed request_validation.h.
 class Partition final : public StateMachine {
  public:
-  Partition(PartitionId partition_id, GroupStore& store);
+  // The process exits when the store or a command has a format version above `max_version`.
+  Partition(PartitionId partition_id, GroupStore& store,
+            FeatureVersion max_version = kMaxFeatureVersion);
 
   std::string apply_command(std::string_view command, const ApplyContext& context) override;
   void flush_to_store() override;
@@ -31,6 +33,7 @@ class Partition final : public StateMachine {
   const proto::Transaction* find_continued_transaction(
       const proto::PartitionCommand& command) const;
 
+  FeatureVersion get_format_version() const { return get_tables().header.format_version(); }
   SegmentTable& get_segment_table() { return segment_table_; }
   // Segments of lower epochs accept no commits in this partition.
   Epoch get_commit_watermark() const { return get_tables().header.statistics().commit_watermark(); }
@@ -55,7 +58,8 @@ class Partition final : public StateMachine {
 
  private:
   struct State {
-    State(PartitionId partition_id, GroupStore& store) : tables(partition_id, store) {}
+    State(PartitionId partition_id, GroupStore& store, FeatureVersion max_version)
+        : tables(partition_id, store, max_version) {}
 
     PartitionTables tables;
     TransactionCoordinator coordinator{tables};

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "common/feature_version.h"
 #include "metadata/lease_migration/write_lease_table.h"
 #include "metadata/sessions/claim_table.h"
 #include "metadata/sessions/file_lock_table.h"
@@ -9,6 +10,7 @@
 #include "metadata/sessions/session_table.h"
 #include "metadata/state/extent_map.h"
 #include "metadata/state/inode_table.h"
+#include "metadata/state/log_revision.h"
 #include "metadata/transactions/key_lock_table.h"
 
 namespace quorumfs {
@@ -19,19 +21,29 @@ using FileChangeHandler = std::function<void(InodeId, const proto::MutationReque
 
 // The tables over one partition's store, which its operations share.
 struct PartitionTables {
-  static constexpr uint32_t kFormatVersion = 1;
-
-  // Ends the process with an error message if the store has another format version.
-  PartitionTables(PartitionId id, GroupStore& group_store);
+  // Ends the process with an error message if the store's format version is above `max_version`.
+  PartitionTables(PartitionId id, GroupStore& group_store,
+                  FeatureVersion max_version = kMaxFeatureVersion);
   PartitionTables(const PartitionTables&) = delete;
 
   proto::PartitionStatistics& get_statistics() { return *header.mutable_statistics(); }
   void trim_caches();
   void flush_caches();
 
+  // The only tests of a feature that apply logic may use. Errors: kNotSupported.
+  bool has_feature(Feature feature) const { return header.format_version() >= feature.version; }
+  Result<void> check_feature(Feature feature) const {
+    return quorumfs::check_feature(feature, header.format_version());
+  }
+  // Ends the process with an error message if `version` is above `max_format_version`.
+  void raise_format_version(FeatureVersion version);
+
   const PartitionId partition_id;
+  const FeatureVersion max_format_version;
   GroupStore& store;
   proto::PartitionHeader header;
+  // Of the command that is being applied.
+  LogRevision log_revision = LogRevision::kCurrent;
   SessionTable sessions;
   InodeTable inodes;
   ExtentStore extents;

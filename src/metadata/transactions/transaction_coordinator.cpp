@@ -125,6 +125,7 @@ void TransactionCoordinator::abort_mutation(const proto::SessionHeader& header) 
 proto::BranchHeader TransactionCoordinator::make_branch_header(const proto::Branch& branch) const {
   proto::BranchHeader header;
   header.set_coordinator_id(tables_.partition_id);
+  header.set_format_version(tables_.header.format_version());
   header.set_branch_id(branch.branch_id());
   header.set_lowest_active_branch_id(*active_branch_ids_.at(branch.partition_id()).begin());
   return header;
@@ -133,7 +134,7 @@ proto::BranchHeader TransactionCoordinator::make_branch_header(const proto::Bran
 std::string TransactionCoordinator::continue_preparing(Record& record) {
   const auto next_partition = prepare_steps(tables_, *record.mutable_transaction(), 0);
   if (!next_partition) return decide_abort(record, next_partition.error());
-  const bool awaits_leases = !record.transaction().request().skips_lease_wait() &&
+  const bool awaits_leases = get_log_revision(record.transaction()) < LogRevision::kRelease04 &&
                              std::ranges::any_of(record.transaction().steps(), changes_directory);
   if (!*next_partition && !awaits_leases) return decide_commit(record);
 
@@ -187,7 +188,9 @@ std::string TransactionCoordinator::publish_result(Record& record, std::string r
 
 bool TransactionCoordinator::has_branch_capacity(const Record& record, PartitionId partition_id) {
   if (active_branch_ids_[partition_id].size() < kMaxBranchCount) return true;
-  if (!record.transaction().request().limits_last_branches()) return !record.branches().empty();
+  if (get_log_revision(record.transaction()) < LogRevision::kRelease05) {
+    return !record.branches().empty();
+  }
   // A transaction that has met a failed participant keeps its earlier branches, at healthy ones.
   return std::cmp_less(std::ranges::count_if(records_,
                                              [&](const auto& entry) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/runtime/task_scope.h"
+#include "metadata/format_version.h"
 #include "metadata/proposal.h"
 #include "metadata/sessions/read_lease_service.h"
 #include "metadata/transactions/transaction_plan.h"
@@ -24,6 +25,7 @@ proto::FinishBranchRequest make_finish_request(const Record& record, proto::Bran
   if (request.is_committed()) {
     proto::Transaction& transaction = *request.mutable_transaction();
     *transaction.mutable_request() = record.transaction().request();
+    set_log_revision(transaction, get_log_revision(record.transaction()));
     transaction.set_time_ns(record.transaction().time_ns());
     for (const proto::TransactionStep& step : record.transaction().steps()) {
       if (step.branch_id() == header.branch_id()) *transaction.add_steps() = step;
@@ -107,6 +109,11 @@ Task<proto::PartitionCommand> TransactionDriver::prepare_last_branch(Record reco
   Result<proto::BranchResponse> response =
       co_await context_.group_client.call(branch.partition_id(), kPrepareBranch, std::move(request),
                                           runtime_.get_time() + kPrepareTimeout);
+  if (response) {
+    const Result<void> raised = co_await raise_format_version(
+        replica_, partition_, response->format_version(), runtime_.get_time() + kAttemptTimeout);
+    if (!raised) response = Failure(Error{ErrorCode::kUnavailable, raised.error().message});
+  }
 
   proto::PartitionCommand command;
   proto::AdvanceTransaction& advance = *command.mutable_advance_transaction();

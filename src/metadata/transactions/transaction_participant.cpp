@@ -26,12 +26,12 @@ bool drops_link(const StepList& steps) {
 }
 
 // Only a recovery leaves a branch unfinished, and its transaction may have committed. A new inode
-// may thus be in use, so it stays; the repair names it if it has no entry. The log entries of
-// version 0.4.0, which precede any `namespace_repair`, delete it.
+// may thus be in use, so it stays; the repair names it if it has no entry.
 void abort_orphaned_steps(PartitionTables& tables, const StepList& steps) {
   StepList aborted_steps;
   for (const proto::TransactionStep& step : steps) {
-    if (step.kind() != proto::TransactionStep::NEW_INODE || !tables.header.has_namespace_repair()) {
+    if (step.kind() != proto::TransactionStep::NEW_INODE ||
+        tables.log_revision < LogRevision::kRelease05) {
       *aborted_steps.Add() = step;
     }
   }
@@ -61,7 +61,7 @@ TransactionParticipant::TransactionParticipant(PartitionTables& tables) : tables
 }
 
 Result<proto::BranchResponse> TransactionParticipant::prepare_branch(
-    const proto::PrepareBranchRequest& request, bool has_recovery_checks) {
+    const proto::PrepareBranchRequest& request) {
   const LockOwner owner{request.header().coordinator_id(), request.header().branch_id()};
   const bool is_active = raise_watermark(request.header());
   const auto found = records_.find(owner);
@@ -70,7 +70,7 @@ Result<proto::BranchResponse> TransactionParticipant::prepare_branch(
   }
   if (found != records_.end()) return make_response(found->second);
   // The coordinator's cluster map may precede the recovery.
-  if (has_recovery_checks) {
+  if (tables_.log_revision >= LogRevision::kCurrent) {
     QFS_RETURN_IF_ERROR(check_repair_allows_mutation(tables_.header.namespace_repair(),
                                                      request.transaction().request()));
   }
@@ -86,14 +86,15 @@ Result<proto::BranchResponse> TransactionParticipant::prepare_branch(
 }
 
 proto::BranchResponse TransactionParticipant::finish_branch(
-    const proto::FinishBranchRequest& request, bool has_recovery_checks) {
+    const proto::FinishBranchRequest& request) {
   const LockOwner owner{request.header().coordinator_id(), request.header().branch_id()};
   if (!raise_watermark(request.header())) return {};
   const bool is_prepared = records_.contains(owner);
   proto::BranchRecord& record = records_[owner];
   if (record.is_finished()) return make_response(record);
 
-  if (has_recovery_checks && !is_prepared && drops_link(request.transaction().steps())) {
+  if (tables_.log_revision >= LogRevision::kCurrent && !is_prepared &&
+      drops_link(request.transaction().steps())) {
     // The recovery may also have undone a link of the file, or the emptying of the directory.
     *record.mutable_steps() = request.transaction().steps();
   } else if (request.is_committed()) {

@@ -13,12 +13,10 @@ class TransactionParticipant {
   explicit TransactionParticipant(PartitionTables& tables);
 
   // Errors: kConflict, or the result of the mutation.
-  Result<proto::BranchResponse> prepare_branch(const proto::PrepareBranchRequest& request,
-                                               bool has_recovery_checks);
+  Result<proto::BranchResponse> prepare_branch(const proto::PrepareBranchRequest& request);
   // Aborting an unknown branch prevents its preparation. Committing one, whose preparation a
   // recovery has undone, removes no link.
-  proto::BranchResponse finish_branch(const proto::FinishBranchRequest& request,
-                                      bool has_recovery_checks);
+  proto::BranchResponse finish_branch(const proto::FinishBranchRequest& request);
 
  private:
   // Forgets the branches that `header` reports complete. Returns false if its own is one of them.

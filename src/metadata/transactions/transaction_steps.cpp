@@ -74,8 +74,9 @@ bool truncates_existing_file(const proto::MutationRequest& request) {
   return action == proto::EXISTING_FILE_TRUNCATE || action == proto::EXISTING_FILE_RECREATE;
 }
 
-Result<void> prepare_step(PartitionTables& tables, const proto::MutationRequest& request,
+Result<void> prepare_step(PartitionTables& tables, const proto::Transaction& transaction,
                           Step& step) {
+  const proto::MutationRequest& request = transaction.request();
   if (step.kind() == Step::NEW_INODE) {
     step.set_inode_id(tables.inodes.create_inode(step.attributes()).attributes().inode_id());
     step.mutable_attributes()->set_inode_id(step.inode_id());
@@ -92,9 +93,9 @@ Result<void> prepare_step(PartitionTables& tables, const proto::MutationRequest&
     step.mutable_attributes()->set_parent_id(inode->attributes().parent_id());
     return {};
   }
-  // A recovery can lose an inode whose entry is in another partition. The commands of 0.4.0 lack
-  // the flag, and fail.
-  if (step.kind() == Step::DROP_LINK && inode == nullptr && request.limits_last_branches()) {
+  // A recovery can lose an inode whose entry is in another partition.
+  if (step.kind() == Step::DROP_LINK && inode == nullptr &&
+      get_log_revision(transaction) >= LogRevision::kRelease05) {
     step.mutable_attributes()->set_inode_id(step.inode_id());
     return {};
   }
@@ -145,8 +146,7 @@ void add_to_entry_count(proto::InodeAttributes& directory, const proto::Director
 int64_t get_entry_change_time(const proto::Transaction& transaction,
                               const proto::InodeAttributes& directory) {
   const Duration lag(directory.ctime_ns() - transaction.time_ns());
-  // The commands of 0.4.0 lack this flag, and must have the same effect on every replica.
-  const bool may_adjust_time = transaction.request().limits_last_branches();
+  const bool may_adjust_time = get_log_revision(transaction) >= LogRevision::kRelease05;
   return may_adjust_time && lag > 0s && lag < kMaxTimestampLag ? directory.ctime_ns() + 1
                                                                : transaction.time_ns();
 }
@@ -156,7 +156,7 @@ void commit_open(PartitionTables& tables, proto::InodeRecord& inode,
   const auto action = transaction.request().create_inode().existing_file_action();
   const bool recreates = action == proto::EXISTING_FILE_RECREATE;
   if (!S_ISREG(inode.attributes().mode())) return;
-  if (recreates && transaction.request().retains_ended_generation()) {
+  if (recreates && get_log_revision(transaction) >= LogRevision::kRelease04) {
     retain_generation(tables, inode, transaction.time_ns());
   }
   if (truncates_existing_file(transaction.request())) {
@@ -209,7 +209,7 @@ void commit_step(PartitionTables& tables, const proto::Transaction& transaction,
   *step.mutable_attributes() = export_attributes(*inode);
   if (step.kind() != Step::DROP_LINK || attributes.link_count() > 0) return;
   if (S_ISREG(attributes.mode()) &&
-      (request.retains_ended_generation() || request.has_rename_entry())) {
+      (get_log_revision(transaction) >= LogRevision::kRelease04 || request.has_rename_entry())) {
     tables.retained_files.add_file(*inode, time_ns);
   } else {
     delete_inode(tables, *inode);
@@ -225,7 +225,7 @@ Result<std::optional<PartitionId>> prepare_steps(PartitionTables& tables,
     QFS_ASSIGN_OR_RETURN(std::optional<Step> step, plan_next_step(transaction));
     if (!step) return std::nullopt;
     if (step->partition_id() != tables.partition_id) return step->partition_id();
-    QFS_RETURN_IF_ERROR(prepare_step(tables, transaction.request(), *step));
+    QFS_RETURN_IF_ERROR(prepare_step(tables, transaction, *step));
     QFS_RETURN_IF_ERROR(
         tables.read_leases.check_not_leased(get_changed_inode(transaction.request(), *step)));
     step->set_branch_id(branch_id);

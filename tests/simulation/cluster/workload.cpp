@@ -39,7 +39,7 @@ void Workload::restart_client(int index) {
   ClientProcess& process = processes_[index];
   SimulatedHost& host = get_client_host(index);
   process.tasks = std::make_unique<TaskScope>(host);
-  process.client = cluster_.create_client(host.get_name());
+  process.client = cluster_.create_client(host.get_name(), client_options_);
   process.tasks->spawn(run_client(index));
 }
 

@@ -32,6 +32,10 @@ class Workload {
   SimulatedHost& get_client_host(int index);
   // Kills a client in the middle of its operations and starts a new one.
   void restart_client(int index);
+  // Applies to the clients that start afterwards.
+  void set_max_feature_version(FeatureVersion version) {
+    client_options_.max_feature_version = version;
+  }
   // The deadline is not checked for writes that overlap a pause of their client.
   void set_client_paused(int index, bool is_paused);
   // Lets running operations finish, and then kills the clients.
@@ -86,6 +90,7 @@ class Workload {
 
   Simulator& simulator_;
   SimulatedCluster& cluster_;
+  ClientOptions client_options_;
   std::vector<InodeId> directory_ids_;
   // The newest private log is first, and the newest shared file last.
   std::deque<File> files_;

@@ -142,9 +142,16 @@ NodeId MetadataCluster::find_leader(PartitionId partition_id) {
   return newest_leader.second;
 }
 
+ClusterView& MetadataCluster::get_cluster_view(NodeId node_id) {
+  return processes_.at(node_id)->cluster_view;
+}
+
+Replica& MetadataCluster::get_replica(NodeId node_id, PartitionId partition_id) {
+  return *processes_.at(node_id)->group_host.find_replica(partition_id);
+}
+
 Partition& MetadataCluster::get_partition(NodeId node_id, PartitionId partition_id) {
-  return dynamic_cast<Partition&>(
-      processes_.at(node_id)->group_host.find_replica(partition_id)->get_state_machine());
+  return dynamic_cast<Partition&>(get_replica(node_id, partition_id).get_state_machine());
 }
 
 const PartitionTables& MetadataCluster::get_tables(PartitionId partition_id) {

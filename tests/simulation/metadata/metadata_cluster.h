@@ -64,6 +64,8 @@ class MetadataCluster {
 
   // Waits until the partition has a leader.
   NodeId find_leader(PartitionId partition_id);
+  ClusterView& get_cluster_view(NodeId node_id);
+  Replica& get_replica(NodeId node_id, PartitionId partition_id);
   Partition& get_partition(NodeId node_id, PartitionId partition_id);
   const PartitionTables& get_tables(PartitionId partition_id);
   // Returns the sum over the nodes.

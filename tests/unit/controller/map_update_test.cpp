@@ -22,6 +22,14 @@ class MapUpdateTest : public testing::Test {
   ClusterView view_;
 };
 
+TEST_F(MapUpdateTest, DeltaKeepsTheClusterVersionAndTheFieldsOfANewerRelease) {
+  add_node(5000);
+  map_.set_cluster_version(7);
+  proto::ClusterMap::GetReflection()->MutableUnknownFields(&map_)->AddVarint(999, 1);
+  ASSERT_TRUE(is_ok(apply_map_update(view_, create_map_update(map_, 1))));
+  expect_view_equals_map();
+}
+
 TEST_F(MapUpdateTest, DeltaHasOnlyChangedRecordsAndReproducesTheMap) {
   add_node(5000);
   add_node(4000);

@@ -56,6 +56,16 @@ TEST_F(NodeMonitorTest, SilentNodeBecomesDownThenDeadAndMayReturn) {
   EXPECT_EQ(get_state(1), proto::NODE_STATE_UP);
 }
 
+TEST_F(NodeMonitorTest, DowngradeIsRecordedBeforeTheFinalizationAndRefusedAfterIt) {
+  proto::NodeRecord node = make_test_node(1);
+  *node.mutable_program_version() = make_program_version(1);
+  EXPECT_TRUE(is_error(send_heartbeat(node), ErrorCode::kUnsupportedVersion));
+  map_.set_cluster_version(1);
+  EXPECT_TRUE(get_value(send_heartbeat(node)));
+  commit_changes();
+  EXPECT_EQ(get_mutable_node(map_, 1).program_version().max_feature_version(), 1);
+}
+
 TEST_F(NodeMonitorTest, PauseOfTheLeaderMarksNobodyDown) {
   run_for(1s);
   now_ += 1h;

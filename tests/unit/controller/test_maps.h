@@ -2,6 +2,7 @@
 
 #include "cluster/map_records.h"
 #include "controller/replica_placement.h"
+#include "rpc/program_version.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -17,6 +18,7 @@ inline proto::NodeRecord make_test_node(NodeId node_id, int rack_count = 0) {
   if (rack_count > 0) node.set_rack(fmt::format("rack.{}", node_id % rack_count));
   node.set_has_storage_role(true);
   node.set_has_metadata_role(true);
+  *node.mutable_program_version() = make_program_version();
   return node;
 }
 

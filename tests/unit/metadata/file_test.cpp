@@ -248,13 +248,32 @@ TEST_F(FileTest, MalformedWritesAreRefused) {
   EXPECT_TRUE(is_error(mutate({}), ErrorCode::kInvalidArgument));
 }
 
+TEST_F(FileTest, FormatVersionStartsAtOneAndRisesOnlyByItsCommand) {
+  constexpr Feature kFeature{"the test", 2};
+  EXPECT_TRUE(is_error(get_tables().check_feature(kFeature), ErrorCode::kNotSupported));
+  restart();
+  Partition old_partition(0, store, /*max_version=*/1);
+  proto::PartitionCommand command;
+  command.set_raise_format_version(2);
+  EXPECT_EXIT(old_partition.apply_command(encode_partition_command(command), {}),
+              testing::ExitedWithCode(1), "format version 2, and this program supports");
+  get_value(apply(command));
+  command.set_raise_format_version(1);
+  get_value(apply(command));
+  restart();
+  EXPECT_TRUE(is_ok(get_tables().check_feature(kFeature)));
+  EXPECT_EXIT(old_partition.handle_snapshot_installed(), testing::ExitedWithCode(1),
+              "format version 2");
+}
+
 TEST_F(FileTest, UnknownFormatsStopTheProcessWithAMessage) {
   EXPECT_EXIT(get_partition().apply_command("\x09", {}), testing::ExitedWithCode(1),
               "command at log_index=0 is unknown");
   proto::PartitionHeader header;
   header.set_format_version(99);
   store.put_record(keys::FixedKey(keys::kHeaderTag), header);
-  EXPECT_EXIT(Partition(0, store), testing::ExitedWithCode(1), "format version 99, expected 1");
+  EXPECT_EXIT(Partition(0, store), testing::ExitedWithCode(1),
+              "format version 99, and this program supports");
 }
 
 }  // namespace

@@ -22,10 +22,8 @@ class RepairTest : public PartitionTest {
   }
 
   Result<proto::MutationResponse> remove_file(const proto::NamespaceRepairState& proposer_state,
-                                              uint64_t sequence = 1,
-                                              bool has_recovery_checks = true) {
+                                              uint64_t sequence = 1) {
     proto::PartitionCommand command;
-    command.set_has_recovery_checks(has_recovery_checks);
     *command.mutable_namespace_repair() = proposer_state;
     proto::MutationRequest& request = *command.mutable_mutation();
     request.mutable_session()->set_client_id(kClientId + 1);
@@ -61,15 +59,15 @@ TEST_F(RepairTest, LateAttemptOfARefusedRemovalIsRefusedAfterTheRepair) {
 }
 
 TEST_F(RepairTest, RefusalInAnOldLogEntryStoresNoResult) {
-  EXPECT_FALSE(remove_file(make_repair_state(20, 0), 1, /*has_recovery_checks=*/false));
-  EXPECT_TRUE(is_ok(remove_file(make_repair_state(20, 20), 1, /*has_recovery_checks=*/false)));
+  command_format = kLegacyPartitionCommandFormat;
+  EXPECT_FALSE(remove_file(make_repair_state(20, 0)));
+  EXPECT_TRUE(is_ok(remove_file(make_repair_state(20, 20))));
 }
 
 TEST_F(RepairTest, RecoveredPartitionRefusesTheBranchOfARemovalUntilTheRepairCompletes) {
   get_partition().apply_command(encode_fence_command(3, make_repair_state(20, 0)), {});
   restart();
   proto::PartitionCommand command;
-  command.set_has_recovery_checks(true);
   proto::PrepareBranchRequest& request = *command.mutable_prepare_branch();
   request.mutable_header()->set_coordinator_id(1);
   request.mutable_header()->set_branch_id(1);
@@ -82,7 +80,6 @@ TEST_F(RepairTest, RecoveredPartitionRefusesTheBranchOfARemovalUntilTheRepairCom
 
 TEST_F(RepairTest, CommitOfARemovalWhosePreparationWasUndoneKeepsTheFile) {
   proto::PartitionCommand command;
-  command.set_has_recovery_checks(true);
   proto::FinishBranchRequest& request = *command.mutable_finish_branch();
   request.mutable_header()->set_coordinator_id(1);
   request.mutable_header()->set_branch_id(1);

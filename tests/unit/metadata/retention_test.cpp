@@ -72,6 +72,7 @@ TEST_F(RetentionTest, RecreationWithPendingGarbageKeepsBothGenerationsIntact) {
 }
 
 TEST_F(RetentionTest, EntriesOfTheEarlierFormatRetainNothing) {
+  command_format = kLegacyPartitionCommandFormat;
   uint64_t sequence = 0;
   for (const proto::MutationRequest& request : {recreation, make_remove(kRootInodeId, "file")}) {
     proto::PartitionCommand command;

@@ -45,20 +45,13 @@ Result<proto::MutationResponse> TestPartition::apply_mutation(
   proto::PartitionCommand command;
   command.set_inode_partition_id(inode_partition_id);
   *command.mutable_mutation() = request;
-  command.mutable_mutation()->set_retains_ended_generation(true);
   return apply<proto::MutationResponse>(command);
 }
 
 Result<proto::MutationResponse> TestPartition::mutate(proto::MutationRequest request,
                                                       uint64_t client_id) {
   ++sequence_;
-  request = add_session(std::move(request), client_id, sequence_, sequence_);
-  Result<proto::MutationResponse> result = apply_mutation(request);
-  if (!has_error(result, ErrorCode::kOutcomeUnknown)) return result;
-  proto::PartitionCommand command;
-  command.set_commit_transaction_id(partition_->get_coordinator().get_records().rbegin()->first);
-  get_value(apply(command));
-  return apply_mutation(request);
+  return apply_mutation(add_session(std::move(request), client_id, sequence_, sequence_));
 }
 
 void TestPartition::delete_unclaimed_files() {

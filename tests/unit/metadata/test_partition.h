@@ -43,11 +43,11 @@ class TestPartition {
   Result<Response> apply(proto::PartitionCommand command) {
     command.set_time_ns(++time_ns);
     return decode_result<Response>(
-        partition_->apply_command(encode_partition_command(command), {++log_index_}));
+        partition_->apply_command(command_format + command.SerializeAsString(), {++log_index_}));
   }
   // Validates and applies `request`, which has a session header.
   Result<proto::MutationResponse> apply_mutation(const proto::MutationRequest& request);
-  // Uses the client's next sequence, and does not wait for leases.
+  // Uses the client's next sequence.
   Result<proto::MutationResponse> mutate(proto::MutationRequest request,
                                          uint64_t client_id = kClientId);
   // Returns the attributes of the result, which must be a success.
@@ -63,6 +63,7 @@ class TestPartition {
 
   CountingStore store;
   int64_t time_ns = 1000;
+  char command_format = kPartitionCommandFormat;
   PartitionId inode_partition_id;
 
  private:

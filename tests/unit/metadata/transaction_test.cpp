@@ -144,7 +144,8 @@ TEST_F(TransactionTest, PrepareThatArrivesAfterItsAbortIsRefused) {
 
 TEST_F(TransactionTest, DirectoryRemovalAndAnEntryInItExcludeEachOther) {
   const InodeId directory_id = run_transaction(make_mkdir(kRootInodeId, "remote")).inode_id();
-  deliver_prepare(begin(make_remove(kRootInodeId, "remote", true)));
+  get_value(
+      participant.apply<proto::BranchResponse>(begin(make_remove(kRootInodeId, "remote", true))));
   EXPECT_TRUE(is_error(participant.mutate(make_create(directory_id, "a")), ErrorCode::kConflict));
   EXPECT_TRUE(is_error(abort_mutation(), ErrorCode::kAborted));
   EXPECT_TRUE(is_error(deliver_finish(), ErrorCode::kAborted));

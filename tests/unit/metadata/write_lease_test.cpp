@@ -181,7 +181,6 @@ TEST_F(WriteLeaseTableTest, RestoreDiscardsLeases) {
   ASSERT_TRUE(request_lease());
   proto::PartitionCommand command;
   command.set_fence_epoch(5);
-  command.set_is_complete_fence(true);
   command.set_discards_write_leases(true);
   get_value(apply(command));
   EXPECT_EQ(commit_writes(1, /*ends_lease=*/false), 10);

@@ -60,7 +60,7 @@ TEST_F(NodeIdentityTest, DiskOfAnotherClusterOrNodeIsRefused) {
 
 TEST_F(NodeIdentityTest, UnknownFormatIsRefusedEvenWithAnotherGoodDisk) {
   get_value(open_disks({&first_, &second_}));
-  const uint32_t version = 3;
+  const uint32_t version = 99;
   get_value(second_.replace_file("identity", encode_key(std::string_view("QFSR"), version,
                                                         compute_crc32c(encode_key(version)))));
   EXPECT_TRUE(is_error(open_disks({&first_, &second_}), ErrorCode::kUnsupportedVersion));

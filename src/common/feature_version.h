@@ -1,0 +1,34 @@
+// The version gate. docs/design/versions.md explains how to put a feature behind it.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace quorumfs {
+
+// Numbers the sets of stored formats, operations and error codes that a cluster may use.
+using FeatureVersion = uint32_t;
+
+// Of all state that has no version: a new partition, and the maps of releases up to 0.5.0.
+inline constexpr FeatureVersion kInitialFeatureVersion = 1;
+// The range of cluster versions in which this release can run.
+inline constexpr FeatureVersion kMinFeatureVersion = 1;
+inline constexpr FeatureVersion kMaxFeatureVersion = 2;
+
+struct Feature {
+  // For error messages.
+  std::string_view name;
+  // The first version that has the feature.
+  FeatureVersion version;
+};
+
+// Errors: kNotSupported if `active_version` is below that of `feature`.
+Result<void> check_feature(Feature feature, FeatureVersion active_version);
+
+// Logs `problem` and ends the process. A node that continued with a log, store or cluster map that
+// it cannot interpret would diverge from the others.
+[[noreturn]] void exit_on_unsupported_version(std::string_view problem);
+
+}  // namespace quorumfs
