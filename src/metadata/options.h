@@ -8,8 +8,8 @@ namespace quorumfs {
 
 // The [metadata] section. docs/design/metadata.md explains each key.
 struct MetadataOptions {
-  // Of the read leases on directories; 0 grants none. A new leader waits this long, so it must be
-  // the same on all nodes. An rmdir can wait for it in two partitions.
+  // Of the read leases on directories; 0 grants none. An rmdir can wait for it in
+  // two partitions.
   Duration directory_lease = 900ms;
   // A client's flock and fcntl locks are released after this long without a renewal.
   Duration lock_timeout = 10s;

@@ -59,6 +59,12 @@ double ReadLeaseGrantor::get_utilization() const {
                   static_cast<double>(lease_count_) / kMaxLeaseCount);
 }
 
+bool ReadLeaseGrantor::is_recorded(const LeaseCandidate& candidate) const {
+  const auto record = get_table().get_inodes().find(candidate.inode_id);
+  return record != get_table().get_inodes().end() &&
+         std::cmp_greater_equal(record->second, directory_lease_duration_ / 1ms);
+}
+
 bool ReadLeaseGrantor::may_grant(const LeaseCandidate& candidate) const {
   const auto inode = inodes_.find(candidate.inode_id);
   const auto backoff = backoff_end_times_.find(candidate.inode_id);
@@ -68,7 +74,7 @@ bool ReadLeaseGrantor::may_grant(const LeaseCandidate& candidate) const {
 }
 
 bool ReadLeaseGrantor::is_grantable(const LeaseCandidate& candidate) const {
-  return get_table().get_inodes().contains(candidate.inode_id) && may_grant(candidate);
+  return is_recorded(candidate) && may_grant(candidate);
 }
 
 ReadLeaseGrantor::LeasedInode& ReadLeaseGrantor::get_leased_inode(InodeId inode_id) {
@@ -79,12 +85,13 @@ ReadLeaseGrantor::LeasedInode& ReadLeaseGrantor::get_leased_inode(InodeId inode_
 Task<bool> ReadLeaseGrantor::add_to_table(const std::vector<LeaseCandidate>& candidates) {
   std::shared_ptr<Addition> addition;
   for (const LeaseCandidate& candidate : candidates) {
-    if (get_table().get_inodes().contains(candidate.inode_id) || !may_grant(candidate) ||
-        get_utilization() >= 1) {
+    if (is_recorded(candidate) || !may_grant(candidate) || get_utilization() >= 1) {
       continue;
     }
     if (!next_addition_) {
       next_addition_ = std::make_shared<Addition>();
+      next_addition_->command.mutable_update_read_leases()->set_duration_ms(
+          directory_lease_duration_ / 1ms);
       if (!proposed_addition_) tasks_.spawn(propose_additions());
     }
     addition = next_addition_;
@@ -183,9 +190,7 @@ bool ReadLeaseGrantor::recall_leases(InodeId inode_id) {
   LeasedInode& inode = get_leased_inode(inode_id);
   if (inode.state == LeasedInode::State::kGranting) {
     inode.state = LeasedInode::State::kRecalling;
-    // The holders of a lease on a file are clients of an earlier version, which have stopped.
-    const bool is_directory = record->second;
-    tasks_.spawn(wait_for_holders(inode_id, is_directory ? directory_lease_duration_ : 0s));
+    tasks_.spawn(wait_for_holders(inode_id, std::chrono::milliseconds(record->second)));
   }
   return inode.state == LeasedInode::State::kRemoving;
 }

@@ -73,6 +73,8 @@ class ReadLeaseGrantor {
   const ReadLeaseTable& get_table() const { return partition_.get_tables().read_leases; }
   // Returns the fraction of the memory limits that is in use.
   double get_utilization() const;
+  // Returns whether the table makes the next leader wait for a lease of this leader.
+  bool is_recorded(const LeaseCandidate& candidate) const;
   bool may_grant(const LeaseCandidate& candidate) const;
   bool is_grantable(const LeaseCandidate& candidate) const;
   // The inode must be in the table.

@@ -17,8 +17,9 @@ class ReadLeaseTable {
  public:
   explicit ReadLeaseTable(GroupStore& store);
 
-  // The value is true for a directory.
-  const absl::btree_map<InodeId, bool>& get_inodes() const { return inodes_; }
+  // The value is the longest duration of a lease on the inode, in milliseconds. Earlier versions
+  // stored 0 for a file and 1 for a directory.
+  const absl::btree_map<InodeId, uint64_t>& get_inodes() const { return inodes_; }
   void update_inodes(const proto::UpdateReadLeases& command);
 
   // Fails with kConflict, and marks the inode as contended, if it is in the set.
@@ -27,10 +28,10 @@ class ReadLeaseTable {
   const std::set<InodeId>& get_contended_inodes() const { return contended_inodes_; }
 
  private:
-  void add_inode(InodeId inode_id, bool is_directory);
+  void add_inode(InodeId inode_id, uint64_t duration_ms);
 
   GroupStore& store_;
-  absl::btree_map<InodeId, bool> inodes_;
+  absl::btree_map<InodeId, uint64_t> inodes_;
   std::set<InodeId> contended_inodes_;
 };
 

@@ -58,6 +58,8 @@ class MetadataCluster {
   SimulatedHost& get_host(NodeId node_id);
   bool is_running(NodeId node_id) const { return processes_.contains(node_id); }
   void start_node(NodeId node_id);
+  // Applies to the nodes that start afterwards.
+  void set_options(const MetadataOptions& options) { options_ = options; }
   // Also cuts the power.
   void crash_node(NodeId node_id);
   void raise_epoch();

@@ -206,6 +206,23 @@ TEST_F(ServiceTest, DirectoryChangesWaitForUnreleasedLeases) {
   EXPECT_GE(simulator.get_time(), expiry_time);
 }
 
+TEST_F(ServiceTest, NewLeaderWithAShorterDurationWaitsForTheLeasesOfTheOldOne) {
+  create_directory(kRootInodeId, "a", 1);
+  const NodeId leader_id = find_leader(0);
+  set_options({.directory_lease = 20ms});
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+    if (node_id == leader_id) continue;
+    crash_node(node_id);
+    start_node(node_id);
+    simulator.run_for(500ms);
+  }
+  const TimePoint expiry_time = acquire_lease(kRootInodeId, "a");
+  ASSERT_GT(expiry_time, simulator.get_time() + 800ms);
+  crash_node(leader_id);
+  get_value(mutate(make_remove(kRootInodeId, "a", true)));
+  EXPECT_GE(simulator.get_time(), expiry_time);
+}
+
 TEST_F(ServiceTest, NewLeaderWaitsForTheLeasesOfTheOldOne) {
   create_directory(kRootInodeId, "a", 1);
   const TimePoint expiry_time = acquire_lease(kRootInodeId, "a");
