@@ -31,6 +31,8 @@ struct WriteOptions {
   // If present, the write gives kWouldBlock unless its range is within the file and has exactly
   // these extents, which are at most kMaxExtentPageLength.
   const std::vector<FileExtent>* expected_extents = nullptr;
+  // A write with an unknown outcome waits until then for its settlement.
+  Deadline settlement_deadline;
 };
 
 // One session with a cluster, with its own connections, cluster map and segments. Operations name

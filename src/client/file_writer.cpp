@@ -251,7 +251,9 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
 
   const TimePoint start_time = runtime_.get_time();
   Result<proto::MutationResponse> response = co_await lock_manager_.send_mutation(
-      std::move(request), write.commit_deadline, {.send_deadline = write.data_deadline});
+      std::move(request), write.commit_deadline,
+      {.send_deadline = write.data_deadline,
+       .settlement_deadline = write.options.settlement_deadline});
   record_outcome(get_partition(write.handle), response, start_time, write.commit_deadline);
   if (!response) co_return Failure(std::move(response.error()));
   co_return WriteResult{response->offset(), response->size(), response->version()};

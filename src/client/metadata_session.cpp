@@ -124,7 +124,9 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
   runtime_.schedule_at(start_abort, deadline - std::min(kClientAbortMargin, (deadline - now) / 3));
 
   // A lock that was granted long ago may have expired, so its caller requests it again instead.
-  const bool should_wait = waits_for_settlement_ && !request.has_set_file_lock();
+  if (waits_for_settlement_ && !request.has_set_file_lock())
+    options.settlement_deadline = kNoDeadline;
+  const bool should_wait = options.settlement_deadline > deadline;
   const auto& method = request.has_commit_write() ? kCommit : kMutate;
   request.set_waits_for_settlement(should_wait && request.has_commit_write());
   options.repetition_method_id = kRepeatMutation.id;
@@ -143,8 +145,9 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
     }
   } else if (should_wait) {
     std::move(start_settlement).Invoke();
-    co_await partition.became_settled.wait_until([&] { return settlement->has_value(); });
-    if (is_outcome(**settlement)) result = std::move(**settlement);
+    co_await partition.became_settled.wait_until([&] { return settlement->has_value(); },
+                                                 options.settlement_deadline);
+    if (*settlement && is_outcome(**settlement)) result = std::move(**settlement);
   }
   co_return result;
 }

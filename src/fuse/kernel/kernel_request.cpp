@@ -21,7 +21,7 @@ constexpr Duration kQueuedLookupTimeout = 1s;
 // Returns whether the kernel may hold an inode's lock during the request.
 bool may_hold_inode_lock(uint32_t opcode) {
   return !std::ranges::count(std::array{FUSE_READ, FUSE_FLUSH, FUSE_RELEASE, FUSE_FSYNC, FUSE_GETLK,
-                                        FUSE_SETLK, FUSE_SETLKW, FUSE_STATFS},
+                                        FUSE_SETLK, FUSE_SETLKW, FUSE_STATFS, FUSE_BMAP},
                              static_cast<fuse_opcode>(opcode));
 }
 
@@ -43,7 +43,7 @@ bool belongs_to_caller(const fuse_in_header& header) {
 bool needs_inspectable_caller(uint32_t opcode, fuse_ino_t node_id) {
   if (opcode == FUSE_GETATTR) return node_id != FUSE_ROOT_ID;
   return !std::ranges::count(
-      std::array{FUSE_WRITE, FUSE_FLUSH, FUSE_RELEASE, FUSE_RELEASEDIR, FUSE_STATFS},
+      std::array{FUSE_WRITE, FUSE_FLUSH, FUSE_RELEASE, FUSE_RELEASEDIR, FUSE_STATFS, FUSE_BMAP},
       static_cast<fuse_opcode>(opcode));
 }
 

@@ -31,6 +31,8 @@ constexpr int kMaxQueuePollCount = 128;
 constexpr Duration kQueuePollInterval = 20us;
 // FUSE_DIRECT_IO_ALLOW_MMAP, as a bit of flags2. Linux 6.6 added it; older kernels ignore it.
 constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
+// FUSE_HAS_SYNCFS of protocol 7.47. The kernel offers it only to a process with CAP_SYS_ADMIN.
+constexpr uint32_t kHasSyncfsFlag = 1U << (44 - 32);
 // The limit of kernels before 6.13, and the default of later ones.
 constexpr size_t kDefaultMaxPageCount = 256;
 
@@ -170,6 +172,8 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
     auto& reply = *static_cast<fuse_init_out*>(body.iov_base);
     reply.flags |= FUSE_INIT_EXT;
     reply.flags2 |= kDirectIoAllowMmapFlag;
+    const auto& offer = *reinterpret_cast<const fuse_init_in*>(&self.get_request_header() + 1);
+    if (offer.flags & FUSE_INIT_EXT) reply.flags2 |= offer.flags2 & kHasSyncfsFlag;
     reply.max_write = self.max_write_bytes_;
     // An unaligned buffer spans one more page. The kernel lowers this to its limit.
     reply.max_pages = self.max_write_bytes_ / getpagesize() + 1;
@@ -195,6 +199,9 @@ void KernelSession::receive_requests() {
       loop_.schedule(unmount_callback_);
       return;
     }
+    // libfuse 3.14 has no callback for FUSE_SYNCFS. Only block devices get a real FUSE_BMAP.
+    uint32_t& opcode = static_cast<fuse_in_header*>(request.mem)->opcode;
+    if (opcode == FUSE_SYNCFS) opcode = FUSE_BMAP;
     fuse_session_process_buf(session_, &request);
     if (std::exchange(is_receive_buffer_shared_, false)) {
       receive_buffer_ = Buffer::allocate(receive_buffer_.size());

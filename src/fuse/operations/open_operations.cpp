@@ -186,6 +186,19 @@ KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_fil
   co_return request.reply_success();
 }
 
+// KernelSession delivers FUSE_SYNCFS as FUSE_BMAP.
+KernelRequest::Handler handle_syncfs(KernelRequest& request, fuse_ino_t, size_t, uint64_t) {
+  std::vector<std::shared_ptr<WriteBuffer>> buffers;
+  std::vector<Task<Result<void>>> flushes;
+  for (const auto& [open_handle, open_file] : request.get_context().open_files) {
+    if (!open_file.write_buffer) continue;
+    flushes.push_back(buffers.emplace_back(open_file.write_buffer)->flush_writes());
+  }
+  const std::vector<Result<void>> results = co_await run_all(std::move(flushes));
+  for (const Result<void>& result : results) QFS_CO_RETURN_IF_ERROR(result);
+  co_return request.reply_success();
+}
+
 // Sent after the last close, which releases flock and open file description locks.
 KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_file_info file) {
   MountContext& context = request.get_context();
@@ -233,6 +246,7 @@ void register_open_operations(fuse_lowlevel_ops& operations) {
   operations.create = dispatch_request<handle_create>;
   operations.flush = dispatch_close<handle_flush>;
   operations.release = dispatch_close<handle_release>;
+  operations.bmap = dispatch_request<handle_syncfs>;
 }
 
 }  // namespace quorumfs

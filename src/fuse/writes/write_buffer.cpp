@@ -100,9 +100,13 @@ void WriteBuffer::start_pipelined_attempts() {
 
 Task<Result<WriteResult>> WriteBuffer::write_run(Run& run, Event* commit_gate) {
   run.is_sealed = true;
+  const Deadline settlement_deadline =
+      std::min(run.flush_deadline, options_.get_retry_deadline(client_.get_runtime().get_time()));
   return sizer_.measure_write(
       run.length, client_.write_file(handle_, run.offset, run.storage.get_slice(0, run.length),
-                                     {run.set_id_bits, commit_gate}));
+                                     {.set_id_bits = run.set_id_bits,
+                                      .commit_gate = commit_gate,
+                                      .settlement_deadline = settlement_deadline}));
 }
 
 Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {

@@ -13,7 +13,7 @@ namespace quorumfs {
 
 // The unacknowledged writes of one file. They are committed in order, one
 // commit at a time; adjacent writes that arrive meanwhile share the next, and the stripes of later
-// commits are stored ahead. A commit that was not applied is repeated until
+// commits are stored ahead. An unknown outcome is settled, and a refused commit is repeated, until
 // MountOptions::get_retry_deadline(). After that, the first failure drops the rest and is final.
 class WriteBuffer {
  public:

@@ -17,8 +17,12 @@ struct GroupClientOptions {
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
-    visit("metadata_hedging", is_hedging_enabled);
     visit("metadata_attempt_timeout_ms", attempt_timeout);
+  }
+
+  template <typename Visitor>
+  void visit_experiments(Visitor& visit) {
+    visit("metadata_hedging", is_hedging_enabled);
   }
 };
 
@@ -33,6 +37,8 @@ struct GroupCallOptions {
   Deadline send_deadline = kNoDeadline;
   // Replaces the method's id in a call to the leader once an attempt has been unanswered.
   std::optional<uint16_t> repetition_method_id;
+  // MetadataSession waits until then for the settlement of an unknown outcome.
+  Deadline settlement_deadline;
 };
 
 enum class AttemptOutcome {

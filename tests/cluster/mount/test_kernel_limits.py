@@ -17,7 +17,8 @@ from mount_support import FORK_CONTEXT, add_mount, expect_errno, open_descriptor
 from test_system_calls import APPEND_FLAGS
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the kernel sends no request for syncfs")
+@pytest.mark.xfail([*map(int, os.uname().release.split(".")[:2])] < [7, 4], raises=KnownIssue,
+                   strict=True, reason="the kernel lacks FUSE_HAS_SYNCFS")
 def test_syncfs_reports_a_dropped_buffered_write(shared_cluster, shared_directories):
     with add_mount(shared_cluster, "-o", "writeback") as (mount_point, _):
         descriptor = os.open(mount_point / shared_directories[0].name / "file", APPEND_FLAGS)

@@ -1,4 +1,4 @@
-// The buffered writes of -o writeback during faults. Durations are in virtual time.
+// Buffered writes during faults. Durations are in virtual time.
 #include "fuse/writes/write_buffer.h"
 
 #include "client/lock_manager.h"
@@ -26,7 +26,7 @@ class WriteBufferTest : public ClientFixture {
   }
 
   Semaphore memory{64 << 20};
-  MountOptions options{.is_writeback = true};
+  MountOptions options;
   WriteBuffer buffer{*first, options, memory, file, [](const Error&) {}};
 };
 
@@ -118,6 +118,23 @@ TEST_F(WriteBufferTest, AppendWithAnUnknownOutcomeIsNotRepeated) {
   add_append("b");
   EXPECT_TRUE(is_error(flush_writes(), ErrorCode::kOutcomeUnknown));
   EXPECT_EQ(read_text(*second), "ab");
+}
+
+TEST_F(WriteBufferTest, UnknownOutcomeIsSettledWithoutDroppingLaterWrites) {
+  std::string expected;
+  for (const bool is_commit_applied : {true, false}) {
+    add_append("a");
+    ASSERT_TRUE(is_ok(flush_writes()));
+    is_commit_applied ? block_responses_from_metadata("first")
+                      : block_requests_to_metadata("first");
+    add_append("b");
+    simulator.run_for(1s);
+    add_append("c");
+    simulator.run_for(3s);
+    simulator.unblock_all_links();
+    ASSERT_TRUE(is_ok(flush_writes()));
+    EXPECT_EQ(read_text(*second), expected += "abc");
+  }
 }
 
 TEST_F(WriteBufferTest, WriteUnderALostLockIsNotRepeated) {
