@@ -37,12 +37,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $labels.instance }} has committed metadata that its leader lacks'
-      - alert: QuorumfsLeasedWriteDropped
-        # A new leader can count a drop before the first scrape of its counter.
-        expr: increase(quorumfs_metadata_dropped_leased_writes_total[1h]) > 0 or (quorumfs_metadata_dropped_leased_writes_total > 0 unless quorumfs_metadata_dropped_leased_writes_total offset 1h)
-        labels: {severity: warning}
-        annotations:
-          summary: '{{ $labels.instance }} has dropped an append that may have been acknowledged'
       - alert: QuorumfsNodeDown
         expr: max(quorumfs_controller_nodes{state!="up"}) > 0
         for: 2m

@@ -33,7 +33,7 @@ def measure_run(binary: Path, settings: list[str], is_rebalancing: bool) -> floa
         stack.callback(run_command, binary, "cluster", "down", cluster)
         run_command(binary, "cluster", "up", cluster, "--nodes", 18, "--mounts", 1,
                     "--set", f"storage.capacity_bytes={NODE_CAPACITY_BYTES}",
-                    "--set", f"maintenance.relocation={json.dumps(is_rebalancing)}",
+                    "--set", f"experiment.relocation={json.dumps(is_rebalancing)}",
                     *(f"--set={setting}" for setting in settings))
         paths = [cluster / "mnt0" / str(index) for index in range(FILE_COUNT)]
         with ThreadPoolExecutor(4) as executor:

@@ -1,7 +1,7 @@
 # Write leases
 
-The default. They took two versions: the first halved the time of a frame, but left a quarter of a night's writes with two rounds.
-[The model](../experiments/write-lease-model.md) has the proposal and its corrections, and [the design page](../../docs/design/write-leases.md) the protocol.
+[Removed in 0.6.0](lease-removal.md). They took two versions: the first halved the time of a frame, but left a quarter of a night's writes with two rounds.
+[The model](../experiments/write-lease-model.md) has the proposal and its corrections, and `docs/design/write-leases.md` of `77e9cc0` the protocol.
 
 ## The ceiling
 

@@ -19,6 +19,15 @@ void assign_value(toml::table& table, const std::string& key, const std::string&
   }
 }
 
+bool is_client_key(std::string_view key) {
+  bool is_client_experiment = false;
+  auto visit = [&](std::string_view name, bool) {
+    is_client_experiment |= key == fmt::format("experiment.{}", name);
+  };
+  ClientOptions().visit_experiments(visit);
+  return is_client_experiment || key.starts_with("client.");
+}
+
 Result<void> store_key(const std::string& path, const ClusterKey& key) {
   Result<void> written = write_key_file(path, key);
   if (!has_error(written, ErrorCode::kAlreadyExists)) return written;
@@ -38,7 +47,7 @@ Result<void> apply_assignments(const std::vector<std::string>& assignments, Conf
                         assignment);
     }
     std::string key(absl::StripAsciiWhitespace(assignment.substr(0, separator)));
-    if (key != "encrypt" && key.starts_with("client.") != (kind == ConfigKind::kClient)) continue;
+    if (key != "encrypt" && is_client_key(key) != (kind == ConfigKind::kClient)) continue;
     toml::table* table = &document;
     if (const size_t dot = key.find('.'); dot != std::string::npos) {
       table = document.emplace<toml::table>(key.substr(0, dot)).first->second.as_table();

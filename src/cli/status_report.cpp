@@ -13,6 +13,7 @@
 #include "cluster/namespace_repair_state.h"
 #include "cluster/placement.h"
 #include "common/stripe_geometry.h"
+#include "config/experiments.h"
 #include "maintenance/operations/maintenance_summary.h"
 #include "replication/lineage.h"
 
@@ -249,6 +250,21 @@ std::vector<std::string> list_problems(const Json& report) {
   return problems;
 }
 
+// Maps each key of the [experiment] section that is false to the names of those who have set it.
+Json describe_experiments(const ClusterConnection& cluster, const NodeObservations& observations) {
+  Json experiments = Json::object();
+  for (const std::string& key : list_disabled_features(cluster.config.options)) {
+    experiments[key].push_back("this client");
+  }
+  for (const auto& [node_id, observation] : observations) {
+    if (!observation.status) continue;
+    for (const std::string& key : observation.status->disabled_features()) {
+      experiments[key].push_back(observation.status->node().name());
+    }
+  }
+  return experiments;
+}
+
 // The survey finds a failure or restart seconds before the cluster map has it.
 Task<MaintenanceSummary> fetch_maintenance_summary(ClusterConnection& cluster,
                                                    const NodeObservations& observations,
@@ -303,6 +319,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
       {"is_writable", space_problems.empty() && count_writable_nodes(nodes) >= kWriteQuorum &&
                           are_partitions_writable(cluster.view, observations)},
       {"problems", nullptr},
+      {"experiments", describe_experiments(cluster, observations)},
       {"capacity", sum_capacity(nodes)},
       {"backfill", describe_maintenance(maintenance, covers_latest_writes)},
       {"slow_nodes", slow_nodes},

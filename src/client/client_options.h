@@ -60,11 +60,17 @@ struct ClientOptions {
     visit("max_read_ahead_bytes", max_read_ahead_bytes);
     visit("network_thread_count", network_thread_count);
     visit("use_threads_for_small_requests", use_threads_for_small_requests);
-    visit("remember_file_gone", remember_file_gone);
-    visit("refuse_unreachable_targets", refuse_unreachable_targets);
     visit("use_read_leases", use_read_leases);
     data_path.visit_fields(visit);
     group_client.visit_fields(visit);
+  }
+
+  template <typename Visitor>
+  void visit_experiments(Visitor& visit) {
+    visit("remember_file_gone", remember_file_gone);
+    visit("refuse_unreachable_targets", refuse_unreachable_targets);
+    data_path.visit_experiments(visit);
+    group_client.visit_experiments(visit);
   }
 };
 

@@ -23,6 +23,7 @@ Result<ClientConfig> read_client_config(ConfigReader& reader) {
   reader.read_section("client", config.options);
   require_valid_feature_version(reader, "client.max_feature_version",
                                 config.options.max_feature_version);
+  reader.read_experiments(config.options);
   QFS_RETURN_IF_ERROR(reader.finish());
   return config;
 }

@@ -8,7 +8,7 @@
 
 namespace quorumfs {
 
-// Applies assignments of the form "client.key=value" in order. Values have TOML syntax.
+// Applies assignments of the form "section.key=value" in order. Values have TOML syntax.
 // Errors: kInvalidArgument, with the assignment.
 Result<void> apply_client_overrides(const std::vector<std::string>& assignments,
                                     ClientOptions& options);

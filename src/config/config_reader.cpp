@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <sstream>
 
+#include "config/removed_keys.h"
 #include "config/text_file.h"
 #include "io/network/address.h"
 
@@ -156,6 +157,10 @@ void ConfigReader::report_type_error(std::string_view key, const toml::node& nod
 Result<void> ConfigReader::check_keys(const toml::table& table, const std::string& prefix) const {
   for (const auto& [key, node] : table) {
     const std::string name = prefix + std::string(key.str());
+    if (const auto step = find_upgrade_step(name)) {
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}: {}", path_,
+                        key.source().begin.line, name, *step);
+    }
     if (!known_keys_.contains(name) || key.str().find('.') != std::string_view::npos) {
       std::vector<std::string_view> valid_keys;
       for (const std::string_view known_key : known_keys_) {

@@ -43,6 +43,13 @@ class ConfigReader {
     section_prefix_.clear();
   }
 
+  template <typename Options>
+  void read_experiments(Options& options) {
+    enter_section("experiment");
+    options.visit_experiments(*this);
+    section_prefix_.clear();
+  }
+
   // Resolves a relative path against the directory of the file.
   void read_path(std::string_view key, std::string& path);
   void read_paths(std::string_view key, std::vector<std::string>& paths);

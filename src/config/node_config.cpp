@@ -106,6 +106,7 @@ Result<NodeConfig> read_node_config(ConfigReader& reader) {
   reader.read_section("metadata", options.metadata);
   reader.read_section("maintenance", options.maintenance);
   read_controller_section(reader, options.controller);
+  reader.read_experiments(options);
   QFS_RETURN_IF_ERROR(reader.finish());
   return config;
 }

@@ -36,6 +36,13 @@ struct NodeOptions {
   MetadataOptions metadata;
   MaintenanceOptions maintenance;
   ControllerOptions controller;
+
+  template <typename Visitor>
+  void visit_experiments(Visitor& visit) {
+    replication.visit_experiments(visit);
+    maintenance.visit_experiments(visit);
+    controller.visit_experiments(visit);
+  }
 };
 
 inline constexpr uint64_t kMinNodeMemoryBytes = 16 << 20;

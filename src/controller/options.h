@@ -26,6 +26,10 @@ struct ControllerOptions {
     visit("dead_timeout_ms", dead_timeout);
     visit("epoch_interval_ms", epoch_interval);
     visit("max_replica_moves", max_replica_moves);
+  }
+
+  template <typename Visitor>
+  void visit_experiments(Visitor& visit) {
     visit("replica_balancing", is_balancing_enabled);
   }
 };

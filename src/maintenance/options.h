@@ -40,20 +40,24 @@ struct MaintenanceOptions {
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
-    visit("backfill", is_backfill_enabled);
     visit("check_interval_ms", check_interval);
-    visit("relocation", is_relocation_enabled);
     visit("relocation_delay_ms", relocation_delay);
-    visit("admission_control", is_admission_control_enabled);
     visit("admission_debt_age_ms", admission_debt_age);
-    visit("reclamation", is_reclamation_enabled);
     visit("commit_grace_period_ms", commit_grace_period);
     visit("reclamation_interval_ms", reclamation_interval);
     visit("sweep_period_ms", sweep_period);
-    visit("compaction", is_compaction_enabled);
     visit("compaction_delay_ms", compaction_delay);
     visit("compaction_garbage_percent", compaction_garbage_percent);
     visit("compaction_bytes_per_second", compaction_bytes_per_second);
+  }
+
+  template <typename Visitor>
+  void visit_experiments(Visitor& visit) {
+    visit("backfill", is_backfill_enabled);
+    visit("relocation", is_relocation_enabled);
+    visit("admission_control", is_admission_control_enabled);
+    visit("reclamation", is_reclamation_enabled);
+    visit("compaction", is_compaction_enabled);
   }
 };
 

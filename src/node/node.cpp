@@ -6,6 +6,7 @@
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "common/log.h"
+#include "config/experiments.h"
 #include "node/membership_check.h"
 #include "node/record_file.h"
 
@@ -315,6 +316,7 @@ Task<Result<proto::NodeStatus>> Node::get_status(proto::GetNodeStatusRequest req
   status.set_cluster_id(view_.get_map()->cluster_id());
   status.set_map_version(view_.get_map()->version());
   status.set_start_id(start_id_);
+  for (const std::string& key : list_disabled_features(options_)) status.add_disabled_features(key);
   if (metadata_) {
     for (std::string& clone : metadata_->get_clone_detector().describe_clones()) {
       status.add_clone_reports(std::move(clone));

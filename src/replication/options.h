@@ -35,6 +35,10 @@ struct ReplicationOptions : raft::Options {
     visit("retained_log_bytes", retained_log_bytes);
     visit("max_pending_proposals", max_pending_proposals);
     visit("max_background_proposals", max_background_proposals);
+  }
+
+  template <typename Visitor>
+  void visit_experiments(Visitor& visit) {
     visit("leader_balancing", is_leader_balancing_enabled);
   }
 };

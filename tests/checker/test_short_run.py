@@ -5,20 +5,14 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 from history_checker.network import can_create_namespace
 from local_cluster import BUILD_DIRECTORY
 
 
-@pytest.mark.parametrize("uses_leases", ["false", "true"])
-def test_history_under_faults_has_no_violation(tmp_path, uses_leases):
+def test_history_under_faults_has_no_violation(tmp_path):
     command = [
         sys.executable, "-m", "history_checker", "run", tmp_path / "run",
         "--build-directory", BUILD_DIRECTORY, "--libraries", "2",
-        "--set", f"client.use_write_leases={uses_leases}",
-        "--set", f"client.use_file_read_leases={uses_leases}",
-        "--set", f"client.use_file_read_leases={uses_leases}",
         "--mounts", "2" if os.access("/dev/fuse", os.R_OK | os.W_OK) else "0",
         "--scenarios", "kill_2", "client_pause", "wipe_2",
     ]

@@ -12,6 +12,7 @@ from xml.etree import ElementTree
 import pytest
 
 from local_cluster import BINARY, run_quorumfs
+from plot_load import draw_plot, read_point
 
 SHORT_RUN = ["--clients", 2, "--directories", 2, "--warmup", 0.5]
 PLOT_LOAD_PATH = Path(__file__).parents[2] / "tools/plot_load.py"
@@ -27,7 +28,7 @@ def test_night_runs_in_a_plain_directory_and_leaves_it_empty(tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
-def test_load_plot_is_proportional_to_offered_rate_and_goodput(tmp_path):
+def test_load_plot_shows_offered_rate_and_goodput(tmp_path):
     write_counts = {}
     for rate in (400, 100):
         report = json.loads(run_quorumfs(
@@ -39,12 +40,10 @@ def test_load_plot_is_proportional_to_offered_rate_and_goodput(tmp_path):
     plot = ElementTree.fromstring(subprocess.check_output(
         [sys.executable, PLOT_LOAD_PATH, "--series", "<label>", *tmp_path.glob("*.json")]))
     assert "<label>" in plot.itertext()
-    origin_x, origin_y = map(float, plot.find("{*}polyline").get("points").split()[0].split(","))
-    (low_x, low_y), (high_x, high_y), _, _ = [
-        (float(marker.get("cx")) - origin_x, origin_y - float(marker.get("cy")))
-        for marker in plot.findall("{*}circle")]
-    assert high_x / low_x == pytest.approx(4, rel=0.01)
-    assert high_y / low_y == pytest.approx(write_counts[400] / write_counts[100], rel=0.01)
+    points = [read_point(tmp_path / f"{rate}.json") for rate in (100, 400)]
+    (curve,) = draw_plot({"label": points}).axes[0].lines
+    assert list(curve.get_xdata()) == [100, 400]
+    assert list(curve.get_ydata()) == [write_counts[100], write_counts[400]]
 
 
 def test_night_through_two_mounts_sees_deletes(shared_cluster):
@@ -116,14 +115,14 @@ def test_cleanup_floods_metadata_only_with_the_defence_off(start_cluster):
         report = cluster.get_report(
             "bench", "cleanup", "--files", 100, "--writers", 10, "--writer-clients", 2,
             "--rate", 50, "--duration", 2, "--write-interval", 0.5, "--retry-interval", 0.01,
-            "--set", "client.metadata_hedging=false", *SHORT_RUN, *arguments)
+            "--set", "experiment.metadata_hedging=false", *SHORT_RUN, *arguments)
         assert report["counters"]["dead_handles"] == 10
         # A late answer makes the client send a copy of the write that is in flight.
         copy_count = report["counters"].get("group_call_retries_total", 0)
         return report["cluster_samples"][-1]["values"]["metadata_file_gone_total"] - copy_count
 
     assert count_refused_requests() <= 10
-    assert count_refused_requests("--set", "client.remember_file_gone=false") > 30
+    assert count_refused_requests("--set", "experiment.remember_file_gone=false") > 30
 
 
 def test_stragglers_delay_writes_that_wait_for_all_shards(start_cluster):

@@ -85,7 +85,7 @@ def test_status_reports_low_space_and_then_refused_writes(start_cluster):
 
 def test_status_counts_the_missed_shards_of_the_latest_write(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1], settings={
-        "maintenance.check_interval_ms": 600_000, "maintenance.backfill": False})
+        "maintenance.check_interval_ms": 600_000, "experiment.backfill": False})
     # Unlike `put`, this client stays and delivers its late shards.
     client = quorumfs.FileSystem(cluster.config_path)
     with client.open("/file", "wb") as file:

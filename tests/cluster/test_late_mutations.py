@@ -46,7 +46,7 @@ os.kill(os.getpid(), signal.SIGSTOP)
 @pytest.mark.parametrize("role", ["follower", "leader"])
 def test_resumed_voter_applies_no_mutation_of_a_dead_client(start_cluster, role):
     cluster = start_cluster_with_metadata_nodes(
-        start_cluster, dead_timeout_ms=3_600_000, settings={"replication.leader_balancing": False})
+        start_cluster, dead_timeout_ms=3_600_000, settings={"experiment.leader_balancing": False})
     with contextlib.ExitStack() as stack:
         dead_client = stack.enter_context(subprocess.Popen(
             [sys.executable, "-c", CLIENT_PROGRAM, cluster.config_path], text=True,

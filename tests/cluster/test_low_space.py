@@ -46,7 +46,7 @@ def test_added_nodes_make_a_full_cluster_writable(start_cluster):
 
 
 def test_space_on_too_few_nodes_is_not_reported_as_writable(start_cluster):
-    cluster = start_cluster(node_count=14, settings=SETTINGS | {"maintenance.relocation": False})
+    cluster = start_cluster(node_count=14, settings=SETTINGS | {"experiment.relocation": False})
     fill_directory(cluster.mounts[0] / "old")
     run_quorumfs("cluster", "up", cluster.directory, "--nodes", 18)
     capacity = cluster.get_report("status")["capacity"]

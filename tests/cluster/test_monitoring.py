@@ -278,7 +278,6 @@ ALERT_INPUTS = {
     "DataUnavailable": ("unavailable_segments", "1x30", "0x30"),
     "RedundancyUnknown": ('redundancy_known{partition="1"}', "0x30", "1x30"),
     "GroupLeaderless": ("raft_leaders", "2x30", "3x30"),
-    "LeasedWriteDropped": ("metadata_dropped_leased_writes_total", "1x30", "0x30"),
     "NodeDown": ('controller_nodes{state="down"}', "1x30", "0x30"),
     "NodeSlow": ("client_slow_nodes_total", "0+5x30", "0+1x30"),
     "DiskFailed": ("storage_failed_disks", "1x30", "0x30"),

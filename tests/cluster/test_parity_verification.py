@@ -86,7 +86,7 @@ def test_scrub_has_a_segment_with_a_wrong_shard_rewritten(start_cluster):
 
 def test_wrong_shard_that_only_a_backup_refers_to_is_corrected(start_cluster, tmp_path):
     cluster = start_cluster(node_count=14, mount_count=0, settings={
-        "storage.scrub_interval_ms": 1000, "maintenance.reclamation": False})
+        "storage.scrub_interval_ms": 1000, "experiment.reclamation": False})
     _, segment = store_file_with_wrong_shard(cluster)
     path = find_fragment_path(cluster, segment, 0)
     expected_block = bytearray(path.read_bytes()[:BLOCK_LENGTH])

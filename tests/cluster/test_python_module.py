@@ -28,7 +28,7 @@ def client(shared_cluster):
 
 @pytest.fixture(scope="module")
 def other_client(shared_cluster):
-    return quorumfs.FileSystem(shared_cluster.config_path, {"client.use_hedged_reads": False})
+    return quorumfs.FileSystem(shared_cluster.config_path, {"experiment.use_hedged_reads": False})
 
 
 @pytest.fixture
@@ -201,3 +201,13 @@ def test_write_without_quorum_is_refused_and_releases_the_gil(start_cluster):
             time.sleep(0.01)
     assert isinstance(write.exception(), quorumfs.UnavailableError)
     assert tick_count > 5
+
+
+def test_append_is_refused_while_no_node_runs(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    log = quorumfs.FileSystem(cluster.config_path).open("/log", "ab")
+    for _ in range(100):
+        log.write(bytes(8191))
+    cluster.kill_nodes(range(14))
+    with pytest.raises(quorumfs.UnavailableError):
+        log.write(b"refused")

@@ -79,8 +79,8 @@ def force_checkpoints(cluster):
 
 
 def kill_during_changes(cluster):
-    """Leave an open write lease, and renames between partitions in all their phases."""
-    client = quorumfs.FileSystem(cluster.config_path, {"client.use_write_leases": True})
+    """Leave an open log, and renames between partitions in all their phases."""
+    client = quorumfs.FileSystem(cluster.config_path)
     directories = [f"/interrupted/{index}" for index in range(8)]
     for directory in directories:
         client.makedirs(directory)

@@ -74,8 +74,7 @@ def describe_load(result: StepResult) -> list[str]:
     cpu_seconds = sum(interval["client_cpu_seconds"] for interval in intervals)
     memory_bytes = max(interval["client_memory_bytes"] for interval in intervals)
     counter_names = ("client_segments_opened_total", "client_slow_nodes_total",
-                     "client_hedged_writes_total", "client_leased_writes_total",
-                     "group_call_retries_total")
+                     "client_hedged_writes_total", "group_call_retries_total")
     descriptor_count = max(result.get_maximum(role, "process_open_fds") or 0 for role in NODE_ROLES)
     lines = [
         f"{report['client_count']:,} clients on {report['process_count']} generators: "

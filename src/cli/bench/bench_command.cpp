@@ -97,7 +97,7 @@ void BenchCommand::add_options(CLI::App& app) {
       ->check(CLI::Range(1, 100'000));
   app.add_option("--threads", options_.thread_count, "Event loop threads; 0 is one per four cores")
       ->check(CLI::Range(0, 1024));
-  app.add_option("--set", overrides_, "Override a key of the [client] section")
+  app.add_option("--set", overrides_, "Override a client's key of [client] or [experiment]")
       ->type_name("client.KEY=VALUE");
   app.add_option("--metric", extra_metric_names_, "Also sample the node metrics with this prefix");
   app.add_flag("--no-metrics", has_no_metrics_, "Sample no node metrics, not even CPU time");

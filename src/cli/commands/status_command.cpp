@@ -94,6 +94,14 @@ void print_problems(const Json& problems, bool shows_all) {
   if (count < problems.size()) fmt::print("  and {} more; see --all\n", problems.size() - count);
 }
 
+void print_experiments(const Json& experiments) {
+  if (!experiments.empty()) fmt::print("\nExperiments\n");
+  for (const auto& [key, names] : experiments.items()) {
+    fmt::print("  {} is off on {}\n", key,
+               names.size() == 1 ? format_cell(names[0]) : fmt::format("{} nodes", names.size()));
+  }
+}
+
 void print_rows(const std::vector<std::vector<std::string>>& rows, size_t total_count,
                 std::string_view noun) {
   fmt::print("\n");
@@ -145,6 +153,7 @@ class StatusCommand final : public ClusterCommand {
     }
     print_summary(report);
     print_problems(report["problems"], shows_all_);
+    print_experiments(report["experiments"]);
     print_nodes(report["nodes"], shows_all_);
     print_groups(report, shows_all_);
     co_return {};

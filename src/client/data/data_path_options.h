@@ -45,10 +45,6 @@ struct DataPathOptions {
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
-    visit("use_write_quorum", use_write_quorum);
-    visit("use_avoidance", use_avoidance);
-    visit("use_hedged_writes", use_hedged_writes);
-    visit("use_hedged_reads", use_hedged_reads);
     visit("congestion_latency_ms", congestion_latency);
     visit("use_datagrams", use_datagrams);
     visit("max_coalesced_shard_bytes", max_coalesced_shard_bytes);
@@ -61,6 +57,14 @@ struct DataPathOptions {
     visit("read_cache_bytes", read_cache_bytes);
     visit("decoding_thread_count", decoding_thread_count);
     visit("encoding_thread_count", encoding_thread_count);
+  }
+
+  template <typename Visitor>
+  void visit_experiments(Visitor& visit) {
+    visit("use_write_quorum", use_write_quorum);
+    visit("use_avoidance", use_avoidance);
+    visit("use_hedged_writes", use_hedged_writes);
+    visit("use_hedged_reads", use_hedged_reads);
   }
 };
 

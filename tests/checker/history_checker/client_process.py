@@ -19,7 +19,6 @@ from .file_workload import (
 from .history import HistoryWriter
 from .idle_file_workload import run_idle_file_thread
 from .interfaces import FileSystem, Library, Mount, WritebackMount
-from .lease_workload import run_neighbour_thread, run_owner_thread
 from .lock_workload import run_lock_thread
 from .path_workload import PathWorkload
 from .recorder import Recorder, start_thread
@@ -77,12 +76,6 @@ def run_workload(options: ClientOptions, interval: float, stream_interval: float
         ),
         "idle_file": lambda: run_idle_file_thread(
             file_system, recorder, root, client, options.client_count, interval, stop_event
-        ),
-        "lease_owner": lambda: run_owner_thread(
-            file_system, recorder, root, client, interval, stop_event
-        ),
-        "lease_neighbour": lambda: run_neighbour_thread(
-            file_system, recorder, root, (client + 1) % options.client_count, stop_event
         ),
     }
     if options.mount:

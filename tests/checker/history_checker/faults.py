@@ -66,8 +66,8 @@ class FaultInjector:
             "corrupt": self._corrupt_disks,
             "client_pause": self._pause_clients,
             "client_kill": self._kill_client,
-            "holders_wipe_2": self._fail_holders_and_wipe_nodes,
-            "holders_rollback": lambda: self._roll_back_disks(self._fail_holders()),
+            "writers_wipe_2": self._fail_writers_and_wipe_nodes,
+            "writers_rollback": lambda: self._roll_back_disks(self._fail_writers()),
             "kill_everything": self._kill_nodes_and_clients,
             "gc": self._run_reclamation,
             "backup": self._back_up_metadata,
@@ -179,13 +179,12 @@ class FaultInjector:
                 self._cluster.run_audit(AUDIT_AGE_SECONDS)
             self._wait_for_backfill()
 
-    def _fail_holders_and_wipe_nodes(self) -> None:
+    def _fail_writers_and_wipe_nodes(self) -> None:
         nodes = self._choose_nodes(2)
         self._wait_for_backfill()
-        # `backfill wait` has recalled all leases.
         self._hold_fault()
         with self._record_fault("wipe", nodes):
-            with self._fail_holders():
+            with self._fail_writers():
                 self._cluster.kill_nodes(nodes)
                 self._cluster.run_audit(AUDIT_AGE_SECONDS)
             self._replace_nodes(nodes)
@@ -476,7 +475,7 @@ class FaultInjector:
                 self._cluster.start_client(client)
 
     @contextlib.contextmanager
-    def _fail_holders(self) -> Iterator[None]:
+    def _fail_writers(self) -> Iterator[None]:
         """Kills and pauses clients with uncommitted writes, and cuts one off from the leaders."""
         writers = [client for client in self._clients if client not in self._cluster.serial_readers]
         self._random.shuffle(writers)

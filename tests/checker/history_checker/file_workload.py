@@ -27,7 +27,6 @@ ROUND_SECONDS = 2
 MAX_ATOMIC_BYTES = 1_044_480
 MAX_WRITE_CELLS = 7
 AUDIT_TIMEOUT_SECONDS = 40
-LEASED_SUFFIX = ".leased"
 IDLE_SUFFIX = ".idle"
 _MAX_READ_CELLS = 128
 _PRIVATE_SUFFIX = ".private"
@@ -70,7 +69,7 @@ class RecordedFile:
         # Every client derives the same parameters from the path.
         generator = random.Random(self._path)
         self._cell_bytes = generator.choices([*_CELL_BYTES], [*_CELL_BYTES.values()])[0]
-        if path.endswith((_PRIVATE_SUFFIX, LEASED_SUFFIX)):
+        if path.endswith(_PRIVATE_SUFFIX):
             self._cell_bytes = min(self._cell_bytes, 4096)
         elif path.endswith(_STREAM_SUFFIX):
             self._cell_bytes = generator.choice(_STREAM_CELL_BYTES)
@@ -306,7 +305,7 @@ def audit_files(
         RecordedFile(file_system, recorder, root, get_file_path(root, owner, round_index, suffix))
         for round_index in range(int((now - age) / ROUND_SECONDS), int(now / ROUND_SECONDS) + 1)
         for owner in range(client_count)
-        for suffix in ("", _PRIVATE_SUFFIX, _STREAM_SUFFIX, LEASED_SUFFIX, IDLE_SUFFIX)
+        for suffix in ("", _PRIVATE_SUFFIX, _STREAM_SUFFIX, IDLE_SUFFIX)
     ]
     with ThreadPoolExecutor(16) as executor:
         results = executor.map(RecordedFile.audit_contents, files[::-1], itertools.repeat(deadline))

@@ -1,4 +1,4 @@
-"""A file that all clients keep reading, and that changes rarely enough to get read leases.
+"""A file that all clients keep reading, and that changes rarely, so that a stale cache would show.
 
 Reference time is divided into periods of several slots. Client 0 creates a file in each period.
 One client changes it at the start of each later slot, and the last change ends its generation.
@@ -11,7 +11,6 @@ from .file_workload import IDLE_SUFFIX, ROUND_SECONDS, RecordedFile, get_file_pa
 from .interfaces import FileSystem
 from .recorder import Recorder
 
-# A file gets leases 1 s after a change.
 _SLOT_SECONDS = 1.5
 _SLOT_COUNT = 4
 _READ_ACTIONS: dict[str, float] = {"read": 2, "size": 1, "stat": 1}

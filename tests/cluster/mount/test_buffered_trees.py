@@ -95,8 +95,7 @@ def test_command_changes_a_directory_or_a_tree(shared_cluster, shared_directorie
 
 @pytest.fixture
 def buffered_cluster(start_cluster):
-    cluster = start_cluster(node_count=14, mount_count=2,
-                            settings={"client.use_write_leases": True})
+    cluster = start_cluster(node_count=14, mount_count=2)
     os.setxattr(cluster.mounts[0], ATTRIBUTE, b"1")
     return cluster
 
@@ -127,22 +126,27 @@ def test_only_files_with_the_attribute_accept_writes_during_an_outage(buffered_c
     assert (second / "frame").read_bytes() == b"aaab"
 
 
-def test_other_mount_sees_buffered_appends_and_its_delete_fences_them(buffered_cluster):
+def test_writer_sees_its_buffered_appends_and_another_mount_does_after_fsync(buffered_cluster):
     first, second = buffered_cluster.mounts
     observers = [lambda path: path.stat().st_size, lambda path: len(path.read_bytes()),
                  lambda path: path.rename(path.with_suffix(".moved")).stat().st_size]
-    for index, get_size in enumerate(observers * 3):
+    for index, get_size in enumerate(observers * 4):
         with open_descriptor(first / str(index), os.O_WRONLY | os.O_CREAT) as descriptor:
             for _ in range(200):
                 os.write(descriptor, bytes(8191))
-            assert get_size(second / str(index)) == 200 * 8191
+            if index % 2:
+                os.fsync(descriptor)
+            assert get_size((second if index % 2 else first) / str(index)) == 200 * 8191
 
-    with open_descriptor(first / "deleted", os.O_WRONLY | os.O_CREAT) as descriptor:
-        for _ in range(200):
-            os.write(descriptor, bytes(8191))
-        (second / "deleted").unlink()
-        with expect_errno(errno.ESTALE):
-            os.write(descriptor, b"late")
+
+def test_close_reports_the_delete_of_a_buffered_file(buffered_cluster):
+    first, second = buffered_cluster.mounts
+    descriptor = os.open(first / "deleted", os.O_WRONLY | os.O_CREAT)
+    (second / "deleted").unlink()
+    os.write(descriptor, b"late")
+    with expect_errno(errno.ESTALE):
+        os.close(descriptor)
+    assert not (first / "deleted").exists()
 
 
 def test_random_calls_on_two_mounts_match_a_local_file(buffered_cluster):
@@ -156,6 +160,7 @@ def test_random_calls_on_two_mounts_match_a_local_file(buffered_cluster):
                 offset = generator.randint(0, len(model))
                 match generator.randrange(20):
                     case 0:
+                        os.fsync(descriptor)
                         assert other_path.read_bytes() == model
                     case 1:
                         assert os.pread(descriptor, 9000, offset) == model[offset:offset + 9000]
@@ -163,11 +168,15 @@ def test_random_calls_on_two_mounts_match_a_local_file(buffered_cluster):
                         os.pwrite(descriptor, data, offset)
                         model[offset:offset + len(data)] = data
                     case 3:
-                        os.truncate(generator.choice([path, other_path]), offset)
+                        truncated_path = generator.choice([path, other_path])
+                        if truncated_path == other_path:
+                            os.fsync(descriptor)
+                        os.truncate(truncated_path, offset)
                         del model[offset:]
                     case choice:
                         os.pwritev(descriptor, [data], len(model), os.RWF_APPEND * (choice == 4))
                         model += data
+            os.fsync(descriptor)
             assert other_path.read_bytes() == model
 
 

@@ -30,7 +30,7 @@ MAX_UPDATE_SECONDS = 10
 LONG_TIMEOUT_SETTINGS = {
     "metadata.watch_timeout_ms": 20_000, "client.write_timeout_ms": 30_000,
     "client.operation_timeout_ms": 30_000,
-    "replication.leader_balancing": False, "controller.replica_balancing": False,
+    "experiment.leader_balancing": False, "experiment.replica_balancing": False,
     "replication.election_timeout_ms": 3000, "replication.slow_leader_threshold_ms": 0,
     "replication.active_election_timeout_ms": 0,
 }

@@ -164,18 +164,13 @@ def test_dead_mount_is_replaced_with_its_options_despite_a_read_only_tmp(
         assert (mount_point / shared_directories[0].name).is_dir()
 
 
-# Without a partition, nothing proves that a sent write under a lease will not be recovered.
-OUTAGE_ERRORS = [(False, [errno.EIO]), (True, [errno.EIO, errno.ETIMEDOUT])]
-
-
-@pytest.mark.parametrize("uses_leases, expected_errors", OUTAGE_ERRORS)
-def test_open_file_survives_a_restart_of_every_node(start_cluster, uses_leases, expected_errors):
-    cluster = start_cluster(node_count=14, settings={"client.use_write_leases": uses_leases})
+def test_open_file_survives_a_restart_of_every_node(start_cluster):
+    cluster = start_cluster(node_count=14)
     mount_pid = cluster.get_pid(0, role="client")
     with open_descriptor(cluster.mounts[0] / "file", os.O_RDWR | os.O_CREAT) as descriptor:
         os.write(descriptor, b"before")
         cluster.kill_nodes(range(14))
-        with expect_errno(*expected_errors):
+        with expect_errno(errno.EIO):
             os.write(descriptor, b" refused")
         cluster.start()
         assert os.pread(descriptor, 100, 0) == b"before"
@@ -184,23 +179,14 @@ def test_open_file_survives_a_restart_of_every_node(start_cluster, uses_leases, 
     assert cluster.get_pid(0, role="client") == mount_pid
 
 
-@pytest.mark.parametrize("uses_leases, expected_errors", OUTAGE_ERRORS)
-def test_queued_writers_fail_in_time_and_readers_are_killable_during_an_outage(
-        start_cluster, uses_leases, expected_errors):
-    cluster = start_cluster(node_count=14, settings={
-        "client.operation_timeout_ms": 600_000, "client.use_write_leases": uses_leases})
-    unknown_count = FORK_CONTEXT.Value("i")
+def test_queued_writers_fail_in_time_and_readers_are_killable_during_an_outage(start_cluster):
+    cluster = start_cluster(node_count=14, settings={"client.operation_timeout_ms": 600_000})
     is_reading = FORK_CONTEXT.Event()
 
     def append_and_expect_failure():
         start_time = time.monotonic()
-        with expect_errno(*expected_errors):
-            try:
-                os.write(descriptor, b"failed")
-            except TimeoutError:
-                with unknown_count.get_lock():
-                    unknown_count.value += 1
-                raise
+        with expect_errno(errno.EIO):
+            os.write(descriptor, b"failed")
         assert time.monotonic() - start_time < 2
 
     def read_file():
@@ -225,8 +211,7 @@ def test_queued_writers_fail_in_time_and_readers_are_killable_during_an_outage(
 
         cluster.resume_nodes(range(14))
         wait_until(lambda: try_write(descriptor, b" after"))
-        assert os.pread(descriptor, 200, 0) in [
-            b"before" + count * b"failed" + b" after" for count in range(unknown_count.value + 1)]
+        assert os.pread(descriptor, 200, 0) == b"before after"
 
 
 def test_callers_queued_on_a_directory_do_not_time_out_one_by_one(start_cluster):

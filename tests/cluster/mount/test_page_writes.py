@@ -75,7 +75,6 @@ def test_page_write_is_attempted_just_after_another_request_timed_out(start_clus
     with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
         assert mapping[:] == b"old"
         cluster.pause_nodes(range(14))
-        # The read lease expires.
         time.sleep(1)
         mapping[:] = b"new"
         process = start_process(fail_fstat_and_end_outage, descriptor)

@@ -15,9 +15,8 @@ FAST_RECLAMATION_SETTINGS = {"controller.epoch_interval_ms": 2000,
                              "maintenance.reclamation_interval_ms": 500}
 
 
-def test_backup_has_the_leased_appends_that_precede_a_marker(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=14, mount_count=2,
-                            settings={"client.use_write_leases": True})
+def test_backup_has_the_appends_that_precede_a_marker(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=2)
     shot = cluster.mounts[0] / "shot"
     shot.mkdir()
 
@@ -31,7 +30,7 @@ def test_backup_has_the_leased_appends_that_precede_a_marker(start_cluster, tmp_
             previous_frame = frame
         previous_frame.close()
 
-    # The recall of the paused mount's lease prolongs the time between settlement and snapshot.
+    # A paused mount with an open file must not block the backup.
     paused_pid = cluster.get_pid(1, role="client")
     log_command = ["sh", "-c", 'exec 3>"$0"; echo line >&3; echo ready; read line',
                    cluster.mounts[1] / "log"]

@@ -12,7 +12,7 @@ from test_recovery_faults import list_member_indexes
 def test_recovered_partition_is_writable_once_a_fifth_node_runs(start_cluster,
                                                                 is_balancing_enabled):
     cluster = start_cluster(mount_count=0, arguments=["--partitions", 1],
-                            settings={"controller.replica_balancing": is_balancing_enabled,
+                            settings={"experiment.replica_balancing": is_balancing_enabled,
                                       "controller.dead_timeout_ms": 3_600_000})
     cluster.run_command("backfill", "wait")
     node_indexes = set(range(cluster.node_count))

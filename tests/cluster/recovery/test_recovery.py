@@ -5,16 +5,15 @@ import itertools
 import os
 import shutil
 import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from administration import (
-    assert_files_equal, is_healthy, read_file, read_node_config, run_in_threads, run_node,
+    assert_files_equal, is_healthy, read_node_config, run_in_threads, run_node,
     run_verified_writers, start_cluster_with_metadata_nodes, write_file, write_tree,
 )
-from local_cluster import BINARY, BUILD_DIRECTORY, wait_until
+from local_cluster import BINARY, wait_until
 
 
 def erase_nodes(cluster, indexes):
@@ -268,27 +267,6 @@ def test_groups_recover_from_their_surviving_replicas(start_cluster):
     files |= write_tree(cluster, "/later")
     cluster.kill_nodes([19, 20, 21, 22])
     assert_files_equal(cluster, files)
-
-
-def test_group_recovery_keeps_the_uncommitted_writes_of_a_write_lease(start_cluster):
-    cluster = start_cluster_with_metadata_nodes(start_cluster)
-    writer_program = f"""
-import os, quorumfs
-client = quorumfs.FileSystem("{cluster.config_path}", {{"client.use_write_leases": True}})
-file = client.open("/log", "ab")
-for _ in range(20):
-    file.write(b"record")
-os._exit(0)
-"""
-    subprocess.run([sys.executable, "-c", writer_program], check=True, timeout=60,
-                   env=os.environ | {"PYTHONPATH": str(BUILD_DIRECTORY / "python")})
-    erase_nodes(cluster, range(14, 20))
-    wait_until(lambda: sum(" has no leader" in problem
-                           for problem in cluster.get_report("status")["problems"]) == 5)
-    for group in ["controller", 0, 1, 2, 3]:
-        cluster.run_command("admin", "recover", group, "--yes")
-    replace_dead_nodes(cluster)
-    assert read_file(cluster, "/log") == b"record" * 20
 
 
 def test_recovery_from_a_lagging_replica_keeps_the_files_of_other_partitions(start_cluster):

@@ -170,17 +170,14 @@ def test_lost_voter_is_replaced_although_a_new_node_accepts_no_connections(start
         cluster.run_command("backfill", "wait", "--timeout", 120)
 
 
-def test_leased_append_to_a_file_that_a_restore_discarded_gives_estale(start_cluster, tmp_path):
+def test_append_to_a_file_that_a_restore_discarded_gives_estale(start_cluster, tmp_path):
     cluster = start_cluster(node_count=14, mount_count=0)
     cluster.run_command("admin", "backup", tmp_path / "backup")
-    # New leaders grant leases at once, instead of 10 s after the backup.
-    cluster.stop()
-    cluster.start()
     # The timeout lets an append that starts during the restore outlast it.
     writer_program = f"""
 import itertools, time, quorumfs
 client = quorumfs.FileSystem(
-    "{cluster.config_path}", {{"client.use_write_leases": True, "client.write_timeout_ms": 60000}})
+    "{cluster.config_path}", {{"client.write_timeout_ms": 60000}})
 log_file = client.open("/log", "ab")
 for line_count in itertools.count():
     log_file.write(b"line")

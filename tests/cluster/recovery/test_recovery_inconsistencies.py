@@ -337,7 +337,7 @@ def test_removals_are_refused_while_the_repair_is_pending(cluster, tmp_path, res
 def test_backup_of_a_returned_file_is_refused_until_a_reclamation(start_cluster, tmp_path):
     # Only `gc run` marks segments.
     cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2],
-                            settings={"maintenance.reclamation": False})
+                            settings={"experiment.reclamation": False})
     create_directory_in_partition_1(cluster, "/shot")
 
     def try_write_segment_of_partition_0():

@@ -40,7 +40,7 @@ def test_deleted_tree_returns_as_new_inodes_while_others_write(start_cluster, tm
 
 
 def test_entries_and_extents_of_many_backup_pages_are_restored(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=14, settings={"maintenance.reclamation": False})
+    cluster = start_cluster(node_count=14, settings={"experiment.reclamation": False})
     names = [f"{index:0240}" for index in range(2500)]
     (tmp_path / "tree").mkdir()
     for name in names:

@@ -50,6 +50,7 @@ capacity_bytes = 5_000_000_000
 reserved_percent = 7
 [controller]
 dead_timeout_ms = 0.5
+[experiment]
 replica_balancing = false
 )"));
   EXPECT_FALSE(config.options.has_storage_role);
@@ -73,6 +74,9 @@ TEST(NodeConfigTest, InvalidValueNamesFileLineAndKey) {
       {"[controller]\ndead_timeout_ms = nan", ":5: controller.dead_timeout_ms: expected"},
       {"[controller]\ndead_timeout_ms = 1e30", ":5: controller.dead_timeout_ms: exceeds"},
       {"[controller]\ndown_timeout_ms = 5", ":5: controller.down_timeout_ms: must be"},
+      {"[metadata]\ncommit_priority = true", ":5: metadata.commit_priority: removed in 0.6.0"},
+      {"[maintenance]\nbackfill = false", ":5: maintenance.backfill: moved to the [experiment]"},
+      {"[experiment]\nuse_avoidance = false", ":5: experiment.use_avoidance: unknown key"},
       {"encrypt = 'no'", ":4: encrypt: expected true or false"},
       {"roles = ['storage', 'gateway']", ":4: roles: expected"},
       {"roles = []", ":4: roles: expected"},
