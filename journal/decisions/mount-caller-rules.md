@@ -15,3 +15,10 @@ So a reader thread that was not scheduled made a `pwrite` of 5 MiB commit in par
 `test_slow_inspection_neither_tears_nor_refuses_a_write` stops the readers for 2.5 s. It fails with the plain timeout.
 
 A socket got no alias for a rename through io_uring, because `connect` fails on an alias. io_uring runs every rename on a worker and starts a `connect` inline, so only workers now get aliases.
+
+## A mount that is detached or covered
+
+The mount updates the kernel's sizes and parents by calls on itself, and skipped them when it found no path to itself. Now every open file holds a directory of the mount, and an OPEN that finds none gives `ENOTCONN`.
+So does the GETATTR of a moved directory whose new path is unreachable.
+
+`open_tree` refuses a detached mount (`check_mnt`) and any user but root. Those cases hold a plain descriptor. That makes the mount busy until the RELEASE, which the kernel sends just after `close`, so it gets no removal delay.

@@ -137,6 +137,13 @@ Result<void> KernelRequest::reply_success() const {
   return {};
 }
 
+Result<void> KernelRequest::reply_unreachable_mount() const {
+  context_.failed_request_log.record_failure(
+      get_origin(), {ErrorCode::kUnavailable, "the mount is detached from its path, or covered"});
+  fuse_reply_err(raw_request_, ENOTCONN);
+  return {};
+}
+
 RequestOrigin KernelRequest::get_origin() const {
   return write_origin_.value_or(
       RequestOrigin{context_.nodes.get_inode_id(node_id_), caller_.uid, caller_.pid});

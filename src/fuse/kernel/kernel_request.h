@@ -69,6 +69,8 @@ class KernelRequest final : private WorkItem {
 
   // The reply of an operation that returns nothing.
   Result<void> reply_success() const;
+  // Replies ENOTCONN, because this process has no path through which it could update the kernel.
+  Result<void> reply_unreachable_mount() const;
 
  private:
   explicit KernelRequest(fuse_req_t raw_request);

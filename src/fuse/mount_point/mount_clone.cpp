@@ -2,35 +2,53 @@
 
 #include <sys/mount.h>
 
+#include "fuse/mount_point/mount_search.h"
+
 namespace quorumfs {
 namespace {
 
 // The kernel's removal of a clone blocks the loop for an RCU grace period, so successive opens
 // share one. This also delays the exit after an unmount.
 constexpr Duration kRemovalDelay = 100ms;
+constexpr size_t kMaxSearchCount = 8;
 
 }  // namespace
 
-void MountClone::set_open_file_count(size_t count) {
-  if (std::exchange(has_open_files_, count > 0) == (count > 0)) return;
-  if (!has_open_files_) {
-    return runtime_.schedule_at(removal_callback_, runtime_.get_time() + kRemovalDelay);
-  }
-  removal_callback_.cancel();
-  if (!clone_) create_clone();
+MountClone::MountClone(EventLoop& loop, const MountIdentity& mount)
+    : runtime_(loop), mount_(mount), search_threads_(loop, kMaxSearchCount) {}
+
+Task<std::shared_ptr<void>> MountClone::acquire_reference(pid_t thread_id) {
+  if (!directory_.expired()) co_return directory_.lock();
+  if (Result<Descriptor> root = mount_.open_root()) co_return clone_directory(std::move(*root));
+  // Another mount point can be below this mount, so resolving it can cause requests.
+  const auto search_mount = [mount = mount_, thread_id] {
+    return std::make_shared<Result<Descriptor>>(find_mount_directory(mount, {thread_id}));
+  };
+  const std::shared_ptr<Result<Descriptor>> found = co_await search_threads_.run_call(search_mount);
+  if (!directory_.expired() || !*found) co_return directory_.lock();
+  co_return clone_directory(std::move(**found));
+}
+
+void MountClone::delay_removal() {
+  if (!is_bind_mount_) return;
+  delayed_reference_ = directory_.lock();
+  runtime_.schedule_at(removal_callback_, runtime_.get_time() + kRemovalDelay);
 }
 
 MountIdentity MountClone::get_identity() const {
-  if (!clone_) return mount_;
-  return {fmt::format("/proc/self/fd/{}", clone_->get_number()), mount_.device_number};
+  const std::shared_ptr<Descriptor> directory = directory_.lock();
+  if (!directory) return mount_;
+  return {fmt::format("/proc/self/fd/{}", directory->get_number()), mount_.device_number};
 }
 
-void MountClone::create_clone() {
-  const Result<Descriptor> root = mount_.open_root();
-  if (!root) return;
-  const int number =
-      open_tree(root->get_number(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC);
-  if (number >= 0) clone_.emplace(number);
+std::shared_ptr<Descriptor> MountClone::clone_directory(Descriptor directory) {
+  Descriptor clone(
+      open_tree(directory.get_number(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  is_bind_mount_ = clone.get_number() >= 0;
+  auto reference = std::make_shared<Descriptor>(std::move(is_bind_mount_ ? clone : directory));
+  directory_ = reference;
+  delay_removal();
+  return reference;
 }
 
 }  // namespace quorumfs

@@ -1,31 +1,37 @@
 #pragma once
 
-#include <optional>
+#include <memory>
 
 #include "fuse/mount_point/mount_point.h"
-#include "io/runtime/runtime.h"
+#include "io/runtime/blocking_pool.h"
 
 namespace quorumfs {
 
-// Lets this process reach its mount after a lazy unmount, through a detached bind mount. Unlike a
-// descriptor of the root, that does not make the mount busy. It keeps the kernel's connection
-// alive, so it exists only while files are open. Creating it needs CAP_SYS_ADMIN.
+// Lets this process reach its mount while files are open, even if it is lazily unmounted or
+// covered. It uses a detached bind mount, which does not make the mount busy. If it may not create
+// one, it uses a descriptor of a directory. Either keeps the kernel's connection alive.
 class MountClone {
  public:
-  MountClone(Runtime& runtime, const MountIdentity& mount) : runtime_(runtime), mount_(mount) {}
+  MountClone(EventLoop& loop, const MountIdentity& mount);
 
-  void set_open_file_count(size_t count);
-  // Returns the identity of the clone if there is one, and otherwise that of the mount.
+  // The mount stays reachable while the result exists. Returns null if neither this process nor
+  // the thread has a path to one of its directories.
+  Task<std::shared_ptr<void>> acquire_reference(pid_t thread_id);
+  // Keeps a bind mount for a short time after its last reference.
+  void delay_removal();
+  // Returns the identity of the referenced directory, or without one that of the mount.
   MountIdentity get_identity() const;
 
  private:
-  void create_clone();
+  std::shared_ptr<Descriptor> clone_directory(Descriptor directory);
 
   Runtime& runtime_;
   const MountIdentity& mount_;
-  bool has_open_files_ = false;
-  std::optional<Descriptor> clone_;
-  Callback removal_callback_{[this] { clone_.reset(); }};
+  std::weak_ptr<Descriptor> directory_;
+  bool is_bind_mount_ = false;
+  std::shared_ptr<void> delayed_reference_;
+  Callback removal_callback_{[this] { delayed_reference_.reset(); }};
+  BlockingPool search_threads_;
 };
 
 }  // namespace quorumfs

@@ -44,6 +44,7 @@ std::vector<std::string> list_candidate_paths(dev_t device_number,
     const std::string process_path = fmt::format("/proc/{}", thread_id);
     append_mount_points(device_number, process_path, paths);
     paths.push_back(process_path + "/cwd");
+    paths.push_back(process_path + "/root");
     std::error_code error;
     for (std::filesystem::directory_iterator entry(process_path + "/fd", error), end; entry != end;
          entry.increment(error)) {
@@ -69,16 +70,17 @@ Result<Descriptor> open_topmost_ancestor(const MountIdentity& mount, Descriptor 
 
 Result<Descriptor> search_mount(const MountIdentity& mount, const std::set<pid_t>& thread_ids,
                                 bool needs_root) {
-  Result<Descriptor> root = mount.open_root();
-  if (root) return root;
-  for (const std::string& path : list_candidate_paths(mount.device_number, thread_ids)) {
+  const auto open_candidate = [&](const std::string& path) -> Result<Descriptor> {
     Result<Descriptor> directory = MountIdentity{path, mount.device_number}.open_root();
-    if (!directory) continue;
-    if (!needs_root) return directory;
-    if (Result<Descriptor> ancestor = open_topmost_ancestor(mount, std::move(*directory), 0))
-      return ancestor;
+    if (!directory || !needs_root) return directory;
+    return open_topmost_ancestor(mount, std::move(*directory), 0);
+  };
+  Result<Descriptor> first_result = open_candidate(mount.path);
+  if (first_result) return first_result;
+  for (const std::string& path : list_candidate_paths(mount.device_number, thread_ids)) {
+    if (Result<Descriptor> directory = open_candidate(path)) return directory;
   }
-  return root;
+  return first_result;
 }
 
 }  // namespace

@@ -38,7 +38,7 @@ Task<Result<std::string>> find_path(Client& client, FileAttributes directory) {
     if (directory.parent_id == kRootInodeId) co_return path;
     QFS_CO_ASSIGN_OR_RETURN(directory, co_await client.get_attributes({directory.parent_id, 0}));
   }
-  co_return make_error(ErrorCode::kNotSupported, "the path exceeds {} bytes", PATH_MAX);
+  co_return make_error(ErrorCode::kTooLarge, "the path exceeds {} bytes", PATH_MAX);
 }
 
 // The GETATTR that this forces confirms the move.
@@ -53,7 +53,7 @@ Result<void> look_up_path(const Descriptor& root, const std::string& path) {
 }
 
 bool is_permanent_failure(const Result<void>& result) {
-  return has_error(result, ErrorCode::kNotSupported) ||
+  return has_error(result, ErrorCode::kNotSupported) || has_error(result, ErrorCode::kTooLarge) ||
          has_error(result, ErrorCode::kPermissionDenied) || has_error(result, ErrorCode::kFileGone);
 }
 
@@ -66,17 +66,17 @@ DirectoryRelocator::DirectoryRelocator(EventLoop& loop, MountContext& context)
       accessor_(loop, context, find_mount_root),
       scope_(loop) {}
 
-Task<void> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> directory,
+Task<bool> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> directory,
                                              InodeId parent_id, pid_t caller_thread_id,
                                              bool follows_lookup) {
   if (directory->has_parent(parent_id) || directory->unreachable_parent_id == parent_id ||
       accessor_.find_access(caller_thread_id)) {
-    co_return;
+    co_return true;
   }
   // A rename of the directory holds the locks that the move needs.
   if (follows_lookup &&
       find_rename_flags(co_await context_.caller_inspector.read_system_call(caller_thread_id))) {
-    co_return;
+    co_return true;
   }
   // A relocation in progress may be for an earlier move.
   for (int attempt = 0; attempt < 2 && !directory->has_parent(parent_id); ++attempt) {
@@ -87,8 +87,10 @@ Task<void> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> director
     }
     const std::shared_ptr<Relocation> relocation = position->second;
     co_await relocation->finished.wait(relocation->start_time + kMaxCallerDelay);
+    if (relocation->is_unreachable) co_return directory->has_parent(parent_id);
     if (is_new) break;
   }
+  co_return true;
 }
 
 std::shared_ptr<MountNode> DirectoryRelocator::find_directory(pid_t thread_id) const {
@@ -107,7 +109,9 @@ Task<void> DirectoryRelocator::run_relocation(std::shared_ptr<Relocation> reloca
     result = co_await look_up_new_path(directory);
   }
   if (!result) failure_log_.record_failure({.inode_id = directory.handle.inode_id}, result.error());
-  directory.unreachable_parent_id = is_permanent_failure(result) ? relocation->parent_id : 0;
+  relocation->is_unreachable = has_error(result, ErrorCode::kNotSupported);
+  directory.unreachable_parent_id =
+      is_permanent_failure(result) && !relocation->is_unreachable ? relocation->parent_id : 0;
   relocations_.erase(directory.node_id);
   relocation->finished.set();
 }

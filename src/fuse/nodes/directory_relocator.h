@@ -21,8 +21,9 @@ class DirectoryRelocator {
 
   // Waits until the dentry of `directory` is below the inode `parent_id`, but only for a bounded
   // time, because the kernel moves it only while its old parent is unlocked. `follows_lookup` is
-  // the result of NodeSelector::record_use().
-  Task<void> update_parent(std::shared_ptr<MountNode> directory, InodeId parent_id,
+  // the result of NodeSelector::record_use(). Returns false if this process cannot reach the new
+  // path.
+  Task<bool> update_parent(std::shared_ptr<MountNode> directory, InodeId parent_id,
                            pid_t caller_thread_id, bool follows_lookup);
   // Returns the directory whose new path the thread is looking up, or null.
   std::shared_ptr<MountNode> find_directory(pid_t thread_id) const;
@@ -33,6 +34,7 @@ class DirectoryRelocator {
     InodeId parent_id = 0;
     TimePoint start_time;
     Event finished;
+    bool is_unreachable = false;
   };
 
   Task<void> run_relocation(std::shared_ptr<Relocation> relocation);

@@ -76,8 +76,9 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
   if (attributes.is_regular_file()) {
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
   } else if (attributes.is_directory()) {
-    co_await context.directory_relocator.update_parent(node, attributes.parent_id,
-                                                       request.get_caller().pid, follows_lookup);
+    const bool is_reachable = co_await context.directory_relocator.update_parent(
+        node, attributes.parent_id, request.get_caller().pid, follows_lookup);
+    if (!is_reachable) co_return request.reply_unreachable_mount();
   }
   co_return reply_with_attributes(request, attributes);
 }

@@ -15,11 +15,15 @@ bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 
 // Sets the fields of `file` for the reply that the caller sends next.
 void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode>& node,
-                   fuse_file_info& file, std::shared_ptr<void> watch) {
+                   fuse_file_info& file, std::shared_ptr<void> watch,
+                   std::shared_ptr<void> mount_reference) {
   MountContext& context = request.get_context();
   const RequestOrigin origin{node->handle.inode_id, request.get_caller().uid,
                              request.get_caller().pid};
-  OpenFile open_file{.node = node, .origin = origin, .watch = std::move(watch)};
+  OpenFile open_file{.node = node,
+                     .origin = origin,
+                     .watch = std::move(watch),
+                     .mount_reference = std::move(mount_reference)};
   if ((file.flags & O_ACCMODE) == O_RDWR) {
     open_file.process_session_id = get_process_session_id(request.get_caller().pid);
   }
@@ -48,13 +52,12 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   file.direct_io = 1;
   file.fh = context.next_open_handle++;
   context.open_files[file.fh] = std::move(open_file);
-  context.session.get_clone().set_open_file_count(context.open_files.size());
   context.session.allow_parallel_writes_in_next_reply();
 }
 
 void remove_open_file(MountContext& context, uint64_t open_handle) {
+  if (context.open_files.size() == 1) context.session.get_clone().delay_removal();
   const std::shared_ptr<MountNode> node = context.open_files.extract(open_handle).mapped().node;
-  context.session.get_clone().set_open_file_count(context.open_files.size());
   if (--node->open_count > 0) return;
   node->creator_thread_id.reset();
   node->truncation_filter = {};
@@ -86,6 +89,9 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   if (node_id != node->node_id) {
     co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
   }
+  const std::shared_ptr<void> mount_reference =
+      co_await context.session.get_clone().acquire_reference(request.get_caller().pid);
+  if (!mount_reference) co_return request.reply_unreachable_mount();
   file.keep_cache = co_await context.open_file_updater.verify_cached_pages(*node);
   std::shared_ptr<void> watch;
   if (is_readable(file.flags)) {
@@ -102,7 +108,7 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   }
   // Pages cannot be written after the last writer's release has cleared their recorded contents.
   if (node->writer_count == 0) file.keep_cache = 0;
-  add_open_file(request, node, file, std::move(watch));
+  add_open_file(request, node, file, std::move(watch), mount_reference);
   fuse_reply_open(request.get_raw_request(), &file);
   co_return Result<void>{};
 }
@@ -150,6 +156,9 @@ Task<Result<FileAttributes>> create_or_open_file(KernelRequest& request, InodeId
 KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, std::string name,
                                      mode_t mode, fuse_file_info file) {
   MountContext& context = request.get_context();
+  const std::shared_ptr<void> mount_reference =
+      co_await context.session.get_clone().acquire_reference(request.get_caller().pid);
+  if (!mount_reference) co_return request.reply_unreachable_mount();
   const TimePoint request_time = context.get_time();
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
                           co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
@@ -163,7 +172,7 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
   const std::shared_ptr<MountNode> node = context.nodes.get_node(entry.ino);
   // An update may otherwise reach the kernel before the creator applies this reply.
   if (watch) prepare_unconditional_reply(request, *node);
-  add_open_file(request, node, file, std::move(watch));
+  add_open_file(request, node, file, std::move(watch), mount_reference);
   node->creator_thread_id = request.get_caller().pid;
   fuse_reply_create(request.get_raw_request(), &entry, &file);
   co_return Result<void>{};

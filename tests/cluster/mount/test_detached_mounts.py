@@ -4,12 +4,13 @@ import contextlib
 import fcntl
 import mmap
 import os
+import struct
 import subprocess
+import termios
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
-from mount_support import open_descriptor
+from mount_support import expect_errno, open_descriptor
 from mount_variants import mount_directory
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mount and umount need root")
@@ -59,10 +60,41 @@ def test_mapped_file_of_a_hidden_mount_can_be_locked(hide_mount, shared_director
         check_lock_of_mapped_file(descriptor, shared_directories[1] / "file")
 
 
-@pytest.mark.parametrize("hide_mount", ["detached", pytest.param("covered", marks=pytest.mark.xfail(
-    raises=KnownIssue, strict=True, reason="every path to the root ends in the covering mount"
-))], indirect=True)
-def test_parent_in_a_hidden_mount_follows_a_move(hide_mount, shared_directories):
+def check_size_follows_a_truncation(descriptor, remote_path):
+    os.truncate(remote_path, 1)
+    assert fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)) == struct.pack("i", 1)
+
+
+def test_file_of_a_hidden_mount_stays_current_without_a_directory(hide_mount, shared_directories):
+    directory = hide_mount()
+    with open_descriptor(f"/proc/self/fd/{directory}/file", os.O_RDONLY) as descriptor:
+        os.close(directory)
+        check_size_follows_a_truncation(descriptor, shared_directories[1] / "file")
+
+
+def test_file_stays_current_after_a_lazy_unmount_without_a_bind_mount(
+    shared_cluster, shared_directories
+):
+    """A user's mount cannot create a bind mount either."""
+    (shared_directories[1] / "file").write_bytes(b"old")
+    with mount_directory(shared_cluster, shared_directories[0], "rw") as directory:
+        subprocess.run(["mount", "--make-unbindable", directory.parent], check=True, timeout=60)
+        with open_descriptor(directory / "file", os.O_RDONLY) as descriptor:
+            subprocess.run(["umount", "--lazy", directory.parent], check=True, timeout=60)
+            check_size_follows_a_truncation(descriptor, shared_directories[1] / "file")
+
+
+def test_open_is_refused_if_no_directory_of_the_mount_is_reachable(hide_mount):
+    directory = hide_mount()
+    with open_descriptor(f"/proc/self/fd/{directory}/file", os.O_PATH) as descriptor:
+        os.close(directory)
+        with expect_errno(errno.ENOTCONN):
+            os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
+
+
+@pytest.mark.parametrize("hide_mount, is_refused", [("detached", False), ("covered", True)],
+                         indirect=["hide_mount"])
+def test_parent_in_a_hidden_mount_follows_a_move(hide_mount, shared_directories, is_refused):
     remote = shared_directories[1]
     for name in ("old", "new"):
         (remote / name).mkdir()
@@ -72,4 +104,6 @@ def test_parent_in_a_hidden_mount_follows_a_move(hide_mount, shared_directories)
         stack.callback(os.close, directory := hide_mount())
         stack.callback(os.close, job := os.open("old/job", os.O_PATH, dir_fd=directory))
         (remote / "old/job").rename(remote / "new/job")
-        check_known_issue(os.readlink("../state", dir_fd=job) == "new", "'..' is the old parent")
+        for _ in range(2):
+            with expect_errno(errno.ENOTCONN) if is_refused else contextlib.nullcontext():
+                assert os.readlink("../state", dir_fd=job) == "new"
