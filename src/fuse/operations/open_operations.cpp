@@ -188,9 +188,10 @@ KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_fil
   if (open_file.write_buffer) result = co_await open_file.write_buffer->flush_writes();
   co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
   QFS_CO_RETURN_IF_ERROR(std::move(result));
-  // The kernel reports lost pages to only one close, of any descriptor of the file.
-  if (open_file.page_write_error && open_file.process_session_id) {
-    co_return Failure(*open_file.page_write_error);
+  // The kernel reports a conflict to only one close, which can be that of this mount's own update.
+  if (const std::optional<Error>& error = open_file.page_write_error;
+      error && error->code == ErrorCode::kConflict && open_file.process_session_id) {
+    co_return Failure(*error);
   }
   co_return request.reply_success();
 }

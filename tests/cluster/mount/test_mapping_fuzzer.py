@@ -104,13 +104,16 @@ class RecordFuzzer:
                 f"actual {actual[offsets[0] - begin]}, after {self.history[-8:]}")
 
 
-def fuzz_file(local_path, remote_path, seed, operation_names, operation_count):
+def fuzz_file(paths, mount_count, seed, operation_names, operation_count):
     def fuzz_record(index):
+        local_path, remote_path = paths[index % mount_count], paths[1 - index % mount_count]
         begin, end = boundaries[index:index + 2]
         with open_descriptor(local_path, os.O_RDWR) as descriptor, \
                 mmap.mmap(descriptor, end) as mapping, \
                 open_descriptor(f"{local_path}.{index}", os.O_RDWR | os.O_CREAT) as source:
             fuzzer = RecordFuzzer(descriptor, mapping, source, begin, end, f"{seed}.{index}")
+            if mount_count > 1:
+                fuzzer.toggle_lock()
             # A truncation changes only the last record.
             fuzzer.run_operations([name for name in operation_names if end == boundaries[-1]
                                    or name != "truncate_and_extend"], operation_count)
@@ -121,12 +124,19 @@ def fuzz_file(local_path, remote_path, seed, operation_names, operation_count):
     for _ in range(PROCESS_COUNT):
         max_length = generator.choice([500, 3 * mmap.PAGESIZE])
         boundaries.append(boundaries[-1] + generator.randint(1, max_length))
-    local_path.write_bytes(bytes(boundaries[-1]))
+    paths[0].write_bytes(bytes(boundaries[-1]))
     processes = [start_process(fuzz_record, index) for index in range(PROCESS_COUNT)]
     join_processes(*processes, timeout=120)
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_random_operations_keep_the_records_of_a_mapped_file(shared_directories, seed):
-    local_path, remote_path = (directory / "file" for directory in shared_directories)
-    fuzz_file(local_path, remote_path, seed, OPERATION_NAMES, 100)
+    paths = [directory / "file" for directory in shared_directories]
+    fuzz_file(paths, 1, seed, OPERATION_NAMES, 100)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_random_operations_on_locked_records_of_two_mounts_never_conflict(shared_directories, seed):
+    # Closing a mapping closes a descriptor, which releases the lock.
+    names = [name for name in OPERATION_NAMES if name not in ("toggle_lock", "store_and_unmap")]
+    fuzz_file([directory / "file" for directory in shared_directories], 2, seed, names, 100)

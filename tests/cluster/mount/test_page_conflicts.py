@@ -1,5 +1,6 @@
 """A page write replaces only the bytes that its page was read from."""
 
+import contextlib
 import errno
 import mmap
 import os
@@ -8,12 +9,25 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from mount_support import open_descriptor, pause_mount
+from mount_support import expect_errno, open_descriptor, pause_mount
 from mount_variants import repeat_in_background
 from test_mappings_beside_calls import clear_range
-from test_page_writes import map_file, map_with_lost_stores, pytestmark  # noqa: F401
+from test_page_writes import map_file, pytestmark  # noqa: F401
 
 PAGE_SIZE = mmap.PAGESIZE
+
+
+@contextlib.contextmanager
+def map_with_lost_stores(path):
+    """Yield a mapping whose msync, fsync and close must fail after the block."""
+    descriptor = os.open(path, os.O_RDWR)
+    with mmap.mmap(descriptor, 0) as mapping:
+        yield mapping
+        with expect_errno(errno.EIO):
+            mapping.flush()
+    for call in (os.fsync, os.close):
+        with expect_errno(errno.EIO):
+            call(descriptor)
 
 
 @pytest.mark.parametrize("size", [2 * PAGE_SIZE - 1, 3 * PAGE_SIZE])

@@ -124,19 +124,6 @@ def map_file(path):
         yield descriptor, mapping
 
 
-@contextlib.contextmanager
-def map_with_lost_stores(path):
-    """Yield a mapping whose msync, fsync and close must fail after the block."""
-    descriptor = os.open(path, os.O_RDWR)
-    with mmap.mmap(descriptor, 0) as mapping:
-        yield mapping
-        with expect_errno(errno.EIO):
-            mapping.flush()
-    for call in (os.fsync, os.close):
-        with expect_errno(errno.EIO):
-            call(descriptor)
-
-
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
 def test_mappings_of_two_mounts_are_coherent_under_a_lock(shared_directories, lock):
     paths = [directory / "counter" for directory in shared_directories]
@@ -236,7 +223,7 @@ def test_store_fails_after_the_loss_of_a_lock_on_another_file(start_cluster):
     first_mount, second_mount = cluster.mounts
     (first_mount / "data").write_bytes(b"...")
     mount_pid = cluster.get_pid(0, role="client")
-    with map_with_lost_stores(first_mount / "data") as mapping, \
+    with map_file(first_mount / "data") as (_, mapping), \
             open_descriptor(first_mount / "lock", os.O_RDONLY | os.O_CREAT) as first_lock, \
             open_descriptor(second_mount / "lock", os.O_RDONLY) as second_lock:
         fcntl.flock(first_lock, fcntl.LOCK_EX)
