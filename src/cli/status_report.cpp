@@ -7,6 +7,7 @@
 #include "admin/recovery/recovery_survey.h"
 #include "cli/group_diagnosis.h"
 #include "cli/identity_problems.h"
+#include "cli/retention_report.h"
 #include "cli/version_report.h"
 #include "cluster/capacity.h"
 #include "cluster/map_records.h"
@@ -321,6 +322,8 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
       {"problems", nullptr},
       {"experiments", describe_experiments(cluster, observations)},
       {"capacity", sum_capacity(nodes)},
+      {"retention",
+       describe_retention(map->backup_retention(), maintenance.total.retention_usage())},
       {"backfill", describe_maintenance(maintenance, covers_latest_writes)},
       {"slow_nodes", slow_nodes},
       {"nodes", nodes},
@@ -341,6 +344,11 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
       space.writable_bytes < space.capacity_bytes / 100 * kLowSpacePercent) {
     report["problems"].push_back(
         fmt::format("less than {}% of the capacity is writable", kLowSpacePercent));
+    if (const uint64_t retained_bytes = report["retention"]["retained_bytes"]; retained_bytes > 0) {
+      report["problems"].push_back(fmt::format(
+          "backups retain {} that no file uses; `quorumfs admin backup --release ID` releases one",
+          format_byte_count(retained_bytes)));
+    }
   }
   if (const proto::WriteAdmission& admission = maintenance.total.admission();
       admission.delay_ms() > 0) {

@@ -42,27 +42,29 @@ inline bool is_backup_retained(const proto::BackupRetention& retention, uint64_t
                             &proto::RetainedBackup::backup_id) > 0;
 }
 
-// Returns true if a retained backup may refer to the segment.
-inline bool is_needed_by_backup(const proto::SegmentRecord& record,
-                                const proto::BackupRetention& retention,
-                                bool are_fragments_deleted) {
-  const Epoch epoch = get_segment_epoch(record.layout().segment_id());
-  if (!record.is_retained()) return epoch <= retention.epoch();
-  return std::ranges::any_of(
-      list_retained_backups(retention), [&](const proto::RetainedBackup& backup) {
-        // That record stands for many backups, and outlives those that refer
-        // to the segment. So a restore can bring back the record of a
-        // segment that an earlier release has reclaimed.
-        const uint64_t expiry_clock_ms = record.retained_since_clock_ms() +
-                                         backup.duration_seconds() * 1000 +
-                                         get_max_retention_clock_lag(retention) / 1ms;
-        if (backup.backup_id() == 0 &&
-            (are_fragments_deleted || retention.clock_ms() >= expiry_clock_ms)) {
-          return false;
-        }
-        return epoch <= backup.epoch() &&
-               backup.start_clock_ms() <= record.retained_since_clock_ms();
-      });
+// Returns the ids of the retained backups that may have been taken while files referred to the
+// segment. list_segment_holders() narrows them down.
+inline std::vector<uint64_t> list_backups_during_segment_lifetime(
+    const proto::SegmentRecord& record, const proto::BackupRetention& retention,
+    bool are_fragments_deleted) {
+  const auto is_during_lifetime = [&](const proto::RetainedBackup& backup) {
+    if (get_segment_epoch(record.layout().segment_id()) > backup.epoch()) return false;
+    if (!record.is_retained()) return true;
+    // Backup 0 stands for many backups, and outlives those that refer to the segment. So a restore
+    // can bring back the record of a segment that an earlier release has reclaimed.
+    const uint64_t expiry_clock_ms = record.retained_since_clock_ms() +
+                                     backup.duration_seconds() * 1000 +
+                                     get_max_retention_clock_lag(retention) / 1ms;
+    if (backup.backup_id() == 0 &&
+        (are_fragments_deleted || retention.clock_ms() >= expiry_clock_ms))
+      return false;
+    return backup.start_clock_ms() <= record.retained_since_clock_ms();
+  };
+  std::vector<uint64_t> backup_ids;
+  for (const proto::RetainedBackup& backup : list_retained_backups(retention)) {
+    if (is_during_lifetime(backup)) backup_ids.push_back(backup.backup_id());
+  }
+  return backup_ids;
 }
 
 }  // namespace quorumfs

@@ -7,6 +7,8 @@
 namespace quorumfs {
 namespace {
 
+constexpr size_t kMaxBackupNameLength = 40;
+
 proto::BackupRetention& plan_retained_backups(const proto::ClusterMap& map,
                                               const std::vector<proto::RetainedBackup>& backups,
                                               proto::MapChange& change) {
@@ -39,7 +41,7 @@ Result<void> plan_retention(const proto::ClusterMap& map, const proto::RetainDat
   auto backup = std::ranges::find(backups, request.backup_id(), &proto::RetainedBackup::backup_id);
   if (duration_seconds == 0) {
     if (backup != backups.end()) backups.erase(backup);
-    if (request.backup_id() == 0) backups.clear();
+    if (!request.has_backup_id()) backups.clear();
     plan_retained_backups(map, backups, change);
     return {};
   }
@@ -60,6 +62,8 @@ Result<void> plan_retention(const proto::ClusterMap& map, const proto::RetainDat
   // A segment may be opened one epoch ahead, and the epoch may advance before the snapshots.
   backup->set_epoch(map.epoch() + 2);
   backup->set_duration_seconds(duration_seconds);
+  backup->set_name(request.name().substr(0, kMaxBackupNameLength));
+  backup->set_creation_time_ns(request.creation_time_ns());
   backup->set_expiry_clock_ms(current.clock_ms() + get_max_retention_clock_lag(current) / 1ms +
                               duration_seconds * 1000);
   backup->set_map_version(request.follows_snapshots() ? map.version() + 1 : UINT64_MAX);

@@ -99,7 +99,9 @@ void MaintenanceService::register_with(GroupHost& group_host) {
   state_->register_leader_handler(
       group_host, kGetMaintenanceStatus,
       [](PartitionMaintenance& maintenance, const proto::GetMaintenanceStatusRequest& request) {
-        return maintenance.reporter.compute_status(request);
+        proto::MaintenanceStatus status = maintenance.reporter.compute_status(request);
+        *status.mutable_retention_usage() = maintenance.reclaimer.get_retention_usage();
+        return status;
       });
   state_->register_leader_handler(group_host, kGetWriteAdmission,
                                   [](PartitionMaintenance& maintenance, const proto::Empty&) {

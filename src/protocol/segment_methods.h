@@ -27,6 +27,9 @@ inline constexpr GroupMethod<proto::ScanSegmentsRequest, proto::ScanSegmentsResp
     {504, "scan_segments", Access::kClient}, Routing::kAnyReplica};
 inline constexpr GroupMethod<proto::ReportLostReferencesRequest, proto::Empty>
     kReportLostReferences{{505, "report_lost_references", Access::kNode}, Routing::kLeader};
+// Stores the scope of a retained backup. Errors: kInvalidArgument.
+inline constexpr GroupMethod<proto::RetentionScope, proto::Empty> kSetRetentionScope{
+    {520, "set_retention_scope", Access::kNode}, Routing::kLeader};
 
 // Served by the maintenance service of the partition's leader. A writer asks the owner of a
 // segment every few seconds while it gives up late shards of that segment, or is restricted.

@@ -10,6 +10,8 @@ struct BackupOptions {
   uint64_t retention_seconds = 0;
   // Skips BackupRowCounts::check_counts().
   bool allows_incomplete = false;
+  // Shown by `status`.
+  std::string name;
 };
 
 // Writes the state that all partitions had at one instant to the new file `path`, and has the

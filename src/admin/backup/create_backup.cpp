@@ -5,10 +5,11 @@
 #include "admin/replica_snapshot.h"
 #include "cluster/backup_retention.h"
 #include "io/runtime/run_all_to_completion.h"
-#include "maintenance/operations/backup_reference_check.h"
+#include "maintenance/operations/backup_references.h"
 #include "maintenance/operations/lease_migration_check.h"
 #include "maintenance/partition_calls.h"
 #include "protocol/controller_methods.h"
+#include "protocol/segment_methods.h"
 #include "replication/record_digest.h"
 
 namespace quorumfs {
@@ -23,7 +24,7 @@ class BackupCreation {
   BackupCreation(AdminContext& cluster, BackupWriter& writer, BackupOptions options)
       : cluster_(cluster),
         writer_(writer),
-        options_(options),
+        options_(std::move(options)),
         snapshots_(cluster.view.get_map()->partition_count()) {}
 
   // Returns the size of the file.
@@ -65,7 +66,8 @@ class BackupCreation {
     // A snapshot expires when it is not read, so all are read at the same time.
     QFS_CO_RETURN_IF_ERROR(co_await run_step(&BackupCreation::copy_partition));
     if (!options_.allows_incomplete) QFS_CO_RETURN_IF_ERROR(row_counts_.check_counts());
-    QFS_CO_RETURN_IF_ERROR(reference_check_.check_references());
+    QFS_CO_RETURN_IF_ERROR(references_.check_references());
+    QFS_CO_RETURN_IF_ERROR(co_await run_step(&BackupCreation::narrow_retention));
     QFS_CO_ASSIGN_OR_RETURN(const proto::DeletionConstraints constraints,
                             co_await query_partition(cluster_.group_client, kControllerGroupId,
                                                      kGetDeletionConstraints));
@@ -86,6 +88,8 @@ class BackupCreation {
     request.set_backup_id(backup_id_);
     request.set_duration_seconds(retention_seconds);
     request.set_follows_snapshots(follows_snapshots);
+    request.set_name(options_.name);
+    request.set_creation_time_ns(cluster_.runtime.get_wall_time_ns());
     return change_cluster_map(cluster_, kRetainData, request);
   }
 
@@ -175,7 +179,7 @@ class BackupCreation {
         co_return make_error(ErrorCode::kProtocolError,
                              "page_index={} of partition {} is malformed", page_index, id);
       }
-      reference_check_.add_page(list);
+      references_.add_page(list.records());
       page.mutable_records()->Swap(list.mutable_records());
       page.set_is_last(response.next_key().empty());
       page.set_last_index(response.metadata().last_index());
@@ -188,6 +192,12 @@ class BackupCreation {
     }
   }
 
+  Task<Result<void>> narrow_retention(PartitionId id) {
+    QFS_CO_RETURN_IF_ERROR(co_await call_partition(cluster_.group_client, id, kSetRetentionScope,
+                                                   references_.make_scope(backup_id_, id)));
+    co_return {};
+  }
+
   Task<Result<void>> release_snapshots(PartitionId id) {
     return run_for_snapshots(snapshots_[id], &ReplicaSnapshot::release_snapshot);
   }
@@ -198,7 +208,7 @@ class BackupCreation {
   // Per partition: the source of the records, and then that of the digest, unless it has only
   // one voter.
   std::vector<std::vector<ReplicaSnapshot>> snapshots_;
-  BackupReferenceCheck reference_check_;
+  BackupReferences references_;
   BackupRowCounts row_counts_;
   const uint64_t backup_id_ = cluster_.runtime.get_random() | 1;
   bool has_retention_ = false;

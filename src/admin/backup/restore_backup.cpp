@@ -5,7 +5,9 @@
 #include "admin/group_replicas.h"
 #include "cluster/backup_retention.h"
 #include "io/runtime/run_all_to_completion.h"
+#include "maintenance/operations/backup_references.h"
 #include "maintenance/partition_calls.h"
+#include "metadata/segments/retention_scope_table.h"
 #include "metadata/state/command_codec.h"
 #include "protocol/controller_methods.h"
 #include "protocol/replication_methods.h"
@@ -160,6 +162,7 @@ class BackupRestoration {
     while (page) {
       std::vector<Task<Result<void>>> requests;
       for (std::set<PartitionId> ids; page && !ids.contains(page->partition_id());) {
+        references_.add_page(page->records());
         if (const PartitionId id = page->partition_id(); missing_ids.contains(id)) {
           ids.insert(id);
           imports_[id].last_index = page->last_index();
@@ -186,6 +189,12 @@ class BackupRestoration {
 
   Task<Result<void>> finish_import(PartitionId id) {
     proto::ImportGroupRequest request;
+    // The backup precedes its own scope, and has the records of segments that the scope has freed.
+    if (const uint64_t backup_id = header_->backup_id(); backup_id != 0) {
+      proto::KeyValueRecord& record = *request.add_records();
+      record.set_key(RetentionScopeTable::make_key(backup_id));
+      record.set_value(references_.make_scope(backup_id, id).SerializeAsString());
+    }
     request.set_is_last(true);
     request.set_lineage(suspension_.lineage());
     request.set_last_index(imports_[id].last_index);
@@ -200,6 +209,7 @@ class BackupRestoration {
   const uint64_t restore_id_ = cluster_.runtime.get_random() | 1;
   std::optional<proto::BackupHeader> header_;
   std::vector<Import> imports_;
+  BackupReferences references_;
   proto::MapVersionResponse suspension_;
 };
 

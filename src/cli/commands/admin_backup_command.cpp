@@ -1,7 +1,12 @@
+#include <filesystem>
+
 #include "admin/backup/backup.h"
+#include "admin/backup/backup_file.h"
 #include "cli/cluster_command.h"
 #include "cli/output.h"
+#include "cluster/backup_retention.h"
 #include "controller/retention_planning.h"
+#include "maintenance/partition_calls.h"
 #include "protocol/controller_methods.h"
 
 namespace quorumfs {
@@ -9,9 +14,33 @@ namespace {
 
 constexpr double kSecondsPerHour = 3600;
 
+// `id_or_path` is a backup id as in `status`, or the path of a backup file.
+Result<uint64_t> resolve_backup(const proto::BackupRetention& retention,
+                                const std::string& id_or_path) {
+  for (const proto::RetainedBackup& backup : list_retained_backups(retention)) {
+    if (format_id(backup.backup_id()) == id_or_path) return backup.backup_id();
+  }
+  const Result<BackupReader> reader = BackupReader::open(id_or_path);
+  if (!reader) {
+    return make_error(reader.error().code,
+                      "no retained backup has the id \"{}\", and it is no backup file: {}",
+                      id_or_path, reader.error().message);
+  }
+  const uint64_t backup_id = reader->get_header().backup_id();
+  if (!is_backup_retained(retention, backup_id))
+    return make_error(ErrorCode::kNotFound, "this cluster does not retain {}", id_or_path);
+  if (backup_id != 0) return backup_id;
+  return make_error(ErrorCode::kNotPermitted,
+                    "{} shares its retention with all backups of releases before 0.5.0; the id {} "
+                    "releases them together",
+                    id_or_path, format_id(0));
+}
+
 class AdminBackupCommand final : public ClusterCommand {
   void add_command_options(CLI::App& app) override {
-    CLI::Option* file = app.add_option("FILE", path_, "The new file, outside the cluster");
+    file_option_ = app.add_option(
+        "FILE", path_,
+        "The new file, outside the cluster. With --release, a backup's file or its id in `status`");
     CLI::Option* retention =
         app.add_option("--retain-hours", retention_hours_,
                        "How long the cluster keeps the file data that the backup refers to")
@@ -19,23 +48,19 @@ class AdminBackupCommand final : public ClusterCommand {
             ->capture_default_str();
     app.add_flag("--allow-incomplete", allows_incomplete_,
                  "Accept a partition whose replicas all lack records")
-        ->needs(file);
+        ->needs(file_option_);
     app.add_flag("--release", is_releasing_,
-                 "Take no backup, and stop keeping data for earlier ones")
-        ->excludes(file, retention);
+                 "Take no backup, and stop keeping data for FILE or, without FILE, for all backups")
+        ->excludes(retention);
   }
 
   Access get_required_access() const override { return Access::kNode; }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
-    if (is_releasing_) {
-      QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster, kRetainData, {}));
-      fmt::print("The data that only backups refer to will be reclaimed.\n");
-      co_return {};
-    }
+    if (is_releasing_) co_return co_await release_backups(cluster);
     if (path_.empty()) co_return make_error(ErrorCode::kInvalidArgument, "give FILE or --release");
     const BackupOptions options{static_cast<uint64_t>(retention_hours_ * kSecondsPerHour),
-                                allows_incomplete_};
+                                allows_incomplete_, std::filesystem::path(path_).filename()};
     QFS_CO_ASSIGN_OR_RETURN(const uint64_t byte_count,
                             co_await create_backup(cluster, path_, options));
     fmt::print("Wrote {} to {}. It can be restored for {} hours.\n", format_byte_count(byte_count),
@@ -43,6 +68,25 @@ class AdminBackupCommand final : public ClusterCommand {
     co_return {};
   }
 
+  Task<Result<void>> release_backups(ClusterConnection& cluster) const {
+    proto::RetainDataRequest request;
+    if (file_option_->count() > 0) {
+      // The cluster map may be older than the backup.
+      QFS_CO_ASSIGN_OR_RETURN(const proto::DeletionConstraints constraints,
+                              co_await query_partition(cluster.group_client, kControllerGroupId,
+                                                       kGetDeletionConstraints));
+      QFS_CO_ASSIGN_OR_RETURN(const uint64_t backup_id,
+                              resolve_backup(constraints.backup_retention(), path_));
+      request.set_backup_id(backup_id);
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster, kRetainData, request));
+    fmt::print(
+        "Released {}. Data that nothing else refers to will be reclaimed.\n",
+        request.has_backup_id() ? "backup " + format_id(request.backup_id()) : "all backups");
+    co_return {};
+  }
+
+  CLI::Option* file_option_ = nullptr;
   std::string path_;
   double retention_hours_ = 24;
   bool allows_incomplete_ = false;

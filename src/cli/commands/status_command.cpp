@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/retention_report.h"
 #include "cli/status_report.h"
 #include "cli/version_report.h"
 #include "common/stripe_geometry.h"
@@ -81,6 +82,7 @@ void print_summary(const Json& report) {
         fmt::format("{} up, {} down, {} dead; {} slow", count_state("up"), count_state("down"),
                     count_state("dead"), report["slow_nodes"].size())},
        {"Capacity", format_capacity(report["capacity"])},
+       {"Backups", format_retention_summary(report["retention"])},
        {"Redundancy", format_redundancy(report["backfill"])},
        {"Backfill", format_missing_bytes(report, "debt", "of debt")},
        {"Repair", format_missing_bytes(report, "repair", "to rebuild")}});
@@ -154,6 +156,7 @@ class StatusCommand final : public ClusterCommand {
     print_summary(report);
     print_problems(report["problems"], shows_all_);
     print_experiments(report["experiments"]);
+    print_retained_backups(report["retention"], shows_all_);
     print_nodes(report["nodes"], shows_all_);
     print_groups(report, shows_all_);
     co_return {};

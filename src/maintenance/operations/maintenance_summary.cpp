@@ -54,6 +54,10 @@ void add_status(const Status& status, Status& total) {
   total.set_unreachable_fragment_count(total.unreachable_fragment_count() +
                                        status.unreachable_fragment_count());
   total.mutable_blocked_inode_ids()->MergeFrom(status.blocked_inode_ids());
+  proto::RetentionUsage& usage = *total.mutable_retention_usage();
+  usage.set_retained_bytes(usage.retained_bytes() + status.retention_usage().retained_bytes());
+  // A holder has one element per partition.
+  usage.mutable_holders()->MergeFrom(status.retention_usage().holders());
   total.set_lowest_shard_count(std::min(total.lowest_shard_count(), status.lowest_shard_count()));
   total.set_guaranteed_shard_count(
       std::min(total.guaranteed_shard_count(), status.guaranteed_shard_count()));

@@ -38,8 +38,10 @@ struct SegmentCheck {
       const proto::SegmentLayout& layout = record.layout();
       const auto entry = bounds.extract(layout.segment_id());
       const auto is_in_backup = [&](bool are_fragments_deleted) {
-        return is_needed_by_backup(record, view.get_map()->backup_retention(),
-                                   are_fragments_deleted);
+        return std::ranges::count(page.unretained_segment_ids(), layout.segment_id()) == 0 &&
+               !list_backups_during_segment_lifetime(record, view.get_map()->backup_retention(),
+                                                     are_fragments_deleted)
+                    .empty();
       };
       if (!entry && !is_in_backup(/*are_fragments_deleted=*/false)) co_return;
       const SegmentSnapshot snapshot = co_await prober.probe_segment(layout);

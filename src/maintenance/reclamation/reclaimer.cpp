@@ -73,6 +73,8 @@ Task<void> Reclaimer::sweep_periodically() {
   while (true) {
     co_await context_.runtime.sleep_for(draw_pass_delay());
     log_failure("the periodic sweep", co_await marker_.advance_sweep());
+    log_failure("erasing retention scopes",
+                co_await marker_.get_retention().erase_obsolete_scopes());
   }
 }
 

@@ -21,6 +21,9 @@ class Reclaimer {
   // Like poll_step(), but a step that this leader has not started ends with kUnavailable.
   Result<proto::RunReclamationResponse> poll_started_step(
       const proto::RunReclamationRequest& request);
+  const proto::RetentionUsage& get_retention_usage() const {
+    return marker_.get_retention().get_usage();
+  }
 
  private:
   struct StepState {

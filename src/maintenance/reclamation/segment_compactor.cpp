@@ -3,6 +3,7 @@
 #include "cluster/capacity.h"
 #include "cluster/placement.h"
 #include "common/stripe_geometry.h"
+#include "metadata/segments/segment_holders.h"
 #include "metadata/segments/segment_service.h"
 #include "protocol/metadata_methods.h"
 
@@ -114,7 +115,9 @@ Task<Result<std::vector<ReferenceQuery>>> SegmentCompactor::select_affordable_se
   std::erase_if(segments, [&](const ReferenceQuery& segment) {
     const auto record = context_.table.find_segment(segment.segment_id);
     if (!record) return true;
-    const bool is_kept = get_segment_epoch(segment.segment_id) <= map->backup_retention().epoch();
+    const bool is_kept = !list_segment_holders(*record, map->backup_retention(),
+                                               context_.table.get_retention_scopes())
+                              .empty();
     if (record->needs_rewrite()) {
       // The copy also has the shards that the segment has lost, so it counts as repair.
       const bool frees_space = !is_kept && policy.is_sparse(*record, record->live_bytes());

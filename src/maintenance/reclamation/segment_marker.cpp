@@ -1,6 +1,5 @@
 #include "maintenance/reclamation/segment_marker.h"
 
-#include "cluster/backup_retention.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/segments/segment_service.h"
 #include "protocol/controller_methods.h"
@@ -17,14 +16,6 @@ struct Mark {
   // Present if the mark asks only the segment's ReferringPartitions.
   std::optional<Epoch> recorded_watermark;
 };
-
-bool is_kept_for_backup(const SegmentMonitor& monitor, const proto::SegmentRecord& record,
-                        const proto::BackupRetention& retention) {
-  const auto& segments = monitor.get_tracked_segments();
-  const auto tracked = segments.find(record.layout().segment_id());
-  return is_needed_by_backup(
-      record, retention, tracked != segments.end() && tracked->second.health.are_fragments_deleted);
-}
 }  // namespace
 
 SegmentMarker::SegmentMarker(const LeaderContext& context, const EpochTracker& epochs,
@@ -78,15 +69,20 @@ Task<Result<void>> SegmentMarker::forward_hints() {
 
 Task<Result<void>> SegmentMarker::mark_segments() {
   PartitionErrors errors;
+  RetentionTracker::Usage usage;
   for (SegmentId start_id = 0;;) {
     const auto permit = co_await mark_mutex_.acquire();
     auto requests = context_.table.list_mark_requests(start_id, kMarkBatchLength);
     std::erase_if(requests, [&](const auto& request) {
       return get_segment_epoch(request.segment_id) >= context_.partition.get_commit_watermark();
     });
-    if (requests.empty()) co_return get_first_error(errors);
+    if (requests.empty()) {
+      retention_.publish_usage(usage);
+      co_return get_first_error(errors);
+    }
     start_id = requests.back().segment_id + 1;
-    QFS_CO_RETURN_IF_ERROR(co_await mark_batch(std::move(requests), errors));
+    QFS_CO_RETURN_IF_ERROR(co_await mark_batch(requests, errors));
+    for (const auto& request : requests) retention_.add_segment_usage(request.segment_id, usage);
     co_await context_.runtime.yield();
   }
 }
@@ -119,7 +115,7 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
     if (!record || !has_closed_epoch(*record)) continue;
     // A recovery of another partition can return references to a retained segment.
     if (record->is_retained() && has_valid_referring_partitions(*record, map->rollback_epoch()) &&
-        is_kept_for_backup(monitor_, *record, map->backup_retention())) {
+        !retention_.list_holders(*record, map->backup_retention()).empty()) {
       continue;
     }
     queries.push_back(make_reference_query(*record, *map));
@@ -151,7 +147,8 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
     if (recorded_watermark && *recorded_watermark <= constraints.rollback_epoch()) continue;
     const uint64_t live_bytes = references->live_bytes;
     proto::SegmentUpdate& update = updates.emplace_back(make_segment_update(request.segment_id));
-    if (live_bytes == 0 && !is_kept_for_backup(monitor_, *record, constraints.backup_retention())) {
+    if (live_bytes == 0 &&
+        retention_.list_holders(*record, constraints.backup_retention()).empty()) {
       update.mutable_delete_segment();
       dead_segments.push_back(std::move(*record));
       continue;

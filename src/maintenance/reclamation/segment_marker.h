@@ -1,5 +1,6 @@
 #pragma once
 
+#include "maintenance/reclamation/retention_tracker.h"
 #include "maintenance/repair/segment_monitor.h"
 
 namespace quorumfs {
@@ -21,6 +22,7 @@ class SegmentMarker {
   // Unlike the EpochTracker, it needs no answer of all partitions for a segment that has been
   // marked.
   bool has_closed_epoch(const proto::SegmentRecord& record) const;
+  const RetentionTracker& get_retention() const { return retention_; }
   uint64_t get_deleted_count() const { return deleted_count_; }
   // Requests a mark and a check of the next segments in id order: the share of the table that
   // belongs to one reclamation interval of the sweep period.
@@ -37,6 +39,7 @@ class SegmentMarker {
   FragmentSweeper& sweeper_;
   prometheus::Counter& deleted_segment_counter_;
   prometheus::Counter& reclaimed_bytes_counter_;
+  RetentionTracker retention_{context_, monitor_};
   Semaphore mark_mutex_{1};
   uint64_t deleted_count_ = 0;
 };

@@ -2,10 +2,10 @@
 
 #include <bitset>
 
-#include "cluster/backup_retention.h"
 #include "common/log.h"
 #include "maintenance/partition_calls.h"
 #include "maintenance/reclamation/compaction_policy.h"
+#include "metadata/segments/segment_holders.h"
 #include "metadata/segments/segment_layout.h"
 #include "metadata/segments/segment_service.h"
 #include "protocol/controller_methods.h"
@@ -48,14 +48,15 @@ bool can_retire_locations(const proto::SegmentRecord& record, const SegmentAsses
 
 // Asks the controller, because the cluster map may be older than a backup.
 Task<Result<std::vector<bool>>> query_backup_coverage(
-    GroupClient& group_client, std::vector<std::pair<proto::SegmentRecord, bool>> records) {
+    const LeaderContext& context, std::vector<std::pair<proto::SegmentRecord, bool>> records) {
   QFS_CO_ASSIGN_OR_RETURN(
       const proto::DeletionConstraints constraints,
-      co_await query_partition(group_client, kControllerGroupId, kGetDeletionConstraints));
+      co_await query_partition(context.group_client, kControllerGroupId, kGetDeletionConstraints));
   std::vector<bool> answers(records.size());
   for (size_t i = 0; i < answers.size(); ++i) {
-    answers[i] =
-        is_needed_by_backup(records[i].first, constraints.backup_retention(), records[i].second);
+    answers[i] = !list_segment_holders(records[i].first, constraints.backup_retention(),
+                                       context.table.get_retention_scopes(), records[i].second)
+                      .empty();
   }
   co_return answers;
 }
@@ -112,7 +113,7 @@ SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epoch
                          }),
       retention_batcher_(context.runtime, kMaxReferenceBatchLength, kReferenceBatchDelay,
                          [&context](int, auto records) {
-                           return query_backup_coverage(context.group_client, std::move(records));
+                           return query_backup_coverage(context, std::move(records));
                          }),
       tick_origin_(context.runtime.get_time()),
       scheduler_(context, prober_, sweeper,

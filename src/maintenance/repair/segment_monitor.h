@@ -96,7 +96,7 @@ class SegmentMonitor {
   FragmentSweeper& sweeper_;
   FragmentProber prober_;
   RequestBatcher<int, SegmentId, SegmentReferences> reference_batcher_;
-  // Evaluates is_needed_by_backup() for a record and its `are_fragments_deleted`.
+  // Tells whether a segment has a holder, from its record and its `are_fragments_deleted`.
   RequestBatcher<int, std::pair<proto::SegmentRecord, bool>, bool> retention_batcher_;
   CheckObserver check_observer_;
   BackfillWaits waits_;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/stripe_geometry.h"
+#include "metadata/segments/segment_holders.h"
 #include "metadata/segments/segment_table.h"
 #include "metadata/state/partition.h"
 #include "protocol/segment_methods.h"
@@ -160,7 +161,19 @@ Task<Result<proto::GetSegmentCountsResponse>> handle_get_segment_counts(
   co_return response;
 }
 
-Task<Result<proto::ScanSegmentsResponse>> handle_scan_segments(Replica& replica,
+Task<Result<proto::Empty>> handle_set_retention_scope(Replica& replica, Partition& partition,
+                                                      proto::RetentionScope scope,
+                                                      RequestContext context) {
+  QFS_CO_RETURN_IF_ERROR(RetentionScopeTable::validate_scope(scope));
+  std::vector<proto::SegmentUpdate> updates(1);
+  *updates.front().mutable_set_retention_scope() = std::move(scope);
+  QFS_CO_RETURN_IF_ERROR(
+      co_await propose_segment_updates(replica, std::move(updates), context.deadline));
+  co_return proto::Empty();
+}
+
+Task<Result<proto::ScanSegmentsResponse>> handle_scan_segments(const ClusterView& cluster_view,
+                                                               Replica& replica,
                                                                Partition& partition,
                                                                proto::ScanSegmentsRequest request,
                                                                RequestContext context) {
@@ -169,7 +182,13 @@ Task<Result<proto::ScanSegmentsResponse>> handle_scan_segments(Replica& replica,
   const SegmentTable& table = partition.get_segment_table();
   proto::ScanSegmentsResponse response;
   for (const SegmentId segment_id : table.list_segments(request.start_segment_id(), kPageLength)) {
-    if (auto record = table.find_segment(segment_id)) response.add_segments()->Swap(&*record);
+    std::optional<proto::SegmentRecord> record = table.find_segment(segment_id);
+    if (!record) continue;
+    if (list_segment_holders(*record, cluster_view.get_map()->backup_retention(),
+                             table.get_retention_scopes())
+            .empty())
+      response.add_unretained_segment_ids(segment_id);
+    response.add_segments()->Swap(&*record);
   }
   response.set_has_more(response.segments_size() == kPageLength);
   co_return response;
@@ -190,7 +209,9 @@ void register_segment_handlers(GroupHost& group_host, ClusterView& cluster_view,
   group_host.register_handler<Partition>(kReportLostReferences, &handle_report_lost_references);
   group_host.register_handler<Partition>(
       kGetSegmentCounts, std::bind_front(&handle_get_segment_counts, is_node_swept));
-  group_host.register_handler<Partition>(kScanSegments, &handle_scan_segments);
+  group_host.register_handler<Partition>(
+      kScanSegments, std::bind_front(&handle_scan_segments, std::cref(cluster_view)));
+  group_host.register_handler<Partition>(kSetRetentionScope, &handle_set_retention_scope);
 }
 
 Task<Result<void>> propose_segment_updates(Replica& replica,

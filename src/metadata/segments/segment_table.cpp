@@ -183,6 +183,10 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
     header.set_sweep_start_id(update.set_sweep_start_id());
     return store_.put_record(encode_key(kHeaderTag), header);
   }
+  if (update.has_set_retention_scope())
+    return retention_scopes_.put_scope(update.set_retention_scope());
+  if (update.has_erase_retention_scope())
+    return retention_scopes_.erase_scope(update.erase_retention_scope());
   if (update.has_confirm_locations()) {
     proto::SegmentTableHeader header = get_header();
     header.set_has_stale_locations(false);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "metadata/segments/retention_scope_table.h"
 #include "metadata/segments/segment_layout.h"
 #include "proto/segments.pb.h"
 #include "replication/group_store.h"
@@ -33,6 +34,7 @@ class SegmentTable final : public StateMachine {
   SegmentTable(PartitionId partition_id, GroupStore& store);
 
   std::string apply_command(std::string_view command, const ApplyContext& context) override;
+  void handle_snapshot_installed() override { retention_scopes_.drop_cache(); }
 
   // Part of applying a command: makes every later id have `epoch` or a higher one.
   void raise_epoch(Epoch epoch);
@@ -53,6 +55,7 @@ class SegmentTable final : public StateMachine {
   // right when it answers true. False after a disk error. Also true for a record that
   // `admin recover` has lost, so it does not prove that the segment is unreferenced.
   bool is_reclaimed(SegmentId segment_id) const;
+  const RetentionScopeTable& get_retention_scopes() const { return retention_scopes_; }
   proto::SegmentTableHeader get_header() const;
   proto::StorageNodeRecord get_node(NodeId node_id) const;
   // Returns the nodes that have fragments.
@@ -85,6 +88,7 @@ class SegmentTable final : public StateMachine {
 
   PartitionId partition_id_;
   GroupStore& store_;
+  RetentionScopeTable retention_scopes_{store_};
   PendingObserver pending_observer_;
   LocationObserver location_observer_;
 };

@@ -1,7 +1,7 @@
 // Which partitions a mark asks, and what is reclaimed while one of them is unavailable.
 #include <gmock/gmock.h>
 
-#include "maintenance/operations/backup_reference_check.h"
+#include "maintenance/operations/backup_references.h"
 #include "metadata/segments/segment_service.h"
 #include "protocol/controller_methods.h"
 #include "protocol/metadata_methods.h"
@@ -263,7 +263,7 @@ class ReturnedFileBackupTest : public MarkingWithoutCompactionTest {
   }
 
   Result<void> check_backup_references() {
-    BackupReferenceCheck check;
+    BackupReferences check;
     for (const PartitionId id : {kOwner, kOther}) {
       proto::ReadSnapshotRequest request;
       request.set_group_id(id);
@@ -274,7 +274,7 @@ class ReturnedFileBackupTest : public MarkingWithoutCompactionTest {
       EXPECT_TRUE(response.next_key().empty());
       proto::KeyValueRecordList page;
       EXPECT_TRUE(page.ParseFromString(response.encoded_records()));
-      check.add_page(page);
+      check.add_page(page.records());
     }
     return check.check_references();
   }

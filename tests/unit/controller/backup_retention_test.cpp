@@ -82,6 +82,12 @@ TEST_F(BackupRetentionTest, EachBackupExpiresAfterItsOwnDuration) {
   EXPECT_EQ(map_.backup_retention().epoch(), 0);
 }
 
+TEST_F(BackupRetentionTest, ReleaseOfTheVersion1BackupsKeepsTheOthers) {
+  for (const uint64_t backup_id : {0, 1}) create_backup(backup_id);
+  ASSERT_TRUE(is_ok(retain_data(0, 0, /*follows_snapshots=*/false)));
+  EXPECT_THAT(list_backup_ids(), ElementsAre(1));
+}
+
 TEST_F(BackupRetentionTest, RestoreRemovesOnlyLaterBackups) {
   for (const uint64_t backup_id : {1, 2, 3}) create_backup(backup_id);
   restore_backup(2);

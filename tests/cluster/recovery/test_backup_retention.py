@@ -1,0 +1,77 @@
+"""Which data a backup retains, how `status` reports it, and the release of one backup."""
+
+from administration import read_file, write_file
+from local_cluster import wait_until
+
+FILE_BYTES = 10 << 20
+RAW_FILE_BYTES = FILE_BYTES * 14 // 10
+
+
+def to_file_count(raw_bytes):
+    return round(raw_bytes / RAW_FILE_BYTES)
+
+
+def reclaim_until_file_count(cluster, expected_count):
+    cluster.run_command("gc", "run")
+    wait_until(lambda: expected_count == to_file_count(
+        cluster.get_report("status")["capacity"]["used_bytes"]))
+
+
+def restore_and_check(cluster, backup_path, expected_files):
+    cluster.run_command("admin", "restore", backup_path, "--yes")
+    cluster.run_command("fsck")
+    cluster.run_command("backfill", "wait")
+    cluster.run_command("gc", "run")
+    for path, contents in expected_files.items():
+        assert read_file(cluster, path) == contents
+
+
+def test_backup_retains_no_file_that_it_lacks(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    contents = write_file(cluster, "/kept", FILE_BYTES)
+    write_file(cluster, "/earlier", FILE_BYTES)
+    cluster.run_command("rm", "/earlier")
+    wait_until(lambda: cluster.get_report("fsck")["extent_bytes"] == FILE_BYTES)
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.kill_nodes(range(14))
+    cluster.start()
+    write_file(cluster, "/later", FILE_BYTES)
+    cluster.run_command("rm", "/later")
+    cluster.run_command("rm", "/kept")
+    reclaim_until_file_count(cluster, 1)
+    # The backup has the records of the reclaimed segments of /earlier.
+    restore_and_check(cluster, tmp_path / "backup", {"/kept": contents})
+    write_file(cluster, "/after-restore", FILE_BYTES)
+    cluster.run_command("rm", "/after-restore")
+    cluster.run_command("rm", "/kept")
+    reclaim_until_file_count(cluster, 1)
+    cluster.run_command("admin", "restore-path", tmp_path / "backup", "/kept", "/kept")
+    assert read_file(cluster, "/kept") == contents
+
+
+def test_status_names_the_backups_and_one_is_released_alone(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    contents = write_file(cluster, "/shared", FILE_BYTES)
+    cluster.run_command("admin", "backup", tmp_path / "first")
+    write_file(cluster, "/runaway", FILE_BYTES)
+    cluster.run_command("admin", "backup", tmp_path / "second")
+    cluster.run_command("rm", "/runaway")
+    cluster.run_command("rm", "/shared")
+    reclaim_until_file_count(cluster, 2)
+    retention = cluster.get_report("status")["retention"]
+    assert to_file_count(retention["retained_bytes"]) == 2
+    assert [(backup["name"], to_file_count(backup["retained_bytes"]),
+             to_file_count(backup["exclusive_bytes"]))
+            for backup in retention["backups"]] == [("second", 2, 1), ("first", 1, 0)]
+    second_id = retention["backups"][0]["id"]
+    assert second_id in cluster.run_command("status").stdout
+
+    cluster.run_command("admin", "backup", "--release", second_id)
+    for argument in ("", second_id, tmp_path / "second", tmp_path / "absent"):
+        assert cluster.run_command("admin", "backup", "--release", argument, check=False).returncode
+    reclaim_until_file_count(cluster, 1)
+    assert "retention of the backup has ended" in cluster.run_command(
+        "admin", "restore", tmp_path / "second", "--yes", check=False).stderr
+    restore_and_check(cluster, tmp_path / "first", {"/shared": contents})
+    cluster.run_command("admin", "backup", "--release", tmp_path / "first")
+    wait_until(lambda: not cluster.get_report("status")["retention"]["backups"])
