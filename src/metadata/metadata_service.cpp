@@ -44,7 +44,7 @@ Task<Result<proto::MutationResponse>> serve_mutation(ServiceContext& context,
                           get_caller_deadline(request_context, context.runtime.get_time()));
   const proto::SessionHeader session = request.session();
   Result<proto::MutationResponse> response = co_await handler.handle_mutation(
-      replica, partition, std::move(request), request_context.deadline);
+      replica, partition, std::move(request), request_context.principal, request_context.deadline);
   co_await wait_for_watchers(context, replica.get_group_id(), session, request_context.deadline);
   co_return response;
 }
@@ -60,11 +60,12 @@ Task<Result<proto::MutationResponse>> serve_repeated_mutation(
   *abort.mutable_session() = request.session();
   abort.mutable_abort_mutation();
   Result<proto::MutationResponse> response = co_await serve_mutation(
-      context, handler, replica, partition, std::move(request), std::move(request_context));
+      context, handler, replica, partition, std::move(request), request_context);
   if (!has_error(response, ErrorCode::kUnavailable) ||
       context.runtime.get_time() + kLeaderAbortMargin < deadline)
     co_return response;
-  co_return co_await handler.handle_mutation(replica, partition, std::move(abort), deadline);
+  co_return co_await handler.handle_mutation(replica, partition, std::move(abort),
+                                             request_context.principal, deadline);
 }
 
 Task<Result<proto::BranchResponse>> handle_prepare_branch(ServiceContext& context, Replica& replica,

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "cluster/capacity.h"
+#include "metadata/operations/operation.h"
 #include "metadata/operations/repair_operations.h"
-#include "metadata/operations/request_validation.h"
 #include "metadata/partition_leader.h"
 #include "metadata/sessions/read_lease_service.h"
 #include "metadata/transactions/key_lock_waits.h"
@@ -21,11 +21,6 @@ constexpr Duration kMinConflictDelay = 1ms;
 constexpr Duration kMaxTurnDuration = 250ms;
 // Bounds a request whose caller set no deadline.
 constexpr Duration kMaxHandlingTime = 1min;
-
-bool adds_records(const proto::MutationRequest& request) {
-  return request.has_commit_write() || request.has_create_inode() || request.has_link_inode() ||
-         request.set_extended_attribute().has_value();
-}
 
 // Returns the session's result once it is not pending, and the pending result at `deadline`.
 // Errors: kConflict (the transaction was aborted and may start again), kSessionExpired.
@@ -63,7 +58,8 @@ MutationHandler::MutationHandler(ServiceContext& context)
           "File creations that this node directed to another partition than the directory's")) {}
 
 Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
-    Replica& replica, Partition& partition, proto::MutationRequest request, Deadline deadline) {
+    Replica& replica, Partition& partition, proto::MutationRequest request, Principal principal,
+    Deadline deadline) {
   const PartitionId partition_id = replica.get_group_id();
   const uint32_t partition_count = context_.cluster_view.get_map()->partition_count();
   if (partition_count == 0) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
@@ -84,13 +80,17 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
   const auto propose = request.has_commit_write() || request.has_abort_mutation()
                            ? &MutationHandler::propose_commit_once
                            : &MutationHandler::propose_mutation;
-  co_return co_await (this->*propose)(replica, partition, std::move(request), deadline);
+  proto::PartitionCommand command;
+  *command.mutable_mutation() = std::move(request);
+  if (principal.access == Access::kNode) command.mutable_principal()->set_has_node_key(true);
+  co_return co_await (this->*propose)(replica, partition, command, deadline);
 }
 
 // Repetitions and aborts arrive when this leader is slow, so a log entry for each would make it
 // slower.
 Task<Result<proto::MutationResponse>> MutationHandler::propose_commit_once(
-    Replica& replica, Partition& partition, proto::MutationRequest request, Deadline deadline) {
+    Replica& replica, Partition& partition, proto::PartitionCommand& command, Deadline deadline) {
+  proto::MutationRequest& request = *command.mutable_mutation();
   const proto::SessionHeader& session = request.session();
   const CommitKey key{replica.get_group_id(), session.client_id(), session.sequence()};
   while (!running_commits_.try_emplace(key).second) {
@@ -116,19 +116,19 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_commit_once(
                          replica.get_group_id(), (replica.estimate_commit_time() - deadline) / 1ms);
   }
   request.clear_waits_for_settlement();
-  co_return co_await propose_mutation(replica, partition, std::move(request), deadline);
+  co_return co_await propose_mutation(replica, partition, command, deadline);
 }
 
 Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
-    Replica& replica, Partition& partition, proto::MutationRequest request, Deadline deadline) {
+    Replica& replica, Partition& partition, proto::PartitionCommand& command, Deadline deadline) {
   Runtime& runtime = context_.runtime;
   const PartitionId partition_id = replica.get_group_id();
-  const bool is_throttled = request.has_remove_entry();
-  proto::PartitionCommand command;
-  const proto::MutationRequest& mutation = *command.mutable_mutation() = std::move(request);
-  if (const auto handle = find_mutated_handle(mutation); handle && !mutation.has_set_file_lock()) {
-    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(
-        runtime, partition, handle->inode_id, InodeAccess::kChange, deadline - kLockWaitMargin));
+  const proto::MutationRequest& mutation = command.mutation();
+  const MutationTargets targets = list_targets(mutation);
+  if (targets.changed_file) {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await wait_for_locked_contents(runtime, partition, targets.changed_file->inode_id,
+                                          InodeAccess::kChange, deadline - kLockWaitMargin));
   }
   DirectoryMoveQueue& move_queue = context_.directory_move_queues[partition_id];
   std::shared_ptr<void> move_admission;
@@ -167,14 +167,14 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     }
     const proto::ClusterMap& map = *context_.cluster_view.get_map();
     command.set_lacks_space(
-        adds_records(mutation) &&
+        targets.adds_records &&
         (lacks_metadata_space(map, partition_id) ||
          (mutation.has_create_inode() && lacks_metadata_space(map, command.inode_partition_id()))));
-    if (changes_existing_names(mutation)) add_repair_state(map, command);
+    if (targets.changes_existing_names()) add_repair_state(map, command);
     std::string encoded_command = encode_partition_command(command);
-    Result<std::string> applied =
-        co_await (is_throttled ? propose_removal(replica, std::move(encoded_command), deadline)
-                               : replica.propose(std::move(encoded_command), deadline));
+    Result<std::string> applied = co_await (
+        mutation.has_remove_entry() ? propose_removal(replica, std::move(encoded_command), deadline)
+                                    : replica.propose(std::move(encoded_command), deadline));
     turn.reset();
     if (!applied) {
       if (may_be_pending) applied.error().code = ErrorCode::kOutcomeUnknown;

@@ -10,6 +10,7 @@
 #include "metadata/state/partition.h"
 #include "metadata/transactions/conflict_queues.h"
 #include "replication/replica.h"
+#include "rpc/principal.h"
 
 namespace quorumfs {
 
@@ -22,17 +23,17 @@ class MutationHandler {
   // for an unfinished one, until `deadline`.
   Task<Result<proto::MutationResponse>> handle_mutation(Replica& replica, Partition& partition,
                                                         proto::MutationRequest request,
-                                                        Deadline deadline);
+                                                        Principal principal, Deadline deadline);
 
  private:
   // The partition, the client id and the sequence.
   using CommitKey = std::tuple<PartitionId, uint64_t, uint64_t>;
 
   Task<Result<proto::MutationResponse>> propose_commit_once(Replica& replica, Partition& partition,
-                                                            proto::MutationRequest request,
+                                                            proto::PartitionCommand& command,
                                                             Deadline deadline);
   Task<Result<proto::MutationResponse>> propose_mutation(Replica& replica, Partition& partition,
-                                                         proto::MutationRequest request,
+                                                         proto::PartitionCommand& command,
                                                          Deadline deadline);
   // Like Replica::propose(), behind the partition's RemovalThrottle.
   Task<Result<std::string>> propose_removal(Replica& replica, std::string command,

@@ -5,7 +5,6 @@
 #include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
 #include "client/attribute_conversion.h"
-#include "metadata/operations/extended_attributes.h"
 #include "metadata/queries/partition_queries.h"
 #include "rpc/error_record.h"
 

@@ -1,6 +1,7 @@
 #include "metadata/lease_migration/write_lease_operations.h"
 
-#include "metadata/operations/inode_operations.h"
+#include "metadata/operations/reclamation_operations.h"
+#include "metadata/operations/request_validation.h"
 #include "metadata/transactions/transaction_steps.h"
 
 namespace quorumfs {
@@ -13,21 +14,21 @@ constexpr size_t kMaxLeaseCount = 65536;
 // segments, and so be refused.
 uint64_t append_extents(PartitionTables& tables, const proto::WriteLease& lease,
                         const proto::CommitLeasedWritesRequest& request, int64_t time_ns) {
-  const proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
+  InodeUpdate file(tables, request.inode_id());
   // The lease keeps the inode alive, so only a failed disk makes it absent.
-  if (inode == nullptr) return 0;
-  proto::CommitWrite commit;
-  commit.set_inode_id(request.inode_id());
-  commit.set_is_append(true);
-  proto::Extent& committed_extent = *commit.add_extents();
+  if (!file.exists()) return 0;
   for (const proto::Extent& extent : request.extents()) {
-    if (extent.file_offset() != inode->attributes().size()) continue;
-    committed_extent = extent;
+    if (extent.file_offset() != file.get_attributes().size()) continue;
+    const ExtentList extents(&extent, &extent + 1);
     const bool is_segment_leased = std::ranges::count(lease.segments(), extent.segment_id(),
                                                       &proto::LeasedSegment::segment_id) > 0;
-    if (!commit_write(tables, commit, time_ns, is_segment_leased)) break;
+    // A file that was deleted with a blocked lease still gets its leased writes, for its readers.
+    const bool is_accepted = is_segment_leased || (file.get_attributes().link_count() > 0 &&
+                                                   check_segments_open(tables, extents));
+    if (!is_accepted || !validate_file_range(extent.file_offset(), extent.length())) break;
+    file.write_extents(extent.file_offset(), extents, time_ns);
   }
-  return inode->attributes().size();
+  return file.get_attributes().size();
 }
 
 bool has_closed_segment(PartitionTables& tables, const proto::WriteLease& lease) {
@@ -39,7 +40,8 @@ bool has_closed_segment(PartitionTables& tables, const proto::WriteLease& lease)
 void replay_lease_grant(PartitionTables& tables, const proto::MutationRequest& request,
                         InodeId inode_id) {
   if (!request.has_requested_lease()) return;
-  const proto::InodeRecord& inode = *tables.inodes.find_inode_for_update(inode_id);
+  proto::InodeRecord buffer;
+  const proto::InodeRecord& inode = *tables.inodes.find_inode(inode_id, buffer);
   // A prepared transaction commits without another check.
   const bool is_prepared = tables.key_locks.find_lock(make_inode_lock_key(inode_id)) != nullptr;
   if (is_prepared || inode.has_file_locks() ||

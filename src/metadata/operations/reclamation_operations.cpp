@@ -77,21 +77,22 @@ RangeSet find_unchanged_ranges(const PartitionTables& tables, const proto::Inode
 // Returns the number of swapped bytes.
 uint64_t swap_inode_extents(PartitionTables& tables, InodeId inode_id,
                             const proto::SwapExtentsRequest& request, size_t removal_limit) {
-  proto::InodeRecord* inode = tables.inodes.find_inode_for_update(inode_id);
-  if (inode == nullptr || !S_ISREG(inode->attributes().mode())) return 0;
+  InodeUpdate file(tables, inode_id);
+  if (!file.exists() || !S_ISREG(file.get_attributes().mode())) return 0;
+  proto::InodeRecord& inode = file.change_internal_state();
 
   uint64_t swapped_bytes = 0;
-  const RangeSet unchanged_ranges = find_unchanged_ranges(tables, *inode, request);
+  const RangeSet unchanged_ranges = find_unchanged_ranges(tables, inode, request);
   for (const proto::Extent& replacement_extent : request.replacement_extents()) {
     const FileExtent replacement = FileExtent::from_proto(replacement_extent);
     for (const Range range : unchanged_ranges.get_intersection(replacement.get_range())) {
-      tables.extent_map.clear_range(*inode, range, removal_limit);
-      tables.extent_map.add_extent(*inode, replacement.get_slice(range));
+      tables.extent_map.clear_range(inode, range, removal_limit);
+      tables.extent_map.add_extent(inode, replacement.get_slice(range));
       swapped_bytes += range.get_length();
     }
   }
   if (swapped_bytes > 0) {
-    proto::InodeAttributes& attributes = *inode->mutable_attributes();
+    proto::InodeAttributes& attributes = *inode.mutable_attributes();
     attributes.set_version(attributes.version() + 1);
     attributes.set_rewrite_version(attributes.version());
   }
@@ -100,8 +101,7 @@ uint64_t swap_inode_extents(PartitionTables& tables, InodeId inode_id,
 
 }  // namespace
 
-Result<void> check_segments_open(const PartitionTables& tables,
-                                 const google::protobuf::RepeatedPtrField<proto::Extent>& extents) {
+Result<void> check_segments_open(const PartitionTables& tables, const ExtentList& extents) {
   const Epoch watermark = tables.header.statistics().commit_watermark();
   for (const proto::Extent& extent : extents) {
     if (get_segment_epoch(extent.segment_id()) < watermark) {
@@ -150,29 +150,6 @@ Result<proto::SwapExtentsResponse> swap_extents(PartitionTables& tables,
   return response;
 }
 
-void update_file_hint(PartitionTables& tables, proto::InodeRecord& inode,
-                      const FileExtent& committed_extent) {
-  if (committed_extent.length >= kSmallExtentLength) return;
-  if (inode.small_extent_count() == 0 ||
-      committed_extent.file_offset < inode.small_extents_begin()) {
-    inode.set_small_extents_begin(committed_extent.file_offset);
-  }
-  inode.set_small_extents_end(std::max(inode.small_extents_end(), committed_extent.get_end()));
-  inode.set_small_extent_count(inode.small_extent_count() + 1);
-  if (inode.small_extent_count() == kFileHintExtentCount) {
-    tables.store.put(keys::FixedKey(keys::kFileHintTag, inode.attributes().inode_id()), {});
-  }
-}
-
-void clear_file_hint(PartitionTables& tables, proto::InodeRecord& inode) {
-  if (inode.small_extent_count() >= kFileHintExtentCount) {
-    tables.store.erase(keys::FixedKey(keys::kFileHintTag, inode.attributes().inode_id()));
-  }
-  inode.clear_small_extent_count();
-  inode.clear_small_extents_begin();
-  inode.clear_small_extents_end();
-}
-
 proto::HintList list_hints(const PartitionTables& tables, const proto::ListHintsRequest& request) {
   proto::HintList hints;
   tables.extents.list_segment_hints(request.start_segment_id(), request.segment_epoch_limit(),
@@ -200,9 +177,8 @@ proto::HintList list_hints(const PartitionTables& tables, const proto::ListHints
 void clear_hints(PartitionTables& tables, const proto::HintList& hints) {
   for (const proto::SegmentHint& hint : hints.segments()) tables.extents.clear_segment_hint(hint);
   for (const proto::FileHint& hint : hints.files()) {
-    if (proto::InodeRecord* inode = tables.inodes.find_inode_for_update(hint.inode_id())) {
-      clear_file_hint(tables, *inode);
-    }
+    InodeUpdate file(tables, hint.inode_id());
+    if (file.exists()) file.clear_file_hint();
   }
 }
 

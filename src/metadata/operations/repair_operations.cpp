@@ -3,8 +3,7 @@
 #include <sys/stat.h>
 
 #include "cluster/namespace_repair_state.h"
-#include "metadata/operations/entry_errors.h"
-#include "metadata/transactions/transaction_steps.h"
+#include "metadata/operations/operation.h"
 #include "protocol/repair_methods.h"
 
 namespace quorumfs {
@@ -29,9 +28,9 @@ Result<Step> read_entry_step(const PartitionTables& tables, InodeId directory_id
 }
 
 Result<void> apply_entry_step(PartitionTables& tables, const Step& step, int64_t time_ns) {
-  proto::InodeRecord* directory = tables.inodes.find_inode_for_update(step.inode_id());
-  QFS_RETURN_IF_ERROR(check_directory(directory, step.inode_id()));
-  commit_entry(tables, *directory->mutable_attributes(), step, time_ns);
+  InodeUpdate directory(tables, step.inode_id());
+  QFS_RETURN_IF_ERROR(check_directory(directory.find_record(), step.inode_id()));
+  directory.replace_entry(step, time_ns);
   return {};
 }
 
@@ -41,16 +40,8 @@ Result<InodeId> find_or_create_orphan_directory(PartitionTables& tables, uint64_
   QFS_ASSIGN_OR_RETURN(Step step,
                        read_entry_step(tables, kRootInodeId, get_orphan_directory_name(repair_id)));
   if (step.has_old_entry()) return step.old_entry().inode_id();
-  proto::InodeAttributes attributes;
-  attributes.set_generation(1);
-  attributes.set_version(1);
-  attributes.set_mode(S_IFDIR | S_IRWXU);
-  attributes.set_link_count(2);
-  attributes.set_parent_id(kRootInodeId);
-  attributes.set_atime_ns(time_ns);
-  attributes.set_mtime_ns(time_ns);
-  attributes.set_ctime_ns(time_ns);
-  const InodeId directory_id = tables.inodes.create_inode(attributes).attributes().inode_id();
+  const auto attributes = make_initial_attributes(S_IFDIR | S_IRWXU, kRootInodeId, time_ns);
+  const InodeId directory_id = InodeUpdate::create_inode(tables, attributes).get_inode_id();
   step.mutable_new_entry()->set_inode_id(directory_id);
   step.mutable_new_entry()->set_file_type(S_IFDIR);
   QFS_RETURN_IF_ERROR(apply_entry_step(tables, step, time_ns));
@@ -83,12 +74,11 @@ Result<void> remove_surplus_entry(PartitionTables& tables, const Request& reques
 }
 
 Result<void> correct_inode(PartitionTables& tables, const Request& request, int64_t time_ns) {
-  proto::InodeRecord* inode = tables.inodes.find_inode_for_update(request.inode_id());
-  QFS_RETURN_IF_ERROR(check_writable(inode, request.inode_id(), 0));
-  proto::InodeAttributes& attributes = *inode->mutable_attributes();
+  InodeUpdate inode(tables, request.inode_id());
+  QFS_RETURN_IF_ERROR(check_writable(inode.find_record(), request.inode_id(), 0));
+  proto::InodeAttributes& attributes = inode.change_attributes(time_ns);
   if (request.has_link_count()) attributes.set_link_count(request.link_count());
   if (request.has_parent_id()) attributes.set_parent_id(request.parent_id());
-  attributes.set_ctime_ns(time_ns);
   return {};
 }
 
@@ -101,7 +91,7 @@ void add_repair_state(const proto::ClusterMap& map, proto::PartitionCommand& com
 
 Result<void> check_repair_allows_mutation(const proto::NamespaceRepairState& state,
                                           const proto::MutationRequest& request) {
-  if (!changes_existing_names(request)) return {};
+  if (!is_repair_pending(state) || !list_targets(request).changes_existing_names()) return {};
   return check_no_repair_pending(state);
 }
 

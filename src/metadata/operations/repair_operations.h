@@ -6,11 +6,6 @@
 
 namespace quorumfs {
 
-// Whether `request` can add or remove a name of an existing inode.
-inline bool changes_existing_names(const proto::MutationRequest& request) {
-  return request.has_remove_entry() || request.has_rename_entry() || request.has_link_inode();
-}
-
 // Adds the repair state of the proposer's `map` to `command`, if there has been a recovery.
 void add_repair_state(const proto::ClusterMap& map, proto::PartitionCommand& command);
 

@@ -4,15 +4,23 @@
 
 #include "common/ids.h"
 #include "common/result.h"
+#include "metadata/state/extent_store.h"
 #include "proto/metadata.pb.h"
 
 namespace quorumfs {
 
-// Errors: kInvalidArgument, kNameTooLong, kFileTooLarge, kTooLarge.
-Result<void> validate_mutation(const proto::MutationRequest& request, PartitionId partition_id,
-                               uint32_t partition_count);
+template <typename... Arguments>
+Failure make_argument_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return make_error(ErrorCode::kInvalidArgument, format, std::forward<Arguments>(arguments)...);
+}
+
+// Errors: kFileTooLarge.
+Result<void> validate_file_range(uint64_t offset, uint64_t length);
+Result<void> validate_extent(const proto::Extent& extent);
+Result<void> validate_sorted_extents(std::string_view field_name, const ExtentList& extents,
+                                     int max_extent_count);
 Result<void> validate_swap(const proto::SwapExtentsRequest& request, PartitionId partition_id);
-Result<void> validate_name(const std::string& name);
+Result<void> validate_name(std::string_view name);
 Result<void> validate_file_lock(const proto::FileLock& lock);
 // Fails unless the inode belongs to `partition_id`.
 Result<void> validate_partition(InodeId inode_id, PartitionId partition_id);

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/operations/entry_errors.h"
 #include "metadata/operations/request_validation.h"
-#include "metadata/operations/retention_operations.h"
 #include "metadata/state/command_codec.h"
 #include "protocol/metadata_methods.h"
 
@@ -87,6 +85,35 @@ Result<void> read_extent_page(const PartitionTables& tables, const proto::Extent
 }
 
 }  // namespace
+
+Result<const proto::InodeRecord*> find_readable_inode(const PartitionTables& tables,
+                                                      FileHandle handle,
+                                                      proto::InodeRecord& buffer) {
+  const InodeId inode_id = tables.retained_files.find_inode_id(handle).value_or(handle.inode_id);
+  const proto::InodeRecord* inode = tables.inodes.find_inode(inode_id, buffer);
+  QFS_RETURN_IF_ERROR(check_readable(inode, handle.inode_id, handle.generation));
+  return inode;
+}
+
+Result<proto::GetExtendedAttributesResponse> get_extended_attributes(
+    const PartitionTables& tables, const proto::GetExtendedAttributesRequest& request) {
+  proto::InodeRecord buffer;
+  const proto::InodeRecord* inode = tables.inodes.find_inode(request.inode_id(), buffer);
+  QFS_RETURN_IF_ERROR(check_readable(inode, request.inode_id(), request.generation()));
+  proto::GetExtendedAttributesResponse response;
+  if (request.name().empty()) {
+    for (std::string& name : list_extended_attribute_names(tables.store, *inode))
+      response.add_names(std::move(name));
+    return response;
+  }
+  std::optional<std::string> value;
+  if (inode->extended_attribute_count() > 0) {
+    value = tables.store.get(keys::make_extended_attribute_key(request.inode_id(), request.name()));
+  }
+  if (!value) return make_no_attribute_error(request.inode_id(), request.name());
+  response.set_value(std::move(*value));
+  return response;
+}
 
 Result<proto::LookupResponse> look_up_entry(const PartitionTables& tables,
                                             const proto::LookupRequest& request) {

@@ -6,6 +6,14 @@
 
 namespace quorumfs {
 
+// Returns the inode with the contents of `handle`, whose generation may have ended. A generation of
+// 0 selects the current one. The result may point to `buffer`. Errors: kFileGone.
+Result<const proto::InodeRecord*> find_readable_inode(const PartitionTables& tables,
+                                                      FileHandle handle,
+                                                      proto::InodeRecord& buffer);
+
+Result<proto::GetExtendedAttributesResponse> get_extended_attributes(
+    const PartitionTables& tables, const proto::GetExtendedAttributesRequest& request);
 Result<proto::LookupResponse> look_up_entry(const PartitionTables& tables,
                                             const proto::LookupRequest& request);
 Result<proto::GetAttributesResponse> get_attributes(const PartitionTables& tables,

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "metadata/lease_migration/lease_migrator.h"
-#include "metadata/operations/extended_attributes.h"
 #include "metadata/operations/reclamation_operations.h"
 #include "metadata/operations/request_validation.h"
 #include "metadata/partition_leader.h"

@@ -9,7 +9,6 @@
 namespace quorumfs {
 namespace {
 
-constexpr size_t kReleaseBatchLength = 256;
 constexpr int kMinCachedListLength = 16;
 
 bool has_same_owner(const proto::FileLock& left, const proto::FileLock& right) {
@@ -149,27 +148,23 @@ void FileLockTable::release_inode_locks(proto::InodeRecord& inode) {
   if (inode.has_file_locks()) store_locks(inode, load_locks(inode.attributes().inode_id()), {});
 }
 
-void FileLockTable::release_client_locks(InodeTable& inodes, uint64_t client_id) {
+std::vector<InodeId> FileLockTable::list_locked_inodes(uint64_t client_id, size_t limit) const {
   std::vector<InodeId> inode_ids;
   const std::string prefix = encode_key(keys::kLockHolderTag, client_id);
   store_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, std::string_view) {
     inode_ids.push_back(decode_key_integer<InodeId>(key, prefix.size()));
-    return inode_ids.size() < kReleaseBatchLength;
+    return inode_ids.size() < limit;
   });
-  for (const InodeId inode_id : inode_ids) {
-    proto::InodeRecord* inode = inodes.find_inode_for_update(inode_id);
-    if (inode == nullptr) continue;
-    const proto::FileLockList old_list = load_locks(inode_id);
-    proto::FileLockList new_list;
-    for (const proto::FileLock& lock : old_list.locks()) {
-      if (lock.client_id() != client_id) *new_list.add_locks() = lock;
-    }
-    store_locks(*inode, old_list, new_list);
-  }
+  return inode_ids;
 }
 
-void FileLockTable::release_all_locks(InodeTable& inodes) {
-  while (!holders_.empty()) release_client_locks(inodes, holders_.begin()->first);
+void FileLockTable::release_client_locks(proto::InodeRecord& inode, uint64_t client_id) {
+  const proto::FileLockList old_list = load_locks(inode.attributes().inode_id());
+  proto::FileLockList new_list;
+  for (const proto::FileLock& lock : old_list.locks()) {
+    if (lock.client_id() != client_id) *new_list.add_locks() = lock;
+  }
+  store_locks(inode, old_list, new_list);
 }
 
 }  // namespace quorumfs

@@ -23,14 +23,13 @@ class FileLockTable {
   bool has_lock(uint64_t client_id, const proto::RequiredFileLock& required_lock) const;
   // The clients that hold locks, each with its number of locked inodes.
   const std::map<uint64_t, size_t>& get_holders() const { return holders_; }
+  // Returns the `limit` lowest ids of the inodes on which the client holds locks.
+  std::vector<InodeId> list_locked_inodes(uint64_t client_id, size_t limit) const;
 
   // Replaces the owner's locks in the range of `lock`. Errors: kWouldBlock, kTooManyLocks.
   Result<void> set_lock(proto::InodeRecord& inode, const proto::FileLock& lock);
   void release_inode_locks(proto::InodeRecord& inode);
-  // Releases the client's locks on a bounded number of inodes, those with the lowest ids first.
-  // LockManager::verify_locks() relies on that order.
-  void release_client_locks(InodeTable& inodes, uint64_t client_id);
-  void release_all_locks(InodeTable& inodes);
+  void release_client_locks(proto::InodeRecord& inode, uint64_t client_id);
 
  private:
   proto::FileLockList load_locks(InodeId inode_id) const;

@@ -1,6 +1,6 @@
 #include "metadata/sessions/file_watch_table.h"
 
-#include "metadata/operations/retention_operations.h"
+#include "metadata/queries/partition_queries.h"
 
 namespace quorumfs {
 namespace {
@@ -27,8 +27,7 @@ uint64_t get_begin_offset(const proto::MutationRequest& request, uint64_t size) 
   if (request.set_attributes().has_size()) return size;
   if (!request.has_commit_write()) return 0;
   if (!request.commit_write().is_append()) return request.commit_write().offset();
-  for (const proto::Extent& extent : request.commit_write().extents()) size -= extent.length();
-  return size;
+  return size - get_total_length(request.commit_write().extents());
 }
 
 uint64_t get_end_offset(const proto::MutationRequest& request) {
@@ -36,10 +35,7 @@ uint64_t get_end_offset(const proto::MutationRequest& request) {
     return request.allocate_range().offset() + request.allocate_range().length();
   }
   if (!request.has_commit_write() || request.commit_write().is_append()) return UINT64_MAX;
-  uint64_t end_offset = request.commit_write().offset();
-  for (const proto::Extent& extent : request.commit_write().extents())
-    end_offset += extent.length();
-  return end_offset;
+  return request.commit_write().offset() + get_total_length(request.commit_write().extents());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
+#include "metadata/operations/operation.h"
 #include "metadata/sessions/read_lease_grantor.h"
 #include "protocol/read_lease_methods.h"
 
@@ -23,33 +24,18 @@ Task<void> run_grantor(ServiceContext& context, RpcServer& rpc_server, Replica& 
 
 InodeIds predict_changed_inodes(const ReadLeaseGrantor& grantor,
                                 const proto::MutationRequest& request) {
-  using Request = proto::MutationRequest;
-  const auto find_named_inode = [&](const auto& operation) {
-    return grantor.find_entry_inode(operation.directory_id(), operation.name());
-  };
-  const proto::RenameEntry& rename = request.rename_entry();
-  switch (request.operation_case()) {
-    case Request::kCreateInode:
-      if (request.create_inode().existing_file_action() == proto::EXISTING_FILE_FAIL) return {};
-      return {find_named_inode(request.create_inode())};
-    case Request::kRemoveEntry:
-      return {find_named_inode(request.remove_entry())};
-    case Request::kRenameEntry:
-      return {grantor.find_entry_inode(rename.source_directory_id(), rename.source_name()),
-              grantor.find_entry_inode(rename.target_directory_id(), rename.target_name())};
-    case Request::kLinkInode:
-      return {request.link_inode().inode_id()};
-    case Request::kSetFileLock:
-      return {};
-    default:
-      return {find_mutated_handle(request).value_or(FileHandle()).inode_id};
+  const MutationTargets targets = list_targets(request);
+  InodeIds inode_ids;
+  if (targets.changed_file) inode_ids.push_back(targets.changed_file->inode_id);
+  for (const EntryName& entry : targets.unlinked_entries) {
+    inode_ids.push_back(grantor.find_entry_inode(entry.directory_id, entry.name));
   }
+  return inode_ids;
 }
 
 InodeIds predict_changed_inodes(const ReadLeaseGrantor& grantor, const Partition& partition,
                                 const proto::PartitionCommand& command) {
   if (command.has_mutation()) return predict_changed_inodes(grantor, command.mutation());
-  if (command.has_swap_extents()) return {command.swap_extents().inode_id()};
   if (command.has_correct_namespace()) return {command.correct_namespace().inode_id()};
   const proto::Transaction* transaction = partition.find_continued_transaction(command);
   if (transaction == nullptr) return {};

@@ -191,28 +191,30 @@ void ExtentMap::store_garbage(ExtentLayer layer, Range range) {
   statistics_.set_garbage_range_count(garbage_.size());
 }
 
-void ExtentMap::collect_garbage(InodeTable& inodes, size_t removal_limit) {
+std::optional<InodeId> ExtentMap::find_garbage_inode() const {
+  if (garbage_.empty()) return std::nullopt;
+  return std::get<0>(garbage_.begin()->first);
+}
+
+size_t ExtentMap::collect_garbage(proto::InodeRecord* inode, size_t removal_limit) {
   // Starting the scan of a range costs about as much as removing this many extents.
   constexpr size_t kRangeCost = 4;
-  while (removal_limit > 0 && !garbage_.empty()) {
-    const auto [inode_id, layer_index, end] = garbage_.begin()->first;
-    const ExtentLayer layer{inode_id, layer_index};
-    const Range range{garbage_.begin()->second, end};
-    std::vector<FileExtent> removals;
-    extents_.scan_extents(layer, range, end, [&](const FileExtent& extent) {
-      removals.push_back(extent);
-      return removals.size() < removal_limit;
-    });
-    proto::InodeRecord* inode = inodes.find_inode_for_update(inode_id);
-    for (const FileExtent& extent : removals) {
-      extents_.remove_extent_part(layer, extent, range);
-      if (inode != nullptr && layer_index >= inode->lowest_layer()) {
-        subtract_allocated_bytes(*inode, extent.length);
-      }
+  const auto [inode_id, layer_index, end] = garbage_.begin()->first;
+  const ExtentLayer layer{inode_id, layer_index};
+  const Range range{garbage_.begin()->second, end};
+  std::vector<FileExtent> removals;
+  extents_.scan_extents(layer, range, end, [&](const FileExtent& extent) {
+    removals.push_back(extent);
+    return removals.size() < removal_limit;
+  });
+  for (const FileExtent& extent : removals) {
+    extents_.remove_extent_part(layer, extent, range);
+    if (inode != nullptr && layer_index >= inode->lowest_layer()) {
+      subtract_allocated_bytes(*inode, extent.length);
     }
-    store_garbage(layer, {removals.size() == removal_limit ? removals.back().get_end() : end, end});
-    removal_limit -= std::min(removal_limit, removals.size() + kRangeCost);
   }
+  store_garbage(layer, {removals.size() == removal_limit ? removals.back().get_end() : end, end});
+  return std::min(removal_limit, removals.size() + kRangeCost);
 }
 
 }  // namespace quorumfs

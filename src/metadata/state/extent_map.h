@@ -42,8 +42,11 @@ class ExtentMap {
   // limit.
   static void move_layers(proto::InodeRecord& source, proto::InodeRecord& target);
 
-  // Removes up to `removal_limit` dead extents.
-  void collect_garbage(InodeTable& inodes, size_t removal_limit);
+  // Returns the inode of the first garbage range.
+  std::optional<InodeId> find_garbage_inode() const;
+  // Removes dead extents of that range. `inode` is null if it was deleted. Returns the part of
+  // `removal_limit` that this has used.
+  size_t collect_garbage(proto::InodeRecord* inode, size_t removal_limit);
 
  private:
   // The part of a range that lies in one region.

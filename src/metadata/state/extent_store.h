@@ -8,6 +8,14 @@
 
 namespace quorumfs {
 
+using ExtentList = google::protobuf::RepeatedPtrField<proto::Extent>;
+
+inline uint64_t get_total_length(const ExtentList& extents) {
+  uint64_t length = 0;
+  for (const proto::Extent& extent : extents) length += extent.length();
+  return length;
+}
+
 // A set of extents of one file that do not overlap. ExtentMap explains why a file has several.
 struct ExtentLayer {
   InodeId inode_id = 0;

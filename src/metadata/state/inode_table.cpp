@@ -1,5 +1,7 @@
 #include "metadata/state/inode_table.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 namespace quorumfs {
@@ -63,6 +65,29 @@ Result<void> check_directory(const proto::InodeRecord* inode, InodeId inode_id) 
     return make_error(ErrorCode::kNotDirectory, "inode_id={} is not a directory", inode_id);
   }
   return {};
+}
+
+Failure make_entry_error(ErrorCode code, InodeId directory_id, const std::string& name,
+                         std::string_view problem) {
+  return make_error(code, "\"{}\" in directory_id={} {}", absl::CHexEscape(name), directory_id,
+                    problem);
+}
+
+Failure make_no_attribute_error(InodeId inode_id, const std::string& name) {
+  return make_error(ErrorCode::kNoAttribute, "inode_id={} has no attribute \"{}\"", inode_id,
+                    absl::CHexEscape(name));
+}
+
+std::vector<std::string> list_extended_attribute_names(const GroupStore& store,
+                                                       const proto::InodeRecord& inode) {
+  std::vector<std::string> names;
+  if (inode.extended_attribute_count() == 0) return names;
+  const std::string prefix = keys::make_extended_attribute_key(inode.attributes().inode_id());
+  store.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, std::string_view) {
+    names.emplace_back(keys::get_key_name(key));
+    return true;
+  });
+  return names;
 }
 
 std::string InodeTable::InodeCodec::encode(const proto::InodeRecord& inode) {

@@ -7,12 +7,10 @@
 
 #include "cluster/namespace_repair_state.h"
 #include "metadata/lease_migration/write_lease_operations.h"
-#include "metadata/operations/extended_attributes.h"
-#include "metadata/operations/inode_operations.h"
+#include "metadata/operations/cleanup_operations.h"
+#include "metadata/operations/operation.h"
 #include "metadata/operations/reclamation_operations.h"
 #include "metadata/operations/repair_operations.h"
-#include "metadata/operations/retention_operations.h"
-#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {
@@ -31,15 +29,6 @@ void fence_earlier_epochs(proto::PartitionHeader& header, Epoch epoch) {
   header.set_session_watermark(std::max(header.session_watermark(), epoch));
   proto::PartitionStatistics& statistics = *header.mutable_statistics();
   statistics.set_commit_watermark(std::max(statistics.commit_watermark(), epoch));
-}
-
-// A file has a lease only if version 0.4.0 or 0.5.0 has granted it. Errors: kConflict.
-Result<void> check_not_leased(PartitionTables& tables, const Request& request) {
-  const std::optional<FileHandle> handle = find_mutated_handle(request);
-  if (!handle) return {};
-  QFS_RETURN_IF_ERROR(tables.write_leases.check_not_leased(handle->inode_id));
-  if (request.has_set_file_lock()) return {};
-  return tables.read_leases.check_not_leased(handle->inode_id);
 }
 
 }  // namespace
@@ -136,11 +125,11 @@ std::string Partition::apply_partition_command(const Command& command) {
       delete_unclaimed_files(tables, command.delete_unclaimed_files());
       return encode_empty_success();
     case Command::kReleaseLocksClientId:
-      tables.file_locks.release_client_locks(tables.inodes, command.release_locks_client_id());
+      release_client_locks(tables, command.release_locks_client_id());
       file_locks_changed_.notify_all();
       return encode_empty_success();
     case Command::kCollectGarbage:
-      tables.extent_map.collect_garbage(tables.inodes, kGarbageBatchLength);
+      collect_garbage(tables, kGarbageBatchLength);
       return encode_empty_success();
     case Command::kRaiseCommitWatermark:
       tables.get_statistics().set_commit_watermark(
@@ -151,7 +140,8 @@ std::string Partition::apply_partition_command(const Command& command) {
       segment_table_.raise_epoch(command.fence_epoch());
       if (command.discards_write_leases()) tables.write_leases.erase_all_records();
       if (tables.log_revision >= LogRevision::kRelease04) {
-        tables.file_locks.release_all_locks(tables.inodes);
+        const auto& lock_holders = tables.file_locks.get_holders();
+        while (!lock_holders.empty()) release_client_locks(tables, lock_holders.begin()->first);
         tables.header.set_generation_floor(uint64_t{command.fence_epoch()} << 24);
         segment_table_.invalidate_locations();
       }
@@ -191,8 +181,9 @@ std::string Partition::apply_transaction_command(const Command& command) {
 }
 
 std::string Partition::apply_mutation(const Command& command) {
+  PartitionTables& tables = state_->tables;
   const Request& request = command.mutation();
-  const Result<std::string*> reserved = state_->tables.sessions.reserve_result(request.session());
+  const Result<std::string*> reserved = tables.sessions.reserve_result(request.session());
   if (!reserved) return encode_failure(reserved.error());
   std::string& result = **reserved;
   if (request.has_abort_mutation() && result == TransactionCoordinator::get_pending_result()) {
@@ -204,84 +195,47 @@ std::string Partition::apply_mutation(const Command& command) {
     return result = encode_failure({ErrorCode::kNoSpace, "the metadata disks are nearly full"});
   }
   if (const Result<void> allowed =
-          check_repair_allows_mutation(state_->tables.header.namespace_repair(), request);
+          check_repair_allows_mutation(tables.header.namespace_repair(), request);
       !allowed) {
-    if (state_->tables.log_revision >= LogRevision::kCurrent) {
+    if (tables.log_revision >= LogRevision::kCurrent)
       return result = encode_failure(allowed.error());
-    }
-    state_->tables.sessions.erase_result(request.session());
+    tables.sessions.erase_result(request.session());
     return encode_failure(allowed.error());
   }
-  if (needs_transaction(request)) return begin_transaction(command);
-  if (const Result<void> unleased = check_not_leased(state_->tables, request); !unleased) {
-    state_->tables.sessions.erase_result(request.session());
-    return encode_failure(unleased.error());
+  if (request.has_abort_mutation()) {
+    return result = encode_failure({ErrorCode::kAborted, "the client aborted the mutation"});
   }
-  const Result<proto::MutationResponse> response = apply_inode_mutation(request, command.time_ns());
-  if (response && state_->tables.file_change_handler &&
-      (request.has_commit_write() || request.has_set_attributes() ||
-       request.has_allocate_range())) {
-    state_->tables.file_change_handler(find_mutated_handle(request)->inode_id, request);
+  const MutationTargets targets = list_targets(request);
+  if (needs_transaction(tables, request, targets)) return begin_transaction(command);
+
+  const Result<proto::MutationResponse> response = apply_to_inode(
+      tables, {request, command.principal(), command.time_ns(), tables.log_revision}, targets);
+  if (has_error(response, ErrorCode::kConflict)) {
+    tables.sessions.erase_result(request.session());
+    return encode_failure(response.error());
+  }
+  if (request.has_commit_write()) {
+    ++applied_commit_count_;
+    if (response) replay_lease_grant(tables, request, request.commit_write().inode_id());
+  } else if (response && request.has_set_file_lock()) {
+    const proto::SetFileLock& change = request.set_file_lock();
+    file_locks_changed_.notify_range(change.inode_id(),
+                                     {change.lock().begin(), change.lock().end()});
   }
   return result = encode_result(response);
-}
-
-bool Partition::needs_transaction(const Request& request) {
-  if (!request.has_set_attributes()) {
-    return request.has_create_inode() || request.has_remove_entry() || request.has_rename_entry() ||
-           request.has_link_inode();
-  }
-  // A change of a directory's attributes conflicts with its prepared move or removal. Its size
-  // cannot be changed.
-  const proto::InodeRecord* inode =
-      state_->tables.inodes.find_inode_for_update(request.set_attributes().inode_id());
-  return inode != nullptr && is_directory(*inode) && !request.set_attributes().has_size() &&
-         request.set_attributes().generation() <= inode->attributes().generation();
 }
 
 std::string Partition::begin_transaction(const Command& command) {
   proto::Transaction transaction;
   *transaction.mutable_request() = command.mutation();
   set_log_revision(transaction, state_->tables.log_revision);
+  if (command.has_principal()) *transaction.mutable_principal() = command.principal();
   transaction.set_time_ns(command.time_ns());
   transaction.set_inode_partition_id(command.inode_partition_id());
   const size_t record_count = get_coordinator().get_records().size();
   std::string result = state_->coordinator.begin_transaction(std::move(transaction));
   if (get_coordinator().get_records().size() > record_count) transaction_started_.notify_all();
   return result;
-}
-
-Result<proto::MutationResponse> Partition::apply_inode_mutation(const Request& request,
-                                                                int64_t time_ns) {
-  PartitionTables& tables = state_->tables;
-  QFS_RETURN_IF_ERROR(check_required_locks(tables, request));
-  switch (request.operation_case()) {
-    case Request::kCommitWrite: {
-      ++applied_commit_count_;
-      auto response = commit_write(tables, request.commit_write(), time_ns);
-      if (response) replay_lease_grant(tables, request, request.commit_write().inode_id());
-      return response;
-    }
-    case Request::kSetAttributes:
-      return set_attributes(tables, request.set_attributes(), time_ns);
-    case Request::kAllocateRange:
-      return allocate_range(tables, request.allocate_range(), time_ns);
-    case Request::kSetExtendedAttribute:
-      return set_extended_attribute(tables, request.set_extended_attribute(), time_ns);
-    case Request::kSetFileLock: {
-      const auto& change = request.set_file_lock();
-      auto response = set_file_lock(tables, change, request.session().client_id());
-      if (response) {
-        file_locks_changed_.notify_range(change.inode_id(),
-                                         {change.lock().begin(), change.lock().end()});
-      }
-      return response;
-    }
-    case Request::kAbortMutation:
-      return make_error(ErrorCode::kAborted, "the client aborted the mutation");
-    default:
-      exit_on_unsupported_format(tables.partition_id, "a mutation has an unknown operation");
-  }
 }
 
 }  // namespace quorumfs

@@ -15,7 +15,7 @@
 namespace quorumfs {
 
 // The replicated state of one metadata partition. Its commands and results are those of
-// command_codec.h, and the requests in them have passed request_validation.h.
+// command_codec.h, and the requests in them have been validated.
 class Partition final : public StateMachine {
  public:
   // The process exits when the store or a command has a format version above `max_version`.
@@ -69,10 +69,7 @@ class Partition final : public StateMachine {
   std::string apply_partition_command(const proto::PartitionCommand& command);
   std::string apply_transaction_command(const proto::PartitionCommand& command);
   std::string apply_mutation(const proto::PartitionCommand& command);
-  bool needs_transaction(const proto::MutationRequest& request);
   std::string begin_transaction(const proto::PartitionCommand& command);
-  Result<proto::MutationResponse> apply_inode_mutation(const proto::MutationRequest& request,
-                                                       int64_t time_ns);
 
   std::unique_ptr<State> state_;
   SegmentTable segment_table_;

@@ -1,5 +1,6 @@
 #include "metadata/transactions/conflict_queues.h"
 
+#include "metadata/operations/operation.h"
 #include "metadata/transactions/transaction_steps.h"
 
 namespace quorumfs {
@@ -10,14 +11,10 @@ constexpr int kAdmissionMarginDivisor = 4;
 
 // Returns an empty key for a mutation that is never queued.
 std::string get_contended_key(const proto::MutationRequest& request) {
-  if (request.has_link_inode()) return make_inode_lock_key(request.link_inode().inode_id());
-  if (request.has_create_inode()) {
-    return keys::make_entry_key(request.create_inode().directory_id(),
-                                request.create_inode().name());
-  }
-  if (!request.has_rename_entry()) return {};
-  return keys::make_entry_key(request.rename_entry().target_directory_id(),
-                              request.rename_entry().target_name());
+  const MutationTargets targets = list_targets(request);
+  if (targets.linked_inode_id) return make_inode_lock_key(*targets.linked_inode_id);
+  if (!targets.created_entry) return {};
+  return keys::make_entry_key(targets.created_entry->directory_id, targets.created_entry->name);
 }
 
 }  // namespace

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/operations/operation.h"
 #include "metadata/state/command_codec.h"
-#include "metadata/transactions/transaction_plan.h"
 #include "metadata/transactions/transaction_steps.h"
 
 namespace quorumfs {
@@ -26,6 +26,21 @@ bool changes_directory(const Step& step) {
     default:
       return false;
   }
+}
+
+// The steps of `transaction` are committed.
+proto::MutationResponse build_response(const proto::Transaction& transaction) {
+  proto::MutationResponse response;
+  for (const Step& step : transaction.steps()) {
+    if (step.kind() == Step::ENTRY || step.kind() == Step::READ_PARENT ||
+        step.kind() == Step::LOCK_DIRECTORY_MOVES) {
+      continue;
+    }
+    *(response.has_attributes() ? response.mutable_replaced_attributes()
+                                : response.mutable_attributes()) = step.attributes();
+    response.set_is_created(step.kind() == Step::NEW_INODE);
+  }
+  return response;
 }
 
 bool is_decided(const Record& record) {
@@ -152,7 +167,8 @@ std::string TransactionCoordinator::continue_preparing(Record& record) {
 std::string TransactionCoordinator::decide_commit(Record& record) {
   proto::Transaction& transaction = *record.mutable_transaction();
   record.set_state(Record::COMMITTING);
-  plan_entry_changes(transaction);
+  const Operation& operation = get_operation(transaction.request());
+  if (operation.plan_entry_changes != nullptr) operation.plan_entry_changes(transaction);
   if (std::ranges::any_of(transaction.steps(), [](const Step& step) {
         return is_remote(step) && changes_link_count(step);
       })) {

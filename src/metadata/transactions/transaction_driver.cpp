@@ -6,7 +6,7 @@
 #include "metadata/format_version.h"
 #include "metadata/proposal.h"
 #include "metadata/sessions/read_lease_service.h"
-#include "metadata/transactions/transaction_plan.h"
+#include "metadata/transactions/transaction_steps.h"
 #include "protocol/transaction_methods.h"
 
 namespace quorumfs {
@@ -23,10 +23,8 @@ proto::FinishBranchRequest make_finish_request(const Record& record, proto::Bran
   proto::FinishBranchRequest request;
   request.set_is_committed(record.state() == Record::COMMITTING);
   if (request.is_committed()) {
-    proto::Transaction& transaction = *request.mutable_transaction();
-    *transaction.mutable_request() = record.transaction().request();
-    set_log_revision(transaction, get_log_revision(record.transaction()));
-    transaction.set_time_ns(record.transaction().time_ns());
+    proto::Transaction& transaction = *request.mutable_transaction() = record.transaction();
+    transaction.clear_steps();
     for (const proto::TransactionStep& step : record.transaction().steps()) {
       if (step.branch_id() == header.branch_id()) *transaction.add_steps() = step;
     }

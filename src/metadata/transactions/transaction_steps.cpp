@@ -1,10 +1,7 @@
 #include "metadata/transactions/transaction_steps.h"
 
 #include "metadata/lease_migration/write_lease_operations.h"
-#include "metadata/operations/inode_operations.h"
-#include "metadata/operations/retention_operations.h"
-#include "metadata/transactions/transaction_plan.h"
-#include "protocol/metadata_methods.h"
+#include "metadata/operations/operation.h"
 
 namespace quorumfs {
 namespace {
@@ -25,15 +22,32 @@ bool holds_lock(const PartitionTables& tables, const Step& step) {
          step.kind() != Step::READ_PARENT;
 }
 
-Failure make_conflict_error(const Step& step) {
-  return make_error(ErrorCode::kConflict, "another transaction uses inode_id={}", step.inode_id());
+Mutation get_mutation(const proto::Transaction& transaction) {
+  return {transaction.request(), transaction.principal(), transaction.time_ns(),
+          get_log_revision(transaction)};
+}
+
+// Returns the operation that defines the step's change of an existing inode.
+const Operation& get_step_operation(const Step& step) {
+  switch (step.kind()) {
+    case Step::OPEN_INODE:
+      return kCreateInodeOperation;
+    case Step::ADD_LINK:
+      return kLinkInodeOperation;
+    case Step::DROP_LINK:
+      return kRemoveEntryOperation;
+    case Step::MOVE_INODE:
+      return kRenameEntryOperation;
+    default:
+      return kSetAttributesOperation;
+  }
 }
 
 Result<void> prepare_entry(const PartitionTables& tables, const proto::InodeRecord* directory,
                            Step& step) {
   QFS_RETURN_IF_ERROR(check_directory(directory, step.inode_id()));
   const KeyLockTable::Lock* lock = tables.key_locks.find_lock(make_inode_lock_key(step.inode_id()));
-  if (lock != nullptr && lock->is_removal) return make_conflict_error(step);
+  if (lock != nullptr && lock->is_removal) return make_conflict_error(step.inode_id());
   step.mutable_attributes()->set_mode(directory->attributes().mode());
   step.mutable_attributes()->set_gid(directory->attributes().gid());
   step.mutable_attributes()->set_is_buffered(directory->attributes().is_buffered());
@@ -43,102 +57,54 @@ Result<void> prepare_entry(const PartitionTables& tables, const proto::InodeReco
   return {};
 }
 
-Result<void> check_may_add_link(const proto::InodeRecord* inode, InodeId inode_id) {
-  if (inode == nullptr || inode->attributes().link_count() == 0) {
-    return make_error(ErrorCode::kNotFound, "inode_id={} was deleted", inode_id);
+Result<void> prepare_inode_change(const Mutation& mutation, const MutationTargets& targets,
+                                  const InodeUpdate& inode, Step& step) {
+  const bool drops_link = step.kind() == Step::DROP_LINK;
+  step.mutable_attributes()->set_inode_id(step.inode_id());
+  // A recovery can lose an inode whose entry is in another partition.
+  if (drops_link && !inode.exists() && mutation.log_revision >= LogRevision::kRelease05) return {};
+  const WriteLeaseTable& write_leases = inode.get_tables().write_leases;
+  if (!drops_link || !write_leases.has_blocked_lease(step.inode_id())) {
+    QFS_RETURN_IF_ERROR(write_leases.check_not_leased(step.inode_id()));
   }
-  if (is_directory(*inode)) {
-    return make_error(ErrorCode::kNotPermitted, "inode_id={} is a directory", inode_id);
+  if (step.kind() == Step::ADD_LINK && !check_writable(inode.find_record(), step.inode_id(), 0)) {
+    return make_error(ErrorCode::kNotFound, "inode_id={} was deleted", step.inode_id());
   }
-  if (inode->attributes().link_count() >= kMaxLinkCount) {
-    return make_error(ErrorCode::kTooManyLinks, "inode_id={} has {} links", inode_id,
-                      kMaxLinkCount);
-  }
+  QFS_RETURN_IF_ERROR(check_readable(inode.find_record(), step.inode_id(), 0));
+  QFS_RETURN_IF_ERROR(authorize_change(get_step_operation(step), mutation, inode));
+  const proto::InodeAttributes& attributes = inode.get_attributes();
+  step.mutable_attributes()->set_mode(attributes.mode());
+  const bool drops_last_link = drops_link && attributes.link_count() == 1;
+  step.set_discards_contents(S_ISREG(attributes.mode()) &&
+                             (drops_last_link || targets.truncates_existing_file));
   return {};
 }
 
-Result<void> check_directory_empty(const PartitionTables& tables,
-                                   const proto::InodeRecord& directory, const Step& step) {
-  if (directory.attributes().size() > 0) {
-    return make_error(ErrorCode::kNotEmpty, "directory_id={} has {} entries", step.inode_id(),
-                      directory.attributes().size());
-  }
-  if (tables.key_locks.has_lock_with_prefix(keys::make_entry_key(step.inode_id()))) {
-    return make_conflict_error(step);
-  }
-  return {};
-}
-
-bool truncates_existing_file(const proto::MutationRequest& request) {
-  const auto action = request.create_inode().existing_file_action();
-  return action == proto::EXISTING_FILE_TRUNCATE || action == proto::EXISTING_FILE_RECREATE;
-}
-
-Result<void> prepare_step(PartitionTables& tables, const proto::Transaction& transaction,
-                          Step& step) {
-  const proto::MutationRequest& request = transaction.request();
+Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
+                          const MutationTargets& targets, Step& step) {
   if (step.kind() == Step::NEW_INODE) {
-    step.set_inode_id(tables.inodes.create_inode(step.attributes()).attributes().inode_id());
+    step.set_inode_id(InodeUpdate::create_inode(tables, step.attributes()).get_inode_id());
     step.mutable_attributes()->set_inode_id(step.inode_id());
-    replay_lease_grant(tables, request, step.inode_id());
+    replay_lease_grant(tables, mutation.request, step.inode_id());
     return {};
   }
-  if (tables.key_locks.find_lock(get_step_key(step)) != nullptr) return make_conflict_error(step);
+  if (tables.key_locks.find_lock(get_step_key(step)) != nullptr)
+    return make_conflict_error(step.inode_id());
   if (step.kind() == Step::LOCK_DIRECTORY_MOVES) return {};
 
-  const proto::InodeRecord* inode = tables.inodes.find_inode_for_update(step.inode_id());
-  if (step.kind() == Step::ENTRY) return prepare_entry(tables, inode, step);
+  const InodeUpdate inode(tables, step.inode_id());
   if (step.kind() == Step::READ_PARENT) {
-    QFS_RETURN_IF_ERROR(check_directory(inode, step.inode_id()));
-    step.mutable_attributes()->set_parent_id(inode->attributes().parent_id());
+    QFS_RETURN_IF_ERROR(check_directory(inode.find_record(), step.inode_id()));
+    step.mutable_attributes()->set_parent_id(inode.get_attributes().parent_id());
     return {};
   }
-  // A recovery can lose an inode whose entry is in another partition.
-  if (step.kind() == Step::DROP_LINK && inode == nullptr &&
-      get_log_revision(transaction) >= LogRevision::kRelease05) {
-    step.mutable_attributes()->set_inode_id(step.inode_id());
-    return {};
+  if (step.kind() == Step::ENTRY) {
+    QFS_RETURN_IF_ERROR(prepare_entry(tables, inode.find_record(), step));
+    if (targets.unlinked_entries.empty()) return {};
+    return tables.read_leases.check_not_leased(step.old_entry().inode_id());
   }
-  if (step.kind() != Step::DROP_LINK || !tables.write_leases.has_blocked_lease(step.inode_id())) {
-    QFS_RETURN_IF_ERROR(tables.write_leases.check_not_leased(step.inode_id()));
-  }
-  if (step.kind() == Step::ADD_LINK)
-    QFS_RETURN_IF_ERROR(check_may_add_link(inode, step.inode_id()));
-  QFS_RETURN_IF_ERROR(check_readable(inode, step.inode_id(), 0));
-  if (step.kind() == Step::SET_ATTRIBUTES) {
-    QFS_RETURN_IF_ERROR(check_required_owner(request.set_attributes(), inode->attributes()));
-  }
-  if (step.kind() == Step::DROP_LINK && is_directory(*inode)) {
-    QFS_RETURN_IF_ERROR(check_directory_empty(tables, *inode, step));
-  }
-  step.mutable_attributes()->set_inode_id(step.inode_id());
-  step.mutable_attributes()->set_mode(inode->attributes().mode());
-  const bool drops_last_link =
-      step.kind() == Step::DROP_LINK && inode->attributes().link_count() == 1;
-  step.set_discards_contents(S_ISREG(inode->attributes().mode()) &&
-                             (drops_last_link || truncates_existing_file(request)));
-  return {};
-}
-
-// Returns the inode whose read leases a prepared step would break, or 0.
-InodeId get_changed_inode(const proto::MutationRequest& request, const Step& step) {
-  switch (step.kind()) {
-    case Step::ENTRY:
-      return request.has_remove_entry() || request.has_rename_entry() ? step.old_entry().inode_id()
-                                                                      : 0;
-    case Step::NEW_INODE:
-    case Step::READ_PARENT:
-    case Step::LOCK_DIRECTORY_MOVES:
-      return 0;
-    default:
-      return step.inode_id();
-  }
-}
-
-void add_to_entry_count(proto::InodeAttributes& directory, const proto::DirectoryEntry& entry,
-                        int difference) {
-  directory.set_size(directory.size() + difference);
-  if (S_ISDIR(entry.file_type())) directory.set_link_count(directory.link_count() + difference);
+  QFS_RETURN_IF_ERROR(prepare_inode_change(mutation, targets, inode, step));
+  return tables.read_leases.check_not_leased(step.inode_id());
 }
 
 // A transaction has the time of its start, by another leader's clock. A directory's times still
@@ -151,83 +117,82 @@ int64_t get_entry_change_time(const proto::Transaction& transaction,
                                                                : transaction.time_ns();
 }
 
-void commit_open(PartitionTables& tables, proto::InodeRecord& inode,
-                 const proto::Transaction& transaction) {
-  const auto action = transaction.request().create_inode().existing_file_action();
-  const bool recreates = action == proto::EXISTING_FILE_RECREATE;
-  if (!S_ISREG(inode.attributes().mode())) return;
-  if (recreates && get_log_revision(transaction) >= LogRevision::kRelease04) {
-    retain_generation(tables, inode, transaction.time_ns());
-  }
-  if (truncates_existing_file(transaction.request())) {
-    resize_file(tables, inode, 0, transaction.time_ns());
-    if (!recreates && tables.file_change_handler) {
-      tables.file_change_handler(inode.attributes().inode_id(), transaction.request());
-    }
-  }
-  if (recreates) {
-    inode.mutable_attributes()->set_generation(
-        std::max(inode.attributes().generation(), tables.header.generation_floor()) + 1);
-  }
-}
-
 void commit_step(PartitionTables& tables, const proto::Transaction& transaction, Step& step) {
   if (step.kind() == Step::LOCK_DIRECTORY_MOVES) return;
-  proto::InodeRecord* inode = tables.inodes.find_inode_for_update(step.inode_id());
+  InodeUpdate inode(tables, step.inode_id());
   // The locks keep the inode alive, so only a failed disk or a dangling entry makes it absent.
-  if (inode == nullptr) return;
-  proto::InodeAttributes& attributes = *inode->mutable_attributes();
-  const proto::MutationRequest& request = transaction.request();
-  const int64_t time_ns = transaction.time_ns();
-  switch (step.kind()) {
-    case Step::ENTRY:
-      if (step.changes_entry())
-        commit_entry(tables, attributes, step, get_entry_change_time(transaction, attributes));
-      return;
-    case Step::OPEN_INODE:
-      commit_open(tables, *inode, transaction);
-      break;
-    case Step::ADD_LINK:
-      attributes.set_link_count(attributes.link_count() + 1);
-      attributes.set_ctime_ns(time_ns);
-      break;
-    case Step::DROP_LINK:
-      attributes.set_link_count(is_directory(*inode) ? 0 : attributes.link_count() - 1);
-      attributes.set_ctime_ns(time_ns);
-      break;
-    case Step::MOVE_INODE:
-      if (is_directory(*inode)) {
-        attributes.set_parent_id(request.rename_entry().target_directory_id());
-      }
-      attributes.set_ctime_ns(time_ns);
-      break;
-    default:
-      set_attributes(tables, request.set_attributes(), time_ns);
-      break;
+  if (!inode.exists()) return;
+  if (step.kind() == Step::ENTRY) {
+    if (!step.changes_entry()) return;
+    return inode.replace_entry(step, get_entry_change_time(transaction, inode.get_attributes()));
   }
-
-  *step.mutable_attributes() = export_attributes(*inode);
-  if (step.kind() != Step::DROP_LINK || attributes.link_count() > 0) return;
-  if (S_ISREG(attributes.mode()) &&
-      (get_log_revision(transaction) >= LogRevision::kRelease04 || request.has_rename_entry())) {
-    tables.retained_files.add_file(*inode, time_ns);
-  } else {
-    delete_inode(tables, *inode);
-  }
+  const Operation& operation = get_step_operation(step);
+  const Mutation mutation = get_mutation(transaction);
+  // A recovery can undo the preparation, and with it the lock that keeps the owner unchanged.
+  const bool is_refused =
+      step.kind() == Step::SET_ATTRIBUTES && !authorize_change(operation, mutation, inode);
+  *step.mutable_attributes() = is_refused ? export_attributes(inode.get_record())
+                                          : operation.apply_change(mutation, inode)->attributes();
 }
 
 }  // namespace
 
+Step make_inode_step(Step::Kind kind, InodeId inode_id) {
+  Step step;
+  step.set_kind(kind);
+  step.set_partition_id(get_inode_partition(inode_id));
+  step.set_inode_id(inode_id);
+  return step;
+}
+
+Step make_entry_step(InodeId directory_id, const std::string& name) {
+  Step step = make_inode_step(Step::ENTRY, directory_id);
+  step.set_name(name);
+  return step;
+}
+
+Failure make_entry_error(ErrorCode code, const Step& entry_step, std::string_view problem) {
+  return make_entry_error(code, entry_step.inode_id(), entry_step.name(), problem);
+}
+
+Result<void> check_entry_exists(const Step& entry_step) {
+  if (entry_step.has_old_entry()) return {};
+  return make_entry_error(ErrorCode::kNotFound, entry_step, "does not exist");
+}
+
+Result<void> check_entry_absent(const Step& entry_step) {
+  if (!entry_step.has_old_entry()) return {};
+  return make_entry_error(ErrorCode::kAlreadyExists, entry_step, "exists");
+}
+
+Result<void> check_entry_type(const Step& entry_step, bool expects_directory) {
+  if (S_ISDIR(entry_step.old_entry().file_type()) == expects_directory) return {};
+  return expects_directory
+             ? make_entry_error(ErrorCode::kNotDirectory, entry_step, "is not a directory")
+             : make_entry_error(ErrorCode::kIsDirectory, entry_step, "is a directory");
+}
+
+void link_entry(Step& entry_step, const proto::InodeAttributes& attributes) {
+  entry_step.set_changes_entry(true);
+  entry_step.mutable_new_entry()->set_inode_id(attributes.inode_id());
+  entry_step.mutable_new_entry()->set_file_type(attributes.mode() & S_IFMT);
+}
+
+Failure make_conflict_error(InodeId inode_id) {
+  return make_error(ErrorCode::kConflict, "another transaction uses inode_id={}", inode_id);
+}
+
 Result<std::optional<PartitionId>> prepare_steps(PartitionTables& tables,
                                                  proto::Transaction& transaction,
                                                  uint64_t branch_id) {
+  const Operation& operation = get_operation(transaction.request());
+  if (operation.plan_next_step == nullptr) return std::nullopt;
+  const MutationTargets targets = list_targets(transaction.request());
   while (true) {
-    QFS_ASSIGN_OR_RETURN(std::optional<Step> step, plan_next_step(transaction));
+    QFS_ASSIGN_OR_RETURN(std::optional<Step> step, operation.plan_next_step(transaction));
     if (!step) return std::nullopt;
     if (step->partition_id() != tables.partition_id) return step->partition_id();
-    QFS_RETURN_IF_ERROR(prepare_step(tables, transaction, *step));
-    QFS_RETURN_IF_ERROR(
-        tables.read_leases.check_not_leased(get_changed_inode(transaction.request(), *step)));
+    QFS_RETURN_IF_ERROR(prepare_step(tables, get_mutation(transaction), targets, *step));
     step->set_branch_id(branch_id);
     *transaction.add_steps() = std::move(*step);
   }
@@ -251,27 +216,12 @@ void commit_steps(PartitionTables& tables, proto::Transaction& transaction) {
   }
 }
 
-void commit_entry(PartitionTables& tables, proto::InodeAttributes& directory, const Step& step,
-                  int64_t time_ns) {
-  if (step.has_old_entry()) add_to_entry_count(directory, step.old_entry(), -1);
-  if (step.has_new_entry()) {
-    add_to_entry_count(directory, step.new_entry(), 1);
-    tables.store.put_record(get_step_key(step), step.new_entry());
-  } else {
-    tables.store.erase(get_step_key(step));
-  }
-  directory.set_mtime_ns(time_ns);
-  directory.set_ctime_ns(time_ns);
-}
-
 void abort_steps(PartitionTables& tables, const StepList& steps) {
   for (const Step& step : steps) {
     if (holds_lock(tables, step)) {
       tables.key_locks.unlock_key(get_step_key(step));
     } else if (step.kind() == Step::NEW_INODE && step.partition_id() == tables.partition_id) {
-      if (proto::InodeRecord* inode = tables.inodes.find_inode_for_update(step.inode_id())) {
-        delete_inode(tables, *inode);
-      }
+      if (InodeUpdate inode(tables, step.inode_id()); inode.exists()) inode.delete_inode();
       tables.write_leases.erase_lease(step.inode_id());
     }
   }

@@ -11,6 +11,17 @@ namespace quorumfs {
 
 using StepList = google::protobuf::RepeatedPtrField<proto::TransactionStep>;
 
+// For the plans of the operations.
+proto::TransactionStep make_inode_step(proto::TransactionStep::Kind kind, InodeId inode_id);
+proto::TransactionStep make_entry_step(InodeId directory_id, const std::string& name);
+Failure make_entry_error(ErrorCode code, const proto::TransactionStep& entry_step,
+                         std::string_view problem);
+Result<void> check_entry_exists(const proto::TransactionStep& entry_step);
+Result<void> check_entry_absent(const proto::TransactionStep& entry_step);
+Result<void> check_entry_type(const proto::TransactionStep& entry_step, bool expects_directory);
+// Makes the entry name the inode of `attributes` at the commit.
+void link_entry(proto::TransactionStep& entry_step, const proto::InodeAttributes& attributes);
+
 // Checks and appends the next steps while they belong to this partition, and marks them with
 // `branch_id`. Returns the partition of the next step, or nullopt if there is none.
 // The new steps hold only until the end of the command, unless lock_steps() is called.
@@ -26,9 +37,14 @@ void lock_steps(PartitionTables& tables, const StepList& steps, LockOwner owner,
 void commit_steps(PartitionTables& tables, proto::Transaction& transaction);
 void abort_steps(PartitionTables& tables, const StepList& steps);
 
-// Replaces the `old_entry` of `step` with its `new_entry`, and updates `directory`.
-void commit_entry(PartitionTables& tables, proto::InodeAttributes& directory,
-                  const proto::TransactionStep& step, int64_t time_ns);
+// The transaction takes effect when this step is committed, so it is committed first, while the
+// entries are locked. A transaction has at most one.
+inline bool changes_link_count(const proto::TransactionStep& step) {
+  return step.kind() == proto::TransactionStep::ADD_LINK ||
+         step.kind() == proto::TransactionStep::DROP_LINK;
+}
+
+Failure make_conflict_error(InodeId inode_id);
 
 inline std::string make_directory_move_lock_key() { return keys::get_tag_begin(keys::kHeaderTag); }
 

@@ -147,6 +147,24 @@ TEST_F(ServiceTest, AttemptOfACommitOutlastsAnEarlierOneThatIsNotCommitted) {
   EXPECT_EQ(get_retry_count(), retry_count);
 }
 
+TEST_F(ServiceTest, TransactionRecordsThePrincipalOfItsCaller) {
+  const InodeId directory_id = create_directory(kRootInodeId, "directory", 1);
+  const Partition& partition = get_partition(find_leader(1), 1);
+  const TransactionCoordinator::Records& records = partition.get_coordinator().get_records();
+  for (const int index : {1, 2}) {
+    MetadataClient& client = get_client(index);
+    client.host.set_key_access(index == 1 ? Access::kClient : Access::kNode);
+    std::optional<Result<proto::MutationResponse>> result;
+    TaskScope scope(client.host);
+    scope.spawn(detail::store_result(
+        client.mutate(make_link(directory_id, std::to_string(index), file.inode_id())), result));
+    while (records.empty() && !result) simulator.run_for(10us);
+    ASSERT_EQ(records.size(), 1);
+    EXPECT_EQ(records.begin()->second.transaction().principal().has_node_key(), index == 2);
+    simulator.run_for(1s);
+  }
+}
+
 TEST_F(ServiceTest, OpposingDirectoryMovesCannotBothSucceed) {
   const InodeId first_parent_id = create_directory(kRootInodeId, "first", 1);
   const InodeId second_parent_id = create_directory(kRootInodeId, "second", 2);

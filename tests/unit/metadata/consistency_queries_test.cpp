@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/stripe_geometry.h"
+#include "metadata/state/inode_update.h"
 #include "test_partition.h"
 
 namespace quorumfs {
@@ -22,7 +23,8 @@ class ConsistencyQueriesTest : public testing::Test {
   ConsistencyQueriesTest() {
     std::mt19937 random_engine(1);
     for (int i = 0; i < kFileCount; ++i) {
-      proto::InodeRecord& inode = tables_.inodes.create_inode({});
+      InodeUpdate update = InodeUpdate::create_inode(tables_, {});
+      proto::InodeRecord& inode = update.change_internal_state();
       const uint64_t extent_count = random_engine() % (i % 10 == 0 ? 130 : 12);
       for (uint64_t j = 0; j < extent_count; ++j) write_extent(inode, j * kLength);
       const uint64_t choice = random_engine() % 20;
@@ -32,7 +34,7 @@ class ConsistencyQueriesTest : public testing::Test {
         tables_.extent_map.clear_range(inode, {size, UINT64_MAX}, /*removal_limit=*/0);
         inode.mutable_attributes()->set_size(size);
       }
-      if (choice == 2) tables_.inodes.erase_inode(inode);
+      if (choice == 2) update.delete_inode();
     }
   }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "metadata/operations/cleanup_operations.h"
 #include "metadata/operations/reclamation_operations.h"
 #include "test_partition.h"
 
@@ -71,7 +72,7 @@ struct ModelledFile {
 
   CountingStore store;
   PartitionTables tables{0, store};
-  proto::InodeRecord& inode = tables.inodes.create_inode({});
+  proto::InodeRecord& inode = InodeUpdate::create_inode(tables, {}).change_internal_state();
   ByteMap expected_bytes;
   uint32_t next_fragment_offset = 0;
 };
@@ -90,7 +91,7 @@ RC_GTEST_PROP(ExtentMapTest, MatchesByteModelAndLeavesNoGarbage, ()) {
       file.clear_range({offset, UINT64_MAX}, removal_limit);
       file.inode.mutable_attributes()->set_size(offset);
     } else {
-      file.tables.extent_map.collect_garbage(file.tables.inodes, 1 + draw_below(12));
+      collect_garbage(file.tables, 1 + draw_below(12));
     }
     file.check_range({0, UINT64_MAX});
     file.check_range({offset, offset + draw_below(30)});
@@ -99,7 +100,7 @@ RC_GTEST_PROP(ExtentMapTest, MatchesByteModelAndLeavesNoGarbage, ()) {
 
   const proto::PartitionStatistics& statistics = file.tables.get_statistics();
   while (statistics.garbage_range_count() > 0) {
-    file.tables.extent_map.collect_garbage(file.tables.inodes, 7);
+    collect_garbage(file.tables, 7);
   }
   file.check_range({0, UINT64_MAX});
   RC_ASSERT(std::ranges::equal(file.read_reverse_index(), file.expected_bytes));

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "metadata/operations/extended_attributes.h"
 #include "test_partition.h"
 
 namespace quorumfs {

@@ -1,6 +1,6 @@
 #include "test_partition.h"
 
-#include "metadata/operations/request_validation.h"
+#include "metadata/operations/operation.h"
 
 namespace quorumfs {
 

@@ -1,6 +1,6 @@
 #include "common/stripe_geometry.h"
+#include "metadata/operations/operation.h"
 #include "metadata/operations/reclamation_operations.h"
-#include "metadata/operations/request_validation.h"
 #include "unit/metadata/test_partition.h"
 
 namespace quorumfs {

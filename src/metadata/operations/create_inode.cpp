@@ -1,0 +1,115 @@
+#include <absl/strings/escaping.h>
+
+#include "metadata/operations/operation.h"
+#include "metadata/operations/request_validation.h"
+#include "metadata/transactions/transaction_steps.h"
+#include "protocol/metadata_methods.h"
+
+namespace quorumfs {
+namespace {
+
+using Step = proto::TransactionStep;
+
+MutationTargets list_creation_targets(const proto::MutationRequest& request) {
+  const proto::CreateInode& creation = request.create_inode();
+  return {
+      .created_entry = EntryName{creation.directory_id(), creation.name()},
+      .truncates_existing_file = creation.existing_file_action() == proto::EXISTING_FILE_TRUNCATE ||
+                                 creation.existing_file_action() == proto::EXISTING_FILE_RECREATE,
+      .adds_records = true};
+}
+
+Result<void> validate_creation(const proto::MutationRequest& request) {
+  const proto::CreateInode& creation = request.create_inode();
+  const uint32_t mode = creation.mode();
+  const bool has_known_type = S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) ||
+                              S_ISSOCK(mode) || S_ISCHR(mode) || S_ISBLK(mode);
+  if (!has_known_type || (mode & ~(S_IFMT | ALLPERMS)) != 0) {
+    return make_argument_error("invalid mode={:o}", mode);
+  }
+  if (!proto::ExistingFileAction_IsValid(creation.existing_file_action()) ||
+      (creation.existing_file_action() != proto::EXISTING_FILE_FAIL && !S_ISREG(mode))) {
+    return make_argument_error("invalid existing_file_action={} with mode={:o}",
+                               static_cast<int>(creation.existing_file_action()), mode);
+  }
+  const std::string& target = creation.symlink_target();
+  if (target.size() > kMaxSymlinkLength) {
+    return make_error(ErrorCode::kNameTooLong, "symlink_target has {} bytes, the limit is {}",
+                      target.size(), kMaxSymlinkLength);
+  }
+  if (S_ISLNK(mode) == target.empty() || target.find('\0') != std::string::npos) {
+    return make_argument_error("invalid symlink_target \"{}\" with mode={:o}",
+                               absl::CHexEscape(target), mode);
+  }
+  return {};
+}
+
+// `parent` has the attributes that an ENTRY step reads for inheritance.
+Step make_new_inode_step(const proto::Transaction& transaction,
+                         const proto::InodeAttributes& parent) {
+  const proto::CreateInode& creation = transaction.request().create_inode();
+  const bool is_directory = S_ISDIR(creation.mode());
+  const bool inherits_group = (parent.mode() & S_ISGID) != 0;
+
+  Step step;
+  step.set_kind(Step::NEW_INODE);
+  step.set_partition_id(transaction.inode_partition_id());
+  proto::InodeAttributes& attributes = *step.mutable_attributes();
+  attributes =
+      make_initial_attributes(creation.mode() | (inherits_group && is_directory ? S_ISGID : 0),
+                              creation.directory_id(), transaction.time_ns());
+  attributes.set_uid(creation.uid());
+  attributes.set_gid(inherits_group ? parent.gid() : creation.gid());
+  attributes.set_device(creation.device());
+  attributes.set_symlink_target(creation.symlink_target());
+  attributes.set_size(creation.symlink_target().size());
+  attributes.set_is_buffered(parent.is_buffered() && (is_directory || S_ISREG(creation.mode())));
+  return step;
+}
+
+NextStep plan_creation(const proto::Transaction& transaction) {
+  const proto::CreateInode& creation = transaction.request().create_inode();
+  if (transaction.steps().empty()) return make_entry_step(creation.directory_id(), creation.name());
+  if (transaction.steps_size() > 1) return std::nullopt;
+  const Step& entry_step = transaction.steps(0);
+  if (!entry_step.has_old_entry()) return make_new_inode_step(transaction, entry_step.attributes());
+  if (creation.existing_file_action() == proto::EXISTING_FILE_FAIL) {
+    QFS_RETURN_IF_ERROR(check_entry_absent(entry_step));
+  }
+  QFS_RETURN_IF_ERROR(check_entry_type(entry_step, false));
+  return make_inode_step(Step::OPEN_INODE, entry_step.old_entry().inode_id());
+}
+
+void add_created_entry(proto::Transaction& transaction) {
+  if (transaction.steps(1).kind() != Step::NEW_INODE) return;
+  link_entry(*transaction.mutable_steps(0), transaction.steps(1).attributes());
+}
+
+void recreate_file(const Mutation& mutation, InodeUpdate& file) {
+  if (mutation.log_revision >= LogRevision::kRelease04) file.retain_generation(mutation.time_ns);
+  file.resize_file(0, mutation.time_ns);
+  proto::InodeAttributes& attributes = file.change_attributes(mutation.time_ns);
+  attributes.set_generation(
+      std::max(attributes.generation(), file.get_tables().header.generation_floor()) + 1);
+}
+
+Result<proto::MutationResponse> open_existing_inode(const Mutation& mutation, InodeUpdate& inode) {
+  const auto action = mutation.request.create_inode().existing_file_action();
+  const bool is_regular_file = S_ISREG(inode.get_attributes().mode());
+  if (is_regular_file && action == proto::EXISTING_FILE_RECREATE) recreate_file(mutation, inode);
+  if (is_regular_file && action == proto::EXISTING_FILE_TRUNCATE) {
+    inode.resize_file(0, mutation.time_ns);
+    inode.notify_watchers(mutation.request);
+  }
+  return make_attributes_response(inode);
+}
+
+}  // namespace
+
+const Operation kCreateInodeOperation{.list_targets = list_creation_targets,
+                                      .validate_request = validate_creation,
+                                      .plan_next_step = plan_creation,
+                                      .plan_entry_changes = add_created_entry,
+                                      .apply_change = open_existing_inode};
+
+}  // namespace quorumfs

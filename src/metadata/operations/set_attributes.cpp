@@ -1,0 +1,71 @@
+#include "metadata/operations/operation.h"
+#include "metadata/operations/request_validation.h"
+#include "metadata/transactions/transaction_steps.h"
+#include "protocol/metadata_methods.h"
+
+namespace quorumfs {
+namespace {
+
+MutationTargets list_attribute_targets(const proto::MutationRequest& request) {
+  return {.changed_file = find_mutated_handle(request)};
+}
+
+Result<void> validate_attributes(const proto::MutationRequest& request) {
+  return validate_file_range(0, request.set_attributes().size());
+}
+
+// A change of a directory's attributes conflicts with its prepared move or removal. Its size
+// cannot be changed.
+bool changes_directory(const proto::MutationRequest& request, const proto::InodeRecord& inode) {
+  return is_directory(inode) && !request.set_attributes().has_size() &&
+         request.set_attributes().generation() <= inode.attributes().generation();
+}
+
+NextStep plan_directory_change(const proto::Transaction& transaction) {
+  if (!transaction.steps().empty()) return std::nullopt;
+  return make_inode_step(proto::TransactionStep::SET_ATTRIBUTES,
+                         transaction.request().set_attributes().inode_id());
+}
+
+Result<void> authorize_attributes(const Mutation& mutation, const InodeUpdate& inode) {
+  const proto::SetAttributes& request = mutation.request.set_attributes();
+  const proto::InodeAttributes& attributes = inode.get_attributes();
+  if ((request.has_required_uid() && request.required_uid() != attributes.uid()) ||
+      (request.has_required_gid() && request.required_gid() != attributes.gid())) {
+    return make_error(ErrorCode::kNotPermitted, "inode_id={} now has uid={} and gid={}",
+                      request.inode_id(), attributes.uid(), attributes.gid());
+  }
+  return request.has_size() ? check_regular_file(inode.get_record()) : Result<void>();
+}
+
+Result<proto::MutationResponse> apply_attributes(const Mutation& mutation, InodeUpdate& inode) {
+  const proto::SetAttributes& request = mutation.request.set_attributes();
+  const int64_t time_ns = mutation.time_ns;
+  const bool is_file = !is_directory(inode.get_record());
+  proto::InodeAttributes& attributes = inode.change_attributes(time_ns);
+  if (request.has_size()) inode.resize_file(request.size(), time_ns);
+  if (request.clears_set_id_bits() && is_file) inode.clear_set_id_bits(time_ns);
+  if (request.has_mode()) {
+    attributes.set_mode((attributes.mode() & S_IFMT) | (request.mode() & ALLPERMS));
+  }
+  if (request.has_uid()) attributes.set_uid(request.uid());
+  if (request.has_gid()) attributes.set_gid(request.gid());
+  if (request.has_is_buffered()) attributes.set_is_buffered(request.is_buffered());
+  if (request.has_atime_ns()) attributes.set_atime_ns(request.atime_ns());
+  if (request.has_mtime_ns()) attributes.set_mtime_ns(request.mtime_ns());
+  if (request.sets_atime_to_now()) attributes.set_atime_ns(time_ns);
+  if (request.sets_mtime_to_now()) attributes.set_mtime_ns(time_ns);
+  if (is_file) inode.notify_watchers(mutation.request);
+  return make_attributes_response(inode);
+}
+
+}  // namespace
+
+const Operation kSetAttributesOperation{.list_targets = list_attribute_targets,
+                                        .validate_request = validate_attributes,
+                                        .needs_transaction = changes_directory,
+                                        .plan_next_step = plan_directory_change,
+                                        .authorize_change = authorize_attributes,
+                                        .apply_change = apply_attributes};
+
+}  // namespace quorumfs

@@ -1,0 +1,27 @@
+#include "metadata/operations/operation.h"
+#include "metadata/operations/request_validation.h"
+
+namespace quorumfs {
+namespace {
+
+Result<void> validate_lock_request(const proto::MutationRequest& request) {
+  return validate_file_lock(request.set_file_lock().lock());
+}
+
+// A lock does not change its file, so `inode` may be retained or absent.
+Result<proto::MutationResponse> apply_lock(const Mutation& mutation, InodeUpdate& inode) {
+  const proto::SetFileLock& request = mutation.request.set_file_lock();
+  if (!inode.exists() && request.lock().type() == proto::LOCK_TYPE_UNLOCKED) return {};
+  QFS_RETURN_IF_ERROR(check_readable(inode.find_record(), request.inode_id(), 0));
+  proto::FileLock lock = request.lock();
+  lock.set_client_id(mutation.request.session().client_id());
+  QFS_RETURN_IF_ERROR(inode.get_tables().file_locks.set_lock(inode.change_internal_state(), lock));
+  return {};
+}
+
+}  // namespace
+
+const Operation kSetFileLockOperation{.validate_request = validate_lock_request,
+                                      .apply_change = apply_lock};
+
+}  // namespace quorumfs

@@ -1,0 +1,140 @@
+#include "metadata/state/inode_update.h"
+
+#include <algorithm>
+
+namespace quorumfs {
+namespace {
+
+void add_to_entry_count(proto::InodeAttributes& directory, const proto::DirectoryEntry& entry,
+                        int difference) {
+  directory.set_size(directory.size() + difference);
+  if (S_ISDIR(entry.file_type())) directory.set_link_count(directory.link_count() + difference);
+}
+
+}  // namespace
+
+proto::InodeAttributes make_initial_attributes(uint32_t mode, InodeId directory_id,
+                                               int64_t time_ns) {
+  proto::InodeAttributes attributes;
+  attributes.set_generation(1);
+  attributes.set_version(1);
+  attributes.set_mode(mode);
+  attributes.set_link_count(S_ISDIR(mode) ? 2 : 1);
+  attributes.set_atime_ns(time_ns);
+  attributes.set_mtime_ns(time_ns);
+  attributes.set_ctime_ns(time_ns);
+  if (S_ISDIR(mode)) attributes.set_parent_id(directory_id);
+  return attributes;
+}
+
+proto::InodeAttributes& InodeUpdate::change_attributes(int64_t time_ns) {
+  proto::InodeAttributes& attributes = *record_->mutable_attributes();
+  attributes.set_ctime_ns(time_ns);
+  return attributes;
+}
+
+void InodeUpdate::write_extents(uint64_t offset, const ExtentList& extents, int64_t time_ns) {
+  clear_range({offset, offset + get_total_length(extents)}, time_ns);
+  for (const proto::Extent& requested_extent : extents) {
+    FileExtent extent = FileExtent::from_proto(requested_extent);
+    extent.file_offset = offset;
+    offset += extent.length;
+    tables_.extent_map.add_extent(*record_, extent);
+    update_file_hint(extent);
+  }
+  record_->mutable_attributes()->set_size(std::max(get_attributes().size(), offset));
+}
+
+void InodeUpdate::clear_range(Range range, int64_t time_ns) {
+  proto::InodeAttributes& attributes = change_attributes(time_ns);
+  tables_.extent_map.clear_range(*record_, range);
+  attributes.set_version(attributes.version() + 1);
+  if (range.begin < attributes.size()) attributes.set_rewrite_version(attributes.version());
+  attributes.set_mtime_ns(time_ns);
+}
+
+void InodeUpdate::resize_file(uint64_t size, int64_t time_ns) {
+  clear_range({size, UINT64_MAX}, time_ns);
+  record_->mutable_attributes()->set_size(size);
+  if (size == 0) clear_file_hint();
+}
+
+void InodeUpdate::clear_set_id_bits(int64_t time_ns) {
+  const uint32_t mode = get_attributes().mode();
+  change_attributes(time_ns).set_mode(mode &
+                                      ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID));
+}
+
+void InodeUpdate::replace_entry(const proto::TransactionStep& step, int64_t time_ns) {
+  proto::InodeAttributes& directory = change_attributes(time_ns);
+  directory.set_mtime_ns(time_ns);
+  const std::string key = keys::make_entry_key(get_inode_id(), step.name());
+  if (step.has_old_entry()) add_to_entry_count(directory, step.old_entry(), -1);
+  if (step.has_new_entry()) {
+    add_to_entry_count(directory, step.new_entry(), 1);
+    tables_.store.put_record(key, step.new_entry());
+  } else {
+    tables_.store.erase(key);
+  }
+}
+
+void InodeUpdate::set_extended_attribute(const proto::SetExtendedAttribute& request,
+                                         uint32_t attribute_count, uint32_t value_bytes,
+                                         int64_t time_ns) {
+  change_attributes(time_ns);
+  const std::string key = keys::make_extended_attribute_key(get_inode_id(), request.name());
+  if (request.has_value()) {
+    tables_.store.put(key, request.value());
+  } else {
+    tables_.store.erase(key);
+  }
+  record_->set_extended_attribute_count(attribute_count);
+  record_->set_extended_attribute_bytes(value_bytes);
+}
+
+void InodeUpdate::retain_generation(int64_t time_ns) {
+  proto::InodeRecord& retained = *create_inode(tables_, get_attributes()).record_;
+  retained.mutable_attributes()->set_link_count(0);
+  retained.set_original_inode_id(get_inode_id());
+  change_attributes(time_ns);
+  ExtentMap::move_layers(*record_, retained);
+  tables_.retained_files.add_file(retained, time_ns);
+}
+
+void InodeUpdate::delete_inode() {
+  tables_.extent_map.clear_range(*record_, {0, UINT64_MAX});
+  clear_file_hint();
+  for (const std::string& name : list_extended_attribute_names(tables_.store, *record_)) {
+    tables_.store.erase(keys::make_extended_attribute_key(get_inode_id(), name));
+  }
+  tables_.file_locks.release_inode_locks(*record_);
+  tables_.inodes.erase_inode(*std::exchange(record_, nullptr));
+}
+
+void InodeUpdate::update_file_hint(const FileExtent& written_extent) {
+  if (written_extent.length >= kSmallExtentLength) return;
+  proto::InodeRecord& inode = *record_;
+  if (inode.small_extent_count() == 0 || written_extent.file_offset < inode.small_extents_begin()) {
+    inode.set_small_extents_begin(written_extent.file_offset);
+  }
+  inode.set_small_extents_end(std::max(inode.small_extents_end(), written_extent.get_end()));
+  inode.set_small_extent_count(inode.small_extent_count() + 1);
+  if (inode.small_extent_count() == kFileHintExtentCount) {
+    tables_.store.put(keys::FixedKey(keys::kFileHintTag, get_inode_id()), {});
+  }
+}
+
+void InodeUpdate::clear_file_hint() {
+  if (record_->small_extent_count() >= kFileHintExtentCount) {
+    tables_.store.erase(keys::FixedKey(keys::kFileHintTag, get_inode_id()));
+  }
+  record_->clear_small_extent_count();
+  record_->clear_small_extents_begin();
+  record_->clear_small_extents_end();
+}
+
+void InodeUpdate::notify_watchers(const proto::MutationRequest& request) const {
+  if (tables_.file_change_handler) tables_.file_change_handler(get_inode_id(), request);
+}
+
+}  // namespace quorumfs

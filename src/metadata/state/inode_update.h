@@ -1,0 +1,70 @@
+#pragma once
+
+#include "metadata/state/partition_tables.h"
+
+namespace quorumfs {
+
+// A file gets a hint once it has gained kFileHintExtentCount extents shorter than this.
+inline constexpr uint32_t kSmallExtentLength = 64 << 10;
+inline constexpr uint64_t kFileHintExtentCount = 16;
+
+// Returns the attributes with which every new inode of `mode` starts.
+proto::InodeAttributes make_initial_attributes(uint32_t mode, InodeId directory_id,
+                                               int64_t time_ns);
+
+// The only way to create, change or delete an inode, with its entries, extents and extended
+// attributes. It is valid within one command. No change can fail, so all checks come first.
+class InodeUpdate {
+ public:
+  // Loads the inode into the cache. Most methods require that it exists.
+  InodeUpdate(PartitionTables& tables, InodeId inode_id)
+      : tables_(tables), record_(tables.inodes.find_inode_for_update(inode_id)) {}
+  // Allocates an id, which replaces that of `attributes`.
+  static InodeUpdate create_inode(PartitionTables& tables,
+                                  const proto::InodeAttributes& attributes) {
+    return {tables, tables.inodes.create_inode(attributes).attributes().inode_id()};
+  }
+  InodeUpdate(const InodeUpdate&) = delete;
+
+  bool exists() const { return record_ != nullptr; }
+  const proto::InodeRecord* find_record() const { return record_; }
+  const proto::InodeRecord& get_record() const { return *record_; }
+  const proto::InodeAttributes& get_attributes() const { return record_->attributes(); }
+  InodeId get_inode_id() const { return get_attributes().inode_id(); }
+  const PartitionTables& get_tables() const { return tables_; }
+  PartitionTables& get_tables() { return tables_; }
+
+  // Every change that a client can see starts with this call, which sets ctime.
+  proto::InodeAttributes& change_attributes(int64_t time_ns);
+  // Stores `extents` without gaps from `offset` on, and extends the file to their end.
+  void write_extents(uint64_t offset, const ExtentList& extents, int64_t time_ns);
+  // Makes `range` a hole.
+  void clear_range(Range range, int64_t time_ns);
+  void resize_file(uint64_t size, int64_t time_ns);
+  // Clears the setuid bit, and the setgid bit if the file is group-executable.
+  void clear_set_id_bits(int64_t time_ns);
+  // Replaces the `old_entry` of `step` with its `new_entry`, in this directory.
+  void replace_entry(const proto::TransactionStep& step, int64_t time_ns);
+  // `attribute_count` and `value_bytes` are the inode's totals after the change.
+  void set_extended_attribute(const proto::SetExtendedAttribute& request, uint32_t attribute_count,
+                              uint32_t value_bytes, int64_t time_ns);
+  // Moves the contents to a new inode that is retained for their readers, in constant time.
+  void retain_generation(int64_t time_ns);
+  // Deletes the inode with everything that belongs to it.
+  void delete_inode();
+
+  // For the changes that keep the contents and ctime: swaps, garbage collection and file locks.
+  proto::InodeRecord& change_internal_state() { return *record_; }
+  void clear_file_hint();
+
+  // Reports the finished change of a file by `request` to the mounts that have it open.
+  void notify_watchers(const proto::MutationRequest& request) const;
+
+ private:
+  void update_file_hint(const FileExtent& written_extent);
+
+  PartitionTables& tables_;
+  proto::InodeRecord* record_;
+};
+
+}  // namespace quorumfs
