@@ -9,17 +9,18 @@
 
 namespace quorumfs {
 
+struct ServiceContext;
+
 // Serves protocol/metadata_methods.h for every partition replica of a node, and runs the
 // partitions' leader tasks. It must outlive the GroupHost.
 class MetadataService {
  public:
   // `group_client` must outlive the GroupHost too.
-  MetadataService(Runtime& runtime, GroupClient& group_client, ClusterView& cluster_view,
-                  MetadataOptions options);
+  MetadataService(GroupClient& group_client, ClusterView& cluster_view, MetadataOptions options);
   ~MetadataService();
 
-  // For the GroupHost's factory, for every group but the controller. The result is a Partition. A
-  // partition needs no initial command.
+  // For the GroupHost's factory, for every group but the controller. The result is a
+  // PartitionService. A partition needs no initial command.
   std::unique_ptr<StateMachine> create_partition(Replica& replica,
                                                  FeatureVersion max_version = kMaxFeatureVersion);
 
@@ -27,8 +28,7 @@ class MetadataService {
   void register_with(GroupHost& group_host);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<const ServiceContext> context_;
 };
 
 }  // namespace quorumfs

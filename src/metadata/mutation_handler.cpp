@@ -5,12 +5,11 @@
 #include <algorithm>
 
 #include "cluster/capacity.h"
-#include "metadata/operations/operation.h"
 #include "metadata/operations/repair_operations.h"
 #include "metadata/partition_leader.h"
-#include "metadata/sessions/read_lease_service.h"
 #include "metadata/transactions/key_lock_waits.h"
 #include "protocol/metadata_methods.h"
+#include "protocol/routing/routing_header.h"
 #include "protocol/write_deadline.h"
 
 namespace quorumfs {
@@ -21,6 +20,15 @@ constexpr Duration kMinConflictDelay = 1ms;
 constexpr Duration kMaxTurnDuration = 250ms;
 // Bounds a request whose caller set no deadline.
 constexpr Duration kMaxHandlingTime = 1min;
+
+// RequestContext::deadline counts from the arrival of the request. A mutation that was delayed in
+// the network or in a socket must not start after its caller has returned. Errors: kUnavailable.
+Result<Deadline> get_caller_deadline(const RequestContext& request_context, TimePoint now) {
+  QFS_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(request_context.payload));
+  QFS_ASSIGN_OR_RETURN(const Duration remaining_time,
+                       header.get_remaining_time(request_context.connection_start_time, now));
+  return now + std::min(request_context.deadline - now, remaining_time);
+}
 
 // Returns the session's result once it is not pending, and the pending result at `deadline`.
 // Errors: kConflict (the transaction was aborted and may start again), kSessionExpired.
@@ -40,59 +48,95 @@ Task<Result<proto::MutationResponse>> wait_for_transaction(Partition& partition,
 
 }  // namespace
 
-MutationHandler::MutationHandler(ServiceContext& context)
-    : context_(context),
-      next_directory_index_(context.runtime.get_random_below(kMaxPartitionCount)),
-      commit_counter_(context.runtime.get_metrics().get_counter(
+MutationHandler::MutationHandler(PartitionService& partition)
+    : partition_(partition),
+      replica_(partition.get_replica()),
+      runtime_(partition.get_runtime()),
+      cluster_view_(partition.get_context().cluster_view),
+      partition_id_(replica_.get_group_id()),
+      removal_throttle_(runtime_, partition.get_context().options.bulk_removal_rate),
+      next_directory_index_(runtime_.get_random_below(kMaxPartitionCount)),
+      commit_counter_(runtime_.get_metrics().get_counter(
           "metadata_commits_total", "Commit requests that this node answered with success")),
-      other_mutation_counter_(context.runtime.get_metrics().get_counter(
+      other_mutation_counter_(runtime_.get_metrics().get_counter(
           "metadata_other_mutations_total",
           "Mutations other than commits that this node answered with success")),
-      file_gone_counter_(context.runtime.get_metrics().get_counter(
+      file_gone_counter_(runtime_.get_metrics().get_counter(
           "metadata_file_gone_total", "Commit requests that this node refused with file_gone")),
-      conflict_counter_(context.runtime.get_metrics().get_counter(
+      conflict_counter_(runtime_.get_metrics().get_counter(
           "metadata_transaction_conflicts_total",
           "Transaction attempts that met a lock or an unreachable partition")),
-      spill_counter_(context.runtime.get_metrics().get_counter(
+      spill_counter_(runtime_.get_metrics().get_counter(
           "metadata_spilled_creates_total",
           "File creations that this node directed to another partition than the directory's")) {}
 
 Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
-    Replica& replica, Partition& partition, proto::MutationRequest request, Principal principal,
-    Deadline deadline) {
-  const PartitionId partition_id = replica.get_group_id();
-  const uint32_t partition_count = context_.cluster_view.get_map()->partition_count();
+    proto::MutationRequest request, RequestContext context) {
+  QFS_CO_ASSIGN_OR_RETURN(const Deadline deadline,
+                          get_caller_deadline(context, runtime_.get_time()));
+  const proto::SessionHeader session = request.session();
+  Result<proto::MutationResponse> response =
+      co_await execute_mutation(std::move(request), context.principal, deadline);
+  co_await partition_.wait_for_watchers(session, deadline);
+  co_return response;
+}
+
+Task<Result<proto::MutationResponse>> MutationHandler::handle_repeated_mutation(
+    proto::MutationRequest request, RequestContext context) {
+  QFS_CO_ASSIGN_OR_RETURN(const Deadline deadline,
+                          get_caller_deadline(context, runtime_.get_time()));
+  proto::MutationRequest abort;
+  *abort.mutable_session() = request.session();
+  abort.mutable_abort_mutation();
+  Result<proto::MutationResponse> response = co_await handle_mutation(std::move(request), context);
+  if (!has_error(response, ErrorCode::kUnavailable) ||
+      runtime_.get_time() + kLeaderAbortMargin < deadline)
+    co_return response;
+  co_return co_await execute_mutation(std::move(abort), context.principal, deadline);
+}
+
+Deadline MutationHandler::get_latest_deadline(const proto::SessionHeader& session) const {
+  Deadline deadline;
+  const auto [begin, end] =
+      attempt_deadlines_.equal_range({session.client_id(), session.sequence()});
+  for (auto entry = begin; entry != end; ++entry) deadline = std::max(deadline, entry->second);
+  return deadline;
+}
+
+Task<Result<proto::MutationResponse>> MutationHandler::execute_mutation(
+    proto::MutationRequest request, Principal principal, Deadline deadline) {
+  const uint32_t partition_count = cluster_view_.get_map()->partition_count();
   if (partition_count == 0) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
-  QFS_CO_RETURN_IF_ERROR(validate_mutation(request, partition_id, partition_count));
-  if (Result<void> alive = refuse_dead_commit(partition, request); !alive) {
+  QFS_CO_RETURN_IF_ERROR(validate_mutation(request, partition_id_, partition_count));
+  if (Result<void> alive = refuse_dead_commit(request); !alive) {
     file_gone_counter_.Increment();
     co_return Failure(std::move(alive.error()));
   }
   if (request.has_set_file_lock()) {
-    PartitionLeader* leader = context_.find_leader(partition_id);
+    PartitionLeader* leader = partition_.find_leader();
     if (leader != nullptr) leader->renew_file_locks(request.session().client_id());
   }
 
-  if (request.has_commit_write()) get_removal_throttle(partition_id).record_commit();
-  if (request.has_create_inode()) get_removal_throttle(partition_id).record_creation();
+  if (request.has_commit_write()) removal_throttle_.record_commit();
+  if (request.has_create_inode()) removal_throttle_.record_creation();
 
-  deadline = std::min(deadline, context_.runtime.get_time() + kMaxHandlingTime);
+  deadline = std::min(deadline, runtime_.get_time() + kMaxHandlingTime);
   const auto propose = request.has_commit_write() || request.has_abort_mutation()
                            ? &MutationHandler::propose_commit_once
                            : &MutationHandler::propose_mutation;
   proto::PartitionCommand command;
   *command.mutable_mutation() = std::move(request);
   if (principal.access == Access::kNode) command.mutable_principal()->set_has_node_key(true);
-  co_return co_await (this->*propose)(replica, partition, command, deadline);
+  co_return co_await (this->*propose)(command, deadline);
 }
 
 // Repetitions and aborts arrive when this leader is slow, so a log entry for each would make it
 // slower.
 Task<Result<proto::MutationResponse>> MutationHandler::propose_commit_once(
-    Replica& replica, Partition& partition, proto::PartitionCommand& command, Deadline deadline) {
+    proto::PartitionCommand& command, Deadline deadline) {
   proto::MutationRequest& request = *command.mutable_mutation();
   const proto::SessionHeader& session = request.session();
-  const CommitKey key{replica.get_group_id(), session.client_id(), session.sequence()};
+  const MutationId key{session.client_id(), session.sequence()};
   while (!running_commits_.try_emplace(key).second) {
     if (!co_await running_commits_.at(key).wait(deadline)) {
       co_return make_error(ErrorCode::kOutcomeUnknown,
@@ -101,7 +145,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_commit_once(
     }
   }
   const absl::Cleanup end_commit = [&] { running_commits_.extract(key).mapped().notify_all(); };
-  const auto stored_result = partition.get_tables().sessions.find_result(session);
+  const auto stored_result = partition_.get_tables().sessions.find_result(session);
   if (stored_result && stored_result->has_value() &&
       **stored_result != TransactionCoordinator::get_pending_result()) {
     auto result = decode_result<proto::MutationResponse>(**stored_result);
@@ -110,71 +154,62 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_commit_once(
   }
   // Once its entry is appended, only a quorum can make the outcome of a write definite.
   if (request.has_commit_write() && !request.waits_for_settlement() &&
-      replica.estimate_commit_time() > deadline) {
+      replica_.estimate_commit_time() > deadline) {
     co_return make_error(ErrorCode::kOverloaded,
                          "partition {} would commit the write {} ms after its deadline",
-                         replica.get_group_id(), (replica.estimate_commit_time() - deadline) / 1ms);
+                         partition_id_, (replica_.estimate_commit_time() - deadline) / 1ms);
   }
   request.clear_waits_for_settlement();
-  co_return co_await propose_mutation(replica, partition, command, deadline);
+  co_return co_await propose_mutation(command, deadline);
 }
 
 Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
-    Replica& replica, Partition& partition, proto::PartitionCommand& command, Deadline deadline) {
-  Runtime& runtime = context_.runtime;
-  const PartitionId partition_id = replica.get_group_id();
+    proto::PartitionCommand& command, Deadline deadline) {
   const proto::MutationRequest& mutation = command.mutation();
   const MutationTargets targets = list_targets(mutation);
   if (targets.changed_file) {
     QFS_CO_RETURN_IF_ERROR(
-        co_await wait_for_locked_contents(runtime, partition, targets.changed_file->inode_id,
+        co_await wait_for_locked_contents(runtime_, partition_, targets.changed_file->inode_id,
                                           InodeAccess::kChange, deadline - kLockWaitMargin));
   }
-  DirectoryMoveQueue& move_queue = context_.directory_move_queues[partition_id];
+  DirectoryMoveQueue& move_queue = partition_.get_directory_move_queue();
   std::shared_ptr<void> move_admission;
   if (mutation.has_rename_entry()) {
     // The recalls of queued moves overlap.
-    co_await recall_read_leases(context_, partition, command, deadline);
-    QFS_CO_ASSIGN_OR_RETURN(move_admission,
-                            co_await move_queue.admit_move(runtime, partition, mutation, deadline));
+    co_await partition_.recall_read_leases(command, deadline);
+    QFS_CO_ASSIGN_OR_RETURN(
+        move_admission, co_await move_queue.admit_move(runtime_, partition_, mutation, deadline));
   }
-  const auto attempt =
-      context_.mutation_deadlines.add_attempt(partition_id, mutation.session(), deadline);
+  const auto attempt = attempt_deadlines_.emplace(
+      MutationId(mutation.session().client_id(), mutation.session().sequence()), deadline);
+  const absl::Cleanup end_attempt = [&] { attempt_deadlines_.erase(attempt); };
   // Set while a transaction that this attempt started or joined may still commit.
   bool may_be_pending = false;
   std::shared_ptr<ConflictQueue> conflict_queue;
   std::shared_ptr<void> admission;
   for (Duration delay = kMinConflictDelay;; delay = std::min(2 * delay, kMaxConflictDelay)) {
     if (!conflict_queue && !move_admission && !may_be_pending) {
-      conflict_queue = conflict_queues_.find_queue(partition_id, mutation,
+      conflict_queue = conflict_queues_.find_queue(mutation,
                                                    /*has_conflicted=*/delay > kMinConflictDelay);
       if (conflict_queue) {
         QFS_CO_ASSIGN_OR_RETURN(admission, co_await conflict_queue->admit_mutation(
-                                               runtime, kMaxTurnDuration, deadline));
+                                               runtime_, kMaxTurnDuration, deadline));
         // A repeated request only fetches its result.
-        const auto stored_result = partition.get_tables().sessions.find_result(mutation.session());
+        const auto stored_result = partition_.get_tables().sessions.find_result(mutation.session());
         if (stored_result && stored_result->has_value()) admission.reset();
       }
     }
     DirectoryMoveQueue::Turn turn;
     if (move_admission) {
-      turn = co_await move_queue.wait_for_move_lock(partition, command, deadline - kLockWaitMargin);
+      turn =
+          co_await move_queue.wait_for_move_lock(partition_, command, deadline - kLockWaitMargin);
     }
-    co_await recall_read_leases(context_, partition, command, deadline);
-    command.set_time_ns(runtime.get_wall_time_ns());
-    if (mutation.has_create_inode()) {
-      command.set_inode_partition_id(choose_inode_partition(partition_id, mutation));
-    }
-    const proto::ClusterMap& map = *context_.cluster_view.get_map();
-    command.set_lacks_space(
-        targets.adds_records &&
-        (lacks_metadata_space(map, partition_id) ||
-         (mutation.has_create_inode() && lacks_metadata_space(map, command.inode_partition_id()))));
-    if (targets.changes_existing_names()) add_repair_state(map, command);
+    co_await partition_.recall_read_leases(command, deadline);
+    complete_command(command, targets);
     std::string encoded_command = encode_partition_command(command);
     Result<std::string> applied = co_await (
-        mutation.has_remove_entry() ? propose_removal(replica, std::move(encoded_command), deadline)
-                                    : replica.propose(std::move(encoded_command), deadline));
+        mutation.has_remove_entry() ? propose_removal(std::move(encoded_command), deadline)
+                                    : replica_.propose(std::move(encoded_command), deadline));
     turn.reset();
     if (!applied) {
       if (may_be_pending) applied.error().code = ErrorCode::kOutcomeUnknown;
@@ -183,7 +218,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     auto result = decode_result<proto::MutationResponse>(*applied);
     may_be_pending = has_error(result, ErrorCode::kOutcomeUnknown);
     // Only a leader's state is certain to include the command.
-    const bool has_applied_command = replica.is_leader();
+    const bool has_applied_command = replica_.is_leader();
     // An abort ends any transaction that is not committing.
     if (may_be_pending && mutation.abort_mutation().reports_decision()) {
       proto::MutationResponse response;
@@ -191,7 +226,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
       co_return response;
     }
     if (may_be_pending) {
-      result = co_await wait_for_transaction(partition, mutation.session(), deadline);
+      result = co_await wait_for_transaction(partition_, mutation.session(), deadline);
       if (has_error(result, ErrorCode::kSessionExpired)) {
         result.error().code = ErrorCode::kOutcomeUnknown;
       }
@@ -203,38 +238,44 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
 
     may_be_pending = may_be_pending && !has_applied_command;
     conflict_counter_.Increment();
-    const TimePoint retry_time = runtime.get_time() + runtime.add_jitter(delay);
+    const TimePoint retry_time = runtime_.get_time() + runtime_.add_jitter(delay);
     if (retry_time + kLockWaitMargin >= deadline) {
       result.error().code = may_be_pending ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable;
       co_return result;
     }
-    co_await runtime.sleep_until(retry_time);
+    co_await runtime_.sleep_until(retry_time);
   }
 }
 
-Task<Result<std::string>> MutationHandler::propose_removal(Replica& replica, std::string command,
-                                                           Deadline deadline) {
-  const auto slot = co_await get_removal_throttle(replica.get_group_id())
-                        .admit_removal(deadline - kLockWaitMargin);
+void MutationHandler::complete_command(proto::PartitionCommand& command,
+                                       const MutationTargets& targets) {
+  const proto::MutationRequest& mutation = command.mutation();
+  command.set_time_ns(runtime_.get_wall_time_ns());
+  if (mutation.has_create_inode()) {
+    command.set_inode_partition_id(choose_inode_partition(mutation.create_inode().mode()));
+  }
+  const proto::ClusterMap& map = *cluster_view_.get_map();
+  command.set_lacks_space(
+      targets.adds_records &&
+      (lacks_metadata_space(map, partition_id_) ||
+       (mutation.has_create_inode() && lacks_metadata_space(map, command.inode_partition_id()))));
+  if (targets.changes_existing_names()) add_repair_state(map, command);
+}
+
+Task<Result<std::string>> MutationHandler::propose_removal(std::string command, Deadline deadline) {
+  const auto slot = co_await removal_throttle_.admit_removal(deadline - kLockWaitMargin);
   if (!slot) {
     co_return make_error(ErrorCode::kOverloaded, "partition {} has too many removals queued",
-                         replica.get_group_id());
+                         partition_id_);
   }
-  co_return co_await replica.propose(std::move(command), deadline);
-}
-
-RemovalThrottle& MutationHandler::get_removal_throttle(PartitionId partition_id) {
-  return removal_throttles_
-      .try_emplace(partition_id, context_.runtime, context_.options.bulk_removal_rate)
-      .first->second;
+  co_return co_await replica_.propose(std::move(command), deadline);
 }
 
 // A replica that has applied the generation's end has also applied any commit before it, so the
 // absence of a result proves that no attempt has succeeded or ever will.
-Result<void> MutationHandler::refuse_dead_commit(const Partition& partition,
-                                                 const proto::MutationRequest& request) const {
+Result<void> MutationHandler::refuse_dead_commit(const proto::MutationRequest& request) const {
   if (!request.has_commit_write()) return {};
-  const PartitionTables& tables = partition.get_tables();
+  const PartitionTables& tables = partition_.get_tables();
   const FileHandle handle{request.commit_write().inode_id(), request.commit_write().generation()};
   if (!tables.inodes.is_known_gone(handle)) return {};
   const auto stored_result = tables.sessions.find_result(request.session());
@@ -243,16 +284,14 @@ Result<void> MutationHandler::refuse_dead_commit(const Partition& partition,
                     handle.generation, handle.inode_id);
 }
 
-PartitionId MutationHandler::choose_inode_partition(PartitionId partition_id,
-                                                    const proto::MutationRequest& request) {
-  const uint32_t mode = request.create_inode().mode();
+PartitionId MutationHandler::choose_inode_partition(uint32_t mode) {
   if (S_ISDIR(mode)) {
-    return next_directory_index_++ % context_.cluster_view.get_map()->partition_count();
+    return next_directory_index_++ % cluster_view_.get_map()->partition_count();
   }
-  PartitionLeader* leader = context_.find_leader(partition_id);
-  if (leader == nullptr || !S_ISREG(mode)) return partition_id;
+  PartitionLeader* leader = partition_.find_leader();
+  if (leader == nullptr || !S_ISREG(mode)) return partition_id_;
   const PartitionId chosen_id = leader->get_spill_policy().choose_partition();
-  if (chosen_id != partition_id) spill_counter_.Increment();
+  if (chosen_id != partition_id_) spill_counter_.Increment();
   return chosen_id;
 }
 

@@ -3,54 +3,64 @@
 #include <absl/container/node_hash_map.h>
 
 #include <map>
-#include <tuple>
 
+#include "cluster/cluster_view.h"
+#include "metadata/operations/operation.h"
 #include "metadata/removal_throttle.h"
-#include "metadata/service_context.h"
-#include "metadata/state/partition.h"
 #include "metadata/transactions/conflict_queues.h"
 #include "replication/replica.h"
-#include "rpc/principal.h"
+#include "rpc/rpc_server.h"
 
 namespace quorumfs {
 
-// Serves kMutate for the partitions of a node.
+class PartitionService;
+
+// Takes the mutations of one partition from their arrival to their result.
 class MutationHandler {
  public:
-  explicit MutationHandler(ServiceContext& context);
+  explicit MutationHandler(PartitionService& partition);
 
-  // Returns the mutation's replicated result. It repeats a transaction after a conflict, and waits
-  // for an unfinished one, until `deadline`.
-  Task<Result<proto::MutationResponse>> handle_mutation(Replica& replica, Partition& partition,
-                                                        proto::MutationRequest request,
-                                                        Principal principal, Deadline deadline);
+  // Returns the mutation's replicated result, once the watchers know the change. It repeats a
+  // transaction after a conflict, and waits for an unfinished one, until the caller's deadline.
+  Task<Result<proto::MutationResponse>> handle_mutation(proto::MutationRequest request,
+                                                        RequestContext context);
+  // For kRepeatMutation. A refusal says nothing about the unanswered earlier attempt. So if no time
+  // is left for another, the mutation is aborted, which gives it a definite result.
+  Task<Result<proto::MutationResponse>> handle_repeated_mutation(proto::MutationRequest request,
+                                                                 RequestContext context);
+
+  // Returns a time in the past if no attempt of the mutation is running.
+  Deadline get_latest_deadline(const proto::SessionHeader& session) const;
 
  private:
-  // The partition, the client id and the sequence.
-  using CommitKey = std::tuple<PartitionId, uint64_t, uint64_t>;
+  // The client id and the sequence.
+  using MutationId = std::pair<uint64_t, uint64_t>;
 
-  Task<Result<proto::MutationResponse>> propose_commit_once(Replica& replica, Partition& partition,
-                                                            proto::PartitionCommand& command,
+  Task<Result<proto::MutationResponse>> execute_mutation(proto::MutationRequest request,
+                                                         Principal principal, Deadline deadline);
+  Task<Result<proto::MutationResponse>> propose_commit_once(proto::PartitionCommand& command,
                                                             Deadline deadline);
-  Task<Result<proto::MutationResponse>> propose_mutation(Replica& replica, Partition& partition,
-                                                         proto::PartitionCommand& command,
+  Task<Result<proto::MutationResponse>> propose_mutation(proto::PartitionCommand& command,
                                                          Deadline deadline);
-  // Like Replica::propose(), behind the partition's RemovalThrottle.
-  Task<Result<std::string>> propose_removal(Replica& replica, std::string command,
-                                            Deadline deadline);
-  RemovalThrottle& get_removal_throttle(PartitionId partition_id);
+  // Sets the fields that the leader decides anew for each attempt.
+  void complete_command(proto::PartitionCommand& command, const MutationTargets& targets);
+  // Like Replica::propose(), behind the RemovalThrottle.
+  Task<Result<std::string>> propose_removal(std::string command, Deadline deadline);
   // Returns an error if this replica alone proves that to be the result of the commit.
-  Result<void> refuse_dead_commit(const Partition& partition,
-                                  const proto::MutationRequest& request) const;
-  PartitionId choose_inode_partition(PartitionId partition_id,
-                                     const proto::MutationRequest& request);
+  Result<void> refuse_dead_commit(const proto::MutationRequest& request) const;
+  PartitionId choose_inode_partition(uint32_t mode);
   void count_result(const proto::MutationRequest& request,
                     const Result<proto::MutationResponse>& result);
 
-  ServiceContext& context_;
-  std::map<PartitionId, RemovalThrottle> removal_throttles_;
+  PartitionService& partition_;
+  Replica& replica_;
+  Runtime& runtime_;
+  const ClusterView& cluster_view_;
+  const PartitionId partition_id_;
+  RemovalThrottle removal_throttle_;
   // Each queue is notified when its commit or abort ends.
-  absl::node_hash_map<CommitKey, WaitQueue> running_commits_;
+  absl::node_hash_map<MutationId, WaitQueue> running_commits_;
+  std::multimap<MutationId, Deadline> attempt_deadlines_;
   ConflictQueueTable conflict_queues_;
   uint64_t next_directory_index_;
   prometheus::Counter& commit_counter_;

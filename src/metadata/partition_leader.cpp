@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "io/runtime/task_scope.h"
 #include "metadata/format_version.h"
+#include "metadata/lease_migration/lease_migrator.h"
 #include "metadata/proposal.h"
 #include "protocol/claim_timing.h"
 #include "protocol/metadata_methods.h"
@@ -19,21 +20,19 @@ constexpr size_t kDeletionBatchLength = 128;
 
 }  // namespace
 
-PartitionLeader::PartitionLeader(ServiceContext& context, Replica& replica, Partition& partition)
-    : context_(context),
-      runtime_(replica.get_runtime()),
-      replica_(replica),
+PartitionLeader::PartitionLeader(PartitionService& partition, RpcServer& rpc_server)
+    : context_(partition.get_context()),
+      runtime_(partition.get_runtime()),
+      replica_(partition.get_replica()),
       partition_(partition),
-      partition_id_(replica.get_group_id()),
-      spill_policy_(runtime_, partition, context.group_client, context.cluster_view,
-                    context.options.spill_commit_rate),
-      transaction_driver_(context, replica, partition) {
-  context_.leaders[partition_id_] = this;
-}
+      partition_id_(replica_.get_group_id()),
+      spill_policy_(runtime_, partition, context_.group_client, context_.cluster_view,
+                    context_.options.spill_commit_rate),
+      transaction_driver_(partition),
+      file_watch_table_(runtime_, partition, rpc_server, context_.options.watch_timeout),
+      read_lease_grantor_(replica_, partition, rpc_server, context_.options.directory_lease) {}
 
-PartitionLeader::~PartitionLeader() { context_.leaders.erase(partition_id_); }
-
-Task<void> PartitionLeader::run_background_work() {
+Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
   TaskScope tasks(runtime_);
   tasks.spawn(follow_cluster_version(replica_, partition_, context_.cluster_view));
   tasks.spawn(transaction_driver_.drive_transactions());
@@ -49,6 +48,9 @@ Task<void> PartitionLeader::run_background_work() {
   tasks.spawn(expire_holders(
       "claims", [this]() -> auto& { return partition_.get_tables().claims.get_holders(); },
       claim_renewal_times_, kClaimTimeout, &proto::PartitionCommand::set_release_claims_holder_id));
+  tasks.spawn(file_watch_table_.expire_sessions());
+  tasks.spawn(read_lease_grantor_.run_background_work());
+  tasks.spawn(migrate_write_leases(partition_, rpc_client));
   while (true) {
     co_await runtime_.sleep_for(kExpiryInterval);
     co_await expire_sessions();
@@ -132,17 +134,11 @@ Task<void> PartitionLeader::delete_unclaimed_files() {
 }
 
 Task<void> PartitionLeader::expire_sessions() {
-  const TimePoint now = runtime_.get_time();
-  if (context_.observed_epoch == 0 ||
-      now - context_.epoch_observation_time >= context_.options.session_retention) {
-    context_.session_watermark =
-        std::exchange(context_.observed_epoch, context_.cluster_view.get_map()->epoch());
-    context_.epoch_observation_time = now;
-  }
-  if (context_.session_watermark <= partition_.get_tables().header.session_watermark()) co_return;
+  const Epoch watermark = partition_.update_session_watermark();
+  if (watermark <= partition_.get_tables().header.session_watermark()) co_return;
 
   proto::PartitionCommand command;
-  command.mutable_expire_sessions()->set_watermark(context_.session_watermark);
+  command.mutable_expire_sessions()->set_watermark(watermark);
   while (command.expire_sessions().watermark() != 0) {
     const auto next_batch =
         co_await propose_cleanup<proto::ExpireSessions>(command, Priority::kBackground);

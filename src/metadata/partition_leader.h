@@ -3,25 +3,27 @@
 #include <map>
 #include <set>
 
-#include "metadata/service_context.h"
+#include "metadata/partition_service.h"
+#include "metadata/sessions/file_watch_table.h"
+#include "metadata/sessions/read_lease_grantor.h"
 #include "metadata/spill_policy.h"
-#include "metadata/state/partition.h"
 #include "metadata/transactions/transaction_driver.h"
 
 namespace quorumfs {
 
 // The unreplicated state and the background work of a partition's leader. It exists for one term,
-// during which ServiceContext::find_leader() returns it.
+// during which PartitionService::find_leader() returns it.
 class PartitionLeader {
  public:
-  PartitionLeader(ServiceContext& context, Replica& replica, Partition& partition);
+  PartitionLeader(PartitionService& partition, RpcServer& rpc_server);
   PartitionLeader(const PartitionLeader&) = delete;
-  ~PartitionLeader();
 
   // Runs until it is cancelled.
-  Task<void> run_background_work();
+  Task<void> run_background_work(RpcClient& rpc_client);
 
   SpillPolicy& get_spill_policy() { return spill_policy_; }
+  FileWatchTable& get_file_watch_table() { return file_watch_table_; }
+  ReadLeaseGrantor& get_read_lease_grantor() { return read_lease_grantor_; }
   // Postpones the release of the client's locks.
   void renew_file_locks(uint64_t client_id) {
     lock_renewal_times_[client_id] = runtime_.get_time();
@@ -49,13 +51,15 @@ class PartitionLeader {
   template <typename Response = proto::Empty>
   Task<Result<Response>> propose_cleanup(proto::PartitionCommand command, Priority priority);
 
-  ServiceContext& context_;
+  const ServiceContext& context_;
   Runtime& runtime_;
   Replica& replica_;
-  Partition& partition_;
+  PartitionService& partition_;
   PartitionId partition_id_;
   SpillPolicy spill_policy_;
   TransactionDriver transaction_driver_;
+  FileWatchTable file_watch_table_;
+  ReadLeaseGrantor read_lease_grantor_;
   RenewalTimes lock_renewal_times_;
   RenewalTimes claim_renewal_times_;
   std::set<uint64_t> releasing_holder_ids_;

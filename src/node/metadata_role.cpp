@@ -12,7 +12,7 @@ MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_ser
     : node_id_(node_id),
       clone_detector_(rpc_client, options.controller),
       controller_service_(rpc_client.get_runtime(), group_client, view, options.controller),
-      metadata_service_(rpc_client.get_runtime(), group_client, view, options.metadata),
+      metadata_service_(group_client, view, options.metadata),
       maintenance_service_(rpc_client, group_client, view, options.maintenance),
       host_(rpc_client.get_runtime(), disk, rpc_client, rpc_server, view, node_id,
             options.replication,

@@ -23,9 +23,11 @@ constexpr uint64_t kMaxAttemptCount = 32;
 // Exists for one term of a partition's leader.
 class LeaseMigrator {
  public:
-  LeaseMigrator(ServiceContext& context, RpcClient& rpc_client, Replica& replica,
-                const Partition& partition)
-      : context_(context), rpc_client_(rpc_client), replica_(replica), partition_(partition) {}
+  LeaseMigrator(const PartitionService& partition, RpcClient& rpc_client)
+      : context_(partition.get_context()),
+        rpc_client_(rpc_client),
+        replica_(partition.get_replica()),
+        partition_(partition) {}
 
   Task<void> migrate_leases() {
     while (true) {
@@ -105,28 +107,21 @@ class LeaseMigrator {
     co_return {};
   }
 
-  ServiceContext& context_;
-  Runtime& runtime_ = context_.runtime;
+  const ServiceContext& context_;
   RpcClient& rpc_client_;
   Replica& replica_;
+  Runtime& runtime_ = replica_.get_runtime();
   const Partition& partition_;
   std::set<InodeId> started_inode_ids_;
   Semaphore attempt_slots_{kMaxAttemptCount};
   TaskScope tasks_{runtime_};
 };
 
-Task<void> run_migrator(ServiceContext& context, RpcClient& rpc_client, Replica& replica) {
-  auto* partition = dynamic_cast<Partition*>(&replica.get_state_machine());
-  if (partition == nullptr) co_return;
-  LeaseMigrator migrator(context, rpc_client, replica, *partition);
-  co_await migrator.migrate_leases();
-}
-
 }  // namespace
 
-void register_lease_migrator(GroupHost& group_host, ServiceContext& context) {
-  group_host.add_leader_task(
-      std::bind_front(&run_migrator, std::ref(context), std::ref(group_host.get_rpc_client())));
+Task<void> migrate_write_leases(const PartitionService& partition, RpcClient& rpc_client) {
+  LeaseMigrator migrator(partition, rpc_client);
+  co_await migrator.migrate_leases();
 }
 
 Task<Result<void>> wait_for_lease_migration(const Partition& partition, InodeId inode_id,

@@ -2,13 +2,12 @@
 // those leases (docs/design/lease-migration.md).
 #pragma once
 
-#include "metadata/service_context.h"
-#include "metadata/state/partition.h"
-#include "replication/group_host.h"
+#include "metadata/partition_service.h"
 
 namespace quorumfs {
 
-void register_lease_migrator(GroupHost& group_host, ServiceContext& context);
+// Runs on the leader, until it is cancelled.
+Task<void> migrate_write_leases(const PartitionService& partition, RpcClient& rpc_client);
 
 // Waits, on any replica, until the file has no write lease. Errors: kUnavailable.
 Task<Result<void>> wait_for_lease_migration(const Partition& partition, InodeId inode_id,

@@ -33,37 +33,36 @@ Task<Result<Response>> read_page(const Partition& partition, const Request& requ
   }
 }
 
-Task<Result<proto::LookupResponse>> handle_lookup(ServiceContext& context, Partition& partition,
+Task<Result<proto::LookupResponse>> handle_lookup(PartitionService& partition,
                                                   const proto::LookupRequest& request,
                                                   Deadline deadline) {
   const std::string key = keys::make_entry_key(request.directory_id(), request.name());
   if (partition.get_tables().key_locks.find_lock(key) != nullptr) {
-    QFS_CO_RETURN_IF_ERROR(
-        co_await wait_for_locked_keys(context.runtime, partition, key, key + '\0', deadline));
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_keys(partition.get_runtime(), partition, key,
+                                                         key + '\0', deadline));
   }
   co_return look_up_entry(partition.get_tables(), request);
 }
 
 Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
-    ServiceContext& context, Partition& partition, const proto::GetAttributesRequest& request,
-    Deadline deadline) {
+    PartitionService& partition, const proto::GetAttributesRequest& request, Deadline deadline) {
   for (const InodeId inode_id : request.inode_ids()) {
-    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(context.runtime, partition, inode_id,
-                                                             InodeAccess::kRead, deadline));
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(
+        partition.get_runtime(), partition, inode_id, InodeAccess::kRead, deadline));
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_lease_migration(partition, inode_id, deadline));
   }
   co_return get_attributes(partition.get_tables(), request);
 }
 
-Task<Result<proto::ReadExtentsResponse>> handle_read_extents(ServiceContext& context,
-                                                             Replica& replica, Partition& partition,
+Task<Result<proto::ReadExtentsResponse>> handle_read_extents(Replica& replica,
+                                                             PartitionService& partition,
                                                              proto::ReadExtentsRequest request,
                                                              Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   if (request.queries_size() == 1) {
     const InodeId inode_id = request.queries(0).inode_id();
-    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(context.runtime, partition, inode_id,
-                                                             InodeAccess::kRead, deadline));
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_contents(
+        partition.get_runtime(), partition, inode_id, InodeAccess::kRead, deadline));
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_lease_migration(partition, inode_id, deadline));
   }
   const PartitionTables& tables = partition.get_tables();
@@ -83,27 +82,26 @@ Task<Result<proto::ReadExtentsResponse>> handle_read_extents(ServiceContext& con
 }
 
 Task<Result<proto::ReadDirectoryResponse>> handle_read_directory(
-    ServiceContext& context, Replica& replica, Partition& partition,
-    proto::ReadDirectoryRequest request, Deadline deadline) {
+    Replica& replica, PartitionService& partition, proto::ReadDirectoryRequest request,
+    Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_keys(
-      context.runtime, partition,
+      partition.get_runtime(), partition,
       keys::make_entry_key(request.directory_id(), request.start_after_name()),
       get_prefix_end(keys::make_entry_key(request.directory_id())), deadline));
   co_return co_await read_page(partition, request, &read_directory);
 }
 
-Task<Result<proto::ScanInodesResponse>> handle_scan_inodes(ServiceContext& context,
-                                                           Replica& replica, Partition& partition,
+Task<Result<proto::ScanInodesResponse>> handle_scan_inodes(Replica& replica,
+                                                           PartitionService& partition,
                                                            proto::ScanInodesRequest request,
                                                            Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   co_return co_await read_page(partition, request, &scan_inodes);
 }
 
-Task<Result<proto::TestFileLockResponse>> handle_test_file_lock(ServiceContext& context,
-                                                                Replica& replica,
-                                                                Partition& partition,
+Task<Result<proto::TestFileLockResponse>> handle_test_file_lock(Replica& replica,
+                                                                PartitionService& partition,
                                                                 proto::TestFileLockRequest request,
                                                                 Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(validate_partition(request.inode_id(), replica.get_group_id()));
@@ -111,11 +109,11 @@ Task<Result<proto::TestFileLockResponse>> handle_test_file_lock(ServiceContext& 
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   const Duration wait_time =
       std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWaitTime);
-  const Deadline wait_deadline = std::min(deadline, context.runtime.get_time() + wait_time);
+  const Deadline wait_deadline = std::min(deadline, partition.get_runtime().get_time() + wait_time);
   std::optional<proto::FileLock> conflict;
   while (true) {
     conflict = partition.get_tables().file_locks.find_conflict(request.inode_id(), request.lock());
-    if (!conflict || context.runtime.get_time() >= wait_deadline) break;
+    if (!conflict || partition.get_runtime().get_time() >= wait_deadline) break;
     co_await partition.get_file_lock_queue().wait_for_change(
         request.inode_id(), {request.lock().begin(), request.lock().end()}, wait_deadline);
   }
@@ -124,12 +122,12 @@ Task<Result<proto::TestFileLockResponse>> handle_test_file_lock(ServiceContext& 
   co_return response;
 }
 
-Task<Result<proto::RenewLocksResponse>> handle_renew_locks(ServiceContext& context,
-                                                           Replica& replica, Partition& partition,
+Task<Result<proto::RenewLocksResponse>> handle_renew_locks(Replica& replica,
+                                                           PartitionService& partition,
                                                            proto::RenewLocksRequest request,
                                                            Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
-  PartitionLeader* leader = context.find_leader(replica.get_group_id());
+  PartitionLeader* leader = partition.find_leader();
   if (leader == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
   leader->renew_file_locks(request.client_id());
   if (leader->is_releasing_holder(request.client_id())) {
@@ -144,29 +142,45 @@ Task<Result<proto::RenewLocksResponse>> handle_renew_locks(ServiceContext& conte
         lock.inode_id());
   }
   proto::RenewLocksResponse response;
-  response.set_timeout_ms(context.options.lock_timeout / 1ms);
+  response.set_timeout_ms(partition.get_context().options.lock_timeout / 1ms);
   co_return response;
 }
 
-// Registers a function with the signature of those above.
+Task<Result<proto::PartitionStatistics>> handle_get_statistics(Replica&,
+                                                               PartitionService& partition,
+                                                               proto::Empty, RequestContext) {
+  const PartitionTables& tables = partition.get_tables();
+  proto::PartitionStatistics statistics = tables.header.statistics();
+  statistics.set_format_version(tables.header.format_version());
+  statistics.set_unclaimed_file_count(tables.retained_files.get_unclaimed_count());
+  statistics.set_commit_watermark(
+      tables.write_leases.limit_watermark(statistics.commit_watermark()));
+  statistics.set_unmigrated_file_count(tables.write_leases.get_leases().size());
+  if (PartitionLeader* leader = partition.find_leader()) {
+    statistics.set_commit_rate(leader->get_spill_policy().get_commit_rate());
+  }
+  co_return statistics;
+}
+
+// Registers handler(replica, partition, request, deadline).
 template <typename Request, typename Response, typename Handler>
-void register_handler(GroupHost& group_host, ServiceContext& context,
-                      GroupMethod<Request, Response> method, Handler handler) {
-  group_host.register_handler<Partition>(
-      method, [&context, handler](Replica& replica, Partition& partition, Request request,
-                                  const RequestContext& request_context) {
-        return handler(context, replica, partition, std::move(request), request_context.deadline);
+void register_handler(GroupHost& group_host, GroupMethod<Request, Response> method,
+                      Handler handler) {
+  group_host.register_handler<PartitionService>(
+      method, [handler](Replica& replica, PartitionService& partition, Request request,
+                        const RequestContext& request_context) {
+        return handler(replica, partition, std::move(request), request_context.deadline);
       });
 }
 
-// Registers handler(context, partition, request, deadline), which runs as in run_leased_read().
+// Registers handler(partition, request, deadline), which runs as in run_leased_read().
 template <typename Request, typename Response, typename Handler>
-void register_leased_read(GroupHost& group_host, ServiceContext& context,
-                          GroupMethod<Request, Response> method, Handler handler) {
-  group_host.register_handler<Partition>(
-      method, [&context, handler](Replica& replica, Partition& partition, Request request,
-                                  RequestContext request_context) {
-        return run_leased_read<Response>(context, replica, partition, std::move(request),
+void register_leased_read(GroupHost& group_host, GroupMethod<Request, Response> method,
+                          Handler handler) {
+  group_host.register_handler<PartitionService>(
+      method, [handler](Replica& replica, PartitionService& partition, Request request,
+                        RequestContext request_context) {
+        return run_leased_read<Response>(replica, partition, std::move(request),
                                          std::move(request_context), handler);
       });
 }
@@ -174,7 +188,7 @@ void register_leased_read(GroupHost& group_host, ServiceContext& context,
 // Answers with query(tables, request[, time_slice]) after a read barrier, on any replica.
 template <typename Request, typename Response, typename Query>
 void register_query(GroupHost& group_host, GroupMethod<Request, Response> method, Query query) {
-  group_host.register_read_handler<Partition>(
+  group_host.register_read_handler<PartitionService>(
       method,
       [query](Replica& replica, Partition& partition, Request request,
               RequestContext) -> Task<Result<Response>> {
@@ -188,31 +202,20 @@ void register_query(GroupHost& group_host, GroupMethod<Request, Response> method
 
 }  // namespace
 
-void register_read_handlers(GroupHost& group_host, ServiceContext& context) {
-  register_leased_read(group_host, context, kLookup, &handle_lookup);
-  register_leased_read(group_host, context, kGetAttributes, &handle_get_attributes);
-  register_handler(group_host, context, kReadDirectory, &handle_read_directory);
-  register_handler(group_host, context, kScanInodes, &handle_scan_inodes);
-  register_handler(group_host, context, kTestFileLock, &handle_test_file_lock);
-  register_handler(group_host, context, kRenewLocks, &handle_renew_locks);
-  register_handler(group_host, context, kReadExtents, &handle_read_extents);
+void register_read_handlers(GroupHost& group_host) {
+  register_leased_read(group_host, kLookup, &handle_lookup);
+  register_leased_read(group_host, kGetAttributes, &handle_get_attributes);
+  register_handler(group_host, kReadDirectory, &handle_read_directory);
+  register_handler(group_host, kScanInodes, &handle_scan_inodes);
+  register_handler(group_host, kTestFileLock, &handle_test_file_lock);
+  register_handler(group_host, kRenewLocks, &handle_renew_locks);
+  register_handler(group_host, kReadExtents, &handle_read_extents);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);
   register_query(group_host, kScanReferences, &scan_reverse_index);
   register_query(group_host, kListHints, &list_hints);
-  register_query(group_host, kGetPartitionStatistics,
-                 [&context](const PartitionTables& tables, const proto::Empty&) {
-                   proto::PartitionStatistics statistics = tables.header.statistics();
-                   statistics.set_format_version(tables.header.format_version());
-                   statistics.set_unclaimed_file_count(tables.retained_files.get_unclaimed_count());
-                   statistics.set_commit_watermark(
-                       tables.write_leases.limit_watermark(statistics.commit_watermark()));
-                   statistics.set_unmigrated_file_count(tables.write_leases.get_leases().size());
-                   if (PartitionLeader* leader = context.find_leader(tables.partition_id)) {
-                     statistics.set_commit_rate(leader->get_spill_policy().get_commit_rate());
-                   }
-                   return statistics;
-                 });
+  group_host.register_read_handler<PartitionService>(kGetPartitionStatistics,
+                                                     &handle_get_statistics);
 }
 
 }  // namespace quorumfs

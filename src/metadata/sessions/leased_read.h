@@ -1,8 +1,7 @@
 // Grants read leases on what a read returns.
 #pragma once
 
-#include "metadata/sessions/read_lease_grantor.h"
-#include "metadata/sessions/read_lease_service.h"
+#include "metadata/partition_leader.h"
 
 namespace quorumfs {
 
@@ -23,13 +22,13 @@ inline int count_requested_inodes(const proto::GetAttributesRequest& request) {
 // Like a read barrier followed by `run_query`. On the leader, it also answers
 // `request.read_leases()`.
 template <typename Response, typename Request, typename Query>
-Task<Result<Response>> run_leased_read(ServiceContext& context, Replica& replica,
-                                       Partition& partition, Request request,
-                                       RequestContext request_context, Query run_query) {
+Task<Result<Response>> run_leased_read(Replica& replica, PartitionService& partition,
+                                       Request request, RequestContext request_context,
+                                       Query run_query) {
   const Deadline deadline = request_context.deadline;
   const auto find_grantor = [&] {
-    return request.has_read_leases() ? find_read_lease_grantor(context, replica.get_group_id())
-                                     : nullptr;
+    PartitionLeader* leader = request.has_read_leases() ? partition.find_leader() : nullptr;
+    return leader != nullptr ? &leader->get_read_lease_grantor() : nullptr;
   };
   const auto list_candidates = [&](const Response& response) {
     return list_lease_candidates(partition.get_tables(), request, response);
@@ -41,10 +40,10 @@ Task<Result<Response>> run_leased_read(ServiceContext& context, Replica& replica
     }
   };
 
-  const TimePoint start_time = context.runtime.get_time();
+  const TimePoint start_time = partition.get_runtime().get_time();
   bool has_passed_barrier = false;
   if (find_grantor() != nullptr) {
-    Result<Response> preview = co_await run_query(context, partition, request, deadline);
+    Result<Response> preview = co_await run_query(partition, request, deadline);
     if (ReadLeaseGrantor* grantor = find_grantor(); grantor != nullptr && preview) {
       const std::vector<LeaseCandidate> candidates = list_candidates(*preview);
       if (std::ssize(candidates) == count_requested_inodes(request) &&
@@ -57,7 +56,7 @@ Task<Result<Response>> run_leased_read(ServiceContext& context, Replica& replica
   }
   if (!has_passed_barrier) QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
 
-  Result<Response> response = co_await run_query(context, partition, request, deadline);
+  Result<Response> response = co_await run_query(partition, request, deadline);
   if (ReadLeaseGrantor* grantor = find_grantor(); grantor != nullptr && response) {
     grantor->record_barrier(start_time);
     grant_leases(*grantor, *response);

@@ -16,7 +16,7 @@ namespace quorumfs {
 
 // The replicated state of one metadata partition. Its commands and results are those of
 // command_codec.h, and the requests in them have been validated.
-class Partition final : public StateMachine {
+class Partition : public StateMachine {
  public:
   // The process exits when the store or a command has a format version above `max_version`.
   Partition(PartitionId partition_id, GroupStore& store,

@@ -5,7 +5,6 @@
 #include "io/runtime/task_scope.h"
 #include "metadata/format_version.h"
 #include "metadata/proposal.h"
-#include "metadata/sessions/read_lease_service.h"
 #include "metadata/transactions/transaction_steps.h"
 #include "protocol/transaction_methods.h"
 
@@ -35,12 +34,11 @@ proto::FinishBranchRequest make_finish_request(const Record& record, proto::Bran
 
 }  // namespace
 
-TransactionDriver::TransactionDriver(ServiceContext& context, Replica& replica,
-                                     Partition& partition)
-    : replica_(replica),
-      runtime_(replica.get_runtime()),
+TransactionDriver::TransactionDriver(PartitionService& partition)
+    : replica_(partition.get_replica()),
+      runtime_(partition.get_runtime()),
       partition_(partition),
-      context_(context) {}
+      group_client_(partition.get_context().group_client) {}
 
 Task<void> TransactionDriver::drive_transactions() {
   TaskScope tasks(runtime_);
@@ -66,9 +64,9 @@ Task<void> TransactionDriver::drive_transaction(uint64_t transaction_id) {
     DirectoryMoveQueue::Turn turn;
     if (record.state() == Record::PREPARING) {
       command = co_await prepare_last_branch(record);
-      turn = co_await context_.directory_move_queues[replica_.get_group_id()].wait_for_move_lock(
+      turn = co_await partition_.get_directory_move_queue().wait_for_move_lock(
           partition_, command, runtime_.get_time() + kPrepareTimeout);
-      co_await recall_read_leases(context_, partition_, command, kNoDeadline);
+      co_await partition_.recall_read_leases(command, kNoDeadline);
     } else if (record.state() == Record::AWAITING_LEASES) {
       command.set_commit_transaction_id(transaction_id);
     } else {
@@ -85,7 +83,7 @@ Task<void> TransactionDriver::propose_outcome(proto::SessionHeader session,
     Deadline deadline = now + kAttemptTimeout;
     if (command.has_advance_transaction() && !command.advance_transaction().has_error()) {
       const Deadline caller_deadline =
-          context_.mutation_deadlines.get_latest_deadline(replica_.get_group_id(), session);
+          partition_.get_mutation_handler().get_latest_deadline(session);
       if (caller_deadline > now) {
         deadline = std::min(deadline, caller_deadline);
       } else {
@@ -105,8 +103,8 @@ Task<proto::PartitionCommand> TransactionDriver::prepare_last_branch(Record reco
   *request.mutable_header() = partition_.get_coordinator().make_branch_header(branch);
   *request.mutable_transaction() = std::move(*record.mutable_transaction());
   Result<proto::BranchResponse> response =
-      co_await context_.group_client.call(branch.partition_id(), kPrepareBranch, std::move(request),
-                                          runtime_.get_time() + kPrepareTimeout);
+      co_await group_client_.call(branch.partition_id(), kPrepareBranch, std::move(request),
+                                  runtime_.get_time() + kPrepareTimeout);
   if (response) {
     const Result<void> raised = co_await raise_format_version(
         replica_, partition_, response->format_version(), runtime_.get_time() + kAttemptTimeout);
@@ -165,7 +163,7 @@ Task<proto::PartitionCommand> TransactionDriver::finish_branches(Record record) 
 Task<proto::BranchResponse> TransactionDriver::finish_branch(PartitionId partition_id,
                                                              proto::FinishBranchRequest request) {
   for (Duration delay = kRetryDelay;; delay = std::min(2 * delay, kAttemptTimeout)) {
-    Result<proto::BranchResponse> response = co_await context_.group_client.call(
+    Result<proto::BranchResponse> response = co_await group_client_.call(
         partition_id, kFinishBranch, request, runtime_.get_time() + kAttemptTimeout);
     if (response) co_return std::move(*response);
     co_await runtime_.sleep_for(runtime_.add_jitter(delay));

@@ -1,8 +1,6 @@
 #pragma once
 
-#include "metadata/service_context.h"
-#include "metadata/state/partition.h"
-#include "replication/replica.h"
+#include "metadata/partition_service.h"
 
 namespace quorumfs {
 
@@ -12,7 +10,7 @@ namespace quorumfs {
 // partitions.
 class TransactionDriver {
  public:
-  TransactionDriver(ServiceContext& context, Replica& replica, Partition& partition);
+  explicit TransactionDriver(PartitionService& partition);
 
   // Runs until it is cancelled.
   Task<void> drive_transactions();
@@ -30,8 +28,8 @@ class TransactionDriver {
 
   Replica& replica_;
   Runtime& runtime_;
-  Partition& partition_;
-  ServiceContext& context_;
+  PartitionService& partition_;
+  GroupClient& group_client_;
 };
 
 }  // namespace quorumfs

@@ -56,7 +56,7 @@ struct MetadataCluster::Process {
   Process(SimulatedHost& host, NodeId node_id, const MetadataOptions& options)
       : rpc_client(host, host.get_network()),
         rpc_server(host, host.get_network(), node_id),
-        service(host, group_client, cluster_view, options),
+        service(group_client, cluster_view, options),
         group_host(host, host.get_disk(), rpc_client, rpc_server, cluster_view, node_id,
                    make_replication_options(),
                    [this](Replica& replica) { return service.create_partition(replica); }) {
