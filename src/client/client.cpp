@@ -52,6 +52,7 @@ Task<Result<void>> Client::connect(Deadline deadline) {
 Task<Result<WriteResult>> Client::write_file(FileHandle handle, uint64_t offset, Buffer data,
                                              WriteOptions options) {
   Components& client = *components_;
+  QFS_CO_RETURN_IF_ERROR(check_own_version(client.rpc_client, client.cluster_view));
   const TimePoint start_time = client.runtime.get_time();
   const size_t byte_count = data.size();
   Result<WriteResult> result =

@@ -22,6 +22,11 @@ Task<void> discard_result(Task<bool> task) { co_await task; }
 
 }  // namespace
 
+Result<void> check_own_version(const RpcClient& rpc_client, const ClusterView& view) {
+  return check_program_version("this program", rpc_client.get_program_version(),
+                               view.get_cluster_version());
+}
+
 MapSubscriber::MapSubscriber(RpcClient& rpc_client, ClusterView& view,
                              std::vector<std::string> seed_addresses, MapSource source)
     : runtime_(rpc_client.get_runtime()),
@@ -38,8 +43,7 @@ MapSubscriber::MapSubscriber(RpcClient& rpc_client, ClusterView& view,
 Task<Result<void>> MapSubscriber::wait_for_map(Deadline deadline) {
   if (co_await view_.get_change_queue().wait_until(
           [this] { return view_.get_map()->version() != 0; }, deadline)) {
-    co_return check_program_version("this program", rpc_client_.get_program_version(),
-                                    view_.get_cluster_version());
+    co_return check_own_version(rpc_client_, view_);
   }
   co_return make_error(ErrorCode::kUnavailable, "none of the {} seeds returned a cluster map ({})",
                        seed_addresses_.size(), latest_failure_);

@@ -12,6 +12,9 @@
 
 namespace quorumfs {
 
+// Errors: kUnsupportedVersion if the program of `rpc_client` cannot run in the cluster of `view`.
+Result<void> check_own_version(const RpcClient& rpc_client, const ClusterView& view);
+
 // Nodes poll the controller's replicas and clients poll any node, so a change travels two hops.
 enum class MapSource { kAnyNode, kControllerReplica };
 
@@ -29,7 +32,7 @@ class MapSubscriber {
 
   // Succeeds once the view has a map.
   // Errors: kUnavailable at `deadline`, with the cause of the latest failed request;
-  // kUnsupportedVersion if the RpcClient does not support the cluster version.
+  // that of check_own_version().
   Task<Result<void>> wait_for_map(Deadline deadline);
   // Takes the first map from the cluster with the most seeds that have answered, or else from the
   // next one to answer. For commands that diagnose or repair a cluster without a controller.

@@ -125,8 +125,9 @@ def test_finalization_refuses_older_programs_and_outlasts_a_restore(cluster):
     assert re.search(rf"clients +\S+/1-1 +1 +\S+:{os.getpid()}",
                      cluster.run_command("admin", "upgrade", "status").stdout)
 
-    # Node 0 misses the finalization, so only other nodes can tell it.
-    cluster.kill_nodes([0])
+    # This node misses the finalization, and the old client must search for its successor.
+    stale_index = cluster.get_leader_indexes()[0]
+    cluster.kill_nodes([stale_index])
     cluster.run_command(*FINALIZE, "--force")
     for operation in [lambda: log.write(b"after"), lambda: log.write(bytes(4 << 20)),
                       lambda: old_client.stat("/file"),
@@ -135,8 +136,9 @@ def test_finalization_refuses_older_programs_and_outlasts_a_restore(cluster):
             operation()
         assert refusal.value.errno == errno.EPROTO
     assert cluster.run_command("get", "/log", "-").stdout == "before"
-    cluster.kill_nodes([1])
-    for index in [0, 1]:
+    finalized_index = (stale_index + 1) % cluster.node_count
+    cluster.kill_nodes([finalized_index])
+    for index in [stale_index, finalized_index]:
         config_path = get_node_config(cluster, index)
         set_max_version(config_path, 1)
         assert "unsupported_version" in get_error(cluster, "node", "--config", config_path)

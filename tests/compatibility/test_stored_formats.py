@@ -56,6 +56,8 @@ def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster):
     assert describe_tree(cluster) == expected_entries
 
     cluster.start()
+    assert cluster.get_report("status")["cluster_version"] == 1
+    cluster.run_command("admin", "upgrade", "finalize", "--yes")
     write_files(mount / "new")
     cluster.run_command("gc", "run")
     cluster.run_command("fsck")

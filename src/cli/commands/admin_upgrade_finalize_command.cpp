@@ -1,5 +1,5 @@
+#include "admin/upgrade.h"
 #include "cli/cluster_command.h"
-#include "controller/upgrade.h"
 
 namespace quorumfs {
 namespace {
@@ -21,10 +21,9 @@ class AdminUpgradeFinalizeCommand final : public ClusterCommand {
                            "after the finalization, older nodes and clients are refused for good; "
                            "confirm with --yes");
     }
-    QFS_CO_ASSIGN_OR_RETURN(
-        const FeatureVersion version,
-        co_await finalize_upgrade(cluster.rpc_client, cluster.group_client, cluster.view,
-                                  ignores_clients_, cluster.get_deadline(kFinalizationTimeout)));
+    QFS_CO_ASSIGN_OR_RETURN(const FeatureVersion version,
+                            co_await finalize_upgrade(cluster, ignores_clients_,
+                                                      cluster.get_deadline(kFinalizationTimeout)));
     fmt::print("The cluster has feature version {}.\n", version);
     co_return {};
   }

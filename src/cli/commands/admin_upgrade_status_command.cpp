@@ -2,10 +2,10 @@
 
 #include <map>
 
+#include "admin/upgrade.h"
 #include "cli/cluster_command.h"
 #include "cli/version_report.h"
 #include "cluster/map_records.h"
-#include "controller/upgrade.h"
 #include "controller/upgrade_planning.h"
 
 namespace quorumfs {
@@ -50,8 +50,8 @@ void print_report(const Json& report, bool shows_all) {
 }
 
 Task<Json> collect_report(ClusterConnection& cluster) {
-  const ClientSurvey survey = co_await survey_clients(cluster.rpc_client, cluster.view);
-  const auto format_versions = co_await survey_format_versions(cluster.group_client, cluster.view);
+  const ClientSurvey survey = co_await survey_clients(cluster);
+  const auto format_versions = co_await survey_format_versions(cluster);
   const proto::ClusterMap& map = *cluster.view.get_map();
   const FeatureVersion target_version =
       get_target_version(map, cluster.rpc_client.get_program_version());

@@ -2,9 +2,21 @@
 
 #include <map>
 
+#include "cluster/map_subscriber.h"
 #include "protocol/routing/group_call.h"
 
 namespace quorumfs {
+namespace {
+
+// Limits the rate of background loops that repeat a failed call at once.
+constexpr Duration kVersionRefusalDelay = 50ms;
+
+Task<Result<void>> return_delayed_refusal(Runtime& runtime, Error error, Deadline deadline) {
+  co_await runtime.sleep_until(std::min(deadline, runtime.get_time() + kVersionRefusalDelay));
+  co_return Failure(std::move(error));
+}
+
+}  // namespace
 
 AttemptOutcome classify_attempt_error(ErrorCode code) {
   switch (code) {
@@ -61,6 +73,11 @@ void GroupClient::monitor_leader(GroupId group_id) {
 Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& attempt,
                                              Deadline deadline, GroupCallOptions options,
                                              Routing routing) {
+  // The search for a leader would take the nodes' refusals for an outage.
+  if (const Result<void> supported = check_own_version(rpc_client_, state_->context.cluster_view);
+      !supported) {
+    return return_delayed_refusal(state_->context.runtime, supported.error(), deadline);
+  }
   LeaderLocator& locator =
       state_->locators.try_emplace(group_id, rpc_client_, state_->context.selector, group_id)
           .first->second;

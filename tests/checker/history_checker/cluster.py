@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -35,6 +36,7 @@ _SETTINGS = {
     "maintenance.compaction_delay_ms": 1000,
     "maintenance.relocation_delay_ms": 8000,
 }
+OLD_VERSION_SETTINGS = ["max_feature_version=1", "client.max_feature_version=1"]
 _CRASH_MARKERS = ("invariant violated", "terminate called", "Sanitizer", "Traceback")
 
 
@@ -52,6 +54,12 @@ def wait_until(predicate: Callable[[], object], description: str, timeout: float
         if time.monotonic() > deadline:
             raise ClusterError(f"timed out after {timeout} s waiting for {description}")
         time.sleep(0.2)
+
+
+def _set_max_feature_version(config_path: Path, version: int) -> None:
+    config_path.write_text(re.sub(
+        r"max_feature_version = \d+", f"max_feature_version = {version}", config_path.read_text()
+    ))
 
 
 class Cluster:
@@ -158,9 +166,16 @@ class Cluster:
             if not self.get_node_directory(node).exists():
                 for directory in self.get_disk_directories(node):
                     directory.mkdir()
-            config_path = self.directory / f"site/nodes/node.{node}/node.toml"
-            command = [self._binary, "node", "--config", config_path]
+            command = [self._binary, "node", "--config", self._get_config_path(node)]
             self._start_process(f"node.{node}", command, get_node_group(node))
+
+    def set_node_version(self, node: int, version: int) -> None:
+        """Applies at the node's next start. Requires OLD_VERSION_SETTINGS."""
+        _set_max_feature_version(self._get_config_path(node), version)
+
+    def set_client_version(self, version: int) -> None:
+        """Applies to the clients and commands that start later. Requires OLD_VERSION_SETTINGS."""
+        _set_max_feature_version(Path(self._environment["QUORUMFS_CONFIG"]), version)
 
     def kill_nodes(self, nodes: Iterable[int]) -> None:
         self._kill_processes([f"node.{node}" for node in nodes])
@@ -242,6 +257,9 @@ class Cluster:
     def get_clock_path(self, process_name: str) -> Path:
         """The file holds the offset of the process's wall clock, in libfaketime's format."""
         return self.directory / "clock" / process_name
+
+    def _get_config_path(self, node: int) -> Path:
+        return self.directory / f"site/nodes/node.{node}/node.toml"
 
     def _start_recorder(
         self, name: str, subcommand: str, arguments: list[Any], group: int | None

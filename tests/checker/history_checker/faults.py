@@ -58,6 +58,7 @@ class FaultInjector:
             "pause_half": lambda: self._pause_nodes(len(self._nodes) // 2),
             "pause_leaders": lambda: self._depose_leaders("pause", self._suspend_nodes),
             "rolling_restart": self._restart_leaders_in_turn,
+            "rolling_upgrade": self._upgrade_cluster,
             "slow_disk": lambda: self._slow_nodes("--disk-delay-ms"),
             "slow_network": lambda: self._slow_nodes("--network-delay-ms"),
             "wipe_2": self._wipe_nodes_at_minimum_quorum,
@@ -122,6 +123,33 @@ class FaultInjector:
             with self._record_fault("kill", [node]):
                 self._cluster.stop_node(node)
                 self._cluster.start_nodes([node])
+
+    def _upgrade_cluster(self) -> None:
+        """A repetition skips the downgrade, which the finalization has made impossible."""
+        nodes = self._random.sample(self._nodes, len(self._nodes))
+        for index in range(0, len(nodes), MAX_MASKED_NODE_COUNT):
+            self._restart_with_version(nodes[index:index + MAX_MASKED_NODE_COUNT], 2)
+        self._cluster.stop_load()
+        self._cluster.set_client_version(2)
+        self._restart_clients(self._clients[::2])
+        if self._cluster.get_status()["cluster_version"] == 1:
+            nodes = self._choose_nodes(MAX_MASKED_NODE_COUNT)
+            for version in (1, 2):
+                self._restart_with_version(nodes, version)
+        self._restart_clients(self._clients[1::2])
+        nodes = self._choose_nodes(MAX_MASKED_NODE_COUNT)
+        with self._record_fault("kill", nodes), self._stop_nodes(nodes):
+            # The stopped nodes cannot list their clients.
+            self._cluster.run_command("admin", "upgrade", "finalize", "--yes", "--force")
+
+    def _restart_with_version(self, nodes: list[int], version: int) -> None:
+        with self._record_fault("kill", nodes), self._stop_nodes(nodes):
+            for node in nodes:
+                self._cluster.set_node_version(node, version)
+
+    def _restart_clients(self, clients: list[int]) -> None:
+        with self._stop_clients(clients):
+            pass
 
     def _slow_nodes(self, option: str) -> None:
         nodes = self._choose_nodes(self._random.choice([1, 2, 2, 4]))

@@ -1,6 +1,6 @@
 // Upgrades from feature version 1 under the checked workload. A node that is limited to version 1
 // ends the test's process if it meets a map, command or store of version 2.
-#include "controller/upgrade.h"
+#include "admin/upgrade.h"
 
 #include <gmock/gmock.h>
 
@@ -56,14 +56,13 @@ class UpgradeTest : public testing::TestWithParam<uint64_t> {
   }
 
   Task<Result<FeatureVersion>> start_finalization(bool ignores_clients) {
-    return finalize_upgrade(administrator->get_rpc_client(), group_client, view, ignores_clients,
-                            simulator.get_time() + 10s);
+    return finalize_upgrade(context, ignores_clients, simulator.get_time() + 10s);
   }
   Result<FeatureVersion> run_finalization(bool ignores_clients = false) {
     return simulator.run_task(host, start_finalization(ignores_clients));
   }
   std::vector<std::optional<FeatureVersion>> get_format_versions() {
-    return simulator.run_task(host, survey_format_versions(group_client, view));
+    return simulator.run_task(host, survey_format_versions(context));
   }
 
   Scenario scenario{GetParam(), make_old_cluster_options(GetParam())};
@@ -75,6 +74,7 @@ class UpgradeTest : public testing::TestWithParam<uint64_t> {
   const std::unique_ptr<Client> administrator = cluster.connect_client("operator");
   ClusterView& view = administrator->get_cluster_view();
   GroupClient group_client{administrator->get_rpc_client(), view};
+  AdminContext context{host, administrator->get_rpc_client(), view, group_client};
 };
 
 INSTANTIATE_TEST_SUITE_P(Seed, UpgradeTest, testing::ValuesIn(get_test_seeds(2)),
@@ -147,6 +147,10 @@ TEST_P(UpgradeTest, DeadOldNodePreventsTheFinalizationAndForceRefusesOldClients)
               testing::Contains(testing::Key("unsupported_version")));
   const auto old_client = cluster.create_client("operator", {.max_feature_version = 1});
   EXPECT_TRUE(is_error(simulator.run_task(host, old_client->connect(simulator.get_time() + 5s)),
+                       ErrorCode::kUnsupportedVersion));
+  const Peer node = *view.find_peer(cluster.find_node(0)->get_node_id());
+  EXPECT_TRUE(is_error(simulator.run_task(host, old_client->get_rpc_client().call(
+                                                    node, kGetNodeStatus, {}, kNoDeadline)),
                        ErrorCode::kUnsupportedVersion));
   restart_clients(2, Workload::kClientCount);
   simulator.run_for(2s);

@@ -48,6 +48,21 @@ class ReleasedLogGenerator {
     }
   }
 
+  // A recovery leaves orphaned branches, and entries without an inode.
+  void apply_commands_and_recover_partition(int count) {
+    const PartitionId partition_id = draw_below(kPartitionCount);
+    const MemoryGroupStore old_store = stores_[partition_id];
+    apply_random_commands(count);
+    stores_[partition_id] = old_store;
+    partitions_[partition_id].handle_snapshot_installed();
+    Command command;
+    command.set_fence_epoch(++epoch_);
+    // The boolean field 30.
+    if (minor_version_ >= 4) command.MergeFromString("\xf0\x01\x01");
+    if (minor_version_ >= 5) command.mutable_namespace_repair();
+    apply_command(partition_id, command);
+  }
+
  private:
   uint64_t draw_below(uint64_t limit) { return random_engine_() % limit; }
   std::string draw_name() { return std::to_string(draw_below(4)); }
@@ -131,7 +146,7 @@ class ReleasedLogGenerator {
 
   void apply_mutation(proto::MutationRequest request) {
     const PartitionId partition_id = get_mutation_partition(request);
-    request = add_session(std::move(request), 1 + draw_below(2), ++sequence_, 1);
+    request = add_session(std::move(request), 1 + draw_below(2), ++sequence_, 1, epoch_);
     // The boolean fields 16, 50 and 51.
     const bool changes_entries = !find_mutated_handle(request);
     if (minor_version_ >= 4 && changes_entries) request.MergeFromString("\x80\x01\x01");
@@ -212,7 +227,9 @@ class ReleasedLogGenerator {
         command.mutable_delete_unclaimed_files()->add_inode_ids(inode_id);
         break;
       case 2:
-        command.set_delete_retained_before_ns(log_index_);
+        // Only 0.3.0 wrote this command, so it never met a file that a later recovery retained
+        // twice.
+        command.set_delete_retained_before_ns(minor_version_ == 3 || epoch_ == 1 ? log_index_ : 0);
         break;
       case 3:
         command.set_release_locks_client_id(1);
@@ -271,6 +288,7 @@ class ReleasedLogGenerator {
   std::vector<InodeId> directory_ids_;
   int64_t log_index_ = 0;
   uint64_t sequence_ = 0;
+  Epoch epoch_ = 1;
   uint32_t fragment_offset_ = 0;
 };
 
@@ -279,6 +297,18 @@ uint32_t compute_replay_checksum(int minor_version) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     ReleasedLogGenerator generator(minor_version, seed, checksum);
     for (int round = 0; round < 10; ++round) generator.apply_random_commands(1000);
+  }
+  return checksum.checksum();
+}
+
+uint32_t compute_checksum_with_recoveries(int minor_version) {
+  boost::crc_32_type checksum;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    ReleasedLogGenerator generator(minor_version, seed, checksum);
+    for (int round = 0; round < 10; ++round) {
+      generator.apply_random_commands(200);
+      generator.apply_commands_and_recover_partition(100);
+    }
   }
   return checksum.checksum();
 }
@@ -293,6 +323,12 @@ TEST(ReleasedLogTest, LogOfVersion04GivesTheReleasedState) {
 
 TEST(ReleasedLogTest, LogOfVersion05GivesTheReleasedState) {
   EXPECT_EQ(compute_replay_checksum(5), 3933084019U);
+}
+
+TEST(ReleasedLogTest, LogsWithRecoveriesGiveTheReleasedState) {
+  EXPECT_EQ(compute_checksum_with_recoveries(3), 636517387U);
+  EXPECT_EQ(compute_checksum_with_recoveries(4), 198794904U);
+  EXPECT_EQ(compute_checksum_with_recoveries(5), 4151210317U);
 }
 
 }  // namespace

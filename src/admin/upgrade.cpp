@@ -1,4 +1,4 @@
-#include "controller/upgrade.h"
+#include "admin/upgrade.h"
 
 #include <fmt/format.h>
 
@@ -20,8 +20,6 @@ constexpr Duration kPollInterval = 100ms;
 constexpr size_t kRequestConcurrency = 256;
 constexpr size_t kMaxNamedClientCount = 20;
 
-Deadline get_request_deadline() { return Runtime::get_current().get_time() + kRequestTimeout; }
-
 // Runs the Task<void> `body(node)` for each node that is up.
 template <typename Body>
 Task<void> visit_up_nodes(std::shared_ptr<const proto::ClusterMap> map, Body body) {
@@ -33,36 +31,35 @@ Task<void> visit_up_nodes(std::shared_ptr<const proto::ClusterMap> map, Body bod
 }
 
 // A node that does not get `map_version` in time gets it with its next heartbeat.
-Task<void> wait_for_map_distribution(RpcClient& rpc_client, const ClusterView& view,
-                                     uint64_t map_version) {
+Task<void> wait_for_map_distribution(AdminContext& cluster, uint64_t map_version) {
   proto::GetClusterMapRequest request;
   request.set_known_version(map_version - 1);
   request.set_wait_ms(kRequestTimeout / 1ms);
   const auto wait_for_node = [&](const proto::NodeRecord& node) -> Task<void> {
     const Peer peer{node.address(), node.node_id()};
-    std::ignore = co_await rpc_client.call(peer, kGetClusterMap, request, get_request_deadline());
+    std::ignore = co_await cluster.rpc_client.call(peer, kGetClusterMap, request,
+                                                   cluster.get_deadline(kRequestTimeout));
   };
-  co_await visit_up_nodes(view.get_map(), wait_for_node);
+  co_await visit_up_nodes(cluster.view.get_map(), wait_for_node);
 }
 
 // Errors: kUnavailable.
-Task<Result<void>> wait_for_format_versions(GroupClient& group_client, const ClusterView& view,
-                                            FeatureVersion version, Deadline deadline) {
-  Runtime& runtime = Runtime::get_current();
+Task<Result<void>> wait_for_format_versions(AdminContext& cluster, FeatureVersion version,
+                                            Deadline deadline) {
   while (true) {
-    const auto versions = co_await survey_format_versions(group_client, view);
+    const auto versions = co_await survey_format_versions(cluster);
     std::vector<PartitionId> pending_ids;
     for (PartitionId id = 0; id < versions.size(); ++id) {
       if (versions[id] < version) pending_ids.push_back(id);
     }
     if (pending_ids.empty()) co_return {};
-    if (runtime.get_time() >= deadline) {
+    if (cluster.runtime.get_time() >= deadline) {
       co_return make_error(ErrorCode::kUnavailable,
                            "the cluster has feature version {}, but these partitions adopt it only "
                            "once they are available: {}",
                            version, fmt::join(pending_ids, ", "));
     }
-    co_await runtime.sleep_for(kPollInterval);
+    co_await cluster.runtime.sleep_for(kPollInterval);
   }
 }
 
@@ -77,13 +74,13 @@ FeatureVersion get_target_version(const proto::ClusterMap& map,
   return version;
 }
 
-Task<ClientSurvey> survey_clients(RpcClient& rpc_client, const ClusterView& view) {
+Task<ClientSurvey> survey_clients(AdminContext& cluster) {
   ClientSurvey survey;
   std::map<std::tuple<std::string, std::string, std::string>, proto::ConnectedClient> clients;
   const auto query_node = [&](const proto::NodeRecord& node) -> Task<void> {
     const Peer peer{node.address(), node.node_id()};
-    const Result<proto::ConnectedClientList> list =
-        co_await rpc_client.call(peer, kListConnectedClients, {}, get_request_deadline());
+    const Result<proto::ConnectedClientList> list = co_await cluster.rpc_client.call(
+        peer, kListConnectedClients, {}, cluster.get_deadline(kRequestTimeout));
     if (!list) co_return survey.unresponsive_node_names.push_back(node.name());
     for (const proto::ConnectedClient& client : list->clients()) {
       const proto::ConnectionHello& hello = client.hello();
@@ -91,18 +88,18 @@ Task<ClientSurvey> survey_clients(RpcClient& rpc_client, const ClusterView& view
                           client);
     }
   };
-  co_await visit_up_nodes(view.get_map(), query_node);
+  co_await visit_up_nodes(cluster.view.get_map(), query_node);
   for (auto& [key, client] : clients) survey.clients.push_back(std::move(client));
   std::ranges::sort(survey.unresponsive_node_names);
   co_return survey;
 }
 
-Task<std::vector<std::optional<FeatureVersion>>> survey_format_versions(GroupClient& group_client,
-                                                                        const ClusterView& view) {
-  std::vector<std::optional<FeatureVersion>> versions(view.get_map()->partition_count());
+Task<std::vector<std::optional<FeatureVersion>>> survey_format_versions(AdminContext& cluster) {
+  std::vector<std::optional<FeatureVersion>> versions(cluster.view.get_map()->partition_count());
   co_await run_with_concurrency(versions.size(), kRequestConcurrency, [&](size_t id) -> Task<void> {
-    const Result<proto::PartitionStatistics> statistics = co_await group_client.call(
-        id, kGetPartitionStatistics, {}, get_request_deadline(), {.is_read_only = true});
+    const Result<proto::PartitionStatistics> statistics = co_await cluster.group_client.call(
+        id, kGetPartitionStatistics, {}, cluster.get_deadline(kRequestTimeout),
+        {.is_read_only = true});
     if (statistics) versions[id] = statistics->format_version();
   });
   co_return versions;
@@ -131,32 +128,32 @@ Result<void> check_clients_support_version(const ClientSurvey& survey, FeatureVe
       fmt::join(survey.unresponsive_node_names, ", "));
 }
 
-Task<Result<FeatureVersion>> finalize_upgrade(RpcClient& rpc_client, GroupClient& group_client,
-                                              const ClusterView& view, bool ignores_clients,
+Task<Result<FeatureVersion>> finalize_upgrade(AdminContext& cluster, bool ignores_clients,
                                               Deadline deadline) {
-  const proto::ProgramVersion& program = rpc_client.get_program_version();
-  const FeatureVersion version = get_target_version(*view.get_map(), program);
+  const proto::ProgramVersion& program = cluster.rpc_client.get_program_version();
+  const FeatureVersion version = get_target_version(*cluster.view.get_map(), program);
   if (!supports_version(program, version)) {
     co_return make_error(ErrorCode::kUnsupportedVersion,
                          "nodes support feature version {}, but this program only up to {}; run "
                          "the command with their release",
                          version, program.max_feature_version());
   }
-  if (!ignores_clients && view.get_cluster_version() < version) {
-    const ClientSurvey survey = co_await survey_clients(rpc_client, view);
+  if (!ignores_clients && cluster.view.get_cluster_version() < version) {
+    const ClientSurvey survey = co_await survey_clients(cluster);
     if (const Result<void> supported = check_clients_support_version(survey, version); !supported) {
       // The controller checks the nodes too. Their error comes first, because --force cannot help.
-      QFS_CO_RETURN_IF_ERROR(check_nodes_support_version(*view.get_map(), version));
+      QFS_CO_RETURN_IF_ERROR(check_nodes_support_version(*cluster.view.get_map(), version));
       co_return Failure(supported.error());
     }
   }
   proto::FinalizeUpgradeRequest request;
   request.set_cluster_version(version);
-  QFS_CO_ASSIGN_OR_RETURN(const proto::MapVersionResponse response,
-                          co_await group_client.call(kControllerGroupId, kFinalizeUpgrade, request,
-                                                     deadline, {.is_long_running = true}));
-  co_await wait_for_map_distribution(rpc_client, view, response.map_version());
-  QFS_CO_RETURN_IF_ERROR(co_await wait_for_format_versions(group_client, view, version, deadline));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const proto::MapVersionResponse response,
+      co_await cluster.group_client.call(kControllerGroupId, kFinalizeUpgrade, request, deadline,
+                                         {.is_long_running = true}));
+  co_await wait_for_map_distribution(cluster, response.map_version());
+  QFS_CO_RETURN_IF_ERROR(co_await wait_for_format_versions(cluster, version, deadline));
   co_return version;
 }
 

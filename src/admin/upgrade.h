@@ -5,8 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/cluster_view.h"
-#include "protocol/routing/group_client.h"
+#include "admin/admin_context.h"
 
 namespace quorumfs {
 
@@ -21,10 +20,9 @@ struct ClientSurvey {
 FeatureVersion get_target_version(const proto::ClusterMap& map,
                                   const proto::ProgramVersion& program);
 
-Task<ClientSurvey> survey_clients(RpcClient& rpc_client, const ClusterView& view);
+Task<ClientSurvey> survey_clients(AdminContext& cluster);
 // Returns each partition's format version by its id, or nullopt if it does not answer.
-Task<std::vector<std::optional<FeatureVersion>>> survey_format_versions(GroupClient& group_client,
-                                                                        const ClusterView& view);
+Task<std::vector<std::optional<FeatureVersion>>> survey_format_versions(AdminContext& cluster);
 // Errors: kBusy, with the clients that do not support `version`; kUnavailable, with the
 // unresponsive nodes.
 Result<void> check_clients_support_version(const ClientSurvey& survey, FeatureVersion version);
@@ -33,8 +31,7 @@ Result<void> check_clients_support_version(const ClientSurvey& survey, FeatureVe
 // Idempotent. `ignores_clients` skips check_clients_support_version().
 // Errors: those of that check; kUnsupportedVersion (a node or this program is older);
 // kUnavailable; kOutcomeUnknown.
-Task<Result<FeatureVersion>> finalize_upgrade(RpcClient& rpc_client, GroupClient& group_client,
-                                              const ClusterView& view, bool ignores_clients,
+Task<Result<FeatureVersion>> finalize_upgrade(AdminContext& cluster, bool ignores_clients,
                                               Deadline deadline);
 
 }  // namespace quorumfs
