@@ -1,6 +1,7 @@
 """A mount that its path no longer leads to, while processes still use it."""
 
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
