@@ -128,7 +128,8 @@ Task<Result<Buffer>> FileReader::read_one_version(FileHandle handle, Range range
     std::ranges::transform(mapped.extents, extents->begin(), FileExtent::from_proto);
   }
   if (mapped.range.get_length() == 0) co_return Buffer();
-  start_read_ahead(handle, mapped);
+  // The reader of the extents is about to replace them.
+  if (extents == nullptr) start_read_ahead(handle, mapped);
   co_return co_await data_path_.read_data(std::move(mapped.extents), mapped.range.begin,
                                           mapped.range.get_length(), deadline);
 }

@@ -106,7 +106,7 @@ Task<void> AttributeRefresher::run_discard(std::shared_ptr<MountNode> node,
   if (discard->may_open_file) co_await run_file_call(node, write_dirty_pages);
   const RangeSet all_pages({0, UINT64_MAX});
   discard->result = co_await context_.page_invalidator.invalidate_ranges(
-      node->node_id, node->page_accesses, all_pages);
+      node->node_id, node->mapping.accesses, all_pages);
   if (discard->result) discard->result = co_await refresh_attributes(node);
   discard->finished.set();
 }
@@ -124,7 +124,7 @@ Task<void> AttributeRefresher::raise_size(MountNode& node) {
   TaskScope notification(loop_);
   notification.spawn(context_.page_invalidator.raise_size(node.node_id, size));
   while (!co_await notification.join(loop_.get_time() + kPageLockTimeout)) {
-    if (node.page_accesses.may_have_pages({size - 1, size})) break;
+    if (node.mapping.accesses.may_have_pages({size - 1, size})) break;
   }
 }
 
@@ -266,9 +266,9 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
   co_await wait_for_size_raises(node);
   // A larger size must not expose the zeros after the old end of the file.
   const RangeSet zeroed_ranges =
-      node.page_accesses.find_zeroed_ranges(node.kernel_attributes.get_expected_size());
+      node.mapping.accesses.find_zeroed_ranges(node.kernel_attributes.get_expected_size());
   std::ignore = co_await context_.page_invalidator.invalidate_ranges(
-      node.node_id, node.page_accesses, zeroed_ranges);
+      node.node_id, node.mapping.accesses, zeroed_ranges);
   const PossibleSizes& sizes = node.kernel_attributes.get_possible_sizes();
   // An asynchronous write whose submission overlaps a change of the size may have to be refused.
   if (node.has_asynchronous_writes && node.writer_count > 0 && sizes.has_several_sizes()) {

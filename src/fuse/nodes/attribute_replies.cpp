@@ -68,7 +68,7 @@ fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Sele
   const double cache_seconds = selection.is_cacheable && latest.ctime_ns == attributes.ctime_ns
                                    ? get_cache_seconds(context, latest, request_time)
                                    : 0;
-  node.may_have_cached_entry |= cache_seconds > 0;
+  node.dentry.may_have_cached_entry |= cache_seconds > 0;
   return {.ino = selection.node_id,
           .attr = to_stat(latest),
           .attr_timeout = cache_seconds,
@@ -108,10 +108,10 @@ Result<void> reply_with_attributes(KernelRequest& request, const FileAttributes&
 Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
                               const FileAttributes& attributes, TimePoint request_time) {
   // This reply has no entry.
-  const bool may_have_cached_entry = node.may_have_cached_entry;
+  const bool may_have_cached_entry = node.dentry.may_have_cached_entry;
   const fuse_entry_param parameters =
       make_entry_parameters(request.get_context(), {node.node_id}, attributes, request_time);
-  node.may_have_cached_entry = may_have_cached_entry;
+  node.dentry.may_have_cached_entry = may_have_cached_entry;
   prepare_unconditional_reply(request, node);
   fuse_reply_attr(request.get_raw_request(), &parameters.attr, parameters.attr_timeout);
   return {};
@@ -135,13 +135,14 @@ void remember_lookup(const KernelRequest& request, MountNode& node) {
   const pid_t thread_id = request.get_caller().pid;
   // With a timeout, no getattr follows.
   if (S_ISDIR(node.mode) || context.options.attribute_timeout > 0s) return;
-  node.recent_lookup = {thread_id, context.get_time()};
+  node.dentry.recent_lookup = {thread_id, context.get_time()};
 }
 
 bool take_recent_lookup(const KernelRequest& request, MountNode& node) {
-  if (!node.recent_lookup || node.recent_lookup->thread_id != request.get_caller().pid)
+  if (!node.dentry.recent_lookup ||
+      node.dentry.recent_lookup->thread_id != request.get_caller().pid)
     return false;
-  const TimePoint lookup_time = std::exchange(node.recent_lookup, std::nullopt)->time;
+  const TimePoint lookup_time = std::exchange(node.dentry.recent_lookup, std::nullopt)->time;
   return request.get_context().get_time() - lookup_time <= kRecentLookupLifetime;
 }
 

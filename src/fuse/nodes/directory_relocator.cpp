@@ -69,7 +69,8 @@ DirectoryRelocator::DirectoryRelocator(EventLoop& loop, MountContext& context)
 Task<bool> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> directory,
                                              InodeId parent_id, pid_t caller_thread_id,
                                              bool follows_lookup) {
-  if (directory->has_parent(parent_id) || directory->unreachable_parent_id == parent_id ||
+  if (directory->dentry.has_parent(parent_id) ||
+      directory->dentry.unreachable_parent_id == parent_id ||
       accessor_.find_access(caller_thread_id)) {
     co_return true;
   }
@@ -79,7 +80,7 @@ Task<bool> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> director
     co_return true;
   }
   // A relocation in progress may be for an earlier move.
-  for (int attempt = 0; attempt < 2 && !directory->has_parent(parent_id); ++attempt) {
+  for (int attempt = 0; attempt < 2 && !directory->dentry.has_parent(parent_id); ++attempt) {
     const auto [position, is_new] = relocations_.try_emplace(directory->node_id);
     if (is_new) {
       position->second = std::make_shared<Relocation>(directory, parent_id, loop_.get_time());
@@ -87,7 +88,7 @@ Task<bool> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> director
     }
     const std::shared_ptr<Relocation> relocation = position->second;
     co_await relocation->finished.wait(relocation->start_time + kMaxCallerDelay);
-    if (relocation->is_unreachable) co_return directory->has_parent(parent_id);
+    if (relocation->is_unreachable) co_return directory->dentry.has_parent(parent_id);
     if (is_new) break;
   }
   co_return true;
@@ -110,7 +111,7 @@ Task<void> DirectoryRelocator::run_relocation(std::shared_ptr<Relocation> reloca
   }
   if (!result) failure_log_.record_failure({.inode_id = directory.handle.inode_id}, result.error());
   relocation->is_unreachable = has_error(result, ErrorCode::kNotSupported);
-  directory.unreachable_parent_id =
+  directory.dentry.unreachable_parent_id =
       is_permanent_failure(result) && !relocation->is_unreachable ? relocation->parent_id : 0;
   relocations_.erase(directory.node_id);
   relocation->finished.set();
@@ -119,14 +120,14 @@ Task<void> DirectoryRelocator::run_relocation(std::shared_ptr<Relocation> reloca
 Task<Result<void>> DirectoryRelocator::look_up_new_path(const MountNode& directory) {
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
                           co_await context_.client.get_attributes(directory.handle));
-  if (directory.lookup_count == 0 || directory.has_parent(attributes.parent_id)) {
+  if (directory.lookup_count == 0 || directory.dentry.has_parent(attributes.parent_id)) {
     co_return Result<void>{};
   }
   QFS_CO_ASSIGN_OR_RETURN(const std::string path, co_await find_path(context_.client, attributes));
   QFS_CO_RETURN_IF_ERROR(co_await accessor_.run_call(
       directory.node_id,
       [path](const Descriptor& root, size_t) { return look_up_path(root, path); }));
-  if (directory.has_parent(attributes.parent_id)) co_return Result<void>{};
+  if (directory.dentry.has_parent(attributes.parent_id)) co_return Result<void>{};
   co_return make_error(ErrorCode::kConflict, "the kernel has cached another node at the new path");
 }
 

@@ -14,8 +14,8 @@ KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, st
       context.node_selector.find_last_node(thread_id, {parent, name});
   const uint32_t link_count =
       node && !S_ISDIR(node->mode) ? node->kernel_attributes.get_latest().link_count : 0;
-  const auto removal = std::make_shared<MountNode::LinkRemoval>(thread_id, link_count);
-  if (link_count > 1) node->link_removal = removal;
+  const auto removal = std::make_shared<DentryState::LinkRemoval>(thread_id, link_count);
+  if (link_count > 1) node->dentry.link_removal = removal;
   const absl::Cleanup finish_removal = [&] {
     removal->reply_time = context.get_time();
     removal->answered.set();
@@ -27,11 +27,12 @@ KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, st
 
 Task<void> wait_for_link_removal(MountContext& context, MountNode& node,
                                  const FileAttributes& attributes) {
-  while (node.link_removal && attributes.link_count < node.link_removal->old_link_count) {
-    const std::shared_ptr<MountNode::LinkRemoval> removal = node.link_removal;
+  while (node.dentry.link_removal &&
+         attributes.link_count < node.dentry.link_removal->old_link_count) {
+    const std::shared_ptr<DentryState::LinkRemoval> removal = node.dentry.link_removal;
     co_await removal->answered.wait();
     co_await wait_until_reply_applied(context, node, removal->thread_id, removal->reply_time);
-    if (node.link_removal == removal) node.link_removal.reset();
+    if (node.dentry.link_removal == removal) node.dentry.link_removal.reset();
   }
 }
 

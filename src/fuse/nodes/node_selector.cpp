@@ -17,11 +17,11 @@ bool NodeSelector::may_have_other_name(const Lookup& lookup) const {
   const std::shared_ptr<MountNode> node = nodes_.find_node(attributes.handle, lookup.entry);
   if (!node) return false;
   if (attributes.is_directory()) {
-    if (!node->is_at_entry(lookup.entry)) return true;
+    if (!node->dentry.is_at_entry(lookup.entry)) return true;
   } else if (attributes.link_count == 1 && caches_files_) {
     // The parent can have several nodes.
-    if (node->entry.name_hash != lookup.entry.name_hash ||
-        !node->has_parent(nodes_.get_inode_id(lookup.entry.parent_id))) {
+    if (node->dentry.key.name_hash != lookup.entry.name_hash ||
+        !node->dentry.has_parent(nodes_.get_inode_id(lookup.entry.parent_id))) {
       return true;
     }
   }
@@ -39,7 +39,7 @@ bool NodeSelector::has_found_other_name(const Lookup& lookup, const MountNode& n
   return thread != threads_.end() &&
          std::ranges::any_of(thread->second.lookups, [&](const LookupRecord& earlier) {
            return earlier.node_id == node.node_id && earlier.entry != lookup.entry &&
-                  earlier.time > node.rename_time;
+                  earlier.time > node.dentry.rename_time;
          });
 }
 
@@ -48,7 +48,7 @@ NodeSelector::Selection NodeSelector::select_node(const Lookup& lookup) {
   if (!node) {
     node = nodes_.add_node(lookup.attributes);
   } else if (lookup.attributes.is_directory() &&
-             (node->offered_entry || node->entry.parent_id != lookup.entry.parent_id)) {
+             (node->dentry.offered_entry || node->dentry.key.parent_id != lookup.entry.parent_id)) {
     // The kernel gives ELOOP instead of moving a dentry below itself.
     const bool may_offer =
         !may_be_retrying(lookup) && !nodes_.is_within(lookup.entry.parent_id, *node);
@@ -72,7 +72,7 @@ NodeSelector::Selection NodeSelector::select_new_node(const Lookup& lookup) {
 
 NodeSelector::Selection NodeSelector::offer_move(const Lookup& lookup, MountNode& directory) {
   ++directory.lookup_count;
-  directory.offered_entry = lookup.entry;
+  directory.dentry.offered_entry = lookup.entry;
   threads_[lookup.thread_id].offered_move = {directory.node_id, lookup.entry, lookup.time};
   return record_selection(lookup, {.node_id = directory.node_id, .is_cacheable = false});
 }
@@ -88,8 +88,8 @@ bool NodeSelector::record_use(pid_t thread_id, fuse_ino_t node_id) {
   // After another lookup, the request can be through a descriptor although the move has failed.
   if (thread.offered_move && thread.offered_move->node_id == node_id &&
       thread.offered_move->time == thread.lookups[0].time) {
-    if (node.offered_entry == thread.offered_move->entry)
-      nodes_.set_entry(node, *node.offered_entry);
+    if (node.dentry.offered_entry == thread.offered_move->entry)
+      nodes_.set_entry(node, *node.dentry.offered_entry);
     thread.offered_move.reset();
   }
   bool follows_lookup = false;
@@ -121,7 +121,7 @@ EntryKey NodeSelector::get_last_entry(pid_t thread_id) const {
 void NodeSelector::record_rename(EntryKey source, EntryKey target, TimePoint now) {
   if (const std::shared_ptr<MountNode> node = nodes_.find_node_at_entry(source)) {
     nodes_.set_entry(*node, target);
-    node->rename_time = now;
+    node->dentry.rename_time = now;
   }
 }
 

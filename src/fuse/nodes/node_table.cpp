@@ -9,7 +9,7 @@ NodeTable::NodeTable(uint64_t random_value) : next_node_id_(FUSE_ROOT_ID + 1 + r
       std::make_shared<MountNode>(MountNode{.node_id = FUSE_ROOT_ID,
                                             .handle = {kRootInodeId, 0},
                                             .mode = S_IFDIR,
-                                            .parent_inode_id = kRootInodeId});
+                                            .dentry = {.parent_inode_id = kRootInodeId}});
 }
 
 std::shared_ptr<MountNode> NodeTable::add_reference(const FileAttributes& attributes) {
@@ -52,16 +52,16 @@ void NodeTable::remove_references(fuse_ino_t node_id, uint64_t count) {
 }
 
 void NodeTable::set_entry(MountNode& node, EntryKey entry) {
-  if (node.entry != entry) erase_entry(node);
-  node.entry = entry;
+  if (node.dentry.key != entry) erase_entry(node);
+  node.dentry.key = entry;
   const std::shared_ptr<MountNode> parent = find_node_by_id(entry.parent_id);
-  node.parent_inode_id = parent ? parent->handle.inode_id : 0;
-  node.offered_entry.reset();
+  node.dentry.parent_inode_id = parent ? parent->handle.inode_id : 0;
+  node.dentry.offered_entry.reset();
   node_ids_by_entry_[entry] = node.node_id;
 }
 
 void NodeTable::erase_entry(const MountNode& node) {
-  if (find_node_at_entry(node.entry).get() == &node) node_ids_by_entry_.erase(node.entry);
+  if (find_node_at_entry(node.dentry.key).get() == &node) node_ids_by_entry_.erase(node.dentry.key);
 }
 
 std::shared_ptr<MountNode> NodeTable::find_node(FileHandle handle) const {
@@ -94,7 +94,7 @@ bool NodeTable::is_within(fuse_ino_t node_id, const MountNode& directory) const 
   for (size_t depth = 0; depth < nodes_by_id_.size() && node_id != directory.node_id; ++depth) {
     const auto found = nodes_by_id_.find(node_id);
     if (found == nodes_by_id_.end()) return false;
-    node_id = found->second->entry.parent_id;
+    node_id = found->second->dentry.key.parent_id;
   }
   return true;
 }

@@ -9,6 +9,7 @@
 
 #include "client/file_types.h"
 #include "fuse/caller/truncation_filter.h"
+#include "fuse/nodes/dentry_state.h"
 #include "fuse/nodes/kernel_attributes.h"
 #include "fuse/pages/page_access_queue.h"
 #include "fuse/pages/shared_pages.h"
@@ -17,31 +18,18 @@
 
 namespace quorumfs {
 
-// Identifies a dentry of the kernel.
-struct EntryKey {
-  EntryKey() = default;
-  EntryKey(fuse_ino_t parent_node_id, std::string_view name)
-      : parent_id(parent_node_id), name_hash(absl::HashOf(name)) {}
-
-  bool operator==(const EntryKey&) const = default;
-  template <typename State>
-  friend State AbslHashValue(State state, const EntryKey& key) {
-    return State::combine(std::move(state), key.parent_id, key.name_hash);
-  }
-
-  fuse_ino_t parent_id = 0;
-  size_t name_hash = 0;
+// What the mount knows about a file's pages in the kernel.
+struct MappingState {
+  PageAccessQueue accesses;
+  SharedPages shared_pages;
+  bool may_have_cached_pages = false;
+  // The start of the last copy after which the kernel discards a page with other bytes.
+  std::optional<TimePoint> unaligned_copy_time;
 };
 
 // One generation of an inode that the kernel knows. A new generation gets a new node id, because
 // the kernel would otherwise turn the old handles' errors into EIO.
 struct MountNode {
-  // A lookup whose result can answer the getattr that follows it in the same system call.
-  struct RecentLookup {
-    pid_t thread_id = 0;
-    TimePoint time;
-  };
-
   // The kernel lets one call at a time append to a file. Its next part starts at `end_offset`.
   struct LastAppend {
     pid_t thread_id = 0;
@@ -51,17 +39,6 @@ struct MountNode {
     bool allows_next_part = false;
     bool is_ambiguous = false;
   };
-
-  // The last unlink, or replacing rename, of one of several links.
-  struct LinkRemoval {
-    pid_t thread_id = 0;
-    uint32_t old_link_count = 0;
-    TimePoint reply_time;
-    Event answered;
-  };
-
-  bool is_at_entry(EntryKey key) const { return entry == key && !offered_entry; }
-  bool has_parent(InodeId inode_id) const { return parent_inode_id == inode_id && !offered_entry; }
 
   fuse_ino_t node_id = 0;
   FileHandle handle;
@@ -74,32 +51,16 @@ struct MountNode {
   bool is_buffered = false;
   std::string symlink_target;
   KernelAttributes kernel_attributes;
-  // Where the kernel last found the node, or moved it to.
-  EntryKey entry;
-  InodeId parent_inode_id = 0;
-  // The kernel has been told of this entry, and may have moved the directory there.
-  std::optional<EntryKey> offered_entry;
-  // A parent to which DirectoryRelocator cannot move the directory.
-  InodeId unreachable_parent_id = 0;
+  DentryState dentry;
   // See AttributeRefresher::record_inode_lock().
   TimePoint inode_lock_time;
-  // The start of the last copy after which the kernel discards a page with other bytes.
-  std::optional<TimePoint> unaligned_copy_time;
-  // Of the last rename by this mount.
-  TimePoint rename_time;
-  std::shared_ptr<LinkRemoval> link_removal;
-  std::optional<RecentLookup> recent_lookup;
   // Present while the getattr of the open(2) that created the file may still arrive.
   std::optional<pid_t> creator_thread_id;
   // For each (owner, is_flock) that may hold locks, the open file through which it last locked.
   std::map<std::pair<uint64_t, bool>, uint64_t> lock_owners;
-  bool may_have_cached_pages = false;
   // A write has come from AIO or io_uring.
   bool has_asynchronous_writes = false;
-  // A reply has allowed the kernel to resolve a name to this node without a lookup.
-  bool may_have_cached_entry = false;
-  SharedPages shared_pages;
-  PageAccessQueue page_accesses;
+  MappingState mapping;
   // Present while the file is open for buffered writes.
   std::weak_ptr<WriteBuffer> write_buffer;
   // Empty while the file is not open.

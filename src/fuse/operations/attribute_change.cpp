@@ -52,7 +52,7 @@ bool limit_stale_opens(KernelRequest& request, const MountNode& node, bool is_fi
   if (stale_opens.erase(request.get_caller().pid) > 0) return true;
   if (is_file_gone) {
     if (stale_opens.size() >= kMaxStaleOpenerCount) stale_opens.clear();
-    stale_opens[request.get_caller().pid] = {node.entry};
+    stale_opens[request.get_caller().pid] = {node.dentry.key};
   }
   return false;
 }
@@ -67,7 +67,7 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
   Result<FileAttributes> attributes = co_await apply_as_caller(request, node, node.handle, changes);
   if (has_descriptor) co_return attributes;
   const bool is_file_gone = has_error(attributes, ErrorCode::kFileGone);
-  if (is_file_gone && changes.size == 0) context.last_stale_entry = node.entry;
+  if (is_file_gone && changes.size == 0) context.last_stale_entry = node.dentry.key;
   const auto stale_open = context.stale_opens.find(request.get_caller().pid);
   const bool follows_repeated_lookup = changes.size == 0 && !follows_lookup &&
                                        stale_open != context.stale_opens.end() &&
@@ -82,7 +82,7 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
   }
   if (!is_file_gone || !follows_lookup) co_return attributes;
   // A cached entry may name a file that was gone before the call.
-  if (context.options.attribute_timeout > 0s && node.may_have_cached_entry &&
+  if (context.options.attribute_timeout > 0s && node.dentry.may_have_cached_entry &&
       !follows_repeated_lookup)
     co_return attributes;
 

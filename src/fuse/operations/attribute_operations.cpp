@@ -114,7 +114,7 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
 
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
-  node->recent_lookup.reset();
+  node->dentry.recent_lookup.reset();
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(*node);
   Task<Result<FileAttributes>> change =
@@ -173,7 +173,7 @@ Task<bool> follows_own_lookup(KernelRequest& request, const MountNode& node) {
   MountContext& context = request.get_context();
   // A cached entry may name a file that was gone before the call.
   if (!S_ISREG(node.mode) ||
-      (context.options.attribute_timeout > 0s && node.may_have_cached_entry)) {
+      (context.options.attribute_timeout > 0s && node.dentry.may_have_cached_entry)) {
     co_return false;
   }
   co_return is_extended_attribute_call_by_path(
@@ -189,7 +189,7 @@ Task<Result<FileHandle>> find_replacement(KernelRequest& request, const MountNod
   const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
   const std::string name = co_await read_last_component(context.caller_inspector, call);
   const std::shared_ptr<MountNode> parent = context.nodes.find_node_by_id(entry.parent_id);
-  if (parent && entry == node.entry && entry == EntryKey(entry.parent_id, name)) {
+  if (parent && entry == node.dentry.key && entry == EntryKey(entry.parent_id, name)) {
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
                             co_await context.client.look_up_entry(parent->handle.inode_id, name));
     const FileAttributes& checked = node.kernel_attributes.get_latest();

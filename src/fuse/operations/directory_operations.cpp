@@ -76,7 +76,7 @@ bool has_usable_attributes(const MountContext& context, const OpenDirectory::Ent
                            EntryKey key) {
   if (!entry.attributes) return false;
   const std::shared_ptr<MountNode> node = context.nodes.find_node(entry.attributes->handle);
-  return !node || (node->open_count == 0 && node->is_at_entry(key));
+  return !node || (node->open_count == 0 && node->dentry.is_at_entry(key));
 }
 
 template <Listing kListing>

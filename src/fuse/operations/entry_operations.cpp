@@ -36,7 +36,7 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
     const RenameRole role = co_await read_rename_role(context.caller_inspector, call, name);
     const std::shared_ptr<MountNode> node = context.nodes.find_node(attributes.handle, entry);
     const bool keeps_parent =
-        node && !node->offered_entry && node->entry.parent_id == entry.parent_id;
+        node && !node->dentry.offered_entry && node->dentry.key.parent_id == entry.parent_id;
     // A rename between two directories holds the mutex that the move of a dentry needs.
     if (role == RenameRole::kAncestor || role == RenameRole::kSourceInTargetDirectory ||
         (role == RenameRole::kSource && keeps_parent)) {
@@ -86,7 +86,7 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   const fuse_entry_param entry =
       make_entry_parameters(context, selection, attributes, request_time);
   node = context.nodes.get_node(entry.ino);
-  node->recent_lookup.reset();
+  node->dentry.recent_lookup.reset();
   if (node->open_count == 0 && context.get_time() - request_time >= kMinRequestDuration) {
     remember_lookup(request, *node);
   }

@@ -38,9 +38,9 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   // Only a read into the page cache has no lock owner. Some kernels serve sendfile(2) and splice(2)
   // from there, without another request. EINVAL makes programs fall back to read(2).
   if (file.lock_owner == 0) {
-    node->may_have_cached_pages = true;
+    node->mapping.may_have_cached_pages = true;
     if (node->writer_count > 0) context.writable_mapping_node_ids.insert(node->node_id);
-    page_read.emplace(node->page_accesses, PageAccessQueue::Kind::kPageRead,
+    page_read.emplace(node->mapping.accesses, PageAccessQueue::Kind::kPageRead,
                       Range{static_cast<uint64_t>(offset), offset + length});
     const SystemCall call =
         co_await context.caller_inspector.read_system_call(request.get_caller().pid);
@@ -59,11 +59,12 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
   if (page_read) {
-    if (node->writer_count > 0) node->shared_pages.record_contents(offset, length, data.get_view());
+    if (node->writer_count > 0)
+      node->mapping.shared_pages.record_contents(offset, length, data.get_view());
     // The kernel takes a short read for the end of the file.
     if (data.size() < length) {
       node->kernel_attributes.add_possible_size(offset + data.size());
-      node->page_accesses.record_end_of_file(offset + data.size());
+      node->mapping.accesses.record_end_of_file(offset + data.size());
     }
   } else if (!context.writable_mapping_node_ids.empty() && !data.empty()) {
     const TransferRequest read{node->handle.inode_id, static_cast<uint64_t>(offset), file.flags,
@@ -114,7 +115,7 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
   const OpenFile file = context.open_files.at(write.open_handle);
   const InodeId inode_id = file.node->handle.inode_id;
   WriteSizer& sizer = file.write_buffer ? file.write_buffer->get_sizer() : context.write_sizer;
-  PageAccessQueue& pages = file.node->page_accesses;
+  PageAccessQueue& pages = file.node->mapping.accesses;
   PageAccessQueue::Access change(pages, PageAccessQueue::Kind::kLocalChange,
                                  write.get_possible_range());
   const auto may_have_pages = [&] { return pages.may_have_pages(write.get_possible_range()); };
@@ -381,11 +382,11 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
   request.set_write_origin(context.open_files.at(write.open_handle).origin);
   const Range pages{write.offset, write.offset + write.data.size()};
-  const PageAccessQueue::Access access(node->page_accesses, PageAccessQueue::Kind::kPageWrite,
+  const PageAccessQueue::Access access(node->mapping.accesses, PageAccessQueue::Kind::kPageWrite,
                                        pages);
-  node->page_accesses.record_end_of_file(pages.end);
+  node->mapping.accesses.record_end_of_file(pages.end);
   co_await wait_for_buffered_writes(*node);
-  const PageWriter::Target target{node->handle, node->shared_pages,
+  const PageWriter::Target target{node->handle, node->mapping.shared_pages,
                                   context.open_files.at(write.open_handle).process_session_id};
   const Result<void> result =
       co_await context.page_writer.write_pages(target, write.offset, write.data);
@@ -449,7 +450,7 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
   const Range range{write.offset, write.offset + write.data.size()};
   if (shares_page_with_other_bytes(*node, range)) {
     if (!may_have_writable_mapping(context, *node)) {
-      node->unaligned_copy_time = context.get_time();
+      node->mapping.unaligned_copy_time = context.get_time();
     } else if (range.get_length() <= kMaxSingleSpliceBytes) {
       // The kernel then copies with one ordinary write.
       context.open_files.at(source.fh).is_kernel_copy_source = true;
@@ -486,7 +487,7 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   std::optional<PageAccessQueue::Access> change;
   if ((flags & kClearingFlags) != 0) {
-    change.emplace(node->page_accesses, PageAccessQueue::Kind::kLocalChange,
+    change.emplace(node->mapping.accesses, PageAccessQueue::Kind::kLocalChange,
                    Range{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)});
     QFS_CO_RETURN_IF_ERROR(co_await invalidate_with_timeout(context, *node, *change));
   }

@@ -103,8 +103,8 @@ Task<Result<void>> refresh_kernel_caches(KernelRequest& request, std::shared_ptr
   context.session.discard_earlier_attribute_replies(node->node_id);
   AttributeRefresher& refresher = context.attribute_refresher;
   const Result<void> result =
-      co_await (node->may_have_cached_pages ? discard_mapped_pages(request, node)
-                                            : refresher.refresh_attributes(node));
+      co_await (node->mapping.may_have_cached_pages ? discard_mapped_pages(request, node)
+                                                    : refresher.refresh_attributes(node));
   if (result) co_return result;
   co_return make_error(ErrorCode::kOutcomeUnknown, "the lock was granted, but {}",
                        result.error().message);
@@ -121,7 +121,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   LockManager& locks = context.client.get_lock_manager();
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   const InodeId inode_id = node->handle.inode_id;
-  const bool is_mapped = node->may_have_cached_pages;
+  const bool is_mapped = node->mapping.may_have_cached_pages;
   if (is_mapped && context.is_stopping) co_return reply_mount_stopped(request);
   if (is_mapped) ++context.mapped_lock_call_count;
   const absl::Cleanup decrement_call_count = [&] {
@@ -135,7 +135,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   lock.process_session_id = get_process_session_id(request.get_caller().pid);
   // The next holder must see what this one wrote.
   co_await wait_for_buffered_writes(*node);
-  if (node->may_have_cached_pages) {
+  if (node->mapping.may_have_cached_pages) {
     const Result<void> result = co_await discard_mapped_pages(request, node);
     if (!result && lock.type != LockType::kUnlocked) co_return result;
   }
@@ -152,7 +152,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
     if (context.is_stopping) co_return reply_mount_stopped(request);
     QFS_CO_RETURN_IF_ERROR(result);
   }
-  node->shared_pages.record_lock(lock);
+  node->mapping.shared_pages.record_lock(lock);
   // A close by another thread may have removed the record while the request was in progress.
   if (lock.type != LockType::kUnlocked) {
     node->lock_owners[{lock.owner, lock.is_flock}] = open_handle;
@@ -184,7 +184,7 @@ Task<void> release_owner_locks(MountContext& context, MountNode& node, uint64_t 
   // Closing any descriptor releases fcntl locks, also one that has no buffered writes of its own.
   if (node.lock_owners.contains({owner, is_flock})) co_await wait_for_buffered_writes(node);
   if (node.lock_owners.erase({owner, is_flock}) == 0) co_return;
-  node.shared_pages.record_lock({.owner = owner, .is_flock = is_flock});
+  node.mapping.shared_pages.record_lock({.owner = owner, .is_flock = is_flock});
   co_await run_with_deadline(context.client.get_lock_manager().set_lock(
                                  node.handle.inode_id, {.owner = owner, .is_flock = is_flock}),
                              context.get_time() + kReleaseTimeout);

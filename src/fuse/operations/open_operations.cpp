@@ -47,7 +47,7 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
     }
   }
   if (node->open_count++ == 0) node->write_sequencer = std::make_shared<WriteSequencer>();
-  node->recent_lookup.reset();
+  node->dentry.recent_lookup.reset();
   // The page cache would split writes and serve reads without validation.
   file.direct_io = 1;
   file.fh = context.next_open_handle++;
@@ -101,10 +101,10 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
   }
   // The caller of a copy holds the inode's lock until the kernel has discarded its pages.
-  while ((file.flags & O_ACCMODE) == O_RDWR && node->unaligned_copy_time) {
-    const TimePoint copy_time = *node->unaligned_copy_time;
+  while ((file.flags & O_ACCMODE) == O_RDWR && node->mapping.unaligned_copy_time) {
+    const TimePoint copy_time = *node->mapping.unaligned_copy_time;
     co_await context.attribute_refresher.wait_for_inode_lock(node, copy_time);
-    if (node->unaligned_copy_time == copy_time) node->unaligned_copy_time.reset();
+    if (node->mapping.unaligned_copy_time == copy_time) node->mapping.unaligned_copy_time.reset();
   }
   // Pages cannot be written after the last writer's release has cleared their recorded contents.
   if (node->writer_count == 0) file.keep_cache = 0;
@@ -216,7 +216,7 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   remove_open_file(context, file.fh);
   if (is_writable(file.flags)) {
     if (--open_file.node->writer_count == 0) {
-      open_file.node->shared_pages.clear_contents();
+      open_file.node->mapping.shared_pages.clear_contents();
       context.writable_mapping_node_ids.erase(open_file.node->node_id);
     }
     context.last_mutation_time = context.get_time();

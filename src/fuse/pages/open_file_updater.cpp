@@ -19,7 +19,7 @@ bool may_wait_for_writer(MountContext& context, const MountNode& node, uint64_t 
     return link.request->may_resize_file(node.handle.inode_id, end_offset);
   };
   return std::ranges::any_of(context.pending_requests, is_resize) ||
-         node.page_accesses.has_page_write() || node.page_accesses.has_blocked_page_read();
+         node.mapping.accesses.has_page_write() || node.mapping.accesses.has_blocked_page_read();
 }
 
 }  // namespace
@@ -101,7 +101,8 @@ Task<std::shared_ptr<void>> OpenFileUpdater::watch_file(FileAttributes& attribut
 }
 
 Task<bool> OpenFileUpdater::verify_cached_pages(const MountNode& node) {
-  if (!node.may_have_cached_pages || node.writer_count == 0 || !watches_.contains(node.handle)) {
+  if (!node.mapping.may_have_cached_pages || node.writer_count == 0 ||
+      !watches_.contains(node.handle)) {
     co_return false;
   }
   const std::shared_ptr<Watch> watch = watches_.at(node.handle).lock();
@@ -174,7 +175,7 @@ Task<void> OpenFileUpdater::wait_for_update(std::shared_ptr<FileState> file,
     if (!may_wait_for_writer(context_, *node, range.end)) continue;
     // Unlike the update, this waits only for the dirty pages in `range`.
     co_await run_with_deadline(context_.page_invalidator.invalidate_ranges(
-                                   node->node_id, node->page_accesses, RangeSet(range)),
+                                   node->node_id, node->mapping.accesses, RangeSet(range)),
                                context_.get_time() + kUpdatePollInterval);
     co_return;
   }
@@ -224,7 +225,7 @@ Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet chan
   if (!file.is_open) co_return Result<void>{};
   AttributeRefresher& refresher = context_.attribute_refresher;
   if (changed_ranges.contains({0, UINT64_MAX})) {
-    if (node->may_have_cached_pages &&
+    if (node->mapping.may_have_cached_pages &&
         (file.is_partially_updated || attributes.version != file.attributes.version)) {
       // Without an open, each dirty page would be a separate commit.
       QFS_CO_RETURN_IF_ERROR(co_await refresher.discard_cached_pages(node, node->writer_count > 0));
@@ -233,7 +234,7 @@ Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet chan
   } else {
     file.is_partially_updated = true;
     QFS_CO_RETURN_IF_ERROR(co_await context_.page_invalidator.invalidate_ranges(
-        node->node_id, node->page_accesses, std::move(changed_ranges)));
+        node->node_id, node->mapping.accesses, std::move(changed_ranges)));
   }
   QFS_CO_RETURN_IF_ERROR(co_await refresher.refresh_attributes(node));
   file.attributes = attributes;

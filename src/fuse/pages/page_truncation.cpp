@@ -8,16 +8,16 @@ Task<Result<FileAttributes>> run_truncation(MountContext& context, MountNode& no
                                             Task<Result<FileAttributes>> truncation) {
   const Range rest{get_page_begin(size), size};
   if (rest.get_length() == 0) co_return co_await truncation;
-  PageAccessQueue::Access change(node.page_accesses, PageAccessQueue::Kind::kLocalChange, rest);
+  PageAccessQueue::Access change(node.mapping.accesses, PageAccessQueue::Kind::kLocalChange, rest);
   co_await change.wait_for_predecessors();
-  if (!node.shared_pages.has_only_checksum(size)) co_return co_await truncation;
+  if (!node.mapping.shared_pages.has_only_checksum(size)) co_return co_await truncation;
   const Result<Buffer> page =
       co_await context.client.read_file(node.handle, rest.begin, getpagesize());
   if (!page && is_transient_error(page.error())) co_return Failure(page.error());
   Result<FileAttributes> attributes = co_await truncation;
-  if (attributes && page && node.shared_pages.is_unchanged(rest, page->get_view())) {
-    node.shared_pages.record_contents(rest.begin, rest.get_length(),
-                                      page->get_view().substr(0, rest.get_length()));
+  if (attributes && page && node.mapping.shared_pages.is_unchanged(rest, page->get_view())) {
+    node.mapping.shared_pages.record_contents(rest.begin, rest.get_length(),
+                                              page->get_view().substr(0, rest.get_length()));
   }
   co_return attributes;
 }

@@ -34,6 +34,8 @@ LONG_TIMEOUT_SETTINGS = {
     "replication.election_timeout_ms": 3000, "replication.slow_leader_threshold_ms": 0,
     "replication.active_election_timeout_ms": 0,
 }
+# A paused watcher then delays each write for 1.5 s, and a truncation for 20 s.
+SHORT_WRITE_TIMEOUT_SETTINGS = LONG_TIMEOUT_SETTINGS | {"client.write_timeout_ms": 2000}
 
 
 @pytest.fixture(scope="module")
@@ -341,9 +343,7 @@ def write_locked_records(descriptor, mapping):
 
 @pytest.mark.parametrize("change_file", [truncate_file, write_locked_records])
 def test_asynchronous_reads_see_an_append_during_a_local_change(start_cluster, change_file):
-    """A paused watcher delays each write for 1.5 s, and a truncation for 20 s."""
-    cluster = start_cluster(node_count=14, mount_count=3,
-                            settings=LONG_TIMEOUT_SETTINGS | {"client.write_timeout_ms": 2000})
+    cluster = start_cluster(node_count=14, mount_count=3, settings=SHORT_WRITE_TIMEOUT_SETTINGS)
     local, remote, watched = (mount / "file" for mount in cluster.mounts)
     local.write_bytes(b"." * 8)
     with map_file(local) as (descriptor, mapping), open(remote, "ab", 0) as log, open(watched), \
@@ -356,6 +356,19 @@ def test_asynchronous_reads_see_an_append_during_a_local_change(start_cluster, c
             if system_calls.is_io_uring_available():
                 assert system_calls.read_with_io_uring(reader, 1, offset + mmap.PAGESIZE) == b"a"
     assert local.read_bytes()[8:] == b"a" * 4 * mmap.PAGESIZE
+
+
+def test_mapping_sees_an_overwrite_during_a_local_truncation(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=3, settings=SHORT_WRITE_TIMEOUT_SETTINGS)
+    local, remote, watched = (mount / "file" for mount in cluster.mounts)
+    local.write_bytes(b"." * mmap.PAGESIZE)
+    with map_file(local) as (descriptor, mapping), open(remote, "r+b", 0) as file, open(watched), \
+            delay_change(cluster.get_pid(2, "client"), os.ftruncate, descriptor, mmap.PAGESIZE):
+        # The update for this write lasts until the truncation returns.
+        os.pwrite(file.fileno(), b"a", mmap.PAGESIZE)
+        assert mapping[:1] == b"."
+        file.write(b"b")
+        assert mapping[:1] == b"b"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="switching users needs root")

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/hash/hash.h>
+#include <fuse_lowlevel.h>
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "common/ids.h"
+#include "io/runtime/sync.h"
+
+namespace quorumfs {
+
+// Identifies a dentry of the kernel.
+struct EntryKey {
+  EntryKey() = default;
+  EntryKey(fuse_ino_t parent_node_id, std::string_view name)
+      : parent_id(parent_node_id), name_hash(absl::HashOf(name)) {}
+
+  bool operator==(const EntryKey&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const EntryKey& key) {
+    return State::combine(std::move(state), key.parent_id, key.name_hash);
+  }
+
+  fuse_ino_t parent_id = 0;
+  size_t name_hash = 0;
+};
+
+// What the mount knows about a node's names in the kernel.
+struct DentryState {
+  // A lookup whose result can answer the getattr that follows it in the same system call.
+  struct RecentLookup {
+    pid_t thread_id = 0;
+    TimePoint time;
+  };
+
+  // The last unlink, or replacing rename, of one of several links.
+  struct LinkRemoval {
+    pid_t thread_id = 0;
+    uint32_t old_link_count = 0;
+    TimePoint reply_time;
+    Event answered;
+  };
+
+  bool is_at_entry(EntryKey entry) const { return key == entry && !offered_entry; }
+  bool has_parent(InodeId inode_id) const { return parent_inode_id == inode_id && !offered_entry; }
+
+  // Where the kernel last found the node, or moved it to.
+  EntryKey key;
+  InodeId parent_inode_id = 0;
+  // The kernel has been told of this entry, and may have moved the directory there.
+  std::optional<EntryKey> offered_entry;
+  // A parent to which DirectoryRelocator cannot move the directory.
+  InodeId unreachable_parent_id = 0;
+  // Of the last rename by this mount.
+  TimePoint rename_time;
+  std::shared_ptr<LinkRemoval> link_removal;
+  std::optional<RecentLookup> recent_lookup;
+  // A reply has allowed the kernel to resolve a name to this node without a lookup.
+  bool may_have_cached_entry = false;
+};
+
+}  // namespace quorumfs
