@@ -27,9 +27,12 @@ def restore_and_check(cluster, backup_path, expected_files):
 
 
 def test_backup_retains_no_file_that_it_lacks(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=14, mount_count=0)
+    cluster = start_cluster(node_count=14, mount_count=0,
+                            settings={"experiment.reclamation": False})
     contents = write_file(cluster, "/kept", FILE_BYTES)
     write_file(cluster, "/earlier", FILE_BYTES)
+    # Seals the segments, so that `fsck` knows their ranges.
+    cluster.run_command("gc", "run")
     cluster.run_command("rm", "/earlier")
     wait_until(lambda: cluster.get_report("fsck")["extent_bytes"] == FILE_BYTES)
     cluster.run_command("admin", "backup", tmp_path / "backup")

@@ -4,6 +4,8 @@
 #include <rocksdb/db.h>
 #include <rocksdb/table.h>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 #include <map>
 #include <random>
