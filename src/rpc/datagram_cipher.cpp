@@ -10,18 +10,15 @@ namespace quorumfs {
 namespace {
 
 constexpr std::string_view kTrafficKeyLabel = "quorumfs-datagram-key-v1";
-constexpr size_t kNonceBytes = 12;
 constexpr size_t kTagBytes = 16;
 // Exceeds the number of clients. A context takes about 1 KiB.
 constexpr size_t kMaxCachedContextCount = 16384;
 
 // Encrypts or decrypts `input` into `output`.
-void transform_bytes(EVP_CIPHER_CTX* context, uint32_t sequence, std::string_view input,
+void transform_bytes(EVP_CIPHER_CTX* context, const unsigned char* nonce, std::string_view input,
                      char* output) {
-  std::array<unsigned char, kNonceBytes> nonce{};
-  std::memcpy(nonce.data(), &sequence, sizeof sequence);
   int length = 0;
-  QFS_CHECK(EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), -1) == 1);
+  QFS_CHECK(EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce, -1) == 1);
   QFS_CHECK(EVP_CipherUpdate(context, reinterpret_cast<unsigned char*>(output), &length,
                              reinterpret_cast<const unsigned char*>(input.data()),
                              static_cast<int>(input.size())) == 1);
@@ -54,18 +51,44 @@ DatagramCipher::Context DatagramCipher::create_context(const KeyId& key_id,
   return context;
 }
 
+void DatagramCipher::replace_encryption_keys() {
+  encryption_context_.reset();
+  check_heap_headroom();
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> algorithm(
+      EVP_MAC_fetch(nullptr, "SIPHASH", nullptr), EVP_MAC_free);
+  QFS_CHECK(algorithm != nullptr);
+  nonce_context_.reset(EVP_MAC_CTX_new(algorithm.get()));
+  if (nonce_context_ == nullptr) throw std::bad_alloc();
+  QFS_CHECK(RAND_priv_bytes(nonce_key_.data(), nonce_key_.size()) == 1);
+  QFS_CHECK(RAND_bytes(key_id_.data(), key_id_.size()) == 1);
+  sequence_ = 0;
+  encryption_context_ = create_context(key_id_, /*is_encrypting=*/true);
+}
+
+DatagramCipher::Nonce DatagramCipher::derive_nonce(std::string_view plaintext) {
+  EVP_MAC_CTX* context = nonce_context_.get();
+  const uint64_t sequence = sequence_++;
+  std::array<unsigned char, 16> hash{};
+  size_t length = 0;
+  QFS_CHECK(EVP_MAC_init(context, nonce_key_.data(), nonce_key_.size(), nullptr) == 1);
+  QFS_CHECK(EVP_MAC_update(context, reinterpret_cast<const unsigned char*>(&sequence),
+                           sizeof sequence) == 1);
+  QFS_CHECK(EVP_MAC_update(context, reinterpret_cast<const unsigned char*>(plaintext.data()),
+                           plaintext.size()) == 1);
+  QFS_CHECK(EVP_MAC_final(context, hash.data(), &length, hash.size()) == 1);
+  Nonce nonce;
+  std::memcpy(nonce.data(), hash.data(), nonce.size());
+  return nonce;
+}
+
 std::string_view DatagramCipher::encrypt_datagram(std::string_view plaintext) {
   QFS_CHECK(plaintext.size() + kOverheadBytes <= ciphertext_.size());
-  if (!encryption_context_ || next_header_.sequence == datagrams_per_key_) {
-    check_heap_headroom();
-    next_header_ = {};
-    QFS_CHECK(RAND_bytes(next_header_.key_id.data(), next_header_.key_id.size()) == 1);
-    encryption_context_ = create_context(next_header_.key_id, /*is_encrypting=*/true);
-  }
+  if (!encryption_context_ || sequence_ == datagrams_per_key_) replace_encryption_keys();
   EVP_CIPHER_CTX* context = encryption_context_.get();
-  std::memcpy(ciphertext_.get_mutable_data(), &next_header_, sizeof(Header));
-  char* body = ciphertext_.get_mutable_data() + sizeof(Header);
-  transform_bytes(context, next_header_.sequence++, plaintext, body);
+  const Header header{.key_id = key_id_, .nonce = derive_nonce(plaintext)};
+  std::memcpy(ciphertext_.get_mutable_data(), &header, sizeof header);
+  char* body = ciphertext_.get_mutable_data() + sizeof header;
+  transform_bytes(context, header.nonce.data(), plaintext, body);
   QFS_CHECK(finish_transformation(context));
   QFS_CHECK(
       EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, body + plaintext.size()) == 1);
@@ -87,7 +110,7 @@ std::optional<std::string_view> DatagramCipher::decrypt_datagram(std::string_vie
     new_context = create_context(header.key_id, /*is_encrypting=*/false);
   }
   EVP_CIPHER_CTX* context = new_context ? new_context.get() : cached->second.get();
-  transform_bytes(context, header.sequence, body, plaintext_.get_mutable_data());
+  transform_bytes(context, header.nonce.data(), body, plaintext_.get_mutable_data());
   QFS_CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()) == 1);
   if (!finish_transformation(context)) return std::nullopt;
 

@@ -14,8 +14,9 @@ namespace quorumfs {
 
 // Encrypts and authenticates datagrams with AES-256-GCM, without a handshake. Each instance
 // encrypts with a traffic key of its own, which it derives from the client key and a random id, and
-// with a counter as the nonce. It does not detect replays. Not thread-safe, and a forked child must
-// not use it.
+// with a nonce that is a keyed hash of a counter and the plaintext. Copies of one process's memory,
+// such as cloned virtual machines, therefore repeat a nonce only in an identical datagram. It does
+// not detect replays. Not thread-safe.
 class DatagramCipher {
  public:
   // The header and the tag.
@@ -32,25 +33,34 @@ class DatagramCipher {
   std::optional<std::string_view> decrypt_datagram(std::string_view datagram);
 
  private:
-  using KeyId = std::array<unsigned char, 16>;
+  using KeyId = std::array<unsigned char, 8>;
+  using Nonce = std::array<unsigned char, 12>;
   struct ContextDeleter {
     void operator()(EVP_CIPHER_CTX* context) const { EVP_CIPHER_CTX_free(context); }
+    void operator()(EVP_MAC_CTX* context) const { EVP_MAC_CTX_free(context); }
   };
   using Context = std::unique_ptr<EVP_CIPHER_CTX, ContextDeleter>;
 
   // Needs no additional authenticated data: `magic` is constant, and the other members select the
   // key and the nonce.
   struct Header {
-    uint32_t magic = 0x31444651;  // "QFD1"
-    uint32_t sequence = 0;
+    uint32_t magic = 0x32444651;  // "QFD2"
     KeyId key_id{};
+    Nonce nonce{};
   };
 
   Context create_context(const KeyId& key_id, bool is_encrypting) const;
+  void replace_encryption_keys();
+  Nonce derive_nonce(std::string_view plaintext);
 
   const ClusterKey client_key_;
   const uint32_t datagrams_per_key_;
-  Header next_header_;
+  KeyId key_id_{};
+  // Counts the datagrams of `key_id_`.
+  uint32_t sequence_ = 0;
+  // Known only to this instance.
+  std::array<unsigned char, 16> nonce_key_{};
+  std::unique_ptr<EVP_MAC_CTX, ContextDeleter> nonce_context_;
   Context encryption_context_;
   absl::flat_hash_map<KeyId, Context> decryption_contexts_;
   Buffer ciphertext_ = Buffer::allocate(kMaxDatagramBytes);

@@ -1,6 +1,8 @@
 #include "rpc/datagram_cipher.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <set>
 
@@ -50,12 +52,34 @@ TEST_F(DatagramCipherTest, NoKeyAndNonceRepeatAcrossInstancesAndRotations) {
     for (int i = 0; i < 12; ++i) {
       const std::string_view datagram = sender.encrypt_datagram(kPlaintext);
       EXPECT_EQ(client.decrypt_datagram(datagram), kPlaintext);
-      key_ids.emplace(datagram.substr(8, 16));
+      key_ids.emplace(datagram.substr(4, 8));
       ciphertexts.emplace(datagram.substr(24, kPlaintext.size()));
     }
   }
   EXPECT_EQ(key_ids.size(), 6);
   EXPECT_EQ(ciphertexts.size(), 24);
+}
+
+// fork() copies the memory like the cloning of a virtual machine. With an equal key and nonce, the
+// common prefix of two plaintexts would have equal ciphertexts.
+TEST_F(DatagramCipherTest, CopiesOfOneProcessEncryptDifferentPlaintextsWithDifferentNonces) {
+  client.encrypt_datagram(kPlaintext);
+  const auto encrypt_prefix = [&](char suffix) {
+    return client.encrypt_datagram(std::string(kPlaintext) + suffix).substr(24, kPlaintext.size());
+  };
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const pid_t child_id = fork();
+  ASSERT_GE(child_id, 0);
+  if (child_id == 0)
+    _exit(write(descriptors[1], encrypt_prefix('a').data(), kPlaintext.size()) < 0);
+  close(descriptors[1]);
+  std::string child_ciphertext(kPlaintext.size(), '\0');
+  EXPECT_EQ(read(descriptors[0], child_ciphertext.data(), kPlaintext.size()), kPlaintext.size());
+  close(descriptors[0]);
+  waitpid(child_id, nullptr, 0);
+
+  EXPECT_NE(encrypt_prefix('b'), child_ciphertext);
 }
 
 }  // namespace
