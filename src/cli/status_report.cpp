@@ -142,22 +142,28 @@ Json sum_capacity(const Json& nodes) {
 
 Json describe_maintenance(const MaintenanceSummary& summary, bool covers_latest_writes) {
   const proto::MaintenanceStatus& total = summary.total;
-  return {{"debt_bytes", total.debt_bytes()},
-          {"debt_segment_count", total.debt_segment_count()},
-          {"oldest_debt_age_seconds", total.oldest_debt_age_ms() / 1000.0},
-          {"repair_bytes", total.repair_bytes()},
-          {"repair_segment_count", total.repair_segment_count()},
-          {"oldest_repair_age_seconds", total.oldest_repair_age_ms() / 1000.0},
-          {"unavailable_bytes", total.unavailable_bytes()},
-          {"unavailable_segment_count", total.unavailable_segment_count()},
-          {"is_redundancy_known", total.is_redundancy_known()},
-          {"lowest_shard_count",
-           covers_latest_writes ? total.lowest_shard_count() : total.guaranteed_shard_count()},
-          {"misplaced_segment_count", total.misplaced_segment_count()},
-          {"unreachable_fragment_count", total.unreachable_fragment_count()},
-          {"segment_count", total.segment_count()},
-          {"unchecked_segment_count", total.unchecked_segment_count()},
-          {"unknown_partition_count", summary.unknown_partition_count}};
+  const bool are_segments_checked =
+      total.is_redundancy_known() && total.unchecked_segment_count() == 0;
+  const uint32_t shard_count =
+      covers_latest_writes ? total.lowest_shard_count() : total.guaranteed_shard_count();
+  return {
+      {"are_byte_counts_exact", are_segments_checked && total.unreachable_fragment_count() == 0},
+      {"is_shard_count_exact", are_segments_checked && shard_count == total.lowest_shard_count()},
+      {"debt_bytes", total.debt_bytes()},
+      {"debt_segment_count", total.debt_segment_count()},
+      {"oldest_debt_age_seconds", total.oldest_debt_age_ms() / 1000.0},
+      {"repair_bytes", total.repair_bytes()},
+      {"repair_segment_count", total.repair_segment_count()},
+      {"oldest_repair_age_seconds", total.oldest_repair_age_ms() / 1000.0},
+      {"unavailable_bytes", total.unavailable_bytes()},
+      {"unavailable_segment_count", total.unavailable_segment_count()},
+      {"is_redundancy_known", total.is_redundancy_known()},
+      {"lowest_shard_count", shard_count},
+      {"misplaced_segment_count", total.misplaced_segment_count()},
+      {"unreachable_fragment_count", total.unreachable_fragment_count()},
+      {"segment_count", total.segment_count()},
+      {"unchecked_segment_count", total.unchecked_segment_count()},
+      {"unknown_partition_count", summary.unknown_partition_count}};
 }
 
 int64_t count_writable_nodes(const Json& nodes) {

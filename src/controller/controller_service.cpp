@@ -258,6 +258,10 @@ Task<void> ControllerService::monitor_nodes(Controller& controller) {
                                proto::MapChange& change) -> Result<void> {
     const TimePoint now = runtime_.get_time();
     for (proto::NodeRecord& node : monitor.check_nodes(map, now)) {
+      if (node.state() != proto::NODE_STATE_UP && node.failure_time_ns() == 0) {
+        node.set_failure_time_ns(runtime_.get_wall_time_ns() -
+                                 monitor.get_heartbeat_age(node.node_id()) / 1ns);
+      }
       *change.add_nodes() = std::move(node);
     }
     if (now - controller.get_epoch_start_time() >= options_.epoch_interval) {

@@ -142,6 +142,11 @@ bool NodeMonitor::is_address_taken(const proto::ClusterMap& map,
   });
 }
 
+Duration NodeMonitor::get_heartbeat_age(NodeId node_id) const {
+  const auto found = reports_.find(node_id);
+  return listening_time_ - (found == reports_.end() ? 0s : found->second.arrival_time);
+}
+
 const NodeMonitor::Report* NodeMonitor::find_recent_report(NodeId node_id) const {
   const auto found = reports_.find(node_id);
   const bool is_recent = found != reports_.end() &&

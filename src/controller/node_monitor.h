@@ -32,6 +32,8 @@ class NodeMonitor {
 
   // Returns the raw capacity and available bytes that stripes can use. The other fields are 0.
   proto::StorageUsage sum_usage(const proto::ClusterMap& map) const;
+  // Returns for how long this leader has listened without a heartbeat of `node_id`.
+  Duration get_heartbeat_age(NodeId node_id) const;
 
  private:
   struct Report {

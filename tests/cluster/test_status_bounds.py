@@ -1,9 +1,14 @@
 """`status` marks the figures that it knows only as lower bounds."""
 
+import os
 import re
+import time
+
+import pytest
 
 from administration import write_file
 from local_cluster import wait_until
+from test_monitoring import read_figures, render_page, run_dashboard, wait_for_state
 
 
 def test_repair_bytes_are_a_lower_bound_while_a_node_is_down(start_cluster):
@@ -17,4 +22,50 @@ def test_repair_bytes_are_a_lower_bound_while_a_node_is_down(start_cluster):
         return backfill["unreachable_fragment_count"] and not backfill["unchecked_segment_count"]
 
     wait_until(is_loss_counted)
+    assert re.search(r"Repair\W+at least", cluster.run_command("status").stdout)
+
+
+def kill_two_nodes_with_data(cluster, directory, is_sealed=True):
+    """Store a file, kill two followers, and return the bytes that they hold."""
+    (directory / "input").write_bytes(os.urandom(30 << 20))
+    cluster.run_command("put", directory / "input", "/file")
+    cluster.run_command(*(["gc", "run"] if is_sealed else ["backfill", "wait"]))
+    indexes = sorted(set(range(14)) - set(cluster.get_leader_indexes()))[:2]
+    nodes = cluster.get_report("status")["nodes"]
+    cluster.kill_nodes(indexes)
+    return sum(nodes[index]["used_bytes"] for index in indexes)
+
+
+@pytest.mark.parametrize("state, dead_timeout_ms", [("down", 300_000), ("dead", 5_000)])
+def test_sealed_data_on_failed_nodes_is_reported_with_its_age(
+        start_cluster, tmp_path, state, dead_timeout_ms):
+    cluster = start_cluster(node_count=14, mount_count=0,
+                            settings={"controller.dead_timeout_ms": dead_timeout_ms})
+    lost_bytes = kill_two_nodes_with_data(cluster, tmp_path)
+    kill_time = time.monotonic()
+    wait_until(lambda: [node["state"] for node in cluster.get_report("status")["nodes"]]
+               .count(state) == 2)
+
+    elapsed_seconds = time.monotonic() - kill_time
+    backfill = cluster.get_report("status")["backfill"]
+    assert backfill["repair_bytes"] == pytest.approx(lost_bytes, rel=0.1)
+    assert 0 < backfill["repair_segment_count"] <= backfill["segment_count"]
+    assert (elapsed_seconds - 1 < backfill["oldest_repair_age_seconds"]
+            < time.monotonic() - kill_time + 3)
+
+
+@pytest.mark.parametrize("kind", ["repair", "debt"])
+def test_failure_that_the_controller_has_not_seen_is_a_lower_bound(start_cluster, tmp_path, kind):
+    cluster = start_cluster(node_count=14, mount_count=0,
+                            settings={"controller.down_timeout_ms": 200_000})
+    lost_bytes = kill_two_nodes_with_data(cluster, tmp_path, is_sealed=kind == "repair")
+
+    with run_dashboard(cluster) as (url, _):
+        wait_for_state(url, lambda state: state["status"]["backfill"]["is_redundancy_known"])
+        figures = read_figures(render_page(url, tmp_path / "profile"))
+    assert re.fullmatch(r"\u2265 6\.\d+ MiB", figures[kind])
+    # Until its next check, an unsealed segment may have got a write with only 12 shards.
+    assert figures["redundancy"] in ("12 of 14", "\u2265 10 of 14")
+    backfill = cluster.get_report("status")["backfill"]
+    assert backfill[f"{kind}_bytes"] == pytest.approx(lost_bytes, rel=0.1)
     assert re.search(r"Repair\W+at least", cluster.run_command("status").stdout)

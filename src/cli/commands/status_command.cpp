@@ -45,10 +45,8 @@ std::string format_missing_bytes(const Json& report, const std::string& kind,
                                  std::string_view suffix) {
   const Json& backfill = report["backfill"];
   if (backfill["unknown_partition_count"] == report["partitions"].size()) return "unknown";
-  const bool is_exact = backfill["is_redundancy_known"] &&
-                        backfill["unchecked_segment_count"] == 0 &&
-                        backfill["unreachable_fragment_count"] == 0;
-  return fmt::format("{}{} {}, oldest {:.1f} s", is_exact ? "" : "at least ",
+  return fmt::format("{}{} {}, oldest {:.1f} s",
+                     backfill["are_byte_counts_exact"] ? "" : "at least ",
                      format_bytes(backfill[kind + "_bytes"]), suffix,
                      backfill["oldest_" + kind + "_age_seconds"].get<double>());
 }
@@ -57,7 +55,8 @@ std::string format_redundancy(const Json& backfill) {
   if (!backfill["is_redundancy_known"]) return "unknown";
   const int shard_count = backfill["lowest_shard_count"];
   return fmt::format(
-      "lowest {} of {} shards: {}", shard_count, kShardCount,
+      "lowest {}{} of {} shards: {}", backfill["is_shard_count_exact"] ? "" : "at least ",
+      shard_count, kShardCount,
       shard_count < kDataShardCount
           ? "UNAVAILABLE"
           : fmt::format("checked data survives {} node losses", shard_count - kDataShardCount));

@@ -26,6 +26,8 @@ function formatBytes(value) {
 
 const formatMilliseconds = (value) => value === null ? '\u2013' : `${formatNumber(value)} ms`;
 const formatSeconds = (value) => `${formatNumber(value)} s`;
+const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? '' : 's'}`;
+const formatLowerBound = (text, isExact) => isExact ? text : `\u2265 ${text}`;
 const getElement = (id) => document.getElementById(id);
 
 function fillElement(element, attributes, children) {
@@ -128,28 +130,25 @@ function renderClients(id, clients) {
 
 function renderActivity(activity) {
   const isPartial = activity.silent_node_count > 0;
-  const note = isPartial ? `\nwithout the reports on ${activity.silent_node_count} silent nodes` : '';
+  const note = isPartial ? `\nwithout the reports on ${formatCount(activity.silent_node_count, 'silent node')}` : '';
   const hasFailures = activity.failed_writes_per_second > 0;
-  renderFigure('writes', `${isPartial ? '\u2265 ' : ''}${formatNumber(activity.writes_per_second)}/s`,
-      `${formatBytes(activity.written_bytes_per_second)}/s\nfrom ${activity.active_client_count} clients` +
+  renderFigure('writes', formatLowerBound(`${formatNumber(activity.writes_per_second)}/s`, !isPartial),
+      `${formatBytes(activity.written_bytes_per_second)}/s\nfrom ${formatCount(activity.active_client_count, 'client')}` +
       (hasFailures ? `\n${formatNumber(activity.failed_writes_per_second)}/s fail` : '') + note, hasFailures);
   renderFigure('latency', formatMilliseconds(activity.p99_ms),
       `p50 ${formatMilliseconds(activity.p50_ms)}\np99.9 ${formatMilliseconds(activity.p999_ms)}${note}`);
 }
 
 function renderBackfill(backfill) {
-  const isExact = backfill.is_redundancy_known && backfill.unchecked_segment_count === 0 &&
-      backfill.unreachable_fragment_count === 0;
-  const prefix = isExact ? '' : '\u2265 ';
   for (const id of ['debt', 'repair']) {
-    renderFigure(id, prefix + formatBytes(backfill[`${id}_bytes`]),
-        `${formatNumber(backfill[`${id}_segment_count`])} segments\n` +
+    renderFigure(id, formatLowerBound(formatBytes(backfill[`${id}_bytes`]), backfill.are_byte_counts_exact),
+        `${formatCount(backfill[`${id}_segment_count`], 'segment')}\n` +
         `oldest ${formatSeconds(backfill[`oldest_${id}_age_seconds`])}`);
   }
   if (!backfill.is_redundancy_known) return;
   const spareShardCount = backfill.lowest_shard_count - 10;
   const lossText = `some data ${backfill.unavailable_segment_count > 0 ? 'is' : 'may be'} unavailable`;
-  renderFigure('redundancy', `${backfill.lowest_shard_count} of 14`,
+  renderFigure('redundancy', formatLowerBound(`${backfill.lowest_shard_count} of 14`, backfill.is_shard_count_exact),
       spareShardCount < 0 ? lossText : `data survives at least\n${spareShardCount} node losses`,
       spareShardCount < 2);
 }

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "maintenance/health/missing_data.h"
+
 namespace quorumfs {
 
 namespace {
@@ -32,7 +34,8 @@ void RedundancyCounter::count_redundancy(const proto::GetMaintenanceStatusReques
     return status.set_unchecked_segment_count(context_.table.get_header().segment_count());
   }
   const Suspects suspects = classify_nodes(*node_ids, request);
-  const auto& masks = index_.get_segment_masks();
+  const auto& entries = index_.get_entries();
+  add_unreachable_fragments(*node_ids, suspects.unreachable, status);
 
   // Indexed by the number of shards.
   std::array<int64_t, kShardCount + 1> segment_counts{};
@@ -51,12 +54,12 @@ void RedundancyCounter::count_redundancy(const proto::GetMaintenanceStatusReques
   };
   // A segment that is not tracked is sealed, and had 14 shards on 14 locations at its last check.
   const NodeMask lost_if_untracked = suspects.unreachable | suspects.disputed | suspects.unqueued;
-  for (const auto& [segment_id, mask] : masks)
-    add_segments(1, kShardCount, mask & lost_if_untracked);
+  for (const auto& [segment_id, entry] : entries)
+    add_segments(1, kShardCount, entry.nodes & lost_if_untracked);
   for (const auto& [segment_id, segment] : segments_.get_tracked_segments()) {
     NodeMask mask;
-    if (const auto entry = masks.find(segment_id); entry != masks.end()) {
-      mask = entry->second;
+    if (const auto entry = entries.find(segment_id); entry != entries.end()) {
+      mask = entry->second.nodes;
       add_segments(-1, kShardCount, mask & lost_if_untracked);
     }
     const SegmentHealth& health = segment.health;
@@ -86,6 +89,49 @@ void RedundancyCounter::count_redundancy(const proto::GetMaintenanceStatusReques
   }
   status.set_lowest_shard_count(lowest_shard_count);
   status.set_guaranteed_shard_count(std::min(lowest_shard_count, unchecked_write_shard_count));
+}
+
+void RedundancyCounter::add_unreachable_fragments(const std::set<NodeId>& node_ids,
+                                                  const NodeMask& unreachable_nodes,
+                                                  proto::MaintenanceStatus& status) const {
+  const auto& tracked_segments = segments_.get_tracked_segments();
+  NodeMask sealed_nodes;
+  NodeMask unsealed_nodes;
+  uint64_t fragment_count = 0;
+  for (const auto& [segment_id, entry] : index_.get_entries()) {
+    fragment_count += (entry.nodes & unreachable_nodes).count();
+    const NodeMask lost_nodes = entry.primary_nodes & unreachable_nodes;
+    if (lost_nodes.none()) continue;
+    NodeMask uncounted_nodes = lost_nodes;
+    MissingData missing{
+        .is_sealed = true, .byte_count = entry.sealed_fragment_bytes, .segment_count = 1};
+    if (const auto tracked = tracked_segments.find(segment_id); tracked != tracked_segments.end()) {
+      const SegmentHealth& health = tracked->second.health;
+      missing.is_sealed = health.is_sealed || entry.sealed_fragment_bytes > 0;
+      missing.byte_count = std::max(missing.byte_count, health.recoverable_bytes);
+      if (!health.move_target) {
+        for (const auto& [shard_index, fragment] : health.incomplete_fragments) {
+          uncounted_nodes &= ~index_.get_node_mask(fragment.node_id);
+          missing.segment_count = 0;
+        }
+      }
+    }
+    if (missing.byte_count == 0) continue;
+    (missing.is_sealed ? sealed_nodes : unsealed_nodes) |= lost_nodes;
+    missing.byte_count *= uncounted_nodes.count();
+    add_missing_data(missing, status);
+  }
+  status.set_unreachable_fragment_count(fragment_count);
+
+  const int64_t now_ns = context_.runtime.get_wall_time_ns();
+  for (const NodeId node_id : node_ids) {
+    const proto::NodeRecord* node = context_.view.find_node(node_id);
+    if (node == nullptr || node->failure_time_ns() == 0) continue;
+    const Duration age = std::max<int64_t>(0, now_ns - node->failure_time_ns()) * 1ns;
+    const NodeMask mask = index_.get_node_mask(node_id);
+    if ((mask & sealed_nodes).any()) add_missing_data({.is_sealed = true, .age = age}, status);
+    if ((mask & unsealed_nodes).any()) add_missing_data({.is_sealed = false, .age = age}, status);
+  }
 }
 
 void RedundancyCounter::record_disputed_nodes(const proto::GetMaintenanceStatusRequest& request) {

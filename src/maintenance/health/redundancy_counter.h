@@ -16,8 +16,8 @@ class RedundancyCounter {
   // Reads what count_redundancy() needs, without blocking the event loop.
   Task<void> load_index();
   // Sets `is_redundancy_known`, `lowest_shard_count`, `unavailable_segment_count` and
-  // `unchecked_segment_count` of `status`. A node counts only if both the cluster map and `request`
-  // vouch for it.
+  // `unchecked_segment_count` of `status`, and adds the missing data that no check has found. A
+  // node counts only if both the cluster map and `request` vouch for it.
   void count_redundancy(const proto::GetMaintenanceStatusRequest& request,
                         proto::MaintenanceStatus& status);
 
@@ -35,6 +35,11 @@ class RedundancyCounter {
     NodeMask unqueued;
   };
 
+  // No check visits a sealed segment until one of its nodes is dead or has restarted, so its
+  // fragments on `unreachable_nodes` are counted from the index. `node_ids` are the suspects.
+  void add_unreachable_fragments(const std::set<NodeId>& node_ids,
+                                 const NodeMask& unreachable_nodes,
+                                 proto::MaintenanceStatus& status) const;
   void record_disputed_nodes(const proto::GetMaintenanceStatusRequest& request);
   // Selects the suspect nodes in the index. Returns nullopt if they are too many.
   std::optional<std::set<NodeId>> select_suspect_nodes();

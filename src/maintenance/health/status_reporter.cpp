@@ -1,6 +1,7 @@
 #include "maintenance/health/status_reporter.h"
 
 #include "common/log.h"
+#include "maintenance/health/missing_data.h"
 
 namespace quorumfs {
 
@@ -32,11 +33,11 @@ constexpr GaugeDefinition kGauges[] = {
      read_field<&Status::debt_bytes>},
     {"backfill_oldest_age_seconds", "Age of the oldest missed shard",
      read_field<&Status::oldest_debt_age_ms, 1000>},
-    {"repair_debt_bytes", "Fragment bytes of sealed segments that must be rebuilt",
+    {"repair_debt_bytes", "Fragment bytes of sealed segments that are lost or unreachable",
      read_field<&Status::repair_bytes>},
-    {"repair_segments", "Sealed segments that must be repaired",
+    {"repair_segments", "Sealed segments with a lost or unreachable fragment",
      read_field<&Status::repair_segment_count>},
-    {"repair_oldest_age_seconds", "Time since the oldest unfinished repair was found",
+    {"repair_oldest_age_seconds", "Time since the oldest of those fragments was lost",
      read_field<&Status::oldest_repair_age_ms, 1000>},
     {"unreachable_fragments", "Fragments on nodes that are not up",
      read_field<&Status::unreachable_fragment_count>},
@@ -55,23 +56,14 @@ constexpr GaugeDefinition kGauges[] = {
 void add_segment(const SegmentHealth& health, TimePoint now, Status& status) {
   // Rebalancing is no repair: the old location still holds everything.
   if (health.move_target) return;
-  uint64_t missing_bytes = 0;
-  uint64_t age_ms = 0;
+  MissingData missing{.is_sealed = health.is_sealed};
   for (const auto& [shard_index, fragment] : health.incomplete_fragments) {
-    missing_bytes += fragment.debt.get_missing_ranges().get_total_length();
-    age_ms = std::max<uint64_t>(age_ms, (now - fragment.debt.get_start_time()) / 1ms);
+    missing.byte_count += fragment.debt.get_missing_ranges().get_total_length();
+    missing.segment_count = 1;
+    missing.age = std::max<Duration>(missing.age, now - fragment.debt.get_start_time());
   }
-  const int incomplete_count = health.incomplete_fragments.empty() ? 0 : 1;
-  if (health.is_sealed) {
-    status.set_repair_bytes(status.repair_bytes() + missing_bytes);
-    status.set_repair_segment_count(status.repair_segment_count() + incomplete_count);
-    status.set_oldest_repair_age_ms(std::max(status.oldest_repair_age_ms(), age_ms));
-  } else {
-    status.set_open_segment_count(status.open_segment_count() + 1);
-    status.set_debt_bytes(status.debt_bytes() + missing_bytes);
-    status.set_debt_segment_count(status.debt_segment_count() + incomplete_count);
-    status.set_oldest_debt_age_ms(std::max(status.oldest_debt_age_ms(), age_ms));
-  }
+  add_missing_data(missing, status);
+  if (!health.is_sealed) status.set_open_segment_count(status.open_segment_count() + 1);
   status.set_unavailable_bytes(status.unavailable_bytes() + health.unavailable_bytes);
 }
 

@@ -17,6 +17,14 @@ class SuspectNodeIndex {
   static constexpr size_t kMaxNodeCount = 256;
   using NodeMask = std::bitset<kMaxNodeCount>;
 
+  struct Entry {
+    // The selected nodes that have a location of the segment.
+    NodeMask nodes;
+    // Those whose location is the newest of its shard index.
+    NodeMask primary_nodes;
+    uint64_t sealed_fragment_bytes = 0;
+  };
+
   // `table` must outlive the index.
   explicit SuspectNodeIndex(SegmentTable& table);
   SuspectNodeIndex(const SuspectNodeIndex&) = delete;
@@ -30,16 +38,16 @@ class SuspectNodeIndex {
   // Returns the bit of `node_id`, or no bit if it is not selected.
   NodeMask get_node_mask(NodeId node_id) const;
   // Has the segments with a location on a selected node.
-  const absl::flat_hash_map<SegmentId, NodeMask>& get_segment_masks() const { return masks_; }
+  const absl::flat_hash_map<SegmentId, Entry>& get_entries() const { return entries_; }
 
  private:
-  void update_entry(NodeId node_id, SegmentId segment_id, bool is_present);
+  void update_entry(SegmentId segment_id, const proto::SegmentRecord& record);
 
   SegmentTable& table_;
   absl::flat_hash_map<NodeId, size_t> bit_indexes_;
   // For each node that is being loaded: the first segment id that was not read.
   std::map<NodeId, SegmentId> load_cursors_;
-  absl::flat_hash_map<SegmentId, NodeMask> masks_;
+  absl::flat_hash_map<SegmentId, Entry> entries_;
 };
 
 }  // namespace quorumfs

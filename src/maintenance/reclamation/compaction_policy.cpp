@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/stripe_geometry.h"
+#include "metadata/segments/segment_table.h"
 
 namespace quorumfs {
 
@@ -59,8 +60,7 @@ void keep_mergeable_segments(std::vector<const proto::SegmentRecord*>& segments,
 }  // namespace
 
 uint64_t get_stored_bytes(const proto::SegmentRecord& record) {
-  return RangeSet::from_proto(record.sealed_ranges()).value_or(RangeSet()).get_total_length() *
-         kDataShardCount;
+  return get_sealed_fragment_bytes(record) * kDataShardCount;
 }
 
 CompactionPolicy::CompactionPolicy(const MaintenanceOptions& options, uint64_t segment_byte_limit)

@@ -1,6 +1,7 @@
 #include "metadata/segments/segment_table.h"
 
 #include "common/key_encoding.h"
+#include "common/range_set.h"
 #include "common/stripe_geometry.h"
 #include "metadata/segments/segment_keys.h"
 #include "metadata/segments/segment_layout.h"
@@ -26,6 +27,10 @@ constexpr NodeId get_placeholder_node(uint32_t shard_index) { return UINT64_MAX 
 bool is_segment_pending(const proto::SegmentRecord& record) {
   return !record.is_sealed() || record.damage_stamp() != 0 ||
          record.layout().locations_size() > kShardCount;
+}
+
+uint64_t get_sealed_fragment_bytes(const proto::SegmentRecord& record) {
+  return RangeSet::from_proto(record.sealed_ranges()).value_or(RangeSet()).get_total_length();
 }
 
 SegmentTable::SegmentTable(PartitionId partition_id, GroupStore& store)
@@ -337,6 +342,7 @@ void SegmentTable::delete_segment(const proto::SegmentRecord& record) {
   for (const proto::FragmentLocation& location : record.layout().locations()) {
     remove_node_index_entry(location.node_id(), segment_id);
   }
+  if (record_observer_) record_observer_(segment_id, {});
   for (const char tag : {kSegmentTag, kPendingTag, kMarkTag, kCandidateTag}) {
     store_.erase(encode_key(tag, segment_id));
   }
@@ -349,6 +355,7 @@ void SegmentTable::delete_segment(const proto::SegmentRecord& record) {
 void SegmentTable::store_segment(const proto::SegmentRecord& record) {
   const SegmentId segment_id = record.layout().segment_id();
   store_.put_record(encode_key(kSegmentTag, segment_id), record);
+  if (record_observer_) record_observer_(segment_id, record);
   if (is_segment_pending(record)) {
     store_.put(encode_key(kPendingTag, segment_id), {});
   } else {
@@ -358,7 +365,6 @@ void SegmentTable::store_segment(const proto::SegmentRecord& record) {
 
 void SegmentTable::add_node_index_entry(NodeId node_id, SegmentId segment_id) {
   store_.put(encode_key(kFragmentTag, node_id, segment_id), {});
-  if (location_observer_) location_observer_(node_id, segment_id, /*is_present=*/true);
   proto::StorageNodeRecord node = get_node(node_id);
   node.set_fragment_count(node.fragment_count() + 1);
   store_.put_record(encode_key(kNodeTag, node_id), node);
@@ -366,7 +372,6 @@ void SegmentTable::add_node_index_entry(NodeId node_id, SegmentId segment_id) {
 
 void SegmentTable::remove_node_index_entry(NodeId node_id, SegmentId segment_id) {
   store_.erase(encode_key(kFragmentTag, node_id, segment_id));
-  if (location_observer_) location_observer_(node_id, segment_id, /*is_present=*/false);
   proto::StorageNodeRecord node = get_node(node_id);
   node.set_fragment_count(node.fragment_count() - 1);
   if (node.fragment_count() > 0) {

@@ -16,6 +16,8 @@ namespace quorumfs {
 
 // Returns true if `record` needs checks until a seal: it is open, damaged or being relocated.
 bool is_segment_pending(const proto::SegmentRecord& record);
+// Returns the bytes that each fragment had at the last seal, or 0 before the first.
+uint64_t get_sealed_fragment_bytes(const proto::SegmentRecord& record);
 
 // The segments that one partition owns, with the indexes that maintenance reads. Its commands are
 // serialized proto::SegmentCommand messages, and its keys have lowercase tags.
@@ -24,7 +26,7 @@ bool is_segment_pending(const proto::SegmentRecord& record);
 class SegmentTable final : public StateMachine {
  public:
   using PendingObserver = std::function<void(SegmentId, bool is_new)>;
-  using LocationObserver = std::function<void(NodeId, SegmentId, bool is_present)>;
+  using RecordObserver = std::function<void(SegmentId, const proto::SegmentRecord&)>;
 
   struct MarkRequest {
     SegmentId segment_id = 0;
@@ -45,10 +47,9 @@ class SegmentTable final : public StateMachine {
   // `observer` is called from apply_command() when a segment is opened, which sets `is_new`,
   // and when it is adopted, reported as damaged or given an adopted location.
   void set_pending_observer(PendingObserver observer) { pending_observer_ = std::move(observer); }
-  // `observer` is called from apply_command() for every change of the per-node index.
-  void set_location_observer(LocationObserver observer) {
-    location_observer_ = std::move(observer);
-  }
+  // `observer` is called from apply_command() with each stored record, and with an empty record for
+  // a deleted segment.
+  void set_record_observer(RecordObserver observer) { record_observer_ = std::move(observer); }
 
   std::optional<proto::SegmentRecord> find_segment(SegmentId segment_id) const;
   // True if the segment is absent and its id can never be allocated. Even a lagging replica is
@@ -90,7 +91,7 @@ class SegmentTable final : public StateMachine {
   GroupStore& store_;
   RetentionScopeTable retention_scopes_{store_};
   PendingObserver pending_observer_;
-  LocationObserver location_observer_;
+  RecordObserver record_observer_;
 };
 
 }  // namespace quorumfs

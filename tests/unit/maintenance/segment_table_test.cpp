@@ -185,16 +185,20 @@ TEST_F(SegmentTableTest, SuspectNodeIndexFollowsChangesDuringAndAfterItsLoad) {
   }
   add_location(segment_ids[1], 0, kSpareNodeId);
   while (!index.load_entries()) continue;
+  EXPECT_EQ(index.get_entries().at(segment_ids[1]).primary_nodes,
+            index.get_node_mask(2) | index.get_node_mask(kSpareNodeId));
   seal_segment(*table_.find_segment(segment_ids[1]));
 
-  const auto& masks = index.get_segment_masks();
-  EXPECT_EQ(masks.size(), kSegmentCount - 2);
-  EXPECT_EQ(masks.at(segment_ids[1]), index.get_node_mask(2) | index.get_node_mask(kSpareNodeId));
-  EXPECT_EQ(masks.at(segment_ids[4500]), index.get_node_mask(1) | index.get_node_mask(2));
+  const auto& entries = index.get_entries();
+  EXPECT_EQ(entries.size(), kSegmentCount - 2);
+  EXPECT_EQ(entries.at(segment_ids[1]).nodes,
+            index.get_node_mask(2) | index.get_node_mask(kSpareNodeId));
+  EXPECT_EQ(entries.at(segment_ids[4500]).nodes, index.get_node_mask(1) | index.get_node_mask(2));
 
   index.select_nodes({kSpareNodeId, kSpareNodeId + 1});
   EXPECT_TRUE(index.load_entries());
-  EXPECT_THAT(masks, ElementsAre(std::pair(segment_ids[1], index.get_node_mask(kSpareNodeId))));
+  EXPECT_EQ(entries.size(), 1);
+  EXPECT_EQ(entries.at(segment_ids[1]).nodes, index.get_node_mask(kSpareNodeId));
 }
 
 }  // namespace
