@@ -1,4 +1,4 @@
-set(quorumfs_warnings -Wall -Wextra -Werror -Wno-missing-field-initializers
+set(quorumfs_warnings -Wall -Wextra -Wthread-safety -Werror -Wno-missing-field-initializers
     -Wno-missing-designated-field-initializers -Wno-unused-parameter -Wno-deprecated-builtins)
 
 # Defines the static library quorumfs_<name> from the .cpp files below the current directory,

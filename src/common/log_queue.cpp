@@ -30,7 +30,7 @@ void write_line(const LogQueue::Line& line) {
 }  // namespace
 
 void LogQueue::push_line(Line line) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (queued_bytes_ < kMaxQueuedBytes) {
     append_line(std::move(line));
   } else {
@@ -45,8 +45,10 @@ void LogQueue::push_line(Line line) {
 }
 
 void LogQueue::wait_until_written(std::chrono::milliseconds timeout) {
-  std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, timeout, [this] { return lines_.empty() || !has_thread_; });
+  MutexLock lock(mutex_);
+  changed_.wait_for(lock, timeout, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return lines_.empty() || !has_thread_;
+  });
 }
 
 void LogQueue::append_line(Line line) {
@@ -55,9 +57,9 @@ void LogQueue::append_line(Line line) {
 }
 
 void LogQueue::write_lines() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (true) {
-    changed_.wait(lock, [this] { return !lines_.empty(); });
+    while (lines_.empty()) changed_.wait(lock);
     const Line& line = lines_.front();
     lock.unlock();
     write_line(line);

@@ -3,10 +3,10 @@
 #include <chrono>
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <string>
 
 #include "common/log.h"
+#include "common/mutex.h"
 
 namespace quorumfs {
 
@@ -26,16 +26,16 @@ class LogQueue {
   void wait_until_written(std::chrono::milliseconds timeout);
 
  private:
-  void append_line(Line line);
+  void append_line(Line line) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void write_lines();
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable changed_;
   // The first line stays until it has been written.
-  std::deque<Line> lines_;
-  size_t queued_bytes_ = 0;
-  size_t dropped_line_count_ = 0;
-  bool has_thread_ = false;
+  std::deque<Line> lines_ ABSL_GUARDED_BY(mutex_);
+  size_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t dropped_line_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool has_thread_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace quorumfs

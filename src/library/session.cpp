@@ -75,7 +75,7 @@ Session::~Session() { stop_client(); }
 void Session::stop_client() {
   std::call_once(stop_flag_, [this] {
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       is_stopped_ = true;
     }
     const auto stop_loop = [this]() -> Task<void> {
@@ -103,7 +103,7 @@ void Session::stop_if_failed() {
 }
 
 void Session::post_to_loop(std::function<void()> function) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (has_failed()) throw_error({ErrorCode::kUnavailable, kAllocationFailureMessage});
   if (is_stopped_) throw_error({ErrorCode::kUnavailable, "the process is exiting"});
   loop_.post(std::move(function));

@@ -4,12 +4,12 @@
 
 #include <future>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <thread>
 
 #include "client/client.h"
 #include "common/allocation_failure.h"
+#include "common/mutex.h"
 #include "config/client_config.h"
 #include "io/runtime/event_loop.h"
 #include "quorumfs/file_system.h"
@@ -80,9 +80,8 @@ class Session {
   std::optional<TaskScope> scope_{std::in_place, loop_};
   std::thread thread_;
   std::once_flag stop_flag_;
-  std::mutex mutex_;
-  // Guarded by `mutex_`.
-  bool is_stopped_ = false;
+  Mutex mutex_;
+  bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace quorumfs::api::detail

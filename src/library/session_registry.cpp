@@ -8,19 +8,20 @@
 #include "common/allocation_failure.h"
 #include "common/check.h"
 #include "common/memory_headroom.h"
+#include "common/mutex.h"
 #include "io/process/fork_lock.h"
 
 namespace quorumfs::api::detail {
 namespace {
 
-// Held while a session is created or stopped. It guards the variables below.
-std::mutex registry_mutex;
-[[clang::no_destroy]] std::set<Session*> sessions;
-bool is_exiting = false;
-bool are_loops_suspended = false;
+// Held while a session is created or stopped.
+Mutex registry_mutex;
+[[clang::no_destroy]] std::set<Session*> sessions ABSL_GUARDED_BY(registry_mutex);
+bool is_exiting ABSL_GUARDED_BY(registry_mutex) = false;
+bool are_loops_suspended ABSL_GUARDED_BY(registry_mutex) = false;
 
 void stop_all_sessions() {
-  const std::lock_guard lock(registry_mutex);
+  const MutexLock lock(registry_mutex);
   is_exiting = true;
   for (Session* session : sessions) session->stop_client();
   // A failed session cannot join its network threads, which must not use OpenSSL after its cleanup.
@@ -28,18 +29,18 @@ void stop_all_sessions() {
   if (are_loops_suspended) event_loop_fork_lock.lock_before_fork();
 }
 
-void prepare_fork() {
+void prepare_fork() ABSL_EXCLUSIVE_LOCK_FUNCTION(registry_mutex) {
   registry_mutex.lock();
   if (!are_loops_suspended) event_loop_fork_lock.lock_before_fork();
 }
 
-void finish_fork_in_parent() {
+void finish_fork_in_parent() ABSL_UNLOCK_FUNCTION(registry_mutex) {
   if (!are_loops_suspended) event_loop_fork_lock.unlock_in_parent();
   registry_mutex.unlock();
 }
 
 // The child has no thread to join, and shares the parent's sockets and epoll instances.
-void finish_fork_in_child() {
+void finish_fork_in_child() ABSL_UNLOCK_FUNCTION(registry_mutex) {
   event_loop_fork_lock.reset_in_child();
   sessions.clear();
   registry_mutex.unlock();
@@ -56,7 +57,7 @@ void finish_fork_in_child() {
 }
 
 void destroy_session(Session* session) {
-  const std::lock_guard lock(registry_mutex);
+  const MutexLock lock(registry_mutex);
   if (sessions.erase(session) == 0) return;
   session->stop_client();
   if (!session->has_failed()) delete session;
@@ -65,7 +66,7 @@ void destroy_session(Session* session) {
 }  // namespace
 
 std::shared_ptr<Session> register_session(const std::function<Session*()>& create_session) {
-  std::unique_lock lock(registry_mutex);
+  MutexLock lock(registry_mutex);
   if (is_exiting) throw_error({ErrorCode::kUnavailable, "the process is exiting"});
   Session* const session = *sessions.insert(create_session()).first;
   lock.unlock();

@@ -24,7 +24,7 @@ std::string encode_partial_block_key(FragmentKey key, uint64_t block_offset) {
 template <typename Function>
 std::invoke_result_t<Function, KeyValueStore&> FragmentIndex::access_store(
     Function function) const {
-  const std::shared_lock lock(store_mutex_);
+  const ReaderLock lock(store_mutex_);
   if (!store_) return Failure(store_.error());
   return function(**store_);
 }
@@ -144,7 +144,7 @@ Result<void> FragmentIndex::commit_batch(const Batch& batch) {
 }
 
 std::vector<std::string> FragmentIndex::list_files() {
-  const std::shared_lock lock(store_mutex_);
+  const ReaderLock lock(store_mutex_);
   return store_ ? (*store_)->list_files() : std::vector<std::string>();
 }
 
@@ -153,7 +153,7 @@ Result<uint64_t> FragmentIndex::verify_file(const std::string& name) {
 }
 
 Result<void> FragmentIndex::replace_store(Disk& disk, const std::string& path) {
-  const std::unique_lock lock(store_mutex_);
+  const WriterLock lock(store_mutex_);
   store_ = nullptr;
   store_ = disk.replace_directory(path, kIndexPath).and_then([&] {
     return disk.open_key_value_store(kIndexPath);

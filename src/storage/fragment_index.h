@@ -3,10 +3,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <shared_mutex>
 #include <string>
 #include <vector>
 
+#include "common/mutex.h"
 #include "io/disk/disk.h"
 #include "proto/storage_index.pb.h"
 #include "protocol/fragment_layout.h"
@@ -74,8 +74,8 @@ class FragmentIndex {
   Result<std::optional<std::string>> read_row(std::string_view key) const;
 
   // Held exclusively only by replace_store().
-  mutable std::shared_mutex store_mutex_;
-  Result<std::unique_ptr<KeyValueStore>> store_;
+  mutable SharedMutex store_mutex_;
+  Result<std::unique_ptr<KeyValueStore>> store_ ABSL_GUARDED_BY(store_mutex_);
 };
 
 }  // namespace quorumfs

@@ -40,7 +40,7 @@ Task<Result<HostResolver::Addresses>> HostResolver::resolve_for_connect(EventLoo
   if (!has_error(numeric_addresses, ErrorCode::kNotFound)) co_return numeric_addresses;
   co_await wait_for_lookup(loop, address,
                            has_addresses(address) ? kRefreshTimeout : kFirstLookupTimeout);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Entry& entry = entries_.at(address);
   if (entry.addresses.empty()) {
     if (entry.error) co_return make_error(ErrorCode::kNotSent, "{}", entry.error->message);
@@ -61,14 +61,14 @@ Task<bool> HostResolver::prefetch_address(EventLoop& loop, std::string address) 
 }
 
 bool HostResolver::has_addresses(const std::string& address) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = entries_.find(address);
   return found != entries_.end() && !found->second.addresses.empty();
 }
 
 Task<void> HostResolver::wait_for_lookup(EventLoop& loop, std::string address,
                                          std::optional<Duration> timeout) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   Entry& entry = entries_[address];
   if (!entry.lookup_start_time) {
     try {
@@ -91,14 +91,14 @@ Task<void> HostResolver::wait_for_lookup(EventLoop& loop, std::string address,
       entry.lookup_end_handlers.end(), [&] { loop.post([lookup_ended] { lookup_ended->set(); }); });
   lock.unlock();
   const absl::Cleanup remove_handler = [&] {
-    const std::lock_guard cleanup_lock(mutex_);
+    const MutexLock cleanup_lock(mutex_);
     entry.lookup_end_handlers.erase(handler);
   };
   co_await lookup_ended->wait(deadline);
 }
 
 void HostResolver::run_queued_lookups() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!queued_addresses_.empty()) {
     const std::string address = std::move(queued_addresses_.front());
     queued_addresses_.pop_front();

@@ -5,11 +5,11 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "common/mutex.h"
 #include "io/network/socket_address.h"
 #include "io/runtime/event_loop.h"
 
@@ -54,11 +54,10 @@ class HostResolver : public std::enable_shared_from_this<HostResolver> {
   void run_queued_lookups();
 
   const LookupFunction lookup_function_;
-  // Guards the members below.
-  std::mutex mutex_;
-  std::map<std::string, Entry> entries_;
-  std::deque<std::string> queued_addresses_;
-  size_t thread_count_ = 0;
+  Mutex mutex_;
+  std::map<std::string, Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  std::deque<std::string> queued_addresses_ ABSL_GUARDED_BY(mutex_);
+  size_t thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace quorumfs

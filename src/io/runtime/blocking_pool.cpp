@@ -9,7 +9,7 @@ namespace quorumfs {
 
 BlockingPool::~BlockingPool() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
   call_added_.notify_all();
@@ -17,7 +17,7 @@ BlockingPool::~BlockingPool() {
 }
 
 void BlockingPool::submit(std::function<void()> call) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   calls_.push_back(std::move(call));
   const bool has_idle_thread = idle_thread_count_ >= calls_.size();
   lock.unlock();
@@ -30,15 +30,19 @@ void BlockingPool::submit(std::function<void()> call) {
     threads_.emplace_back([this] { run_until_allocation_failure([this] { run_calls(); }); });
   } catch (const std::system_error&) {
     // At the process's limit of threads, the call waits for an existing one or runs on this one.
-    if (threads_.empty()) std::exchange(calls_, {}).front()();
+    if (!threads_.empty()) return;
+    lock.lock();
+    const auto calls = std::exchange(calls_, {});
+    lock.unlock();
+    calls.front()();
   }
 }
 
 void BlockingPool::run_calls() {
   while (true) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     ++idle_thread_count_;
-    call_added_.wait(lock, [this] { return is_stopping_ || !calls_.empty(); });
+    while (!is_stopping_ && calls_.empty()) call_added_.wait(lock);
     --idle_thread_count_;
     if (calls_.empty()) return;
     const std::function<void()> call = std::move(calls_.front());

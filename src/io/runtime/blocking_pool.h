@@ -3,10 +3,10 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "common/mutex.h"
 #include "io/runtime/cross_thread.h"
 
 namespace quorumfs {
@@ -36,11 +36,10 @@ class BlockingPool {
   const size_t max_thread_count_;
   std::vector<std::thread> threads_;
   std::condition_variable call_added_;
-  // Guards the members below.
-  std::mutex mutex_;
-  std::deque<std::function<void()>> calls_;
-  size_t idle_thread_count_ = 0;
-  bool is_stopping_ = false;
+  Mutex mutex_;
+  std::deque<std::function<void()>> calls_ ABSL_GUARDED_BY(mutex_);
+  size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace quorumfs

@@ -8,10 +8,10 @@
 #include <array>
 #include <atomic>
 #include <csignal>
-#include <mutex>
 #include <shared_mutex>
 #include <span>
 
+#include "common/mutex.h"
 #include "io/disk/local_disk.h"
 #include "io/network/tcp_network.h"
 #include "io/process/descriptor.h"
@@ -61,8 +61,8 @@ struct EventLoop::State {
   std::optional<DescriptorWatch> timer_watch;
 
   std::atomic<bool> is_stop_requested = false;
-  std::mutex posted_functions_mutex;
-  std::vector<std::function<void()>> posted_functions;
+  Mutex posted_functions_mutex;
+  std::vector<std::function<void()>> posted_functions ABSL_GUARDED_BY(posted_functions_mutex);
   Descriptor interrupter{create_event_descriptor()};
   std::optional<DescriptorWatch> interrupter_watch;
 
@@ -227,7 +227,7 @@ void EventLoop::stop() {
 }
 
 void EventLoop::post(std::function<void()> function) {
-  std::unique_lock lock(state_->posted_functions_mutex);
+  MutexLock lock(state_->posted_functions_mutex);
   state_->posted_functions.push_back(std::move(function));
   const bool is_first = state_->posted_functions.size() == 1;
   const int interrupter = state_->interrupter.get_number();
@@ -236,7 +236,7 @@ void EventLoop::post(std::function<void()> function) {
 }
 
 void EventLoop::run_posted_functions() {
-  std::unique_lock lock(state_->posted_functions_mutex);
+  MutexLock lock(state_->posted_functions_mutex);
   const auto functions = std::exchange(state_->posted_functions, {});
   lock.unlock();
   for (const auto& function : functions) function();

@@ -14,9 +14,9 @@
 #include <atomic>
 #include <chrono>
 #include <future>
-#include <mutex>
 #include <shared_mutex>
 
+#include "common/mutex.h"
 #include "io/store/rocksdb_cached_reads.h"
 #include "io/store/rocksdb_environment.h"
 #include "io/store/rocksdb_verification.h"
@@ -49,8 +49,7 @@ Result<void> convert_status(const rocksdb::Status& status, const std::string& di
 }
 
 struct SharedMemory {
-  // Requires `mutex`.
-  void update_cache_capacity() {
+  void update_cache_capacity() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     block_cache->SetCapacity(
         std::clamp(kCacheBytesPerTableByte * table_bytes, kMinBlockCacheBytes, max_cache_bytes));
   }
@@ -59,11 +58,10 @@ struct SharedMemory {
   std::shared_ptr<rocksdb::Cache> block_cache = rocksdb::NewLRUCache(kInitialBlockCacheBytes);
   std::shared_ptr<rocksdb::WriteBufferManager> write_buffer_manager =
       std::make_shared<rocksdb::WriteBufferManager>(kTotalMemtableBytes);
-  std::mutex mutex;
-  // The size of the live table files of all stores. Guarded by `mutex`.
-  uint64_t table_bytes = 0;
-  // Guarded by `mutex`.
-  uint64_t max_cache_bytes = kInitialBlockCacheBytes;
+  Mutex mutex;
+  // The size of the live table files of all stores.
+  uint64_t table_bytes ABSL_GUARDED_BY(mutex) = 0;
+  uint64_t max_cache_bytes ABSL_GUARDED_BY(mutex) = kInitialBlockCacheBytes;
 };
 
 SharedMemory& get_shared_memory() {
@@ -95,7 +93,7 @@ class BlockCacheSizer final : public rocksdb::EventListener {
  private:
   void set_table_bytes(uint64_t table_bytes) {
     SharedMemory& memory = get_shared_memory();
-    const std::lock_guard lock(memory.mutex);
+    const MutexLock lock(memory.mutex);
     memory.table_bytes = memory.table_bytes - table_bytes_ + table_bytes;
     table_bytes_ = table_bytes;
     memory.update_cache_capacity();
@@ -250,7 +248,7 @@ class RocksDbStore final : public KeyValueStore {
 
   void start_compaction() override {
     using Clock = std::chrono::steady_clock;
-    const std::lock_guard lock(compaction_mutex_);
+    const MutexLock lock(compaction_mutex_);
     if (Clock::now() < next_compaction_time_.load()) return;
     next_compaction_time_ = Clock::time_point::max();
     // It can take longer than a disk's operations may.
@@ -303,9 +301,9 @@ class RocksDbStore final : public KeyValueStore {
   std::shared_mutex write_mutex_;
   std::atomic<uint64_t> skipped_key_count_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> next_compaction_time_;
-  std::mutex compaction_mutex_;
-  // Guarded by `compaction_mutex_`. Its destructor waits for the compaction.
-  std::future<void> compaction_;
+  Mutex compaction_mutex_;
+  // Its destructor waits for the compaction.
+  std::future<void> compaction_ ABSL_GUARDED_BY(compaction_mutex_);
 };
 
 }  // namespace
@@ -364,7 +362,7 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
 
 void set_max_block_cache_bytes(uint64_t byte_count) {
   SharedMemory& memory = get_shared_memory();
-  const std::lock_guard lock(memory.mutex);
+  const MutexLock lock(memory.mutex);
   memory.max_cache_bytes = byte_count;
   memory.update_cache_capacity();
 }
