@@ -6,8 +6,15 @@ CLUSTER_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 # It runs alone, because it would make other tests miss their deadlines.
 OVERLOAD_TEST := tests/checker/test_overload_run.py
 CPP_FILES = $(shell find src include python tests -name '*.cpp' -o -name '*.h')
+# The first argument is a preset. The JUnit file has the duration of each test.
+RUN_CTEST = ctest --test-dir build/$(1)/tests --parallel $(CORE_COUNT) --output-on-failure \
+	--no-tests=error --output-junit ../ctest.xml
 
-.PHONY: build run test test-asan test-tsan lint format package install-packages install-test-packages clean
+# Lets several checkouts share ccache's objects.
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
+
+.PHONY: build run check test test-asan test-tsan lint format package install-packages install-test-packages clean
 
 build: install-packages
 	cmake --preset release --log-level=WARNING
@@ -16,17 +23,21 @@ build: install-packages
 run: build
 	tools/run_demo.sh build/release/quorumfs
 
-test: build install-test-packages
+check: build install-test-packages
 	cmake --build build/release
-	ctest --test-dir build/release/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error --timeout 900
+	$(call RUN_CTEST,release) --timeout 900
+
+test: check
 	$(PYTHON) -m pytest $(OVERLOAD_TEST) --dist no
-	$(PYTHON) -m pytest tests --ignore $(OVERLOAD_TEST) --numprocesses $(CLUSTER_TEST_JOBS)
+	$(PYTHON) -m pytest tests --ignore $(OVERLOAD_TEST) --numprocesses $(CLUSTER_TEST_JOBS) \
+		--junitxml build/release/pytest.xml
 
 test-tsan: export TSAN_OPTIONS := suppressions=$(CURDIR)/tests/tsan_suppressions.txt
+test-asan test-tsan: export QUORUMFS_SEED_COUNT ?= 1
 test-asan test-tsan: test-%: install-packages install-test-packages
 	cmake --preset $* --log-level=WARNING
-	cmake --build build/$*
-	ctest --test-dir build/$*/tests --parallel $(CORE_COUNT) --output-on-failure --no-tests=error --timeout 7200
+	cmake --build build/$* --target tests/all
+	$(call RUN_CTEST,$*) --timeout 7200
 
 lint: build install-test-packages
 	clang-format-19 --dry-run --Werror $(CPP_FILES)

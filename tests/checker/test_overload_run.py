@@ -30,12 +30,9 @@ def test_history_of_a_failover_in_an_overload_has_no_violation(tmp_path):
         ],
         cwd=Path(__file__).parent, stdout=subprocess.PIPE, text=True,
     )
-    if "violations: " not in result.stdout:
-        pytest.skip(f"no report within 180 s; the exit status is {result.returncode}")
+    assert "violations: " in result.stdout, f"no report; the exit status is {result.returncode}"
     for violation in result.stdout.split("VIOLATION "):
         assert not re.search(CRASH_OR_WRONG_DATA, violation, re.DOTALL), result.stdout
     violated_rules = set(re.findall(r"^VIOLATION (\w+):", result.stdout, re.MULTILINE))
     assert violated_rules <= TIMING_RULES | {"cluster"}, result.stdout
-    if "cluster" in violated_rules:
-        pytest.skip(f"the scenario was not completed: {result.stdout}")
     check_known_issue(result.returncode == 0, result.stdout)

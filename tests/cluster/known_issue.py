@@ -1,6 +1,7 @@
-"""The assertion of a test that shows one of the README's known issues.
+"""The assertion of a test that shows an issue of docs/known-issues.md.
 
 Mark the test with `pytest.mark.xfail(raises=KnownIssue)`, so that any other error still fails it.
+The mark is strict unless the issue is intermittent; such a test also needs a limit that can fail.
 """
 
 

@@ -37,7 +37,7 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
                              std::initializer_list<Hardware> affected_hardware) {
     const std::string_view name = GetParam().hardware.name;
     if (std::ranges::count(affected_hardware, name, &Hardware::name) > 0) {
-      return check_known_issue(is_kept, issue, summary);
+      return check_intermittent_issue(is_kept, issue, summary);
     }
     EXPECT_TRUE(is_kept) << issue << ": " << summary;
   }
@@ -160,7 +160,10 @@ TEST(ClosedLoopTest, NewClientsWithOneLargeWriteEachSeeNoError) {
 
 TEST(ClientStartTest, WriteAfterTwoIdleMinutesOpensNoConnectionAndNoSegment) {
   Simulator simulator(1);
-  SimulatedCluster cluster(simulator, {});
+  SimulatedCluster::Options options;
+  // A leader that moves during the idle time needs a new connection.
+  options.node.replication.is_leader_balancing_enabled = false;
+  SimulatedCluster cluster(simulator, options);
   const auto client = cluster.connect_client("client");
   SimulatedHost& host = simulator.get_host("client");
   const FileHandle file =

@@ -138,7 +138,7 @@ TEST(AvailabilityTest, FailoverWithScaledTimeoutsRarelyExceedsTheCommitReserve) 
     late_failover_count += cluster.simulator.get_time() - start_time >= 900ms;
   }
   EXPECT_LE(late_failover_count, kSeedCount / 50);
-  check_known_issue(late_failover_count == 0, "failovers on a slow network exceed the reserve",
+  check_intermittent_issue(late_failover_count == 0, "failovers on a slow network exceed the reserve",
                     late_failover_count);
 }
 

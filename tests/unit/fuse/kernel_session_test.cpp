@@ -9,6 +9,7 @@
 #include "io/process/descriptor.h"
 #include "simulation/simulator.h"
 #include "support/result_assertions.h"
+#include "support/skip.h"
 
 namespace quorumfs {
 namespace {
@@ -94,7 +95,7 @@ TEST_F(KernelSessionTest, WritesOfOneStripeArriveWholeAndOutliveLaterRequests) {
   const int buffer_bytes = 2 * kMaxStripeLength;
   if (setsockopt(kernel_socket->get_number(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_bytes,
                  sizeof buffer_bytes) != 0) {
-    GTEST_SKIP() << "a socket buffer of " << buffer_bytes << " bytes requires CAP_NET_ADMIN";
+    return skip_outside_ci("a socket buffer of two stripes requires CAP_NET_ADMIN");
   }
   std::vector<std::string> contents;
   for (const uint32_t length : {kMaxStripeLength, 100U, kMaxStripeLength - 1}) {

@@ -8,6 +8,7 @@
 #include "rpc/secure_network.h"
 #include "simulation/simulator.h"
 #include "support/result_assertions.h"
+#include "support/skip.h"
 
 namespace quorumfs {
 namespace {
@@ -284,7 +285,7 @@ TEST_F(UdpDatagramTest, ReplyComesFromTheAddressThatReceivedTheRequest) {
 }
 
 TEST_F(UdpDatagramTest, DualStackListenerRepliesToBothFamilies) {
-  if (!loop.get_network().listen("[::1]:0", {})) GTEST_SKIP() << "IPv6 is unavailable";
+  if (!loop.get_network().listen("[::1]:0", {})) return skip_outside_ci("IPv6 is unavailable");
   const std::string port = start_server("[::]");
   EXPECT_TRUE(call_with_key(node_key, "[::1]:" + port, 1));
   EXPECT_TRUE(call_with_key(node_key, "127.0.0.2:" + port, 1));
