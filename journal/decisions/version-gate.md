@@ -33,6 +33,9 @@ The next release must add a test with the real 0.6.0 programs.
 
 - After a forced finalization, an older client reported `unavailable: ... Connection refused` when its partition's leader had also been
   killed. The search for a successor took the refusals for silence. `GroupClient` now compares its own version with the map first.
+- A mount that starts before its cluster answers repeats `Client::connect` until it succeeds. That call had failed only at its deadline, but
+  `unsupported_version` returns at once. An older mount therefore looped without yielding, ignored SIGTERM, and logged 61 GB in 10 minutes of a
+  manual run. The loop now repeats only after `unavailable`. No other caller of `connect` has a loop.
 - `TestPartition` set only one of the three request flags, so the metadata unit tests ran a mixture of the logic of 0.3.0 and 0.4.0.
   `DirectoryRemovalAndAnEntryInItExcludeEachOther` aborted a transaction in `AWAITING_LEASES`, which no leader has produced since 0.3.0.
   It now aborts between the participant's preparation and its report.

@@ -153,6 +153,27 @@ def test_finalization_refuses_older_programs_and_outlasts_a_restore(cluster):
     cluster.run_command(*FINALIZE)
 
 
+def test_older_mount_fails_its_calls_warns_once_and_can_be_stopped(shared_cluster, tmp_path):
+    config_path, mount_point = tmp_path / "client.toml", tmp_path / "mount"
+    config_path.write_text(
+        "client.max_feature_version = 1\n" + shared_cluster.config_path.read_text())
+    (tmp_path / "client.key").symlink_to(shared_cluster.directory / "client.key")
+    mount_point.mkdir()
+    command = [BINARY, "mount", "--foreground", "-o", "hard", "--config", config_path, mount_point]
+    # A pipe bounds the output of a mount that logs in a loop.
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as mount:
+        try:
+            assert any("unusable" in line and "feature version 2" in line for line in mount.stderr)
+            listing = subprocess.Popen(["ls", mount_point], stderr=subprocess.PIPE, text=True)
+            assert os.strerror(errno.EPROTO) in listing.communicate(timeout=15)[1]
+            mount.terminate()
+            assert mount.wait(timeout=15) == 0
+            assert "unusable" not in mount.stderr.read()
+        finally:
+            mount.kill()
+            subprocess.run(["fusermount3", "-uzq", mount_point])
+
+
 def test_new_cluster_has_the_newest_version(shared_cluster, tmp_path):
     wait_until(lambda: get_versions(shared_cluster) == (2, {2}))
     assert shared_cluster.get_report("admin", "upgrade", "status")["is_finalized"]

@@ -182,8 +182,10 @@ class MountCommand final : public Command {
     Result<void> result =
         co_await client.connect(runtime.get_time() + from_seconds(connect_timeout_seconds_));
     const auto format_warning = [&] {
-      return fmt::format("{} is mounted, but unusable until the cluster answers: {}", mount_point_,
-                         result.error().message);
+      return fmt::format(
+          "{} is mounted, but unusable{}: {}", mount_point_,
+          has_error(result, ErrorCode::kUnavailable) ? " until the cluster answers" : "",
+          result.error().message);
     };
     if (!is_foreground_) {
       dprintf(ready_descriptor_, "%s\n", result ? "" : format_warning().c_str());
@@ -191,6 +193,8 @@ class MountCommand final : public Command {
     }
     while (!result) {
       QFS_LOG_WARNING("{}", format_warning());
+      // Any other error is final, and connect() repeats it without waiting.
+      if (!has_error(result, ErrorCode::kUnavailable)) break;
       result = co_await client.connect(runtime.get_time() + kConnectionWarningInterval);
       if (result) QFS_LOG_INFO("connected to the cluster");
     }
