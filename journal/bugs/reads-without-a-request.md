@@ -77,6 +77,8 @@ No watch timed out, and those appends took at most 83 ms. So this is not a silen
 
 ## Still open
 
+[A later change](../decisions/mapped-pages.md) raises the size in the first and the last of these cases.
+
 - A change of the size makes `fuse_change_attributes` write the dirty pages, so a mount acknowledges while it writes them. Waiting if the change is no page write was not tried.
 - A paused or cut-off mount's kernel still answers, so a write could only be exact by missing its deadline.
 - A leader whose machine fails closes no connection, and a file has no claim in its first 2 s. Renewals every 100 ms and a log entry per open would cover them, and were not tried.

@@ -1,6 +1,6 @@
 # A store to a mapping overwrites the other bytes of its page
 
-**Fixed only for appends.** Found by a model that tested the documented limits of the mount against the brief. [An earlier fix](mappings-under-locks.md) covers programs that lock the file.
+**Fixed here only for appends,** and later by [conditional page writes](../decisions/mapped-pages.md). Found by a model that tested the documented limits of the mount against the brief. [An earlier fix](mappings-under-locks.md) covers programs that lock the file.
 
 **How it shows.** One mount stores to byte 0 of a mapping, and another writes byte 1 or appends to the page. The page write then undoes the acknowledged write.
 
