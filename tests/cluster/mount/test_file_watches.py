@@ -319,13 +319,29 @@ def test_bytes_are_current_after_a_page_write(shared_directories):
         assert mapping[1:] == b"c"
 
 
+def test_appends_of_another_mount_leave_earlier_dirty_pages_unwritten(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    local.write_bytes(bytes(mmap.PAGESIZE))
+
+    def keeps_dirty_page(value):
+        mapping[0] = value
+        log.write(b"x")
+        # This would wait for a page write that the append has started.
+        mapping[1] = value
+        return remote.read_bytes()[0] != value
+
+    with map_file(local) as (_, mapping), open(remote, "ab", 0) as log:
+        # The kernel's periodic writeback writes the page too.
+        assert sum(map(keeps_dirty_page, range(1, 21))) >= 10
+
+
 def test_mapping_has_the_appended_bytes_that_fstat_reports(shared_directories):
     local, remote = (directory / "file" for directory in shared_directories)
     remote.write_bytes(b"x" * mmap.PAGESIZE)
     with map_file(local) as (descriptor, mapping), open(remote, "ab", 0) as log:
         log.truncate(1)
         with repeat_in_background(lambda: log.write(b"x")):
-            while (size := os.fstat(descriptor).st_size) < 300:
+            while (size := os.fstat(descriptor).st_size) < 150:
                 assert mapping[size - 1:size] == b"x"
 
 

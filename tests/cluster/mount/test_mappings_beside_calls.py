@@ -251,22 +251,6 @@ def test_store_keeps_the_other_bytes_of_an_aligned_copy(shared_directories):
                 assert os.pread(descriptor, 1, 1) == bytes([value])
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a drop writes dirty pages one by one")
-def test_stores_proceed_beside_the_appends_of_another_mount(shared_directories):
-    local, remote = (directory / "file" for directory in shared_directories)
-    local.write_bytes(bytes(1 << 18))
-    appended_lengths = []
-    with map_file(local) as (_, mapping), open(remote, "ab", 0) as log, \
-            repeat_in_background(lambda: log.write(b"x")):
-        end_time = time.monotonic() + 1
-        while time.monotonic() < end_time:
-            size = remote.stat().st_size
-            mapping[::mmap.PAGESIZE] = bytes(len(mapping) // mmap.PAGESIZE)
-            appended_lengths.append(remote.stat().st_size - size)
-    append_count = max(appended_lengths, default=0)
-    check_known_issue(append_count < 5, f"one pass lasted for {append_count} appends")
-
-
 def count_lost_stores(path, reader_path, write_count):
     """Store to the last byte of each write as soon as a read of `reader_path` returns it."""
     length, lost_count = 16_000_000, 0
