@@ -1,9 +1,12 @@
-# Backfill does not finish in one rebalancing simulation (open)
+# Repair and `gc run` fail in the rebalancing simulation
 
-Found by a model running new seeds.
+Found by a model running new seeds of `FaultsDuringMovesLoseAndLeakNothing`. Both seeds have compaction off, so the workload fills the cluster. Neither lost data.
+Both still failed at `f44eb44`. Any change of the code shifts a seed, so each cause has a test of its own in `repair_reserve_test.cpp`.
 
-With seed 941095, `FaultsDuringMovesLoseAndLeakNothing` timed out with 16 segments left, one of them because its node gave `no_space`. A later read, with nodes down, had fewer than 10 shards.
-With seed 941134, its final reclamation failed with `no_space` while it merged small extents.
-The build lacked `fd8f02a` and `93321e1`, and any change of the code can shift a seed.
+| Seed | Cause | Fix | Test |
+|---|---|---|---|
+| 941095 | Clients had filled the space that the repair of 2 wiped nodes needed | The [repair reserve](../decisions/repair-reserve.md) | `FullClusterRepairsTwoDeadNodes` |
+| 941095 | After `no_space`, the planner moved a fragment back to a target that had failed in the same way: 382 relocations rebuilt 0 bytes | It returns only if the map shows enough space there | `RepairWithoutSpaceDoesNotAlternateBetweenTargets` |
+| 941134 | A node that was not full refused a merged shard that exceeded its free space, and that failed the whole run | Merging is optional, so `no_space` only ends that step | `ReclamationSucceedsIfAMergedShardDoesNotFit` |
 
-The cause is unknown, and so is whether [backfill onto slow disks](slow-disk-exceeds-backfill-deadline.md) introduced it. No fix was tried.
+One effect remains on nodes whose reserve is smaller than one shard, which are those below 9 MB. A segment that cannot be repaired is rewritten again and again, and each failed attempt leaves garbage until the next reclamation.

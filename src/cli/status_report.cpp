@@ -123,20 +123,15 @@ Json describe_group(const proto::ClusterMap& map, const proto::GroupRecord& grou
           {"members", members}};
 }
 
-Json sum_capacity(const Json& nodes) {
+Json sum_capacity(const Json& nodes, const ClusterSpace& space) {
   Json capacity = {{"capacity_bytes", 0U}, {"used_bytes", 0U}, {"available_bytes", 0U}};
-  std::vector<uint64_t> available_bytes;
   for (const Json& node : nodes) {
     if (!node["is_responding"]) continue;
-    if (node["capacity_bytes"] != 0 && !node["is_draining"]) {
-      // Clients use a node only once the cluster map shows its free space.
-      available_bytes.push_back(node["is_full"] ? 0 : node["available_bytes"].get<uint64_t>());
-    }
     for (const auto& item : capacity.items()) {
       item.value() = item.value().get<uint64_t>() + node[item.key()].get<uint64_t>();
     }
   }
-  capacity["writable_bytes"] = compute_shard_capacity(std::move(available_bytes)) * kDataShardCount;
+  capacity["writable_bytes"] = space.writable_bytes;
   return capacity;
 }
 
@@ -315,6 +310,10 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
   const Json controller = partitions.back();
   partitions.erase(partitions.size() - 1);
   const std::vector<std::string> space_problems = list_space_problems(*map);
+  const ClusterSpace space = estimate_cluster_space(*map, [&](NodeId node_id) {
+    const auto& status = observations[node_id].status;
+    return status ? &status->usage() : nullptr;
+  });
   Json report = {
       {"cluster_id", format_id(map->cluster_id())},
       {"map_version", map->version()},
@@ -327,7 +326,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
                           are_partitions_writable(cluster.view, observations)},
       {"problems", nullptr},
       {"experiments", describe_experiments(cluster, observations)},
-      {"capacity", sum_capacity(nodes)},
+      {"capacity", sum_capacity(nodes, space)},
       {"retention",
        describe_retention(map->backup_retention(), maintenance.total.retention_usage())},
       {"backfill", describe_maintenance(maintenance, covers_latest_writes)},
@@ -335,7 +334,8 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
       {"nodes", nodes},
       {"controller", controller},
       {"partitions", partitions}};
-  if (!space_problems.empty()) report["capacity"]["writable_bytes"] = 0U;
+  if (!space_problems.empty() || count_writable_nodes(nodes) < kWriteQuorum)
+    report["capacity"]["writable_bytes"] = 0U;
   report["problems"] = list_problems(report);
   if (is_repair_pending(map->namespace_repair())) {
     report["problems"].insert(
@@ -346,8 +346,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
                     map->namespace_repair().partition_id(), kMinWritableVoterCount));
   }
   for (const std::string& problem : space_problems) report["problems"].push_back(problem);
-  if (const ClusterSpace space = estimate_cluster_space(*map);
-      space.writable_bytes < space.capacity_bytes / 100 * kLowSpacePercent) {
+  if (space.writable_bytes < space.capacity_bytes / 100 * kLowSpacePercent) {
     report["problems"].push_back(
         fmt::format("less than {}% of the capacity is writable", kLowSpacePercent));
     if (const uint64_t retained_bytes = report["retention"]["retained_bytes"]; retained_bytes > 0) {
@@ -355,6 +354,12 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
           "backups retain {} that no file uses; `quorumfs admin backup --release ID` releases one",
           format_byte_count(retained_bytes)));
     }
+  }
+  if (map->space_limits().is_repair_deferred() && maintenance.total.repair_segment_count() > 0) {
+    report["problems"].push_back(fmt::format(
+        "repair beyond {} shards is deferred for lack of space; start or remove the absent nodes, "
+        "add nodes, or delete files",
+        kWriteQuorum));
   }
   if (const proto::WriteAdmission& admission = maintenance.total.admission();
       admission.delay_ms() > 0) {

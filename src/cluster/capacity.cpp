@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "cluster/map_records.h"
+#include "common/saturating_arithmetic.h"
 #include "common/stripe_geometry.h"
 
 namespace quorumfs {
@@ -22,25 +23,103 @@ uint64_t compute_shard_capacity(std::vector<uint64_t> node_bytes) {
   return total_bytes / shard_count;
 }
 
+uint64_t compute_protected_capacity(std::vector<uint64_t> node_bytes) {
+  if (node_bytes.size() < kShardCount) return compute_shard_capacity(std::move(node_bytes));
+  std::ranges::sort(node_bytes, std::greater());
+  const uint64_t min_bytes = node_bytes[kShardCount - 1];
+  if (node_bytes.size() < kShardCount + kReservedNodeCount) return min_bytes;
+  node_bytes.erase(node_bytes.begin(), node_bytes.begin() + kReservedNodeCount);
+  return std::max(min_bytes, compute_shard_capacity(std::move(node_bytes)));
+}
+
+uint64_t get_client_byte_limit(const proto::SpaceLimits& limits, uint64_t usable_bytes) {
+  const uint64_t byte_limit = subtract_saturating(
+      usable_bytes, (usable_bytes + 999) / 1000 * limits.repair_reserve_permille());
+  return limits.max_node_bytes() == 0 ? byte_limit : std::min(byte_limit, limits.max_node_bytes());
+}
+
 bool is_capacity_counted(const proto::NodeRecord& node) {
   return node.has_storage_role() && node.state() != proto::NODE_STATE_DEAD && !node.is_draining();
 }
 
-uint64_t estimate_available_bytes(const proto::NodeRecord& node) {
-  if (node.is_full()) return 0;
-  return node.capacity_bytes() - node.capacity_bytes() / 100 * std::min(node.used_percent(), 100U);
+uint64_t get_usable_bytes(const proto::NodeRecord& node) {
+  // A record that was stored before version 0.6.0 lacks the field.
+  return node.usable_bytes() != 0 ? node.usable_bytes() : node.capacity_bytes();
 }
 
-ClusterSpace estimate_cluster_space(const proto::ClusterMap& map) {
-  std::vector<uint64_t> capacity_bytes;
-  std::vector<uint64_t> available_bytes;
+uint64_t estimate_used_bytes(const proto::NodeRecord& node) {
+  return get_usable_bytes(node) / 100 * std::min(node.used_percent(), 100U);
+}
+
+uint64_t estimate_available_bytes(const proto::ClusterMap& map, const proto::NodeRecord& node) {
+  if (node.is_full()) return 0;
+  return subtract_saturating(get_client_byte_limit(map.space_limits(), get_usable_bytes(node)),
+                             estimate_used_bytes(node));
+}
+
+std::vector<NodeId> list_overcommitted_nodes(const proto::ClusterMap& map,
+                                             const std::function<bool(NodeId)>& is_unreachable) {
+  // Exceeds the error of `used_percent`. Both together fit into the default reserve of 5%.
+  constexpr uint64_t kTolerancePercent = 3;
+  std::vector<uint64_t> present_bytes;
+  std::vector<const proto::NodeRecord*> absent_nodes;
   for (const proto::NodeRecord& node : map.nodes()) {
-    if (!is_capacity_counted(node)) continue;
-    capacity_bytes.push_back(node.capacity_bytes());
-    available_bytes.push_back(estimate_available_bytes(node));
+    if (!node.has_storage_role()) continue;
+    if (node.state() != proto::NODE_STATE_UP || is_unreachable(node.node_id())) {
+      absent_nodes.push_back(&node);
+    } else {
+      present_bytes.push_back(estimate_available_bytes(map, node));
+    }
   }
-  return {compute_shard_capacity(std::move(capacity_bytes)) * kDataShardCount,
-          compute_shard_capacity(std::move(available_bytes)) * kDataShardCount};
+  std::vector<NodeId> node_ids;
+  if (absent_nodes.empty() || present_bytes.size() < kWriteQuorum) return node_ids;
+  // Absent nodes join the stripes that remain after those on 14 present nodes, while 12 have space.
+  const uint64_t complete_bytes =
+      present_bytes.size() < kShardCount ? 0 : compute_shard_capacity(present_bytes);
+  const auto quorum_bytes = present_bytes.begin() + kWriteQuorum - 1;
+  std::ranges::nth_element(present_bytes, quorum_bytes, std::greater());
+  for (const proto::NodeRecord* node : absent_nodes) {
+    if (estimate_available_bytes(map, *node) + node->capacity_bytes() / 100 * kTolerancePercent <
+        subtract_saturating(*quorum_bytes, complete_bytes)) {
+      node_ids.push_back(node->node_id());
+    }
+  }
+  return node_ids;
+}
+
+ClusterSpace estimate_cluster_space(const proto::ClusterMap& map, const UsageLookup& find_usage) {
+  std::vector<uint64_t> member_capacities;
+  std::vector<uint64_t> live_capacities;
+  std::vector<uint64_t> available_bytes;
+  std::vector<size_t> overcommitted_indexes;
+  const std::vector<NodeId> overcommitted_ids =
+      list_overcommitted_nodes(map, [](NodeId) { return false; });
+  for (const proto::NodeRecord& node : map.nodes()) {
+    if (node.has_storage_role() && !node.is_draining())
+      member_capacities.push_back(node.capacity_bytes());
+    if (!is_capacity_counted(node)) continue;
+    if (std::ranges::count(overcommitted_ids, node.node_id()) > 0)
+      overcommitted_indexes.push_back(available_bytes.size());
+    live_capacities.push_back(node.capacity_bytes());
+    // Clients use a node only once the map shows that it is not full.
+    const proto::StorageUsage* usage =
+        find_usage && !node.is_full() ? find_usage(node.node_id()) : nullptr;
+    available_bytes.push_back(
+        usage == nullptr
+            ? estimate_available_bytes(map, node)
+            : subtract_saturating(get_client_byte_limit(map.space_limits(), usage->usable_bytes()),
+                                  usage->used_bytes()));
+  }
+  // As in choose_segment_nodes(), such nodes complete a stripe only while no node is full.
+  if (available_bytes.size() - overcommitted_indexes.size() >= kShardCount ||
+      std::ranges::count(available_bytes, 0) > 0) {
+    for (const size_t index : overcommitted_indexes) available_bytes[index] = 0;
+  }
+  const uint64_t capacity_bytes = std::min(compute_protected_capacity(std::move(member_capacities)),
+                                           compute_shard_capacity(std::move(live_capacities)));
+  return {capacity_bytes * kDataShardCount,
+          std::min(capacity_bytes, compute_shard_capacity(std::move(available_bytes))) *
+              kDataShardCount};
 }
 
 bool lacks_metadata_space(const proto::ClusterMap& map, uint32_t partition_id) {

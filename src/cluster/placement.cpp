@@ -41,26 +41,27 @@ uint64_t mix_bits(uint64_t value) {
   return value ^ value >> 31;
 }
 
-double get_free_bytes(const proto::NodeRecord& node) {
-  return static_cast<double>(node.capacity_bytes()) * (100 - std::min(node.used_percent(), 100u)) /
-         100;
+double get_free_bytes(const proto::NodeRecord& node, uint32_t reserve_permille) {
+  const double free_percent = std::max(100.0 - node.used_percent() - reserve_permille / 10.0, 0.0);
+  return static_cast<double>(node.capacity_bytes()) * free_percent / 100;
 }
 
 // Scores the storage nodes by weighted rendezvous hashing: a node has the lowest score with a
 // probability proportional to its weight. Nodes with a fourteenth of the total weight come first.
-std::vector<Candidate> score_storage_nodes(const proto::ClusterMap& map, uint64_t seed) {
+std::vector<Candidate> score_storage_nodes(const proto::ClusterMap& map, uint64_t seed,
+                                           uint32_t reserve_permille) {
   std::vector<Candidate> candidates;
   double total_free_bytes = 0;
   for (const proto::NodeRecord& node : map.nodes()) {
     if (!node.has_storage_role()) continue;
     candidates.push_back({.node = &node});
-    total_free_bytes += get_free_bytes(node);
+    total_free_bytes += get_free_bytes(node, reserve_permille);
   }
   for (Candidate& candidate : candidates) {
-    const double relative_free_space =
-        total_free_bytes > 0
-            ? get_free_bytes(*candidate.node) * candidates.size() / total_free_bytes
-            : 1;
+    const double relative_free_space = total_free_bytes > 0
+                                           ? get_free_bytes(*candidate.node, reserve_permille) *
+                                                 candidates.size() / total_free_bytes
+                                           : 1;
     const uint64_t hash = mix_bits(mix_bits(seed + 1) ^ mix_bits(candidate.node->node_id()));
     const double uniform = std::ldexp(static_cast<double>(hash >> 11) + 1, -53);
     const double weight = std::clamp(relative_free_space, kMinRelativeWeight, kMaxRelativeWeight);
@@ -69,7 +70,8 @@ std::vector<Candidate> score_storage_nodes(const proto::ClusterMap& map, uint64_
     // `used_percent` is rounded, so that can begin one percent earlier than the map shows.
     const double rounding_bytes = static_cast<double>(candidate.node->capacity_bytes()) / 100;
     const bool may_be_required =
-        (get_free_bytes(*candidate.node) + rounding_bytes) * kShardCount > total_free_bytes;
+        (get_free_bytes(*candidate.node, reserve_permille) + rounding_bytes) * kShardCount >
+        total_free_bytes;
     candidate.score = may_be_required ? -uniform : -std::log(uniform) / weight;
     if (is_required) candidate.score = -1 - uniform;
   }
@@ -87,6 +89,24 @@ Tier get_tier(const proto::NodeRecord& node, const PlacementRequest& request) {
   }
   if (node.state() != proto::NODE_STATE_UP) return Tier::kDown;
   return node.is_draining() ? Tier::kDraining : Tier::kWritable;
+}
+
+// Without a full node, SpaceLimits::max_node_bytes bounds what absent nodes miss.
+void mark_overcommitted_nodes(const proto::ClusterMap& map, const PlacementRequest& request,
+                              std::vector<Candidate>& candidates) {
+  int present_count = 0;
+  bool has_full_node = false;
+  for (const Candidate& candidate : candidates) {
+    present_count += candidate.tier < Tier::kDown ? 1 : 0;
+    has_full_node |=
+        candidate.tier == Tier::kFull && candidate.node->state() != proto::NODE_STATE_DEAD;
+  }
+  if (present_count >= kShardCount || !has_full_node) return;
+  const std::vector<NodeId> node_ids = list_overcommitted_nodes(
+      map, [&](NodeId node_id) { return request.unreachable_nodes.contains(node_id); });
+  for (Candidate& candidate : candidates) {
+    if (std::ranges::count(node_ids, candidate.node->node_id()) > 0) candidate.tier = Tier::kFull;
+  }
 }
 
 // Counts fragments per rack. A node without a label is alone in its rack.
@@ -165,7 +185,9 @@ uint64_t get_segment_byte_limit(const proto::ClusterMap& map) {
 
 Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
                                           const PlacementRequest& request) {
-  std::vector<Candidate> candidates = score_storage_nodes(map, request.seed % kCopysetCount);
+  std::vector<Candidate> candidates = score_storage_nodes(
+      map, request.seed % kCopysetCount,
+      request.may_use_reserve ? 0 : map.space_limits().repair_reserve_permille());
   if (candidates.size() < kShardCount) {
     return make_error(ErrorCode::kUnavailable, "the cluster has {} storage nodes; {} are required",
                       candidates.size(), kShardCount);
@@ -177,6 +199,7 @@ Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
     candidate.penalty = (request.slow_nodes.contains(node_id) ? 2 : 0) +
                         (request.overlapping_nodes.contains(node_id) ? 1 : 0);
   }
+  if (!request.may_use_reserve) mark_overcommitted_nodes(map, request, candidates);
   std::sort(candidates.begin(), candidates.end());
   int live_count = 0;
   int full_count = 0;
@@ -205,7 +228,7 @@ Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
                                         RelocationOptions options) {
   RackCounter racks;
   std::vector<Candidate> candidates;
-  for (const Candidate& candidate : score_storage_nodes(map, seed)) {
+  for (const Candidate& candidate : score_storage_nodes(map, seed, /*reserve_permille=*/0)) {
     const proto::NodeRecord& node = *candidate.node;
     if (std::ranges::count(member_nodes, node.node_id()) > 0) {
       if (node.state() != proto::NODE_STATE_DEAD && !node.is_draining()) racks.add_node(node);

@@ -69,6 +69,7 @@ bool Controller::apply_change(proto::MapChange& change) {
     map_.set_are_partitions_suspended(change.are_partitions_suspended());
     map_.set_allocated_suspension_owner(change.release_suspension_owner());
   }
+  if (change.has_space_limits()) *map_.mutable_space_limits() = change.space_limits();
   if (change.has_namespace_repair()) {
     merge_repair_state(*map_.mutable_namespace_repair(), change.namespace_repair());
   }
@@ -81,10 +82,10 @@ bool Controller::apply_change(proto::MapChange& change) {
     replace_group_record(map_, std::move(group));
   }
   if (const NodeId node_id = change.removed_node_id(); node_id != 0) {
+    monitor_.forget_node(map_, node_id);
     erase_node_record(map_, node_id);
     map_.set_oldest_delta_base_version(map_.version());
     if (change.is_removal_final()) map_.add_banned_node_ids(node_id);
-    monitor_.forget_node(node_id);
   }
   return true;
 }
@@ -106,6 +107,11 @@ void Controller::log_change(const proto::MapChange& change) const {
   }
   if (change.cluster_version() != 0) {
     QFS_LOG_INFO("finalized the upgrade to feature version {}", change.cluster_version());
+  }
+  if (const bool is_deferred = change.space_limits().is_repair_deferred();
+      change.has_space_limits() && is_deferred != map_.space_limits().is_repair_deferred()) {
+    QFS_LOG_WARNING("the repair of absent nodes is {}",
+                    is_deferred ? "deferred for lack of space" : "no longer deferred");
   }
   if (change.removed_node_id() != 0) QFS_LOG_INFO("removed node {:016x}", change.removed_node_id());
 }

@@ -163,7 +163,7 @@ Task<Result<proto::MapVersionResponse>> handle_rollback_request(
 Task<Result<proto::StorageUsage>> handle_get_cluster_usage(Replica& replica, Controller& controller,
                                                            proto::Empty request,
                                                            RequestContext context) {
-  co_return controller.get_monitor().sum_usage(controller.get_map());
+  co_return controller.get_monitor().get_usage_tracker().sum_usage(controller.get_map());
 }
 
 // The gauges of the controller's leader. They are 0 on every other node.
@@ -264,6 +264,8 @@ Task<void> ControllerService::monitor_nodes(Controller& controller) {
       }
       *change.add_nodes() = std::move(node);
     }
+    if (const auto limits = monitor.check_space_limits(map))
+      *change.mutable_space_limits() = *limits;
     if (now - controller.get_epoch_start_time() >= options_.epoch_interval) {
       change.set_epoch(map.epoch() + 1);
     }

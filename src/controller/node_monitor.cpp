@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "cluster/capacity.h"
 #include "cluster/cluster_view.h"
 #include "cluster/map_records.h"
-#include "common/stripe_geometry.h"
 #include "io/network/address.h"
 #include "rpc/program_version.h"
 
@@ -61,6 +59,7 @@ void NodeMonitor::observe_map(const proto::ClusterMap& map, TimePoint now) {
 
 void NodeMonitor::reset(TimePoint now) {
   reports_.clear();
+  usage_tracker_ = {};
   listening_time_ = 0s;
   previous_check_time_ = now;
 }
@@ -90,8 +89,15 @@ Result<bool> NodeMonitor::record_heartbeat(const proto::ClusterMap& map,
   const bool is_changed = current == nullptr || has_material_difference(*current, node);
   const bool is_up = node.state() == proto::NODE_STATE_UP;
   const bool was_up = current != nullptr && current->state() == proto::NODE_STATE_UP;
+  usage_tracker_.record_heartbeat(map, heartbeat, previous_check_time_);
   reports_[node_id] = {std::move(heartbeat), listening_time_};
   return is_changed && (is_up || was_up);
+}
+
+void NodeMonitor::forget_node(const proto::ClusterMap& map, NodeId node_id) {
+  reports_.erase(node_id);
+  usage_tracker_.record_removal(map, node_id);
+  next_space_check_time_ = {};
 }
 
 std::vector<proto::NodeRecord> NodeMonitor::check_nodes(const proto::ClusterMap& map,
@@ -154,23 +160,21 @@ const NodeMonitor::Report* NodeMonitor::find_recent_report(NodeId node_id) const
   return is_recent ? &found->second : nullptr;
 }
 
-proto::StorageUsage NodeMonitor::sum_usage(const proto::ClusterMap& map) const {
-  std::vector<uint64_t> capacity_bytes;
-  std::vector<uint64_t> available_bytes;
-  for (const proto::NodeRecord& node : map.nodes()) {
-    if (!is_capacity_counted(node)) continue;
-    const auto report = reports_.find(node.node_id());
-    const bool has_report = report != reports_.end();
-    capacity_bytes.push_back(has_report ? report->second.heartbeat.usage().capacity_bytes()
-                                        : node.capacity_bytes());
-    available_bytes.push_back(has_report && !node.is_full()
-                                  ? report->second.heartbeat.usage().available_bytes()
-                                  : estimate_available_bytes(node));
+std::optional<proto::SpaceLimits> NodeMonitor::check_space_limits(const proto::ClusterMap& map) {
+  // A new leader waits for exact usage. Nodes that stay silent are down after the down timeout.
+  if (previous_check_time_ < next_space_check_time_ ||
+      std::ranges::any_of(
+          map.nodes(),
+          [&](const proto::NodeRecord& node) {
+            return node.state() == proto::NODE_STATE_UP && !reports_.contains(node.node_id());
+          })) {
+    return std::nullopt;
   }
-  proto::StorageUsage sum;
-  sum.set_capacity_bytes(compute_shard_capacity(std::move(capacity_bytes)) * kShardCount);
-  sum.set_available_bytes(compute_shard_capacity(std::move(available_bytes)) * kShardCount);
-  return sum;
+  next_space_check_time_ = previous_check_time_ + options_.heartbeat_interval;
+  const proto::SpaceLimits limits =
+      plan_space_limits(usage_tracker_.collect_usage(map), map.space_limits());
+  if (limits.SerializeAsString() == map.space_limits().SerializeAsString()) return std::nullopt;
+  return limits;
 }
 
 }  // namespace quorumfs

@@ -5,6 +5,7 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "controller/options.h"
+#include "controller/usage_tracker.h"
 #include "proto/controller.pb.h"
 
 namespace quorumfs {
@@ -28,12 +29,14 @@ class NodeMonitor {
   // mean that this process was paused, and do not count against the nodes.
   std::vector<proto::NodeRecord> check_nodes(const proto::ClusterMap& map, TimePoint now);
   Duration get_check_interval() const { return options_.heartbeat_interval / 4; }
-  void forget_node(NodeId node_id) { reports_.erase(node_id); }
+  // Call it with the last `map` that has the node.
+  void forget_node(const proto::ClusterMap& map, NodeId node_id);
 
-  // Returns the raw capacity and available bytes that stripes can use. The other fields are 0.
-  proto::StorageUsage sum_usage(const proto::ClusterMap& map) const;
   // Returns for how long this leader has listened without a heartbeat of `node_id`.
   Duration get_heartbeat_age(NodeId node_id) const;
+  // Returns the space limits if they must change. Call it after check_nodes().
+  std::optional<proto::SpaceLimits> check_space_limits(const proto::ClusterMap& map);
+  const UsageTracker& get_usage_tracker() const { return usage_tracker_; }
 
  private:
   struct Report {
@@ -52,6 +55,8 @@ class NodeMonitor {
   // Time for which this leader has been able to receive heartbeats.
   Duration listening_time_{0};
   TimePoint previous_check_time_;
+  UsageTracker usage_tracker_;
+  TimePoint next_space_check_time_;
 };
 
 // Errors: kInvalidArgument if the id, name, address or rack cannot go into a cluster map.

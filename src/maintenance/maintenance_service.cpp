@@ -2,6 +2,7 @@
 
 #include "maintenance/rebalancing/rebalancer.h"
 #include "maintenance/reclamation/reclaimer.h"
+#include "maintenance/repair/partition_debt.h"
 #include "maintenance/repair/segment_adoption.h"
 #include "metadata/segments/segment_service.h"
 #include "protocol/maintenance_methods.h"
@@ -88,6 +89,13 @@ MaintenanceService::MaintenanceService(RpcClient& rpc_client, GroupClient& group
 }
 
 MaintenanceService::~MaintenanceService() = default;
+
+void MaintenanceService::add_partition_debts(proto::HeartbeatRequest& heartbeat) const {
+  for (const auto& [partition_id, maintenance] : state_->partitions) {
+    *heartbeat.add_partition_debts() =
+        compute_partition_debt(maintenance->context, maintenance->segments, maintenance->nodes);
+  }
+}
 
 void MaintenanceService::register_with(GroupHost& group_host) {
   register_segment_handlers(

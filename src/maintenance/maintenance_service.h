@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_view.h"
 #include "maintenance/options.h"
+#include "proto/controller.pb.h"
 #include "protocol/routing/group_client.h"
 #include "replication/group_host.h"
 
@@ -20,6 +21,8 @@ class MaintenanceService {
 
   // Registers the handlers and the leader task. Call it before GroupHost::start().
   void register_with(GroupHost& group_host);
+  // Adds the debt of each partition that this node leads.
+  void add_partition_debts(proto::HeartbeatRequest& heartbeat) const;
 
  private:
   struct State;

@@ -18,6 +18,7 @@ class MetadataRole {
 
   GroupHost& get_host() { return host_; }
   CloneDetector& get_clone_detector() { return clone_detector_; }
+  const MaintenanceService& get_maintenance_service() const { return maintenance_service_; }
   // Creates the replicas that version 1 of the map gives this node.
   Task<Result<void>> bootstrap_groups(const proto::BootstrapNodeRequest& request);
 

@@ -106,7 +106,12 @@ Task<Result<void>> Node::start_roles() {
     subscribe_to_map();
   }
   heartbeat_sender_.emplace(
-      rpc_client_, view_, options_.controller, [this] { return create_report(); },
+      rpc_client_, view_, options_.controller,
+      [this] {
+        proto::HeartbeatRequest heartbeat = create_report();
+        if (metadata_) metadata_->get_maintenance_service().add_partition_debts(heartbeat);
+        return heartbeat;
+      },
       [this] { stop_roles(); });
   seed_check_.spawn(report_foreign_seeds());
   for (size_t i = 0; i < identity_.disks.size(); ++i) scrub_tasks_.spawn(rewrite_identity(i));
@@ -284,10 +289,13 @@ proto::HeartbeatRequest Node::create_report() {
   node.set_is_full(status.is_full);
   node.set_is_reserve_exhausted(status.is_reserve_exhausted);
   node.set_is_repair_space_exhausted(status.is_repair_space_exhausted);
-  const uint64_t usable_bytes = status.used_bytes + status.available_bytes;
-  node.set_used_percent(usable_bytes == 0 ? 100 : status.used_bytes * 100 / usable_bytes);
+  node.set_usable_bytes(status.usable_bytes);
+  node.set_used_percent(status.used_bytes >= status.usable_bytes
+                            ? 100
+                            : status.used_bytes * 100 / status.usable_bytes);
   proto::StorageUsage& usage = *report.mutable_usage();
   usage.set_capacity_bytes(status.capacity_bytes);
+  usage.set_usable_bytes(status.usable_bytes);
   usage.set_used_bytes(status.used_bytes);
   usage.set_available_bytes(status.available_bytes);
   usage.set_fragment_count(status.fragment_count);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/saturating_arithmetic.h"
 #include "common/stripe_geometry.h"
 
 namespace quorumfs {
@@ -11,10 +12,6 @@ namespace {
 constexpr uint64_t kFileSystemHeadroomDivisor = 100;
 // get_segment_byte_limit() relies on the rest of the reserve being left for compaction.
 constexpr uint64_t kRepairReserveDivisor = 5;
-
-uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
 
 }  // namespace
 
@@ -49,6 +46,7 @@ uint64_t DiskSpace::get_free_bytes() const {
 }
 
 uint64_t DiskSpace::get_available_bytes(SpaceClass space_class) const {
+  if (space_class == SpaceClass::kNoGrowth) return 0;
   if (space_class == SpaceClass::kReserve) return get_free_bytes();
   const uint64_t usable_reserve_bytes =
       space_class == SpaceClass::kRepair ? get_reserve_bytes() / kRepairReserveDivisor : 0;

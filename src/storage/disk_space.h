@@ -7,8 +7,8 @@
 namespace quorumfs {
 
 // How much of the reserve a write may use: none, a fifth, or all. Backfill has a deadline, and
-// compaction frees space, so they may use all.
-enum class SpaceClass { kClient, kRepair, kReserve };
+// compaction frees space, so they may use all. With kNoGrowth, only a repeated write succeeds.
+enum class SpaceClass { kNoGrowth, kClient, kRepair, kReserve };
 
 // Accounts for the space of one disk between measurements of its file system.
 class DiskSpace {
@@ -28,6 +28,7 @@ class DiskSpace {
   uint64_t get_fragment_count() const { return fragment_count_; }
   // Space that other programs use on the same file system does not count.
   uint64_t get_capacity_bytes() const { return used_bytes_ + get_free_bytes(); }
+  uint64_t get_usable_bytes() const { return get_capacity_bytes() - get_reserve_bytes(); }
   uint64_t get_available_bytes(SpaceClass space_class) const;
   // A client write may end inside the reserve, so that a disk is full for all lengths at once.
   bool has_space(uint64_t length, SpaceClass space_class) const;

@@ -2,7 +2,9 @@
 
 #include <map>
 
+#include "cluster/capacity.h"
 #include "common/log.h"
+#include "common/saturating_arithmetic.h"
 #include "protocol/storage_methods.h"
 #include "storage/block_digests.h"
 #include "storage/disk_set.h"
@@ -124,12 +126,17 @@ class DiskStorageService final : public StorageService {
       const DiskSpace& space = disk->get_store().get_space();
       --status.failed_disk_count;
       status.capacity_bytes += space.get_capacity_bytes();
+      status.usable_bytes += space.get_usable_bytes();
       status.used_bytes += space.get_used_bytes();
       status.available_bytes += space.get_available_bytes(SpaceClass::kClient);
       status.fragment_count += space.get_fragment_count();
       status.is_reserve_exhausted &= space.is_reserve_exhausted();
       status.is_repair_space_exhausted &= space.get_available_bytes(SpaceClass::kRepair) == 0;
     }
+    const uint64_t byte_limit =
+        get_client_byte_limit(view_.get_map()->space_limits(), status.usable_bytes);
+    status.available_bytes =
+        std::min(status.available_bytes, subtract_saturating(byte_limit, status.used_bytes));
     status.is_full = status.available_bytes == 0;
     // The value stays odd, and so is never 0.
     status.incarnation = first_incarnation_ + 2 * change_count;
@@ -179,13 +186,15 @@ class DiskStorageService final : public StorageService {
                            "shard of {} bytes at offset {} ends beyond offset {}", length,
                            request.offset(), kMaxFragmentLength);
     }
-    const auto space_class = request.may_use_reserve() ? SpaceClass::kReserve : SpaceClass::kClient;
+    SpaceClass space_class = SpaceClass::kReserve;
+    if (!request.may_use_reserve())
+      space_class = get_status().is_full ? SpaceClass::kNoGrowth : SpaceClass::kClient;
     const TimePoint start_time = runtime_.get_time();
     DataPiece piece(request.offset(), context.payload, request.checksum());
     const Result<void> result = co_await (
         length == 0 ? disks_.probe_write_path(space_class, context.deadline)
                     : disks_.write_bytes(key, std::move(piece), space_class, context.deadline));
-    if (space_class == SpaceClass::kClient) pacer_.record_client_write(start_time);
+    if (!request.may_use_reserve()) pacer_.record_client_write(start_time);
     if (length > 0) (result ? write_counter_ : failed_write_counter_).Increment();
     co_return result.map([] { return proto::Empty(); });
   }

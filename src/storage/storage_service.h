@@ -18,12 +18,14 @@ namespace quorumfs {
 // Sums over the disks that work.
 struct StorageStatus {
   uint64_t capacity_bytes = 0;
+  // The capacity without the share of `reserved_percent`.
+  uint64_t usable_bytes = 0;
   // Bytes in this node's fragments.
   uint64_t used_bytes = 0;
   // Bytes that client writes can still use.
   uint64_t available_bytes = 0;
   uint64_t fragment_count = 0;
-  // Client writes are refused: every disk is full or has failed.
+  // Client writes are refused: every disk is full or has failed, or the map's limits are reached.
   bool is_full = false;
   // DiskSpace::is_reserve_exhausted() holds for every disk.
   bool is_reserve_exhausted = true;

@@ -33,7 +33,8 @@ def test_added_nodes_make_a_full_cluster_writable(start_cluster):
     cluster = start_cluster(node_count=14, settings=SETTINGS)
     contents = fill_directory(cluster.mounts[0] / "old")
     added_bytes = sum(map(len, contents.values())) * 4 / 14
-    run_quorumfs("cluster", "up", cluster.directory, "--nodes", 18)
+    # Two of the six new nodes become the repair reserve.
+    run_quorumfs("cluster", "up", cluster.directory, "--nodes", 20)
 
     wait_until(lambda: cluster.get_report("status")["capacity"]["writable_bytes"]
                >= 0.85 * added_bytes)

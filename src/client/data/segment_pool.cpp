@@ -154,7 +154,7 @@ bool SegmentPool::has_nearly_full_member() const {
   return std::ranges::any_of(segment.members, [&](const NodeHealth* node) {
     const proto::NodeRecord* record = context_.cluster_view.find_node(node->peer.node_id);
     return record != nullptr && record->capacity_bytes() > 0 &&
-           estimate_available_bytes(*record) <
+           estimate_available_bytes(*context_.cluster_view.get_map(), *record) <
                kMinRemainingFragmentCount * segment.next_fragment_offset;
   });
 }

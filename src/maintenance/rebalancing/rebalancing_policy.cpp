@@ -14,7 +14,7 @@ constexpr uint32_t kMinSourceUsedPercent = 50;
 
 double get_used_fraction(const proto::StorageUsage& usage, double added_bytes) {
   return (static_cast<double>(usage.used_bytes()) + added_bytes) /
-         static_cast<double>(std::max<uint64_t>(usage.used_bytes() + usage.available_bytes(), 1));
+         static_cast<double>(std::max<uint64_t>(usage.usable_bytes(), 1));
 }
 }  // namespace
 
@@ -29,7 +29,9 @@ UnbalancedNodes find_unbalanced_nodes(const proto::ClusterMap& map) {
     weighted_percent += static_cast<double>(node.capacity_bytes()) * node.used_percent();
   }
   if (total_capacity == 0) return {};
-  const auto [emptiest, fullest] = std::ranges::minmax(nodes, {}, &proto::NodeRecord::used_percent);
+  const auto [emptiest, fullest] = std::ranges::minmax(nodes, {}, [](const auto* node) {
+    return std::pair(node->used_percent(), node->is_repair_space_exhausted());
+  });
   UnbalancedNodes result;
   for (const proto::NodeRecord* node : nodes) {
     if (node->used_percent() < weighted_percent / total_capacity) {
@@ -43,14 +45,18 @@ UnbalancedNodes find_unbalanced_nodes(const proto::ClusterMap& map) {
 }
 
 bool has_usage_gap(const proto::NodeRecord& source, const proto::NodeRecord& target) {
+  // The nodes with space may all be members of the segments that await repair.
+  if (source.is_repair_space_exhausted() && target.used_percent() < 100) return true;
   return source.used_percent() >= target.used_percent() + kMinUsageGapPercent;
 }
 
 bool is_move_beneficial(const proto::NodeStatus& source, const proto::NodeStatus& target,
                         uint64_t fragment_bytes) {
   const auto bytes = static_cast<double>(fragment_bytes);
+  const double max_fraction =
+      get_used_fraction(source.usage(), source.node().is_repair_space_exhausted() ? 0 : -bytes);
   return has_usage_gap(source.node(), target.node()) &&
-         get_used_fraction(source.usage(), -bytes) >= get_used_fraction(target.usage(), bytes);
+         max_fraction >= get_used_fraction(target.usage(), bytes);
 }
 
 }  // namespace quorumfs

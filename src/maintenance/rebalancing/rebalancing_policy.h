@@ -19,11 +19,12 @@ struct UnbalancedNodes {
 // Returns the nodes that are up, are not draining, and have a usage gap to one in the other list.
 UnbalancedNodes find_unbalanced_nodes(const proto::ClusterMap& map);
 
-// Returns true if `source` is at least 10 percentage points fuller than `target`.
+// Returns true if `source` is at least 10 percentage points fuller than `target`, or has no space
+// for repair while `target` has usable space.
 bool has_usage_gap(const proto::NodeRecord& source, const proto::NodeRecord& target);
 
 // Returns true if the nodes have a usage gap, and moving `fragment_bytes` leaves `source` at least
-// as full as `target`.
+// as full as `target`. A source without space for repair is compared as it is before the move.
 bool is_move_beneficial(const proto::NodeStatus& source, const proto::NodeStatus& target,
                         uint64_t fragment_bytes);
 

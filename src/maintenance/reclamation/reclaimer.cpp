@@ -198,9 +198,13 @@ Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewrite
   switch (request.step()) {
     case Request::STEP_FORWARD_HINTS:
       co_return co_await marker_.forward_hints();
-    case Request::STEP_MERGE_FILES:
+    case Request::STEP_MERGE_FILES: {
       if (!has_enough_nodes(/*may_use_reserve=*/false)) co_return Result<void>();
-      co_return co_await merge_fragmented_files(context_, rewriter, /*is_urgent=*/true);
+      const Result<void> result =
+          co_await merge_fragmented_files(context_, rewriter, /*is_urgent=*/true);
+      // Merging is optional, and the later steps free space.
+      co_return has_error(result, ErrorCode::kNoSpace) ? Result<void>() : result;
+    }
     case Request::STEP_COMPACT_SEGMENTS: {
       QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());
       // A segment's garbage is known once it is sealed.

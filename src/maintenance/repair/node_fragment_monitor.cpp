@@ -59,6 +59,7 @@ Task<void> NodeFragmentMonitor::watch_nodes() {
   while (true) {
     const uint64_t version = context_.view.get_map()->version();
     co_await compare_nodes();
+    compared_map_version_ = version;
     co_await record_verifications();
     co_await context_.runtime.sleep_for(kMinComparisonInterval);
     const bool is_idle = verifications_.empty() && unreachable_fragment_count_ == 0;

@@ -15,6 +15,8 @@ class NodeFragmentMonitor {
 
   // Returns the number of the partition's fragments on nodes that are not up.
   uint64_t get_unreachable_fragment_count() const { return unreachable_fragment_count_; }
+  // The segments of the nodes that are dead or removed in this version are tracked.
+  uint64_t get_compared_map_version() const { return compared_map_version_; }
   // True once every segment that an earlier incarnation of the node held is tracked or checked.
   bool has_queued_checks(NodeId node_id) const;
   // True once all those checks have finished.
@@ -49,6 +51,7 @@ class NodeFragmentMonitor {
   // The incarnation for which has_queued_checks() holds.
   std::map<NodeId, uint64_t> queued_incarnations_;
   uint64_t unreachable_fragment_count_ = 0;
+  uint64_t compared_map_version_ = 0;
   TaskScope tasks_;
 };
 

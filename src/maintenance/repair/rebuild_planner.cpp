@@ -1,5 +1,6 @@
 #include "maintenance/repair/rebuild_planner.h"
 
+#include "cluster/capacity.h"
 #include "cluster/placement.h"
 #include "metadata/segments/segment_layout.h"
 #include "metadata/segments/segment_service.h"
@@ -160,7 +161,8 @@ void RebuildPlanner::update_fragment(const Check& check, uint32_t shard_index,
 bool RebuildPlanner::plan_fragment(const Check& check, uint32_t shard_index,
                                    IncompleteFragment& fragment) {
   const bool must_relocate =
-      check.is_move_requested(shard_index) || is_relocation_due(check, fragment);
+      check.is_move_requested(shard_index) ||
+      (is_relocation_due(check, fragment) && !is_repair_deferred(check, shard_index));
   if (must_relocate) {
     if (const std::optional<NodeId> target = choose_target(check, shard_index, fragment)) {
       submit_job(check, make_location(shard_index, *target), check.assessment.recoverable_ranges,
@@ -186,6 +188,21 @@ bool RebuildPlanner::plan_fragment(const Check& check, uint32_t shard_index,
     submit_job(check, make_location(shard_index, fragment.node_id), std::move(ranges), fragment);
   }
   return !must_relocate;
+}
+
+bool RebuildPlanner::is_repair_deferred(const Check& check, uint32_t shard_index) const {
+  if (!check.record.is_sealed() || !context_.view.get_map()->space_limits().is_repair_deferred())
+    return false;
+  // The first two such fragments wait. The repair of the others gives the segment 12 shards.
+  int deferred_count = 0;
+  for (uint32_t index = 0; index <= shard_index; ++index) {
+    const proto::NodeRecord* node =
+        context_.view.find_node(get_primary_node(check.record.layout(), index));
+    if (node == nullptr || node->state() == proto::NODE_STATE_UP || node->is_draining()) continue;
+    if (index == shard_index) return deferred_count < kShardCount - kWriteQuorum;
+    ++deferred_count;
+  }
+  return false;
 }
 
 bool RebuildPlanner::is_relocation_due(const Check& check,
@@ -216,6 +233,21 @@ bool RebuildPlanner::is_relocation_due(const Check& check,
   return age >= (awaits_controller ? kSealedDelayFactor * delay : delay);
 }
 
+bool RebuildPlanner::can_retry_target(const Check& check, const IncompleteFragment& fragment,
+                                      NodeId node_id, const RangeSet& present_ranges) const {
+  const proto::NodeRecord& node = *context_.view.find_node(node_id);
+  if (!can_receive_fragment(node, {.is_backfill = !check.record.is_sealed()})) return false;
+  if (!fragment.rebuild_error || fragment.rebuild_error->code != ErrorCode::kNoSpace ||
+      !fragment.has_node_answered) {
+    return true;
+  }
+  // The rebuild is repeated on the current node, so a move needs evidence of more space.
+  return estimate_used_bytes(node) +
+             check.assessment.recoverable_ranges.get_difference(present_ranges)
+                 .get_total_length() <=
+         get_usable_bytes(node);
+}
+
 std::optional<NodeId> RebuildPlanner::choose_target(const Check& check, uint32_t shard_index,
                                                     const IncompleteFragment& incomplete) const {
   if (check.is_move_requested(shard_index)) return check.move_target->node_id();
@@ -236,7 +268,7 @@ std::optional<NodeId> RebuildPlanner::choose_target(const Check& check, uint32_t
     // An earlier location of the same shard index holds most of the fragment already.
     if (fragment.location.shard_index() == shard_index && fragment.ranges && is_usable(node_id)) {
       if (!incomplete.failed_node_ids.contains(node_id)) return node_id;
-      failed_target = node_id;
+      if (can_retry_target(check, incomplete, node_id, *fragment.ranges)) failed_target = node_id;
     }
     member_nodes.push_back(node_id);
   }

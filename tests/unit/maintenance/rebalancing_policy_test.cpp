@@ -31,7 +31,7 @@ proto::NodeStatus make_status(uint32_t used_percent) {
   proto::NodeStatus status;
   status.mutable_node()->set_used_percent(used_percent);
   status.mutable_usage()->set_used_bytes(used_percent);
-  status.mutable_usage()->set_available_bytes(100 - used_percent);
+  status.mutable_usage()->set_usable_bytes(100);
   return status;
 }
 
@@ -58,6 +58,17 @@ TEST(RebalancingPolicyTest, MoveNeverMakesTargetFullerThanSource) {
   EXPECT_TRUE(is_move_beneficial(make_status(80), make_status(60), 10));
   EXPECT_FALSE(is_move_beneficial(make_status(80), make_status(60), 11));
   EXPECT_FALSE(is_move_beneficial(make_status(80), make_status(71), 1));
+}
+
+TEST(RebalancingPolicyTest, NodeWithoutRepairSpaceIsASourceDespiteASmallGap) {
+  proto::ClusterMap map = make_map({{2, 100}, {16, 97}});
+  map.mutable_nodes(0)->set_is_repair_space_exhausted(true);
+  EXPECT_THAT(find_unbalanced_nodes(map).sources, SizeIs(1));
+  EXPECT_THAT(find_unbalanced_nodes(map).targets, SizeIs(16));
+  proto::NodeStatus source = make_status(101);
+  source.mutable_node()->set_is_repair_space_exhausted(true);
+  EXPECT_TRUE(is_move_beneficial(source, make_status(97), 3));
+  EXPECT_FALSE(is_move_beneficial(source, make_status(97), 5));
 }
 
 TEST(RebalancingPolicyTest, TargetIsNoMemberAndKeepsRackLimit) {

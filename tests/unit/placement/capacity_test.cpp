@@ -31,6 +31,18 @@ TEST(CapacityTest, ShardCapacityEqualsOptimalPlacement) {
   }
 }
 
+TEST(CapacityTest, AddedNodeNeverLowersProtectedCapacity) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random_engine(seed);
+    std::vector<uint64_t> node_bytes(kShardCount, 100);
+    while (node_bytes.size() < 24) {
+      const uint64_t earlier_bytes = compute_protected_capacity(node_bytes);
+      node_bytes.push_back(random_engine() % 300);
+      ASSERT_GE(compute_protected_capacity(node_bytes), earlier_bytes) << seed;
+    }
+  }
+}
+
 TEST(CapacityTest, WriteQuorumOfNodesStillHasCapacity) {
   EXPECT_EQ(compute_shard_capacity(std::vector<uint64_t>(kWriteQuorum, 100)), 100);
   EXPECT_EQ(compute_shard_capacity(std::vector<uint64_t>(kWriteQuorum - 1, 100)), 0);

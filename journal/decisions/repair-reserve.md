@@ -1,0 +1,34 @@
+# Reserve space for backfill and repair
+
+## Problem
+
+Fault tests by a model found three failures on nearly full clusters.
+
+| Trigger | Result | Cause |
+|---|---|---|
+| 2 of 24 nodes are lost, and a client writes until `ENOSPC` | Old files stay at 12 shards | Repair had 1% of each node, which suffices for two nodes only from about 190 nodes |
+| 12 nodes join 14 that are 90% full, and 2 old ones reboot | New files stay at 12 shards | Placement counted a down node as having space without limit |
+| 84% full, and 3 of 21 nodes are dead | Every write gives `ENOSPC` | Repair could fill every node beyond the clients' limit |
+
+## Options
+
+Only the last was built. The others were rejected by calculation.
+
+| Option | Objection |
+|---|---|
+| A larger `reserved_percent` | 16 nodes need 12 more points, and 1,000 nodes 0.2. It ignores pending repair |
+| A "cluster is full" flag in the map | It lags by a heartbeat. A test cluster of 20 MB nodes loses its whole reserve in that time |
+| A fixed share of 2/N on each node | Adding 2 nodes to 14 that are 88% full would stop all writes until rebalancing has run |
+| A limit per node in the map | Up to 1,000 changed records per update, sent to 3,000 clients |
+| A reserve for two *live* nodes at all times | It grows back as repair consumes it, so a dead rack still stops all writes |
+| One fill level for all nodes, computed by the controller and enforced by each node | Chosen. It is exact in the steady state, needs no new request, and changes only after a fault or with uneven usage |
+
+Deferral is all or nothing. Repairing until the clients have 2% left would restore more shards, but the stop would lag by a heartbeat, and on small nodes that is all the remaining space.
+The unused reserve also stays available for segments that fall below 12 shards.
+
+## What failed on the way
+
+- **Debt from the partitions alone came too late.** After 4 of 22 nodes were removed, a client exceeded the limit by 1.3% before the checks had finished, and 59 KB stayed unrepaired after two further losses. The controller now counts a removed node's last usage until the partitions have reported.
+- **A returned rack counted twice**, as used bytes and as the stale debt of dead nodes. 12 of 480 writes got `ENOSPC` within one second. Debt entries now say whether their node was dead.
+- **Holding the whole reserve on the live nodes** left clients 40 KB of their 266 KB during a rack's outage. Only the live nodes' share is held now.
+- **Refusing in the request handler** broke repeated writes of stored shards on a full node. The limit is a space class instead.
