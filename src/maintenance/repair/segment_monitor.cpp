@@ -425,7 +425,11 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
     co_return interval*(has_job ? kQueuedIntervalFactor : kStalledIntervalFactor);
   const bool has_payable_debt = std::ranges::any_of(
       health.incomplete_fragments, [](const auto& entry) { return entry.second.is_payable; });
-  co_return has_changed || has_payable_debt ? interval : interval* kIdleIntervalFactor;
+  // Such a range still counts as a stripe in flight, which may hide a loss.
+  const bool has_unsettled_ranges =
+      !is_closed && !assessment.recoverable_ranges.get_difference(health.settled_ranges).empty();
+  co_return has_changed || has_payable_debt || has_unsettled_ranges ? interval
+                                                                    : interval* kIdleIntervalFactor;
 }
 
 Task<void> SegmentMonitor::settle_referenced_ranges(const proto::SegmentRecord& record,
