@@ -1,4 +1,5 @@
 // Clients leave space for backfill and repair, and repair leaves space for clients.
+#include "common/saturating_arithmetic.h"
 #include "protocol/controller_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "support/seeds.h"
@@ -36,10 +37,11 @@ class RepairReserveTest : public MaintenanceFixture, public testing::WithParamIn
     return written_bytes;
   }
 
-  // Appends until kNoSpace persists for several heartbeats. Returns the bytes written.
-  uint64_t fill_cluster() {
+  // Like append_bytes(), but stops only if kNoSpace persists until the limits are updated.
+  uint64_t fill_cluster(uint64_t max_bytes = UINT64_MAX) {
     uint64_t written_bytes = 0;
-    while (const uint64_t byte_count = append_bytes()) {
+    while (const uint64_t byte_count =
+               append_bytes(subtract_saturating(max_bytes, written_bytes))) {
       written_bytes += byte_count;
       simulator_.run_for(3s);
     }
@@ -49,7 +51,7 @@ class RepairReserveTest : public MaintenanceFixture, public testing::WithParamIn
   void fill_to_percent(int node_count, int used_percent) {
     const uint64_t byte_count =
         node_count * kCapacityBytes * used_percent / 100 / kShardCount * kDataShardCount;
-    EXPECT_GE(append_bytes(byte_count), byte_count);
+    EXPECT_GE(fill_cluster(byte_count), byte_count);
     seal_segments();
   }
 
