@@ -132,7 +132,10 @@ TEST_P(RepairReserveTest, DeadRackWhoseRepairDoesNotFitLeavesWritableSpace) {
   EXPECT_EQ(get_status().lowest_shard_count(), kWriteQuorum);
   const uint64_t reported_bytes = get_writable_bytes();
   EXPECT_GT(reported_bytes, initial_bytes / 2);
-  EXPECT_NEAR(fill_cluster(), reported_bytes, 2 * kBlockBytes);
+  const uint64_t written_bytes = fill_cluster();
+  EXPECT_GE(written_bytes + 2 * kBlockBytes, reported_bytes);
+  // The last shard on each of the 18 live nodes may end beyond its limit.
+  EXPECT_LE(written_bytes, reported_bytes + 18 * kBlockBytes);
   start_nodes(rack);
   expect_full_redundancy();
 }
