@@ -32,3 +32,16 @@ The unused reserve also stays available for segments that fall below 12 shards.
 - **A returned rack counted twice**, as used bytes and as the stale debt of dead nodes. 12 of 480 writes got `ENOSPC` within one second. Debt entries now say whether their node was dead.
 - **Holding the whole reserve on the live nodes** left clients 40 KB of their 266 KB during a rack's outage. Only the live nodes' share is held now.
 - **Refusing in the request handler** broke repeated writes of stored shards on a full node. The limit is a space class instead.
+- **An extra map version exposed an older fault.** Two checks 1.7 s apart made an open segment count as idle before its range was settled, so a loss was reported 15 s late.
+
+## Results
+
+These runs used real node processes on 4 cores of a shared machine.
+
+| Trigger | Result |
+|---|---|
+| 2 of 24 nodes are lost | Repair finished, and 0 of 55 files were unreadable after 3 further losses, in 3 of 3 runs |
+| 2 old nodes reboot | Backfill finished, and 0 of 20 files were unreadable after 3 losses, in 2 of 2 runs |
+| 3 of 21 nodes are dead at 83% | 0 of 960 writes failed during the outage and the return, in 1 run. The writable space fell from 39 to 22 MB |
+
+The cost at 1,000 nodes is only calculated: 0.3% of the capacity, and about 20 sorts of 1,000 integers per second on the controller.

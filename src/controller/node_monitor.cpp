@@ -171,7 +171,7 @@ std::optional<proto::SpaceLimits> NodeMonitor::check_space_limits(const proto::C
     return std::nullopt;
   }
   next_space_check_time_ = previous_check_time_ + options_.heartbeat_interval;
-  const proto::SpaceLimits limits =
+  proto::SpaceLimits limits =
       plan_space_limits(usage_tracker_.collect_usage(map), map.space_limits());
   if (limits.SerializeAsString() == map.space_limits().SerializeAsString()) return std::nullopt;
   return limits;

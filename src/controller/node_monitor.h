@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <optional>
+
 #include "common/ids.h"
 #include "common/result.h"
 #include "controller/options.h"

@@ -99,7 +99,7 @@ class RepairReserveTest : public MaintenanceFixture, public testing::WithParamIn
 TEST_P(RepairReserveTest, FullClusterRepairsTwoDeadNodes) {
   start_cluster(GetParam() % 2 == 0 ? 16 : 24);
   const uint64_t reported_bytes = get_writable_bytes();
-  EXPECT_NEAR(fill_cluster(), reported_bytes, reported_bytes / 50);
+  EXPECT_NEAR(fill_cluster(), reported_bytes, reported_bytes / 50.0);
   seal_segments();
   crash_nodes(list_storage_nodes(0, 2));
   simulator_.run_for(20s);
@@ -175,7 +175,7 @@ TEST_P(RepairReserveTest, SmallNodesThatAreDownLimitWritesToTheirCapacity) {
   crash_nodes(small_nodes);
   simulator_.run_for(GetParam() % 2 == 0 ? 0s : 30s);
   const uint64_t reported_bytes = get_writable_bytes();
-  EXPECT_NEAR(fill_cluster(), reported_bytes, reported_bytes / 20);
+  EXPECT_NEAR(fill_cluster(), reported_bytes, reported_bytes / 20.0);
   start_nodes(small_nodes);
   expect_full_redundancy();
 }
@@ -191,7 +191,7 @@ TEST_P(RepairReserveTest, NearlyFullNodesThatAreDownDoNotReplaceFullNodes) {
   crash_nodes(old_nodes);
   simulator_.run_for(10s);
   const uint64_t reported_bytes = get_writable_bytes();
-  EXPECT_NEAR(fill_cluster(), reported_bytes, reported_bytes / 4);
+  EXPECT_NEAR(fill_cluster(), reported_bytes, reported_bytes / 4.0);
   start_nodes(old_nodes);
   expect_full_redundancy();
 }
