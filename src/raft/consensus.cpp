@@ -175,8 +175,9 @@ void Consensus::take_messages(std::vector<OutgoingMessage>& messages) {
 TimePoint Consensus::get_next_deadline() const {
   if (conflict_index_ != 0) return kNoDeadline;
   if (leader_) return leader_->get_next_deadline();
-  return recovery_poll_ ? std::min(election_time_, recovery_poll_->get_next_deadline())
-                        : election_time_;
+  const TimePoint deadline =
+      role_ == Role::kCandidate ? std::min(election_time_, vote_retry_time_) : election_time_;
+  return recovery_poll_ ? std::min(deadline, recovery_poll_->get_next_deadline()) : deadline;
 }
 
 uint64_t Consensus::get_replicated_index() const {

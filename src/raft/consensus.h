@@ -50,7 +50,10 @@ class Consensus {
   // next calls take_write(). Returns false, and does nothing, if the snapshot is not needed.
   bool install_snapshot(const proto::SnapshotMetadata& snapshot);
   // Frees entries up to `index`, which have been applied.
-  void discard_log_prefix(uint64_t index) { context_.state.discard_prefix(index); }
+  void discard_log_prefix(uint64_t index) {
+    context_.state.discard_prefix(index);
+    context_.state.discard_term_starts(get_replicated_index());
+  }
 
   void advance();
   std::optional<proto::RaftWrite> take_write() { return context_.state.take_write(); }
@@ -128,6 +131,7 @@ class Consensus {
   LogPosition get_required_position() const;
   bool can_campaign() const;
   void start_campaign(Role role);
+  void request_missing_votes();
   void advance_campaign();
   void handle_pre_vote(NodeId sender_id, const Message& request);
   void handle_vote(NodeId sender_id, const Message& request);
@@ -148,6 +152,8 @@ class Consensus {
   bool are_acknowledgements_paused_ = false;
 
   TimePoint election_time_;
+  // When a candidate repeats its requests within its term.
+  TimePoint vote_retry_time_;
   // Until then the leader counts as live, and pre-votes and recovery polls are ignored.
   TimePoint leader_expiry_time_;
   TimePoint demotion_end_time_;

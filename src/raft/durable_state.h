@@ -35,6 +35,9 @@ class DurableState {
   void truncate(uint64_t first_index);
   // Discards entries up to `index`, except those that take_write() has not returned yet.
   void discard_prefix(uint64_t index);
+  void discard_term_starts(uint64_t replicated_index) {
+    log_.discard_term_starts(replicated_index);
+  }
   // Replaces the log. The owner must make to_proto() durable before it next calls take_write().
   void reset_log(LogPosition base, Membership membership, const Log::TermStarts& term_starts = {});
 

@@ -71,16 +71,23 @@ void Consensus::start_campaign(Role role) {
   }
   if (std::exchange(role_, role) != role) ++campaign_sequence_;
   supporter_ids_ = {context_.node_id};
+  request_missing_votes();
+}
+
+void Consensus::request_missing_votes() {
+  vote_retry_time_ = context_.now + context_.options.election_timeout;
   for (const NodeId voter_id : get_log().get_membership().voter_ids()) {
-    if (voter_id == context_.node_id) continue;
+    if (supporter_ids_.contains(voter_id)) continue;
     Message& request = context_.add_message(
-        voter_id, role == Role::kCandidate ? proto::RAFT_VOTE : proto::RAFT_PRE_VOTE);
+        voter_id, role_ == Role::kCandidate ? proto::RAFT_VOTE : proto::RAFT_PRE_VOTE);
     request.set_sequence(campaign_sequence_);
     set_log_position(request, get_log().get_last_position());
   }
 }
 
 void Consensus::advance_campaign() {
+  // Otherwise a lost message would cost the rest of an extended term, up to 29 s by default.
+  if (role_ == Role::kCandidate && context_.now >= vote_retry_time_) request_missing_votes();
   if (role_ == Role::kFollower || !context_.state.is_vote_durable()) return;
   const Membership& membership = get_log().get_membership();
   const NodeId pending_voter_id = context_.get_pending_voter_id();

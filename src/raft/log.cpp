@@ -63,7 +63,6 @@ Log::TermStarts Log::get_term_starts(uint64_t index) const {
 void Log::append(LogEntry entry) {
   if (entry.term != get_last_position().term) {
     term_starts_.push_back({entry.term, get_last_index() + 1});
-    if (term_starts_.size() > kMaxTermStartCount) term_starts_.pop_front();
   }
   if (entry.kind == EntryKind::kMembership) {
     Membership membership;
@@ -89,6 +88,12 @@ void Log::discard_prefix(uint64_t index) {
   base_ = new_base;
   while (memberships_.size() > 1 && memberships_[1].index <= index) {
     memberships_.erase(memberships_.begin());
+  }
+}
+
+void Log::discard_term_starts(uint64_t replicated_index) {
+  while (term_starts_.size() > kMinTermStartCount && term_starts_[1].index <= replicated_index) {
+    term_starts_.pop_front();
   }
 }
 

@@ -14,7 +14,7 @@ class Log {
  public:
   using TermStarts = google::protobuf::RepeatedPtrField<proto::TermStart>;
 
-  static constexpr size_t kMaxTermStartCount = 256;
+  static constexpr size_t kMinTermStartCount = 256;
 
   Log(LogPosition base, Membership base_membership, const TermStarts& term_starts = {});
 
@@ -45,6 +45,9 @@ class Log {
   void truncate(uint64_t first_index);
   // Removes the entries up to `index`.
   void discard_prefix(uint64_t index);
+  // Forgets the terms that end before `replicated_index`, which every member has, except for the
+  // last kMinTermStartCount. A member that returns needs the later ones to detect a conflict.
+  void discard_term_starts(uint64_t replicated_index);
 
   // Encodes the entries from `first_index` until `output` reaches `max_bytes`, and returns the
   // index of the last one.

@@ -99,6 +99,17 @@ class ScenarioTest : public testing::TestWithParam<uint64_t> {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<uint64_t>(1, 4));
 
+TEST_P(ScenarioTest, LostVotesOfAnExtendedTermAreRequestedAgain) {
+  cluster_.message_filter = [](NodeId, const OutgoingMessage& outgoing) {
+    return outgoing.message.type() != proto::RAFT_VOTE_RESPONSE;
+  };
+  cluster_.crash(cluster_.find_leader());
+  cluster_.run_for(1min);
+  ASSERT_EQ(cluster_.find_leader(), 0);
+  cluster_.message_filter = nullptr;
+  EXPECT_TRUE(commit_command(1s));
+}
+
 TEST_P(ScenarioTest, IdleGroupCommitsWithin600MsAfterLosingLeaderAndThreeFollowers) {
   cluster_.network.latency = 700us;
   const std::vector<NodeId> followers = get_followers();

@@ -163,16 +163,34 @@ TEST_F(ConflictTest, SnapshotOfALaterLeaderStopsReplica) {
 
 TEST_F(ConflictTest, SnapshotAfterMoreThan256TermsStopsReplica) {
   Log leader_log({1, 1}, Membership());
-  const uint64_t last_term = 3 + Log::kMaxTermStartCount;
+  const uint64_t last_term = 3 + 4 * Log::kMinTermStartCount;
   for (uint64_t term = 3; term <= last_term; ++term) leader_log.append({.term = term});
+  leader_log.discard_prefix(leader_log.get_last_index());
+  leader_log.discard_term_starts(/*replicated_index=*/1);
   Message append = make_message(proto::RAFT_APPEND, last_term, leader_log.get_last_position());
   append.set_offers_snapshot(true);
   append.set_term_start_index(leader_log.get_last_index());
   *append.mutable_term_starts() = leader_log.get_term_starts(leader_log.get_last_index());
-  consensus_.handle_message(3, append);
-  check_known_issue(consensus_.get_conflict_index() == 2,
-                    "the leader no longer has the start of term 3; conflict_index",
-                    consensus_.get_conflict_index());
+  expect_conflict(append);
+}
+
+TEST_F(ConflictTest, OldTermsAreForgottenOnlyOnceEveryMemberHasThem) {
+  const uint64_t last_term = 2 * Log::kMinTermStartCount;
+  Message append = make_message(proto::RAFT_APPEND, last_term, {2, 2});
+  for (uint64_t term = 3; term <= last_term; ++term) {
+    encode_entry({.term = term}, *append.mutable_entries());
+  }
+  const uint64_t last_index = last_term;
+  append.set_commit_index(last_index);
+  const auto count_term_starts = [&](uint64_t replicated_index) {
+    append.set_replicated_index(replicated_index);
+    consensus_.handle_message(2, append);
+    consensus_.advance();
+    consensus_.discard_log_prefix(last_index);
+    return consensus_.get_log().get_term_starts(last_index).size();
+  };
+  EXPECT_EQ(count_term_starts(0), last_term - 1);
+  EXPECT_EQ(count_term_starts(last_index), Log::kMinTermStartCount);
 }
 
 TEST_F(ConflictTest, HeartbeatAfterReplacedEntryStopsReplica) {
