@@ -341,8 +341,8 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
     report["problems"].insert(
         report["problems"].begin(),
         fmt::format("removals, renames and hard links are refused until a recovery has corrected "
-                    "the link counts. Unless it is running, repeat `quorumfs admin recover {} "
-                    "--yes` once every partition has a leader and {} voters",
+                    "the link counts. The controller or `quorumfs admin recover {} --yes` does "
+                    "that once every partition has a leader and {} voters",
                     map->namespace_repair().partition_id(), kMinWritableVoterCount));
   }
   for (const std::string& problem : space_problems) report["problems"].push_back(problem);

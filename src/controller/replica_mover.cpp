@@ -18,15 +18,25 @@ constexpr Duration kAuditInterval = 2s;
 
 using Membership = proto::Membership;
 
+// The last state of a group that needed no correction.
+struct Audit {
+  uint64_t lineage = 0;
+  // The members that were neither voters nor up.
+  std::vector<NodeId> unpromoted_ids;
+};
+
+bool is_node_up(const proto::ClusterMap& map, NodeId node_id) {
+  const proto::NodeRecord* node = find_node_record(map, node_id);
+  return node != nullptr && node->state() == proto::NODE_STATE_UP;
+}
+
 // Returns a move that brings the group's membership closer to its record, if they differ. That
 // follows an abandoned move, a recovery or a restore.
 std::optional<proto::GroupRecord> plan_correction(const proto::ClusterMap& map,
                                                   proto::GroupRecord group,
                                                   const Membership& membership) {
   for (const NodeId node_id : group.member_ids()) {
-    const proto::NodeRecord* node = find_node_record(map, node_id);
-    if (node != nullptr && node->state() == proto::NODE_STATE_UP &&
-        std::ranges::count(membership.voter_ids(), node_id) == 0) {
+    if (is_node_up(map, node_id) && std::ranges::count(membership.voter_ids(), node_id) == 0) {
       group.set_joining_node_id(node_id);
       return group;
     }
@@ -71,8 +81,7 @@ class ReplicaMover {
       if (!blocked_group_ids_.empty()) co_await replace_down_members(options);
       const auto& groups = controller_.get_map().groups();
       for (int index = 0; index < groups.size(); ++index) {
-        if (has_replica_move(groups[index]) ||
-            groups[index].lineage() != audited_lineages_[index]) {
+        if (has_replica_move(groups[index]) || is_audit_outdated(index)) {
           start_step(index);
         }
       }
@@ -85,6 +94,23 @@ class ReplicaMover {
 
  private:
   Deadline get_deadline() const { return runtime_.get_time() + kRequestTimeout; }
+
+  // A group needs its voters at once, even if the command that started its lineage was interrupted.
+  bool is_audit_outdated(int group_index) {
+    const proto::ClusterMap& map = controller_.get_map();
+    const Audit& audit = audits_[group_index];
+    return map.groups(group_index).lineage() != audit.lineage ||
+           std::ranges::any_of(audit.unpromoted_ids, std::bind_front(is_node_up, std::cref(map)));
+  }
+
+  void record_audit(int group_index, const proto::GroupRecord& group,
+                    const Membership& membership) {
+    Audit& audit = audits_[group_index] = {group.lineage()};
+    for (const NodeId node_id : group.member_ids()) {
+      if (std::ranges::count(membership.voter_ids(), node_id) == 0)
+        audit.unpromoted_ids.push_back(node_id);
+    }
+  }
 
   // After a failure, the next step of each group reports it as blocked again.
   Task<void> replace_down_members(ControllerOptions options) {
@@ -121,7 +147,7 @@ class ReplicaMover {
               ? complete_replica_move(group)
               : plan_correction(controller_.get_map(), group, response->membership());
       if (!updated && needs_voters) blocked_group_ids_.insert(group.group_id());
-      if (!updated && !needs_voters) audited_lineages_[group_index] = group.lineage();
+      if (!updated && !needs_voters) record_audit(group_index, group, response->membership());
       // After a failure the next step repeats the request.
       std::ignore = co_await controller_.change_map(
           [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
@@ -144,8 +170,8 @@ class ReplicaMover {
   Controller& controller_;
   GroupClient& group_client_;
   std::set<int> busy_indexes_;
-  // By group index. A new lineage needs its voters at once, even if its command was interrupted.
-  std::map<int, uint64_t> audited_lineages_;
+  // By group index.
+  std::map<int, Audit> audits_;
   // Groups below kMinWritableVoterCount that gain no voter until a down member is replaced.
   std::set<GroupId> blocked_group_ids_;
   TaskScope scope_;

@@ -57,5 +57,8 @@ inline constexpr GroupMethod<proto::NamespaceRepairState, proto::MapVersionRespo
 // Errors: kUnsupportedVersion if a node of the map does not support it.
 inline constexpr GroupMethod<proto::FinalizeUpgradeRequest, proto::MapVersionResponse>
     kFinalizeUpgrade{{680, "finalize_upgrade", Access::kNode}, Routing::kLeader};
+// Tells RepairResumer that a command is still running.
+inline constexpr GroupMethod<proto::Empty, proto::Empty> kPostponeRepairTakeover{
+    {670, "postpone_repair_takeover", Access::kNode}, Routing::kLeader};
 
 }  // namespace quorumfs

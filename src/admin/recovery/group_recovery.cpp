@@ -4,6 +4,7 @@
 
 #include "admin/recovery/link_count_repair.h"
 #include "admin/recovery/recovery_survey.h"
+#include "admin/recovery/repair_resumer.h"
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
@@ -178,6 +179,8 @@ Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partitio
     co_return make_error(ErrorCode::kUnavailable, "recover the controller first: {}",
                          answer.error().message);
   }
+  TaskScope scope(cluster.runtime);
+  scope.spawn(postpone_repair_takeover(cluster));
   for (int attempt = 1;; ++attempt) {
     auto result = co_await start_new_lineage(cluster, partition_id, discards_unresponsive_members);
     if (has_error(result, ErrorCode::kConflict) && attempt < kMaxRecoveryAttemptCount) {

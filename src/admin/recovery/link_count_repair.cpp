@@ -6,6 +6,7 @@
 #include "admin/group_replicas.h"
 #include "admin/recovery/correction_plan.h"
 #include "admin/recovery/orphaned_branches.h"
+#include "admin/recovery/repair_resumer.h"
 #include "io/runtime/concurrent_loop.h"
 #include "maintenance/operations/partition_check.h"
 #include "maintenance/partition_calls.h"
@@ -17,6 +18,8 @@ namespace quorumfs {
 namespace {
 
 constexpr int kScanAttemptCount = 3;
+// Bounds the memory, because the repair can run on a node.
+constexpr size_t kConcurrentScanCount = 4;
 constexpr size_t kConcurrentCorrectionCount = 32;
 
 // The result is above the ids in the map, and differs from that of a concurrent command.
@@ -104,7 +107,7 @@ class NamespaceRepair {
       names_.merge_inodes(std::move(findings.names), suspects.inode_ids);
       co_return {};
     };
-    co_return co_await run_for_all_partitions(cluster_.view, add_partition);
+    co_return co_await run_until_error(statuses_.size(), kConcurrentScanCount, add_partition);
   }
 
   Task<Result<CorrectionPlan>> scan_and_plan_corrections() {
@@ -211,6 +214,8 @@ Task<Result<void>> distribute_repair_state(AdminContext& cluster, proto::Namespa
 }
 
 Task<Result<void>> repair_link_counts(AdminContext& cluster, PartitionId partition_id) {
+  TaskScope scope(cluster.runtime);
+  scope.spawn(postpone_repair_takeover(cluster));
   co_return co_await NamespaceRepair(cluster).run(partition_id);
 }
 
