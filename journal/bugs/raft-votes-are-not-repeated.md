@@ -8,4 +8,4 @@ Five other voters had voted for the candidate, which never asked again.
 
 **Fix.** A candidate repeats its request to the missing voters after each 300 ms, in the same term. A lower limit of the timeout would have undone the support for slow disks.
 
-**Test.** `LostVotesOfAnExtendedTermAreRequestedAgain`.
+**Test.** `LostVotesOfAnExtendedTermAreRequestedAgain`. Seeds 1 to 2,500 of the random faults pass.

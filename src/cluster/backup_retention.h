@@ -67,4 +67,14 @@ inline std::vector<uint64_t> list_backups_during_segment_lifetime(
   return backup_ids;
 }
 
+// Only a recovery loses the record of a segment that a retained backup refers to, so such a segment
+// has at most this epoch.
+inline Epoch get_last_epoch_retained_before_recovery(const proto::BackupRetention& retention) {
+  Epoch epoch = 0;
+  for (const proto::RetainedBackup& backup : list_retained_backups(retention)) {
+    if (backup.precedes_recovery()) epoch = std::max(epoch, backup.epoch());
+  }
+  return epoch;
+}
+
 }  // namespace quorumfs

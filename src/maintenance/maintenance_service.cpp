@@ -2,6 +2,7 @@
 
 #include "maintenance/rebalancing/rebalancer.h"
 #include "maintenance/reclamation/reclaimer.h"
+#include "maintenance/reclamation/swap_confirmation.h"
 #include "maintenance/repair/partition_debt.h"
 #include "maintenance/repair/segment_adoption.h"
 #include "metadata/segments/segment_service.h"
@@ -48,8 +49,10 @@ struct MaintenanceService::State {
         replica.get_runtime(),         rpc_client, group_client, view, options, replica, *partition,
         partition->get_segment_table()};
     // Otherwise repair would rebuild fragments that have only moved.
-    if (context.table.get_header().has_stale_locations()) co_await adopt_all_locations(context);
+    const bool is_adoption_complete =
+        !context.table.get_header().has_stale_locations() || co_await adopt_all_fragments(context);
     PartitionMaintenance maintenance(context, partitions);
+    if (!is_adoption_complete) co_await retry_adoption(context);
     co_await std::suspend_always();
   }
 
@@ -102,6 +105,11 @@ void MaintenanceService::register_with(GroupHost& group_host) {
       group_host, state_->view, [state = state_.get()](PartitionId partition_id, NodeId node_id) {
         const auto entry = state->partitions.find(partition_id);
         return entry != state->partitions.end() && entry->second->sweeper.has_swept_node(node_id);
+      });
+  group_host.register_handler<Partition>(
+      kConfirmSwaps, [state = state_.get()](Replica& replica, Partition& partition,
+                                            const proto::Empty&, const RequestContext&) {
+        return handle_confirm_swaps(state->group_client, state->view, replica, partition);
       });
   group_host.add_leader_task(std::bind_front(&State::maintain_partition, state_.get()));
   state_->register_leader_handler(

@@ -71,10 +71,12 @@ Task<std::vector<std::optional<SegmentReferences>>> query_references(
         QFS_CO_ASSIGN_OR_RETURN(const RangeSet ranges, RangeSet::from_proto(usage.ranges()));
         SegmentReferences& total = totals[query_indexes[index++]];
         total.ranges.add(ranges);
+        total.has_unconfirmed_swap |= usage.has_unconfirmed_swap();
         total.live_bytes += usage.live_bytes();
         total.is_closed &= get_segment_epoch(usage.segment_id()) < page.commit_watermark();
         total.lowest_watermark = std::min(total.lowest_watermark, page.commit_watermark());
-        if (usage.extent_count() > 0) total.referring_partition_ids.insert(partition_id);
+        if (usage.extent_count() > 0 || usage.has_unconfirmed_swap())
+          total.referring_partition_ids.insert(partition_id);
       }
     }
     co_return Result<void>();

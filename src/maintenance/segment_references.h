@@ -17,6 +17,8 @@ struct SegmentReferences {
   uint64_t live_bytes = 0;
   // Every partition refused commits into the segment before it answered, so no reference is added.
   bool is_closed = true;
+  // A recovery could return references that a swap has removed.
+  bool has_unconfirmed_swap = false;
   Epoch lowest_watermark = std::numeric_limits<Epoch>::max();
   std::set<PartitionId> referring_partition_ids;
 };

@@ -20,6 +20,9 @@ inline constexpr GroupMethod<proto::RunReclamationRequest, proto::RunReclamation
 // Starts a check of each unsealed segment, which counts as unchecked until that ends.
 inline constexpr GroupMethod<proto::Empty, proto::Empty> kCheckUnsealedSegments{
     {556, "check_unsealed_segments", Access::kClient}, Routing::kLeader};
+// See confirm_swaps().
+inline constexpr GroupMethod<proto::Empty, proto::Empty> kConfirmSwaps{
+    {570, "confirm_swaps", Access::kNode}, Routing::kLeader};
 
 // Served by every storage node. The extents must fit one stripe.
 // Errors: kInvalidArgument; kBusy if the node's pacer has no time for it; those of

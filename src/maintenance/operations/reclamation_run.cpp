@@ -119,8 +119,14 @@ class ReclamationRun {
           response.rewritten_bytes() - std::exchange(counted_bytes, response.rewritten_bytes());
       if (response.is_complete()) {
         summary_.deleted_segment_count += response.deleted_segment_count();
-        if (response.has_error()) co_return Failure(parse_error_record(response.error()));
-        co_return Result<void>();
+        if (!response.has_error()) co_return Result<void>();
+        const Error error = parse_error_record(response.error());
+        // Rewrites wait for all voters. The next attempt repeats a failed request.
+        if (error.code == ErrorCode::kBusy) {
+          std::ignore =
+              co_await call_partition(group_client_, kControllerGroupId, kReplaceDownVoters);
+        }
+        co_return Failure(error);
       }
       report_progress_(definition.activity);
       co_await runtime_.sleep_for(interval);

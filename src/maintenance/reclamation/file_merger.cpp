@@ -3,6 +3,7 @@
 #include "maintenance/file_extents.h"
 #include "maintenance/partition_calls.h"
 #include "maintenance/reclamation/compaction_policy.h"
+#include "maintenance/reclamation/swap_confirmation.h"
 #include "protocol/metadata_methods.h"
 
 namespace quorumfs {
@@ -79,6 +80,7 @@ Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewrit
                                                    kGetAttributes, std::move(request)));
   const int64_t wall_time_ns = context.runtime.get_wall_time_ns();
   std::map<InodeId, uint64_t> merged_counts;
+  bool has_started = false;
   for (int i = 0; i < std::min(hints.files_size(), response.attributes_size()); ++i) {
     const proto::FileHint& hint = hints.files(i);
     const proto::InodeAttributes& attributes = response.attributes(i);
@@ -87,6 +89,11 @@ Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewrit
     const Duration idle_time(std::abs(wall_time_ns - attributes.ctime_ns()));
     const bool is_hot = !is_urgent && idle_time < context.options.compaction_delay;
     if (is_hot && hint.small_extent_count() < kHotFileExtentCount) continue;
+    // While a voter lacks earlier swaps, further ones would only take space.
+    if (!std::exchange(has_started, true)) {
+      QFS_CO_RETURN_IF_ERROR(
+          co_await confirm_swaps(context.group_client, context.get_partition_id()));
+    }
     QFS_CO_RETURN_IF_ERROR(co_await merge_file(context, rewriter, hint, is_hot));
     if (!is_hot) merged_counts[hint.inode_id()] = hint.small_extent_count();
   }

@@ -142,15 +142,11 @@ Task<Result<std::vector<proto::FragmentId>>> FragmentSweeper::exclude_referenced
   QFS_CO_ASSIGN_OR_RETURN(
       const proto::DeletionConstraints constraints,
       co_await query_partition(context_.group_client, kControllerGroupId, kGetDeletionConstraints));
-  // Only a recovery loses the record of a segment that a retained backup refers to.
-  Epoch last_retained_epoch = 0;
-  for (const auto& backup : list_retained_backups(constraints.backup_retention())) {
-    if (backup.precedes_recovery())
-      last_retained_epoch = std::max(last_retained_epoch, backup.epoch());
-  }
+  const Epoch last_retained_epoch =
+      get_last_epoch_retained_before_recovery(constraints.backup_retention());
   for (size_t i = 0; i < segment_ids.size(); ++i) {
     const SegmentId segment_id = segment_ids[i];
-    const bool is_referenced = references[i].live_bytes > 0;
+    const bool is_referenced = references[i].live_bytes > 0 || references[i].has_unconfirmed_swap;
     bool may_be_retained = get_segment_epoch(segment_id) <= last_retained_epoch;
     // The sweeps of up to 14 nodes find the same segment.
     const auto permit = co_await adoption_mutex_.acquire();

@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "maintenance/partition_calls.h"
 #include "maintenance/reclamation/file_merger.h"
+#include "maintenance/reclamation/swap_confirmation.h"
 #include "metadata/state/command_codec.h"
 #include "storage/background_pacer.h"
 
@@ -39,6 +40,7 @@ Reclaimer::Reclaimer(const LeaderContext& context, SpaceMonitor& space, EpochTra
       tasks_(context.runtime) {
   tasks_.spawn(sweep_periodically());
   tasks_.spawn(mark_periodically());
+  tasks_.spawn(confirm_swaps_periodically());
   start_rewrites();
 }
 
@@ -85,6 +87,20 @@ Task<void> Reclaimer::mark_periodically() {
     log_failure("forwarding hints", co_await marker_.forward_hints());
     log_failure("marking", co_await marker_.mark_segments());
   }
+}
+
+// Separate from marking, so that a slow voter does not delay the deletion of other segments.
+Task<void> Reclaimer::confirm_swaps_periodically() {
+  while (context_.options.is_reclamation_enabled) {
+    co_await space_.sleep_for_scaled_delay(context_.options.reclamation_interval / 2);
+    log_failure("confirming swaps", co_await confirm_recorded_swaps());
+  }
+}
+
+Task<Result<void>> Reclaimer::confirm_recorded_swaps() {
+  if (context_.partition.get_tables().extents.list_unconfirmed_swaps(1).unconfirmed_swaps().empty())
+    co_return {};
+  co_return co_await confirm_swaps(context_.group_client, context_.get_partition_id());
 }
 
 Duration Reclaimer::draw_pass_delay() const {
@@ -197,7 +213,8 @@ Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewrite
   }
   switch (request.step()) {
     case Request::STEP_FORWARD_HINTS:
-      co_return co_await marker_.forward_hints();
+      QFS_CO_RETURN_IF_ERROR(co_await marker_.forward_hints());
+      co_return co_await confirm_recorded_swaps();
     case Request::STEP_MERGE_FILES: {
       if (!has_enough_nodes(/*may_use_reserve=*/false)) co_return Result<void>();
       const Result<void> result =

@@ -33,6 +33,8 @@ class Reclaimer {
 
   Task<void> sweep_periodically();
   Task<void> mark_periodically();
+  Task<void> confirm_swaps_periodically();
+  Task<Result<void>> confirm_recorded_swaps();
   // Uniform over two intervals, so that even a short leadership gets a share of the passes.
   Duration draw_pass_delay() const;
   // Requests an epoch if the open segments hold a material share of the remaining space. Only

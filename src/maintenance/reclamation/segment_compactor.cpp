@@ -3,9 +3,9 @@
 #include "cluster/capacity.h"
 #include "cluster/placement.h"
 #include "common/stripe_geometry.h"
+#include "maintenance/reclamation/swap_confirmation.h"
 #include "metadata/segments/segment_holders.h"
 #include "metadata/segments/segment_service.h"
-#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 
@@ -14,6 +14,12 @@ constexpr size_t kCandidatePageLength = 512;
 // The data that compaction stores twice, because backups keep its old segments, is limited to this
 // share of the writable space.
 constexpr uint64_t kMaxDuplicationPercent = 25;
+
+bool has_repair_space(const proto::ClusterMap& map) {
+  return std::ranges::count_if(map.nodes(), [](const auto& node) {
+           return can_receive_fragment(node);
+         }) >= kShardCount;
+}
 }  // namespace
 
 Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epoch,
@@ -40,7 +46,7 @@ Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epo
       QFS_CO_RETURN_IF_ERROR(co_await wait_for_space());
       QFS_CO_ASSIGN_OR_RETURN(segments, co_await select_affordable_segments(std::move(segments)));
       if (segments.empty()) continue;
-      QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::move(segments), rewriter));
+      QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::move(segments), rewriter, errors));
       // The next pass selects again.
       if (scope == Scope::kIdleSegments && !is_busy && co_await rewriter.is_cluster_busy())
         co_return get_first_error(errors);
@@ -107,9 +113,6 @@ Task<Result<std::vector<ReferenceQuery>>> SegmentCompactor::select_affordable_se
   const uint64_t max_duplicated_bytes = estimate_cluster_space(*map).writable_bytes / 100 *
                                         kMaxDuplicationPercent / map->partition_count();
   uint64_t duplicated_bytes = context_.table.get_header().duplicated_bytes();
-  const bool has_repair_space = std::ranges::count_if(map->nodes(), [](const auto& node) {
-                                  return can_receive_fragment(node);
-                                }) >= kShardCount;
   const CompactionPolicy policy = context_.get_compaction_policy();
   std::vector<proto::SegmentUpdate> updates;
   std::erase_if(segments, [&](const ReferenceQuery& segment) {
@@ -121,7 +124,7 @@ Task<Result<std::vector<ReferenceQuery>>> SegmentCompactor::select_affordable_se
     if (record->needs_rewrite()) {
       // The copy also has the shards that the segment has lost, so it counts as repair.
       const bool frees_space = !is_kept && policy.is_sparse(*record, record->live_bytes());
-      if (!frees_space && !has_repair_space) return true;
+      if (!frees_space && !has_repair_space(*map)) return true;
     } else if (is_kept && record->duplicated_bytes() == 0 &&
                duplicated_bytes + record->live_bytes() > max_duplicated_bytes) {
       return true;
@@ -144,20 +147,29 @@ Task<std::vector<ReferenceQuery>> SegmentCompactor::select_reachable_segments(
       segments.push_back(make_reference_query(*record, *context_.view.get_map()));
     }
   }
-  const auto probe_partition = [&](PartitionId partition_id) -> Task<Result<void>> {
-    QFS_CO_RETURN_IF_ERROR(
-        co_await query_partition(context_.group_client, partition_id, kGetPartitionStatistics));
-    co_return Result<void>();
-  };
-  co_await run_for_partitions(list_queried_partitions(segments), errors, probe_partition);
+  co_await confirm_partitions(segments, errors);
   std::erase_if(segments, [&](const ReferenceQuery& segment) {
-    return has_failed_partition(segment.partition_ids, errors);
+    // Redundancy does not wait for a voter, although the old segment then stays.
+    const auto record = context_.table.find_segment(segment.segment_id);
+    const bool is_repair =
+        record && record->needs_rewrite() && has_repair_space(*context_.view.get_map());
+    return std::ranges::any_of(errors, [&](const auto& entry) {
+      return segment.partition_ids.contains(entry.first) &&
+             !(is_repair && entry.second.code == ErrorCode::kBusy);
+    });
   });
   co_return segments;
 }
 
+Task<void> SegmentCompactor::confirm_partitions(const std::vector<ReferenceQuery>& segments,
+                                                PartitionErrors& errors) {
+  return run_for_partitions(list_queried_partitions(segments), errors,
+                            std::bind_front(confirm_swaps, std::ref(context_.group_client)));
+}
+
 Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<ReferenceQuery> segments,
-                                                      ExtentRewriter& rewriter) {
+                                                      ExtentRewriter& rewriter,
+                                                      PartitionErrors& errors) {
   std::vector<SegmentId> segment_ids;
   std::map<PartitionId, std::vector<SegmentId>> segment_ids_by_partition;
   for (const ReferenceQuery& segment : segments) {
@@ -180,6 +192,7 @@ Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<ReferenceQuery
     }
   }
   QFS_CO_RETURN_IF_ERROR(co_await rewriter.finish_batches());
+  co_await confirm_partitions(segments, errors);
   std::vector<proto::SegmentUpdate> updates;
   for (const SegmentId segment_id : segment_ids) {
     updates.emplace_back(make_segment_update(segment_id)).mutable_request_mark();

@@ -36,11 +36,15 @@ class SegmentCompactor {
   // the limits for that. Records the duplication of the others that a backup keeps.
   Task<Result<std::vector<ReferenceQuery>>> select_affordable_segments(
       std::vector<ReferenceQuery> segments);
-  // Omits the segments that could be emptied only in part, because a partition does not answer.
+  // Omits the segments that could be emptied only in part, because a partition does not answer or
+  // one of its voters lacks earlier swaps.
   Task<std::vector<ReferenceQuery>> select_reachable_segments(std::vector<SegmentId> segment_ids,
                                                               PartitionErrors& errors);
+  // Calls confirm_swaps() for the partitions that may refer to `segments`.
+  Task<void> confirm_partitions(const std::vector<ReferenceQuery>& segments,
+                                PartitionErrors& errors);
   Task<Result<void>> rewrite_segments(std::vector<ReferenceQuery> segments,
-                                      ExtentRewriter& rewriter);
+                                      ExtentRewriter& rewriter, PartitionErrors& errors);
 
   const LeaderContext& context_;
   const EpochTracker& epochs_;

@@ -146,6 +146,8 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
     const std::optional<Epoch> recorded_watermark = marks[i].recorded_watermark;
     if (recorded_watermark && *recorded_watermark <= constraints.rollback_epoch()) continue;
     const uint64_t live_bytes = references->live_bytes;
+    // The mark request stays.
+    if (live_bytes == 0 && references->has_unconfirmed_swap) continue;
     proto::SegmentUpdate& update = updates.emplace_back(make_segment_update(request.segment_id));
     if (live_bytes == 0 &&
         retention_.list_holders(*record, constraints.backup_retention()).empty()) {

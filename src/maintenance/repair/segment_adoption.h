@@ -7,9 +7,9 @@
 namespace quorumfs {
 
 // Recreates the record of a segment that may be needed, after `admin recover` has lost it, from
-// the fragment lists of the nodes that are up. Other shard indexes get new nodes and are rebuilt.
+// the fragment lists of the nodes that are up. Repair rebuilds the other shard indexes.
 // Errors: kNotFound if fewer than ten shard indexes exist; kUnavailable if fewer than ten are
-// reachable, or no node is left for one.
+// reachable.
 Task<Result<void>> adopt_segment(const LeaderContext& context, SegmentId segment_id);
 
 // Lists up to `limit` of the partition's fragments on `node_id`, from `start_id` on, and adds the
@@ -20,8 +20,14 @@ Task<Result<proto::ListFragmentsResponse>> list_and_adopt_fragments(const Leader
                                                                     SegmentId start_id,
                                                                     uint32_t limit);
 
-// Does that for all fragments of all storage nodes. Clears SegmentTableHeader.has_stale_locations
-// if every node has answered for all its disks.
-Task<void> adopt_all_locations(const LeaderContext& context);
+// Closes the segments from before the rollback, adopts the locations of all storage nodes, and
+// recreates the records that files or backups may need. Clears
+// SegmentTableHeader.has_stale_locations if every node has answered for all its disks;
+// FragmentSweeper lists the others when they return. Returns false if it must be repeated, because
+// a partition or an adoption has failed.
+Task<bool> adopt_all_fragments(const LeaderContext& context);
+
+// Repeats adopt_all_fragments() until it returns true.
+Task<void> retry_adoption(const LeaderContext& context);
 
 }  // namespace quorumfs

@@ -1,6 +1,7 @@
 #include "metadata/operations/reclamation_operations.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/stripe_geometry.h"
 #include "protocol/metadata_methods.h"
@@ -124,6 +125,7 @@ proto::GetLiveRangesResponse get_live_ranges(const PartitionTables& tables,
   for (const SegmentId segment_id : request.segment_ids()) {
     proto::SegmentUsage& usage = *response.add_segments();
     usage.set_segment_id(segment_id);
+    usage.set_has_unconfirmed_swap(tables.extents.has_unconfirmed_swap(segment_id));
     const std::optional<uint32_t> next_offset =
         collect_usage(tables, std::exchange(start_offset, 0), request.includes_extents(),
                       time_slice, budget, usage);
@@ -144,6 +146,13 @@ Result<proto::SwapExtentsResponse> swap_extents(PartitionTables& tables,
   for (const InodeId inode_id :
        tables.retained_files.list_claimed_generations(request.inode_id())) {
     swapped_bytes += swap_inode_extents(tables, inode_id, request, SIZE_MAX);
+  }
+  if (swapped_bytes > 0 && tables.log_revision >= LogRevision::kCurrent) {
+    std::set<SegmentId> old_segment_ids;
+    for (const auto& extent : request.expected_extents())
+      old_segment_ids.insert(extent.segment_id());
+    for (const SegmentId segment_id : old_segment_ids)
+      tables.extents.record_unconfirmed_swap(segment_id);
   }
   proto::SwapExtentsResponse response;
   response.set_swapped_bytes(swapped_bytes);
@@ -176,6 +185,7 @@ proto::HintList list_hints(const PartitionTables& tables, const proto::ListHints
 
 void clear_hints(PartitionTables& tables, const proto::HintList& hints) {
   for (const proto::SegmentHint& hint : hints.segments()) tables.extents.clear_segment_hint(hint);
+  for (const auto& swap : hints.unconfirmed_swaps()) tables.extents.clear_unconfirmed_swap(swap);
   for (const proto::FileHint& hint : hints.files()) {
     InodeUpdate file(tables, hint.inode_id());
     if (file.exists()) file.clear_file_hint();

@@ -51,4 +51,7 @@ inline bool is_location_allowed(const proto::SegmentRecord& record,
              [&](const auto& other) { return other.node_id() == location.node_id(); });
 }
 
+// Every shard index needs a location. This id is in no cluster map, so it counts as a removed node.
+constexpr NodeId get_placeholder_node(uint32_t shard_index) { return UINT64_MAX - shard_index; }
+
 }  // namespace quorumfs

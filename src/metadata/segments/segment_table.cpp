@@ -19,9 +19,6 @@ constexpr char kPendingTag = 'p';    // segment id -> empty
 constexpr char kMarkTag = 'm';       // segment id -> log index of the request
 constexpr char kCandidateTag = 'c';  // segment id -> empty
 
-// Every shard index needs a location. This id is in no cluster map, so it counts as a removed node.
-constexpr NodeId get_placeholder_node(uint32_t shard_index) { return UINT64_MAX - shard_index; }
-
 }  // namespace
 
 bool is_segment_pending(const proto::SegmentRecord& record) {

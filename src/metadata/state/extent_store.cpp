@@ -21,6 +21,10 @@ auto make_hint_key(SegmentId segment_id) {
   return keys::FixedKey(keys::kSegmentHintTag, get_segment_epoch(segment_id), segment_id);
 }
 
+auto make_swap_key(SegmentId segment_id) {
+  return keys::FixedKey(keys::kUnconfirmedSwapTag, segment_id);
+}
+
 // Both values start with these fields. Usually two of them are 0.
 void read_lengths(VarintReader& reader, uint64_t end, FileExtent& extent) {
   extent.length = reader.read_varint();
@@ -141,6 +145,32 @@ void ExtentStore::list_segment_hints(SegmentId start_id, Epoch epoch_limit, uint
 void ExtentStore::clear_segment_hint(const proto::SegmentHint& hint) {
   const auto key = make_hint_key(hint.segment_id());
   if (store_.get_view(key) == encode_varints(hint.stamp())) store_.erase(key);
+}
+
+void ExtentStore::record_unconfirmed_swap(SegmentId segment_id) {
+  store_.put(make_swap_key(segment_id), encode_varints(log_index_));
+}
+
+bool ExtentStore::has_unconfirmed_swap(SegmentId segment_id) const {
+  return store_.get_view(make_swap_key(segment_id)).has_value();
+}
+
+proto::HintList ExtentStore::list_unconfirmed_swaps(int limit) const {
+  proto::HintList list;
+  store_.scan(keys::get_tag_begin(keys::kUnconfirmedSwapTag),
+              keys::get_tag_end(keys::kUnconfirmedSwapTag),
+              [&](std::string_view key, std::string_view value) {
+                proto::SegmentHint& swap = *list.add_unconfirmed_swaps();
+                swap.set_segment_id(keys::KeyParser(key).read_integer<SegmentId>());
+                swap.set_stamp(VarintReader(value).read_varint());
+                return list.unconfirmed_swaps_size() < limit;
+              });
+  return list;
+}
+
+void ExtentStore::clear_unconfirmed_swap(const proto::SegmentHint& swap) {
+  const auto key = make_swap_key(swap.segment_id());
+  if (store_.get_view(key) == encode_varints(swap.stamp())) store_.erase(key);
 }
 
 }  // namespace quorumfs

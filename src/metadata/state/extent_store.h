@@ -62,6 +62,13 @@ class ExtentStore {
   // Does nothing if the hint has been renewed.
   void clear_segment_hint(const proto::SegmentHint& hint);
 
+  // The segments that have lost data to a swap that some voter may lack, stamped like hints.
+  void record_unconfirmed_swap(SegmentId segment_id);
+  bool has_unconfirmed_swap(SegmentId segment_id) const;
+  proto::HintList list_unconfirmed_swaps(int limit) const;
+  // Does nothing if there has been a later swap.
+  void clear_unconfirmed_swap(const proto::SegmentHint& swap);
+
  private:
   void erase_extent(ExtentLayer layer, const FileExtent& extent);
 

@@ -29,6 +29,7 @@ inline constexpr char kReadLeaseTag = 'Q';
 inline constexpr char kReferenceTag = 'R';
 inline constexpr char kSessionTag = 'S';
 inline constexpr char kRetainedFileTag = 'T';
+inline constexpr char kUnconfirmedSwapTag = 'U';
 inline constexpr char kBranchWatermarkTag = 'W';
 inline constexpr char kExtendedAttributeTag = 'X';
 inline constexpr char kWriteLeaseTag = 'Y';

@@ -15,7 +15,7 @@ import pytest
 
 from administration import read_file, run_in_threads, write_file
 from library_support import quorumfs
-from local_cluster import BUILD_DIRECTORY, wait_until
+from local_cluster import BINARY, BUILD_DIRECTORY, wait_until
 from test_group_diagnosis import run_nodes
 from test_recovery_faults import list_member_indexes
 
@@ -332,6 +332,25 @@ def test_removals_are_refused_while_the_repair_is_pending(cluster, tmp_path, res
     cluster.run_command("rm", "/frame" if resolution == "repetition" else "/scratch")
     assert read_file(cluster, "/shot/frame") == contents
     assert bool(cluster.get_report("fsck", check=False)["problems"]) == (resolution == "skip")
+
+
+def test_put_that_a_recovery_interrupts_finishes_after_the_repair(cluster):
+    write_file(cluster, "/frame", 1)
+    other_indexes = list_member_indexes(cluster.get_report("status")["partitions"][0])
+    with subprocess.Popen([BINARY, "put", "-", "/frame", "--config", cluster.config_path],
+                          stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            wait_until(lambda: len(quorumfs.FileSystem(cluster.config_path).listdir("/")) == 2)
+            lose_changes_of_partition_1(cluster, lambda: cluster.kill_nodes(other_indexes))
+            process.stdin.write(b"new contents")
+            process.stdin.close()
+            assert any(b"Waiting to rename" in line for line in process.stderr)
+            recover_group(cluster, 1)
+            assert process.wait(60) == 0
+        finally:
+            process.kill()
+    assert read_file(cluster, "/frame") == b"new contents"
+    assert quorumfs.FileSystem(cluster.config_path).listdir("/") == ["frame"]
 
 
 def test_backup_of_a_returned_file_is_refused_until_a_reclamation(start_cluster, tmp_path):

@@ -1,0 +1,274 @@
+// `admin recover` from lagging voters, and `admin restore`, with the procedures of src/admin.
+#include <gmock/gmock.h>
+
+#include <filesystem>
+
+#include "admin/backup/backup.h"
+#include "admin/recovery/group_recovery.h"
+#include "admin/recovery/link_count_repair.h"
+#include "admin/recovery/repair_resumer.h"
+#include "cluster/namespace_repair_state.h"
+#include "protocol/replication_methods.h"
+#include "simulation/maintenance/separate_groups_fixture.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr PartitionId kHealthy = 0;
+constexpr PartitionId kRecovered = 1;
+
+class RecoveryTest : public SeparateGroupsFixture {
+ protected:
+  // Selects four followers of kRecovered as the voters that will lag and survive.
+  void start_cluster_and_select_voters() {
+    start_cluster(kShardCount);
+    lost_indexes_ = list_member_indexes(kRecovered);
+    const int leader_index = get_leader_index(kRecovered);
+    std::erase_if(lost_indexes_, [&](int index) {
+      if (index == leader_index || lagging_indexes_.size() == 4) return false;
+      lagging_indexes_.push_back(index);
+      return true;
+    });
+    admin_.emplace(simulator_.get_host("administrator"), administrator_->get_rpc_client(),
+                   get_view(), *group_client_, [](std::string_view) {});
+  }
+
+  // Leaves the namespace repair pending, like a command that is interrupted.
+  void recover_from_lagging_voters() {
+    crash_nodes(lost_indexes_);
+    start_nodes(lagging_indexes_);
+    simulator_.run_for(6s);
+    ASSERT_TRUE(is_ok(run_as_administrator(
+        recover_partition(*admin_, kRecovered, /*discards_unresponsive_members=*/true))));
+  }
+
+  // Returns a file with the second name "/link", whose link count the recovery has undone.
+  FileHandle undo_link_count() {
+    write_segment(kHealthy, {{"file", kRecovered}});
+    const FileHandle file = files_.at("file").handle;
+    simulator_.run_for(1s);
+    crash_nodes(lagging_indexes_);
+    get_value(run_as_writer(writer_->create_hard_link(file.inode_id, kRootInodeId, "link")));
+    recover_from_lagging_voters();
+    return file;
+  }
+
+  bool has_pending_repair() { return is_repair_pending(get_view().get_map()->namespace_repair()); }
+
+  std::vector<int> lagging_indexes_;
+  std::vector<int> lost_indexes_;
+  std::optional<AdminContext> admin_;
+};
+
+enum class Rewrite { kCompaction, kMerge };
+enum class Lag { kDown, kHungDisk };
+
+class SwapRecoveryTest : public RecoveryTest,
+                         public testing::WithParamInterface<std::tuple<Rewrite, Lag>> {
+ protected:
+  // Makes a rewrite of "kept" due, and has four voters lag.
+  void SetUp() override {
+    RecoveryTest::SetUp();
+    const auto [rewrite, lag] = GetParam();
+    start_cluster_and_select_voters();
+    if (rewrite == Rewrite::kCompaction) {
+      write_marked_segment(kHealthy, {{"kept", kRecovered}, {"removed", kHealthy}});
+      remove_file("removed");
+    } else {
+      create_file_in_partition("kept", kRecovered);
+      append_to_file("kept", 100, 32);
+    }
+    old_segment_id_ = get_segment_id();
+    simulator_.run_for(500ms);
+    if (lag == Lag::kHungDisk) {
+      set_lagging_disks_hung(true);
+    } else {
+      crash_nodes(lagging_indexes_);
+    }
+    simulator_.run_for(50s);
+    ASSERT_NE(get_segment_id(), old_segment_id_);
+    if (lag == Lag::kHungDisk) {
+      crash_nodes(lagging_indexes_);
+      set_lagging_disks_hung(false);
+    }
+  }
+
+  SegmentId get_segment_id() { return get_inspection("kept").extents.at(0).segment_id(); }
+
+  void set_lagging_disks_hung(bool is_hung) {
+    for (const int index : lagging_indexes_) cluster_->get_host(index).get_disk().set_hung(is_hung);
+  }
+
+  SegmentId old_segment_id_ = 0;
+};
+
+TEST_P(SwapRecoveryTest, UnchangedFileSurvivesARecoveryFromTheLaggingVoters) {
+  recover_from_lagging_voters();
+  EXPECT_TRUE(are_files_intact());
+  EXPECT_TRUE(wait_for_deletion(old_segment_id_));
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_P(SwapRecoveryTest, OnlyTheOldSegmentWaitsForTheLaggingVoters) {
+  const SegmentId deleted_id = write_marked_segment(kHealthy, {{"deleted", kRecovered}});
+  remove_file("deleted");
+  EXPECT_TRUE(wait_for_deletion(deleted_id));
+  EXPECT_TRUE(find_record(old_segment_id_));
+  start_nodes(lagging_indexes_);
+  EXPECT_TRUE(wait_for_deletion(old_segment_id_));
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_P(SwapRecoveryTest, OnlyRepairStartsFurtherSwaps) {
+  const SegmentId sparse_id =
+      write_marked_segment(kHealthy, {{"sparse", kRecovered}, {"deleted", kHealthy}});
+  remove_file("deleted");
+  create_file_in_partition("log", kRecovered);
+  append_to_file("log", 100, 32);
+  const double rewritten_bytes = get_metric("compaction_written_bytes_total");
+  simulator_.run_for(30s);
+  EXPECT_EQ(get_metric("compaction_written_bytes_total"), rewritten_bytes);
+
+  proto::ReportDamageRequest request;
+  request.add_segment_ids(sparse_id);
+  request.set_needs_rewrite(true);
+  call_group(kHealthy, kReportDamage, request);
+  simulator_.run_for(50s);
+  EXPECT_NE(get_inspection("sparse").extents.at(0).segment_id(), sparse_id);
+  EXPECT_TRUE(find_record(sparse_id));
+}
+
+TEST_P(SwapRecoveryTest, ReclamationRunReplacesTheVotersThatAreDown) {
+  ASSERT_TRUE(is_ok(run_reclamation()));
+  EXPECT_FALSE(find_record(old_segment_id_));
+  EXPECT_TRUE(are_files_intact());
+}
+
+INSTANTIATE_TEST_SUITE_P(, SwapRecoveryTest,
+                         testing::Combine(testing::Values(Rewrite::kCompaction, Rewrite::kMerge),
+                                          testing::Values(Lag::kDown, Lag::kHungDisk)));
+
+class LostRecordTest : public RecoveryTest {
+ protected:
+  void SetUp() override {
+    RecoveryTest::SetUp();
+    // Neither a periodic sweep nor a regular epoch occurs.
+    options_.node.maintenance.reclamation_interval = 100h;
+    options_.node.maintenance.commit_grace_period = 1h;
+    options_.node.controller.epoch_interval = 100h;
+    start_cluster_and_select_voters();
+    crash_nodes(lagging_indexes_);
+    segment_id_ = write_segment(kRecovered, {{"file", kHealthy}});
+  }
+
+  bool is_segment_closed() {
+    return get_segment_epoch(segment_id_) <
+           call_group(kHealthy, kGetPartitionStatistics).commit_watermark();
+  }
+
+  SegmentId segment_id_ = 0;
+};
+
+TEST_F(LostRecordTest, RecoveryClosesAndAdoptsTheSegmentWithOnlyTenStorageNodes) {
+  std::vector<int> stopped_indexes = get_shard_nodes("file");
+  stopped_indexes.resize(4);
+  crash_nodes(stopped_indexes);
+  recover_from_lagging_voters();
+  EXPECT_TRUE(find_record(segment_id_));
+  EXPECT_TRUE(is_segment_closed());
+  ASSERT_TRUE(are_files_intact());
+
+  start_nodes(stopped_indexes);
+  ASSERT_TRUE(is_ok(wait_for_backfill(2min)));
+  const std::vector<int> shard_nodes = get_shard_nodes("file");
+  crash_nodes({shard_nodes.end() - 4, shard_nodes.end()});
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_F(LostRecordTest, SegmentIsAdoptedWhileTheReferringPartitionIsUnavailable) {
+  const std::vector<int> stopped_indexes = crash_partition(kHealthy);
+  recover_from_lagging_voters();
+  EXPECT_TRUE(find_record(segment_id_));
+  start_nodes(stopped_indexes);
+  EXPECT_TRUE(are_files_intact());
+  EXPECT_TRUE(wait_until([&] { return is_segment_closed(); }, 20s));
+}
+
+TEST_F(LostRecordTest, SegmentThatOnlyABackupNeedsIsAdopted) {
+  create_backup();
+  remove_file("file");
+  // A removed file keeps its references for some seconds.
+  simulator_.run_for(15s);
+  recover_from_lagging_voters();
+  EXPECT_TRUE(are_backups_intact());
+}
+
+TEST_F(RecoveryTest, MembersThatReturnArePromotedWithoutThePeriodicAudit) {
+  options_.partition_count = 8;
+  // No other node can replace the members that are down.
+  options_.metadata_node_count = kVoterCount;
+  start_cluster_and_select_voters();
+  lagging_indexes_.push_back(lost_indexes_.back());
+  lost_indexes_.pop_back();
+  crash_nodes(lagging_indexes_);
+  crash_nodes(lost_indexes_);
+  start_nodes(lagging_indexes_);
+  simulator_.run_for(2s);
+  ASSERT_TRUE(is_ok(run_as_administrator(recover_controller(*admin_, ""))));
+  simulator_.run_for(6s);
+  ASSERT_TRUE(is_ok(run_as_administrator(recover_partition(*admin_, kRecovered, true))));
+  simulator_.run_for(5s);
+  start_nodes(lost_indexes_);
+  EXPECT_TRUE(wait_until(
+      [&] { return call_group(kRecovered, kCheckReplication).voter_count() == kVoterCount; }, 15s));
+}
+
+TEST_F(RecoveryTest, ControllerFinishesTheRepairOfAnInterruptedCommand) {
+  start_cluster_and_select_voters();
+  const FileHandle file = undo_link_count();
+  EXPECT_TRUE(
+      is_error(run_as_writer(writer_->remove_file(kRootInodeId, "link")), ErrorCode::kBusy));
+  const std::vector<int> stopped_indexes = crash_partition(kHealthy);
+  simulator_.run_for(50s);
+  crash_nodes({get_leader_index(kControllerGroupId)});
+  EXPECT_TRUE(has_pending_repair());
+  start_nodes(stopped_indexes);
+
+  ASSERT_TRUE(wait_until([&] { return !has_pending_repair(); }, 45s));
+  EXPECT_EQ(get_value(run_as_writer(writer_->get_attributes(file))).link_count, 2);
+  EXPECT_TRUE(is_ok(run_as_writer(writer_->remove_file(kRootInodeId, "link"))));
+  EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+}
+
+TEST_F(RecoveryTest, ControllerLeavesTheRepairToARunningCommand) {
+  start_cluster_and_select_voters();
+  undo_link_count();
+  const auto run_command = [&]() -> Task<void> {
+    TaskScope scope(admin_->runtime);
+    scope.spawn(postpone_repair_takeover(*admin_));
+    co_await admin_->runtime.sleep_for(3 * RepairResumer::kTakeoverTimeout);
+  };
+  run_as_administrator(run_command());
+  EXPECT_TRUE(has_pending_repair());
+  EXPECT_TRUE(is_ok(run_as_administrator(repair_link_counts(*admin_, kRecovered))));
+  EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+}
+
+TEST_F(RecoveryTest, RestoreReturnsRemovedAndCompactedFiles) {
+  start_cluster_and_select_voters();
+  write_marked_segment(kHealthy, {{"kept", kRecovered}, {"removed", kHealthy}});
+  const auto backed_up_files = files_;
+  const std::string backup_path = fmt::format("{}/backup.{}", testing::TempDir(), getpid());
+  ASSERT_TRUE(is_ok(run_as_administrator(
+      quorumfs::create_backup(*admin_, backup_path, {.retention_seconds = 3600}))));
+  remove_file("removed");
+  EXPECT_TRUE(is_ok(run_reclamation()));
+  EXPECT_TRUE(is_ok(run_as_administrator(restore_backup(*admin_, backup_path, false, {}))));
+  std::filesystem::remove(backup_path);
+  files_ = backed_up_files;
+  EXPECT_TRUE(are_files_intact());
+  EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace quorumfs
