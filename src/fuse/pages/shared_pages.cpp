@@ -1,5 +1,6 @@
 #include "fuse/pages/shared_pages.h"
 
+#include <absl/hash/hash.h>
 #include <unistd.h>
 
 #include <algorithm>
