@@ -106,9 +106,9 @@ TEST_F(SpacePlanningTest, RemovedNodeCountsBeforeAnyPartitionHasReported) {
   erase_node_record(map_, 1);
   map_.set_version(1);
   map_.set_oldest_delta_base_version(1);
-  EXPECT_NEAR(update_limits().repair_reserve_permille(), (2000 + 600) / 20, 1);
+  EXPECT_NEAR(update_limits().repair_reserve_permille(), (2000 + 600) / 20.0, 1);
   report_debt(1, 20);
-  EXPECT_NEAR(update_limits().repair_reserve_permille(), (2000 + 200) / 20, 1);
+  EXPECT_NEAR(update_limits().repair_reserve_permille(), (2000 + 200) / 20.0, 1);
 }
 
 TEST_F(SpacePlanningTest, ObsoleteFragmentsCountOnlyIfTheirDeletionStalls) {
