@@ -22,3 +22,33 @@ The mount updates the kernel's sizes and parents by calls on itself, and skipped
 So does the GETATTR of a moved directory whose new path is unreachable.
 
 `open_tree` refuses a detached mount (`check_mnt`) and any user but root. Those cases hold a plain descriptor. That makes the mount busy until the RELEASE, which the kernel sends just after `close`, so it gets no removal delay.
+
+## AIO and io_uring
+
+Three wrong answers remained. Offset -1 in a reused entry overwrote the previous write, `RWF_NOAPPEND` in one appended, and a split write tore if its submission waited: 5 of 6 MiB were visible during a page fault.
+
+**Clear `FUSE_ASYNC_DIO`.** Tried, as a change of one line, and rejected. Every caller then waits for its request, and 7.3 advances offset -1. But:
+
+- The queue depth becomes 1. The table has `fio --ioengine=libaio --direct=1 --iodepth=32 --bs=16k`, in three alternating runs of 3 s on 14 local nodes and 4 cores of an overloaded host.
+- The parts of a large write no longer arrive together. The mount would have to write ahead from a ring's entry, which can be a finished or a later one with another length.
+  It would also have to refuse or tear every split write with a reused entry, which is atomic today. That trades the promise of atomic writes for an offset that nothing promises.
+- In 6.12.124, `fuse_direct_IO` never advances `ki_pos`, so `__io_read` repeats a short read at the same offset. Those kernels need the flag, so both modes and a probe would stay.
+
+| Operations/s | With the flag | Without |
+|---|---|---|
+| Random reads | 24,300, 19,400, 18,900 | 567, 658, 622 |
+| Random writes | 2,079, 1,738, 1,526 | 263, 70, 273 |
+
+**Keep the flag, and wait or refuse.** Chosen.
+
+| Case | Rule |
+|---|---|
+| The matched call is longer than the requests so far | Wait for the rest, for 10 s per request. Then fail all parts, also the late ones |
+| The kernel sends the parts one by one (no `O_DIRECT`, up to 6.12) | Refuse a split write. Tested only with a false `uname` |
+| An unreadable entry at the descriptor's file offset | The first write there is right for both meanings. Refuse the next one that may use the file offset |
+| An unreadable entry on an `O_APPEND` descriptor, since 6.9 | Commit it only at the true end of the file |
+| A split read at offset -1 | Its parts hid the repetition, so it returned the same bytes forever. The parts now count as one read |
+
+Wrong guess: that any unmatched request of a process with a ring could be treated as the ring's. That refused the plain AIO overwrites of a process that had both, so `O_DIRECT` requests of such a process are exempt.
+
+What stays: `fuse_direct_io` marks no request as a call's last one, so a write with an unreadable entry still tears if its submission waits. And the first read at offset -1 is not refused, because that would need an inspection of every read.

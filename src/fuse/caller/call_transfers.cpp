@@ -88,10 +88,18 @@ std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection dir
   return transfers;
 }
 
+AsynchronousQueues find_asynchronous_queues(pid_t thread_id) {
+  AsynchronousQueues queues;
+  for (const SharedMapping& mapping : read_shared_mappings(thread_id)) {
+    queues.has_aio |= mapping.path.starts_with("/[aio]");
+    queues.has_ring |= mapping.path == kRingMappingName;
+  }
+  return queues;
+}
+
 bool has_asynchronous_queue(pid_t thread_id) {
-  return std::ranges::any_of(read_shared_mappings(thread_id), [](const SharedMapping& mapping) {
-    return mapping.path.starts_with("/[aio]") || mapping.path == kRingMappingName;
-  });
+  const AsynchronousQueues queues = find_asynchronous_queues(thread_id);
+  return queues.has_aio || queues.has_ring;
 }
 
 void filter_by_inode(pid_t thread_id, InodeId inode_id, std::vector<Transfer>& transfers) {

@@ -35,7 +35,13 @@ std::vector<Transfer> read_aio_writes(const SystemCall& call);
 // Returns the entries in the submission queues of all io_uring instances of the thread's process.
 // They include finished entries, and lack those in progress whose slot has been reused.
 std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection direction);
-// Returns whether the thread's process maps a queue of AIO or io_uring.
+
+struct AsynchronousQueues {
+  bool has_aio = false;
+  bool has_ring = false;
+};
+// Returns the kinds of queue that the thread's process maps.
+AsynchronousQueues find_asynchronous_queues(pid_t thread_id);
 bool has_asynchronous_queue(pid_t thread_id);
 
 // Removes the transfers whose descriptor names another inode.

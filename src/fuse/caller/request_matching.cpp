@@ -53,7 +53,7 @@ bool may_be_append(const TransferRequest& write) {
   return write.is_at_possible_size || write.follows_append;
 }
 
-// Returns the length of `transfer` if `write` is one of its requests.
+// If `write` is a request of `transfer`, returns the length from its start to the end of that.
 std::optional<uint64_t> match_transfer(pid_t thread_id, const Transfer& transfer,
                                        const TransferRequest& write) {
   const bool is_append = is_append_transfer(transfer, write);
@@ -75,7 +75,7 @@ std::optional<uint64_t> match_transfer(pid_t thread_id, const Transfer& transfer
     return {};
   }
   const Buffer data = read_memory(thread_id, buffers, position, write.data.size());
-  return data.get_view() == write.data.get_view() ? std::optional(length) : std::nullopt;
+  return data.get_view() == write.data.get_view() ? std::optional(length - position) : std::nullopt;
 }
 
 // A request can match several transfers: an earlier one of the thread can have had the same bytes.
@@ -88,19 +88,40 @@ std::optional<WriteMatch> match_transfers(pid_t thread_id, const std::vector<Tra
     WriteKind kind = get_transfer_kind(transfer, write);
     // An overwrite with the same bytes, or an append at a size that the mount has not recorded.
     if (kind == WriteKind::kAppend && !may_be_append(write)) kind = WriteKind::kAmbiguous;
-    if (!match) match = {.kind = kind, .is_asynchronous = true};
+    if (!match) match = {.kind = kind, .is_asynchronous = true, .min_remaining_length = *length};
+    match->min_remaining_length = std::min(match->min_remaining_length, *length);
     if (match->kind != kind) match->kind = WriteKind::kAmbiguous;
     match->call_length = std::max(match->call_length, length);
   }
   return match;
 }
 
-// fuse_direct_IO() does not advance the offset. Up to Linux 6.12, only O_DIRECT selects that
-// function.
-Result<void> check_ring_advances_offset(const TransferRequest& request) {
+bool has_kernel_version(const char* version) {
   utsname system{};
   uname(&system);
-  if ((request.file_flags & O_DIRECT) == 0 && strverscmp(system.release, "6.13") < 0) return {};
+  return strverscmp(system.release, version) >= 0;
+}
+
+// fuse_direct_IO() sends all parts of an AIO or io_uring call at once, and does not advance the
+// file offset.
+bool takes_asynchronous_path(const TransferRequest& request) {
+  return (request.file_flags & O_DIRECT) != 0 || has_kernel_version("6.13");
+}
+
+// For a request that matches no transfer.
+bool may_be_ring_transfer_at_file_offset(const SystemCall& call, const TransferRequest& request) {
+  const AsynchronousQueues queues = find_asynchronous_queues(call.thread_id);
+  // Most AIO requests match none either, and have O_DIRECT.
+  if (queues.has_aio && (request.file_flags & O_DIRECT) != 0 &&
+      call.number != SystemCall::kRingWorker) {
+    return false;
+  }
+  return (call.is_running_io_uring() || queues.has_ring) &&
+         has_descriptor(call.thread_id, {request.inode_id, request.offset});
+}
+
+Result<void> check_ring_advances_offset(const TransferRequest& request) {
+  if (!takes_asynchronous_path(request)) return {};
   return make_error(
       ErrorCode::kNotSupported,
       "io_uring needs an explicit offset, because the kernel does not advance offset -1");
@@ -152,7 +173,11 @@ Result<std::optional<WriteMatch>> match_aio_call(const SystemCall& call,
                       "the writes of one io_submit differ in RWF_APPEND or RWF_NOAPPEND");
   }
   if (kind == WriteKind::kOverwrite && (!may_be_append(write) || !write.may_be_within_size)) {
-    return WriteMatch{kind, true};
+    const bool may_be_split = std::ranges::any_of(transfers, [&](const Transfer& transfer) {
+      return may_have_next_part(write, transfer.is_vectored ? transfer.count : 1);
+    });
+    if (!may_be_split) return WriteMatch{kind, true};
+    return match_transfers(call.thread_id, transfers, write).value_or(WriteMatch{kind, true});
   }
   const std::optional<WriteMatch> match = match_transfers(call.thread_id, transfers, write);
   if (!write.may_be_within_size) return match.value_or(WriteMatch{kind, true});
@@ -182,9 +207,9 @@ Result<std::optional<WriteMatch>> match_ring_entries(const SystemCall& call,
   return match_transfers(thread_id, excluded_appends, write);
 }
 
-// Refusing every write that may be an append would refuse plain ones. An append is always at a
+// For a write that the kernel itself makes. An append is always at a
 // possible size, so any other write through O_APPEND has RWF_NOAPPEND.
-WriteMatch classify_without_inspection(const TransferRequest& write) {
+WriteMatch classify_kernel_write(const TransferRequest& write) {
   if (has_append_flag(write) && !may_be_append(write)) return {.kind = WriteKind::kAmbiguous};
   return {.kind = get_descriptor_kind(write)};
 }
@@ -192,8 +217,9 @@ WriteMatch classify_without_inspection(const TransferRequest& write) {
 // For an AIO write whose io_submit(2) has returned, and an entry of io_uring that cannot be read.
 WriteKind classify_without_flags(const TransferRequest& write) {
   if (!may_be_append(write)) return WriteKind::kOverwrite;
-  // Every append to a log that other clients share would otherwise be refused.
-  if (has_append_flag(write) && !write.may_be_within_size) return WriteKind::kAppend;
+  // Earlier kernels lack RWF_NOAPPEND.
+  if (has_append_flag(write) && !write.may_be_within_size && !has_kernel_version("6.9"))
+    return WriteKind::kAppend;
   return WriteKind::kAmbiguous;
 }
 
@@ -212,24 +238,42 @@ Result<WriteMatch> inspect_write(const SystemCall& call, const TransferRequest& 
   if (match) return *match;
   // A thread of the kernel, as of a loop device or an NFS server, has no mappings.
   if (call.number == SystemCall::kRingWorker && read_thread_file(call.thread_id, "maps").empty()) {
-    return classify_without_inspection(write);
+    return classify_kernel_write(write);
   }
   // Such as a core dump.
   if (!write.may_be_within_size && !call.is_running_io_uring() &&
       (write.file_flags & O_DIRECT) == 0) {
-    return classify_without_inspection(write);
+    return classify_kernel_write(write);
   }
-  return WriteMatch{.kind = classify_without_flags(write), .is_asynchronous = true};
+  const bool may_use_file_offset = may_be_ring_transfer_at_file_offset(call, write);
+  if (may_use_file_offset && write.is_at_unadvanced_offset) {
+    QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
+  }
+  return WriteMatch{.kind = classify_without_flags(write),
+                    .is_asynchronous = true,
+                    .may_use_file_offset = may_use_file_offset};
 }
 
-Result<void> check_ring_read(pid_t thread_id, const TransferRequest& read) {
+Result<void> check_write_is_atomic(const WriteMatch& match, const TransferRequest& write) {
+  const bool may_be_split = match.min_remaining_length == 0
+                                ? may_have_next_part(write, 1)
+                                : match.min_remaining_length > write.data.size();
+  if (!match.is_asynchronous || !may_be_split || takes_asynchronous_path(write)) return {};
+  return make_error(ErrorCode::kNotSupported,
+                    "before Linux 6.13, an AIO or io_uring write of over {} pages needs O_DIRECT",
+                    kMinSplitPageCount);
+}
+
+Result<void> check_ring_read(const SystemCall& call, const TransferRequest& read) {
+  const pid_t thread_id = call.thread_id;
   std::vector<Transfer> transfers = read_ring_transfers(thread_id, TransferDirection::kRead);
   filter_by_inode(thread_id, read.inode_id, transfers);
   const auto uses_file_offset = [](const Transfer& transfer) {
     return transfer.descriptor && transfer.offset == Transfer::kFileOffset;
   };
   if (std::ranges::count(transfers, read.offset, &Transfer::offset) > 0 ||
-      std::ranges::none_of(transfers, uses_file_offset)) {
+      (std::ranges::none_of(transfers, uses_file_offset) &&
+       !may_be_ring_transfer_at_file_offset(call, read))) {
     return {};
   }
   return check_ring_advances_offset(read);
@@ -286,6 +330,10 @@ bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count) {
 Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall call,
                                         TransferRequest write) {
   if (!call.is_inspectable) co_return make_inspection_error(call.thread_id);
+  if (write.is_at_unadvanced_offset && !has_append_flag(write) && call.is_synchronous_write() &&
+      get_synchronous_transfer(call).offset == Transfer::kFileOffset) {
+    QFS_CO_RETURN_IF_ERROR(check_ring_advances_offset(write));
+  }
   const bool is_synchronous = call.is_synchronous_write() || is_splicing_call(call);
   if (is_synchronous && !write.may_be_within_size) {
     const Transfer transfer =
@@ -300,18 +348,28 @@ Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall c
     co_return WriteMatch{.kind = WriteKind::kOverwrite, .is_asynchronous = is_aio};
   }
   const auto reader = [=] { return inspect_write(call, write); };
-  co_return co_await read_writer_memory<WriteMatch>(inspector, call.thread_id, reader);
+  QFS_CO_ASSIGN_OR_RETURN(const WriteMatch match, co_await read_writer_memory<WriteMatch>(
+                                                      inspector, call.thread_id, reader));
+  QFS_CO_RETURN_IF_ERROR(check_write_is_atomic(match, write));
+  co_return match;
+}
+
+bool LastRead::record_request(uint64_t offset, uint64_t length) {
+  const bool is_repeated = offset >= first_offset_ && offset <= last_offset_;
+  if (offset != next_offset_) first_offset_ = offset;
+  last_offset_ = offset;
+  next_offset_ = may_fill_request(length, 1) ? std::optional(offset + length) : std::nullopt;
+  return is_repeated;
 }
 
 Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,
                                      TransferRequest read) {
   constexpr std::array kOtherReadingCalls{SYS_read,    SYS_pread64,   SYS_readv,       SYS_preadv,
                                           SYS_preadv2, SYS_io_submit, SYS_io_getevents};
-  if (std::ranges::count(kOtherReadingCalls, call.number) > 0) {
+  if (is_splicing_call(call) || std::ranges::count(kOtherReadingCalls, call.number) > 0) {
     co_return Result<void>{};
   }
-  co_return co_await inspector.run_memory_reader(
-      [=] { return check_ring_read(call.thread_id, read); });
+  co_return co_await inspector.run_memory_reader([=] { return check_ring_read(call, read); });
 }
 
 Task<Result<std::optional<CallData>>> read_call_data(CallerInspector& inspector, SystemCall call,

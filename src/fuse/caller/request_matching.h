@@ -27,6 +27,8 @@ struct TransferRequest {
   bool follows_ambiguous_write = false;
   // Of the thread's later write requests that are queued for the file.
   uint64_t later_length = 0;
+  // An earlier write through the handle at `offset` had WriteMatch::may_use_file_offset.
+  bool is_at_unadvanced_offset = false;
 };
 
 // Returns whether the kernel can have split a call of `buffer_count` buffers after `write`.
@@ -41,13 +43,30 @@ struct WriteMatch {
   bool is_asynchronous = false;
   // Of an append that the kernel may have split, if it is known.
   std::optional<uint64_t> call_length;
+  // From the start of an asynchronous request to the end of its call, or 0 if that is unknown.
+  uint64_t min_remaining_length = 0;
+  // It may come from an unreadable entry of io_uring with offset -1.
+  bool may_use_file_offset = false;
 };
 
 // Follows the descriptor's O_APPEND, unless `write` was submitted with RWF_APPEND or RWF_NOAPPEND.
-// Errors: kNotSupported if an io_submit(2) has both kinds of write to the inode, or for a write of
-// io_uring at a file offset that the kernel would not advance.
+// Errors: kNotSupported if an io_submit(2) has both kinds of write to the inode, for a write at a
+// file offset that io_uring does not advance, or for an asynchronous one that would tear.
 Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall call,
                                         TransferRequest write);
+
+// The requests of the last read through a handle.
+class LastRead {
+ public:
+  // Returns whether the request repeats one of them.
+  bool record_request(uint64_t offset, uint64_t length);
+
+ private:
+  uint64_t first_offset_ = UINT64_MAX;
+  uint64_t last_offset_ = 0;
+  // Present if the kernel can have split the call there.
+  std::optional<uint64_t> next_offset_;
+};
 
 // Errors: kNotSupported for a read of io_uring at a file offset that the kernel would not advance.
 Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,

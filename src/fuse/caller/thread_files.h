@@ -30,10 +30,13 @@ uint64_t read_stat_field(pid_t thread_id, int field_number);
 
 // Zeros if the descriptor cannot be inspected.
 struct DescriptorState {
+  bool operator==(const DescriptorState&) const = default;
+
   uint64_t inode_id = 0;
   uint64_t offset = 0;
 };
 DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor);
+bool has_descriptor(pid_t thread_id, DescriptorState state);
 
 struct SharedMapping {
   uint64_t begin = 0;

@@ -10,6 +10,7 @@
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/pages/mapped_buffers.h"
+#include "fuse/writes/request_gathering.h"
 #include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
@@ -50,7 +51,7 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
       co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
     }
     co_await page_read->wait_for_predecessors();
-  } else if (std::exchange(context.open_files.at(file.fh).last_read_offset, offset) == offset) {
+  } else if (context.open_files.at(file.fh).last_read.record_request(offset, length)) {
     // io_uring with offset -1 reads the same bytes again and again.
     const SystemCall call =
         co_await context.caller_inspector.read_system_call(request.get_caller().pid);
@@ -161,34 +162,6 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
   }
 }
 
-// Returns the data of `first` and of the queued requests that continue it, which join `group`.
-Task<Buffer> gather_requests(KernelRequest& request, WriteSequencer& sequencer,
-                             const WriteSequencer::Ticket& ticket, TransferRequest first,
-                             Result<WriteMatch> match,
-                             std::shared_ptr<WriteSequencer::Group> group) {
-  CallerInspector& inspector = request.get_context().caller_inspector;
-  const auto entries = ticket.find_adjacent_entries();
-  if (entries.empty()) co_return first.data;
-  const SystemCall call = co_await inspector.read_system_call(request.get_caller().pid);
-  std::vector<Buffer> parts{first.data};
-  size_t length = first.data.size();
-  const bool is_overwrite = match && match->kind == WriteKind::kOverwrite;
-  for (const std::shared_ptr<WriteSequencer::Entry>& entry : entries) {
-    if (match && !is_overwrite && length == match->call_length) break;
-    // An overwrite does not block its thread, whose next call can be an append.
-    if (is_overwrite && entry->write.is_at_possible_size) {
-      const Result<WriteMatch> next_match = co_await classify_write(inspector, call, entry->write);
-      if (!next_match || next_match->kind != WriteKind::kOverwrite) break;
-    }
-    sequencer.add_to_group(entry, group);
-    length += parts.emplace_back(entry->write.data).size();
-  }
-  Buffer data = Buffer::allocate(length);
-  char* end = data.get_mutable_data();
-  for (const Buffer& part : parts) end = std::ranges::copy(part.get_view(), end).out;
-  co_return data;
-}
-
 // After a refusal of an ambiguous write, its repetition must find the current size as the only one.
 Task<Result<void>> update_kernel_size(MountContext& context, std::shared_ptr<MountNode> node) {
   const TimePoint request_time = context.get_time();
@@ -228,6 +201,8 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   if (!call.is_plain_write(transfer.data.size()))
     co_await context.session.wait_for_queued_requests();
   transfer.later_length = ticket->get_later_length();
+  transfer.is_at_unadvanced_offset =
+      context.open_files.at(write.open_handle).unadvanced_offset == transfer.offset;
   const Result<WriteMatch> match =
       co_await classify_write(context.caller_inspector, call, transfer);
   const bool is_overwrite = match && match->kind == WriteKind::kOverwrite;
@@ -247,8 +222,8 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
       context.open_files.at(write.open_handle).split_writes[call.thread_id] = split;
     }
   } else {
-    write.data =
-        co_await gather_requests(request, *node->write_sequencer, *ticket, transfer, match, group);
+    QFS_CO_ASSIGN_OR_RETURN(write.data, co_await gather_requests(context.caller_inspector, *ticket,
+                                                                 call, transfer, match, group));
   }
   QFS_CO_RETURN_IF_ERROR(match);
   const uint64_t end_offset = transfer.offset + write.data.size();
@@ -289,7 +264,12 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
       co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
     }
   }
+  const uint64_t open_handle = write.open_handle;
+  if (match->may_use_file_offset)
+    context.open_files.at(open_handle).unadvanced_offset = transfer.offset;
   const Result<void> result = co_await request.run_attempts<write_atomically>(std::move(write));
+  if (match->may_use_file_offset && !result)
+    context.open_files.at(open_handle).unadvanced_offset.reset();
   // A failed synchronous call has no further parts, so a write at its end offset is a new call.
   if (!is_overwrite && last_append)
     last_append->allows_next_part = result || call.is_synchronous_write();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -40,14 +41,13 @@ class WriteSequencer {
   class Ticket {
    public:
     Ticket(WriteSequencer& sequencer, Entry entry)
-        : sequencer_(sequencer),
-          entry_(sequencer.entries_.emplace_back(std::make_shared<Entry>(std::move(entry)))) {}
+        : sequencer_(sequencer), entry_(sequencer.add_entry(std::move(entry))) {}
     Ticket(const Ticket&) = delete;
     ~Ticket() { sequencer_.remove_entry(entry_); }
 
     // Returns the request's group once it has one, or null once the thread has no earlier ticket.
     Task<std::shared_ptr<Group>> wait_until_first() {
-      co_await sequencer_.ticket_removed_.wait_until([this] {
+      co_await sequencer_.entries_changed_.wait_until([this] {
         return entry_->group || *std::ranges::find(sequencer_.entries_, entry_->thread_id,
                                                    &Entry::thread_id) == entry_;
       });
@@ -64,10 +64,10 @@ class WriteSequencer {
       return length;
     }
 
-    // Returns the thread's later requests that continue this one, up to kMaxWriteLength in all.
-    std::vector<std::shared_ptr<Entry>> find_adjacent_entries() const {
+    // Returns the thread's later requests that continue this one from `end_offset`, up to
+    // kMaxWriteLength in all.
+    std::vector<std::shared_ptr<Entry>> find_adjacent_entries(uint64_t end_offset) const {
       std::vector<std::shared_ptr<Entry>> entries;
-      uint64_t end_offset = entry_->write.get_end_offset();
       for (const std::shared_ptr<Entry>& entry : sequencer_.entries_) {
         if (entry->thread_id == entry_->thread_id && entry->open_handle == entry_->open_handle &&
             entry->write.file_flags == entry_->write.file_flags &&
@@ -79,24 +79,58 @@ class WriteSequencer {
       return entries;
     }
 
+    Task<bool> wait_for_adjacent_entry(uint64_t end_offset, Deadline deadline) {
+      co_return co_await sequencer_.entries_changed_.wait_until(
+          [&] { return !find_adjacent_entries(end_offset).empty(); }, deadline);
+    }
+
+    void add_to_group(const std::shared_ptr<Entry>& entry, std::shared_ptr<Group> group) {
+      entry->group = std::move(group);
+      sequencer_.remove_entry(entry);
+    }
+
+    // The same for the thread's next requests, if they cover this range in order.
+    void add_late_requests_to_group(uint64_t offset, uint64_t end_offset,
+                                    std::shared_ptr<Group> group) {
+      sequencer_.late_requests_[entry_->thread_id] = {entry_->open_handle, offset, end_offset,
+                                                      std::move(group)};
+    }
+
    private:
     WriteSequencer& sequencer_;
     const std::shared_ptr<Entry> entry_;
   };
 
-  void add_to_group(const std::shared_ptr<Entry>& entry, std::shared_ptr<Group> group) {
-    entry->group = std::move(group);
-    remove_entry(entry);
+ private:
+  struct LateRequests {
+    uint64_t open_handle = 0;
+    uint64_t next_offset = 0;
+    uint64_t end_offset = 0;
+    std::shared_ptr<Group> group;
+  };
+
+  std::shared_ptr<Entry> add_entry(Entry entry) {
+    if (auto late = late_requests_.extract(entry.thread_id);
+        late && late.mapped().open_handle == entry.open_handle &&
+        late.mapped().next_offset == entry.write.offset) {
+      entry.group = late.mapped().group;
+      late.mapped().next_offset = entry.write.get_end_offset();
+      if (late.mapped().next_offset < late.mapped().end_offset)
+        late_requests_.insert(std::move(late));
+      return std::make_shared<Entry>(std::move(entry));
+    }
+    entries_changed_.notify_all();
+    return entries_.emplace_back(std::make_shared<Entry>(std::move(entry)));
   }
 
- private:
   void remove_entry(const std::shared_ptr<Entry>& entry) {
     entries_.remove(entry);
-    ticket_removed_.notify_all();
+    entries_changed_.notify_all();
   }
 
   std::list<std::shared_ptr<Entry>> entries_;
-  WaitQueue ticket_removed_;
+  std::map<pid_t, LateRequests> late_requests_;
+  WaitQueue entries_changed_;
 };
 
 }  // namespace quorumfs

@@ -196,9 +196,15 @@ def test_aio_rwf_noappend_of_a_running_thread_writes_at_its_offset(paths):
     assert paths[1].read_bytes() == b"0HH3"
 
 
-def write_before_inspection(cluster, descriptor, offset, flags, after_submission, data=b"ring"):
-    """Submit a write to io_uring, and call after_submission(ring) while the mount is stopped."""
-    ring, buffer = system_calls._Ring(), ctypes.create_string_buffer(data, len(data))
+def clear_entry(ring):
+    ring._entry.write(bytes(64))
+
+
+def issue_before_inspection(cluster, descriptor, offset, flags, after_submission, data=b"ring",
+                            opcode=system_calls._IORING_OP_WRITE):
+    """Submit an entry to io_uring, and call after_submission(ring) while the mount is stopped."""
+    ring = system_calls._Ring()
+    buffer = ctypes.create_string_buffer(data, len(data)) if isinstance(data, bytes) else data
     pid = cluster.get_pid(0, role="client")
     # The submission would wait for the mount's first FUSE_POLL.
     select.select([], [descriptor], [], 0)
@@ -207,7 +213,7 @@ def write_before_inspection(cluster, descriptor, offset, flags, after_submission
     os.kill(pid, signal.SIGSTOP)
     try:
         wait_until(lambda: "\nState:\tT" in Path(f"/proc/{pid}/status").read_text())
-        ring.submit_request(system_calls._IORING_OP_WRITE, descriptor, buffer, offset, flags)
+        ring.submit_request(opcode, descriptor, buffer, offset, flags)
         after_submission(ring)
     finally:
         watchdog.cancel()
@@ -219,8 +225,8 @@ def write_before_inspection(cluster, descriptor, offset, flags, after_submission
 @requires_io_uring
 def test_io_uring_append_whose_entry_is_reused_overwrites_nothing(shared_cluster, paths):
     def append_and_clear_entry(descriptor):
-        write_before_inspection(
-            shared_cluster, descriptor, 0, os.RWF_APPEND, lambda ring: ring._entry.write(bytes(64))
+        issue_before_inspection(
+            shared_cluster, descriptor, 0, os.RWF_APPEND, clear_entry
         )
 
     with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
@@ -234,19 +240,68 @@ def test_io_uring_append_whose_entry_is_reused_overwrites_nothing(shared_cluster
 
 
 @requires_io_uring
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the request equals one at offset 0")
-def test_io_uring_writes_at_the_file_offset_whose_entries_are_reused(shared_cluster, paths):
+@pytest.mark.parametrize("old_contents", [b"", b"." * 20], ids=["extending", "overwriting"])
+def test_io_uring_writes_at_the_file_offset_whose_entries_are_reused(
+    shared_cluster, paths, old_contents
+):
+    def write_and_clear_entry(descriptor, data):
+        issue_before_inspection(shared_cluster, descriptor, -1, 0, clear_entry, data)
+
+    paths[1].write_bytes(old_contents)
     expected = b""
     with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
-        for data in (b"first", b"second"):
+        for write, data in [
+            (write_and_clear_entry, b"first"), (write_and_clear_entry, b"second"), (os.write, b"3"),
+        ]:
             try:
-                write_before_inspection(shared_cluster, descriptor, -1, 0,
-                                        lambda ring: ring._entry.write(bytes(64)), data)
+                write(descriptor, data)
                 expected += data
             except OSError as error:
                 assert error.errno == errno.EOPNOTSUPP
-    contents = paths[1].read_bytes()
-    check_known_issue(contents == expected, f"the file has {contents}")
+    assert expected and paths[1].read_bytes() == expected + old_contents[len(expected):]
+
+
+@requires_io_uring
+@requires_noappend
+def test_io_uring_rwf_noappend_whose_entry_is_reused_does_not_append(shared_cluster, paths):
+    with open_descriptor(paths[0], APPEND_FLAGS) as descriptor:
+        paths[1].write_bytes(b"peer")
+        with expect_errno(errno.EOPNOTSUPP):
+            issue_before_inspection(
+                shared_cluster, descriptor, 0, system_calls.RWF_NOAPPEND, clear_entry)
+    assert paths[1].read_bytes() == b"peer"
+
+
+@requires_io_uring
+def test_io_uring_read_at_the_file_offset_whose_entry_is_reused_is_refused(shared_cluster, paths):
+    paths[1].write_bytes(b"01234567")
+    with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+        assert system_calls.read_with_io_uring(descriptor, 4, -1) == b"0123"
+        clear_entry(system_calls._get_ring(threading.get_native_id()))
+        with expect_errno(errno.EOPNOTSUPP):
+            issue_before_inspection(shared_cluster, descriptor, -1, 0, clear_entry,
+                                    opcode=system_calls._IORING_OP_READ)
+
+
+@requires_io_uring
+def test_split_io_uring_read_at_the_file_offset_is_not_repeated(paths):
+    length = 5 << 20
+    os.truncate(paths[1], 2 * length)
+    with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+        for _ in range(2):
+            assert len(system_calls.read_with_io_uring(descriptor, length, length)) == length
+        assert len(system_calls.read_with_io_uring(descriptor, length, -1)) == length
+        with expect_errno(errno.EOPNOTSUPP):
+            system_calls.read_with_io_uring(descriptor, length, -1)
+
+
+@requires_io_uring
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_direct_IO does not advance ki_pos")
+def test_io_uring_read_advances_the_file_offset(paths):
+    paths[1].write_bytes(b"abcd")
+    with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+        assert system_calls.read_with_io_uring(descriptor, 2, -1) == b"ab"
+        check_known_issue(os.read(descriptor, 2) == b"cd", "read returned the same bytes")
 
 
 @requires_io_uring
@@ -257,8 +312,8 @@ def test_io_uring_writes_out_of_order_whose_entries_are_reused(shared_cluster, p
         if header:
             system_calls.write_with_io_uring(descriptor, header, 0, os.RWF_APPEND)
         for index in (0, 2, 1, 3, 4, 6, 5):
-            write_before_inspection(shared_cluster, descriptor, len(header) + 4096 * index, 0,
-                                    lambda ring: ring._entry.write(bytes(64)), blocks[index])
+            issue_before_inspection(shared_cluster, descriptor, len(header) + 4096 * index, 0,
+                                    clear_entry, blocks[index])
     assert paths[1].read_bytes() == header + b"".join(blocks)
 
 
@@ -267,8 +322,8 @@ def test_io_uring_overwrite_is_not_taken_for_a_part_of_a_finished_append(shared_
     header = bytes(2 << 20)
 
     def write_block(index):
-        write_before_inspection(shared_cluster, descriptor, len(header) + 4096 * index, 0,
-                                lambda ring: ring._entry.write(bytes(64)), b"l" * 4096)
+        issue_before_inspection(shared_cluster, descriptor, len(header) + 4096 * index, 0,
+                                clear_entry, b"l" * 4096)
 
     with open_descriptor(paths[0], os.O_WRONLY) as descriptor, \
             open_descriptor(paths[1], os.O_WRONLY) as remote:
@@ -289,7 +344,7 @@ def test_io_uring_at_the_file_offset_is_refused_after_its_submission(shared_clus
     with open_descriptor(paths[0], os.O_WRONLY | os.O_DIRECT) as descriptor:
         os.ftruncate(descriptor, 8)
         with expect_errno(errno.EOPNOTSUPP):
-            write_before_inspection(shared_cluster, descriptor, -1, 0, lambda ring: None)
+            issue_before_inspection(shared_cluster, descriptor, -1, 0, lambda ring: None)
     assert paths[1].read_bytes() == bytes(8)
 
 

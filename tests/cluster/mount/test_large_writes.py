@@ -15,11 +15,12 @@ from pathlib import Path
 import pytest
 
 from history_checker import system_calls
-from known_issue import check_known_issue
-from local_cluster import detach_unless_root, kill_process
-from mount_support import add_mount, join_processes, open_descriptor, start_process
-from mount_variants import mark_known_race
-from test_system_calls import ASYNCHRONOUS_WRITES
+from known_issue import KnownIssue, check_known_issue
+from local_cluster import detach_unless_root, kill_process, wait_until
+from mount_support import add_mount, expect_errno, join_processes, open_descriptor, start_process
+from mount_variants import mount_directory
+from test_asynchronous_io import clear_entry, issue_before_inspection
+from test_system_calls import ASYNCHRONOUS_WRITES, requires_io_uring
 
 LENGTH = (4 << 20) + 100
 CREATE_FLAGS = os.O_RDWR | os.O_CREAT
@@ -79,6 +80,88 @@ def test_vector_above_the_atomic_limit_is_stored_once(shared_directories, flags)
     is_equal = second_path.read_bytes() == b"".join([b"old", *buffers])
     first_path.unlink()
     assert is_equal
+
+
+def submit_with_aio(descriptor, buffer):
+    [result] = system_calls.run_aio(system_calls.IOCB_CMD_PWRITE, descriptor, [(buffer, 0, 0)])
+    return system_calls._check_result(result)
+
+
+def submit_with_io_uring(descriptor, buffer):
+    ring = system_calls._Ring()
+    ring.submit_request(system_calls._IORING_OP_WRITE, descriptor, buffer, 0, 0)
+    return ring.wait_for_result()
+
+
+@contextlib.contextmanager
+def block_submission(cluster, directory, submit, flags):
+    """Yield the future of a write of 6 MiB, whose last MiB waits for a fault on a stopped mount."""
+    length, resident_length = 6 << 20, 5 << 20
+    (directory / "source").write_bytes(b"b" * length)
+    (directory / "file").write_bytes(b"a" * length)
+    with add_mount(cluster) as (mount_point, pid), ThreadPoolExecutor(1) as executor, \
+            open_descriptor(mount_point / directory.name / "source", os.O_RDONLY) as source, \
+            open_descriptor(directory / "file", os.O_WRONLY | flags) as target:
+        mapping = mmap.mmap(source, length, mmap.MAP_PRIVATE)
+        mapping.madvise(mmap.MADV_RANDOM, 4 << 20)
+        mapping[:resident_length] = b"b" * resident_length
+        os.posix_fadvise(source, 0, 0, os.POSIX_FADV_DONTNEED)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            write = executor.submit(submit, target, (ctypes.c_char * length).from_buffer(mapping))
+            yield write
+            assert not write.done()
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        write.exception(60)
+
+
+@pytest.mark.parametrize("submit, flags", [
+    (submit_with_aio, 0), (submit_with_aio, os.O_APPEND),
+    pytest.param(submit_with_io_uring, os.O_DIRECT, marks=requires_io_uring),
+])
+def test_write_whose_submission_waits_is_not_torn(
+    shared_cluster, shared_directories, submit, flags
+):
+    remote_path = shared_directories[1] / "file"
+    with block_submission(shared_cluster, shared_directories[0], submit, flags) as write:
+        time.sleep(1)
+        assert remote_path.read_bytes().count(b"b") == 0
+    assert remote_path.read_bytes().count(b"b") == write.result() == 6 << 20
+
+
+@requires_io_uring
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="no request marks the end of a call")
+def test_waiting_io_uring_write_whose_entry_is_reused_is_not_torn(
+    shared_cluster, shared_directories
+):
+    def submit_and_clear_entry(descriptor, buffer):
+        return issue_before_inspection(shared_cluster, descriptor, 0, 0, clear_entry, buffer)
+
+    with block_submission(shared_cluster, shared_directories[0], submit_and_clear_entry, 0):
+        deadline, new_byte_count = time.monotonic() + 30, 0
+        while new_byte_count == 0 and time.monotonic() < deadline:
+            new_byte_count = (shared_directories[1] / "file").read_bytes().count(b"b")
+    check_known_issue(new_byte_count == 0, f"{new_byte_count} bytes were committed early")
+
+
+def test_write_whose_submission_times_out_applies_nothing(shared_cluster, shared_directories):
+    with block_submission(shared_cluster, shared_directories[0], submit_with_aio, 0) as write:
+        wait_until(lambda: "has submitted only" in shared_cluster.read_log(0, "client"), 30)
+    assert write.exception().errno == errno.EIO
+    assert (shared_directories[1] / "file").read_bytes().count(b"b") == 0
+
+
+@requires_io_uring
+def test_split_io_uring_write_needs_o_direct_on_an_old_kernel(shared_cluster, shared_directories):
+    prefix = ["setarch", "--uname-2.6"]
+    with mount_directory(shared_cluster, shared_directories[0], "rw", prefix) as directory, \
+            open_descriptor(directory / "file", CREATE_FLAGS) as descriptor:
+        with expect_errno(errno.EOPNOTSUPP):
+            submit_with_io_uring(descriptor, ctypes.create_string_buffer(LENGTH))
+        assert os.fstat(descriptor).st_size == 0
+        assert submit_with_io_uring(descriptor, ctypes.create_string_buffer(1_044_480)) == 1_044_480
+        assert system_calls.write_with_io_uring(descriptor, bytes(LENGTH), 0) == LENGTH
 
 
 def test_repeated_call_with_the_same_arguments_is_written_again(shared_directories):
@@ -163,9 +246,7 @@ def test_overwrite_that_fills_the_cluster_applies_nothing(start_cluster, write):
     assert path.read_bytes().count(value - 1) == length
 
 
-@pytest.mark.parametrize("signal_name", [
-    "SIGTERM", mark_known_race("SIGKILL", "the kernel counts only the answered requests")
-])
+@pytest.mark.parametrize("signal_name", ["SIGTERM", "SIGKILL"])
 def test_result_of_a_large_append_is_true_after_a_signal_to_the_mount(start_cluster, signal_name):
     cluster = start_cluster(node_count=14, mount_count=2)
     pid, length, results = cluster.get_pid(0, role="client"), 16 << 20, []
@@ -195,4 +276,5 @@ def test_result_of_a_large_append_is_true_after_a_signal_to_the_mount(start_clus
     if isinstance(result, OSError):
         assert size in ([0] if result.errno == errno.EIO else [0, length])
     else:
-        check_known_issue(size == result, f"write returned {result}, but size={size}")
+        # After a kill, the kernel counts only the answered requests.
+        assert size == length and (result == length or signal_name == "SIGKILL")

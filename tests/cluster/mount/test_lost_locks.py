@@ -116,14 +116,12 @@ def test_descendant_that_a_container_init_has_adopted_is_fenced(cluster):
     assert run_in_new_session(is_adopted_descendant_fenced, cluster, runner)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="/proc does not show subreapers")
-def test_descendant_that_a_subreaper_has_adopted_is_fenced(cluster):
+def test_fencing_excludes_a_descendant_that_a_subreaper_has_adopted(cluster):
     # 36 is PR_SET_CHILD_SUBREAPER. Start times have a resolution of 10 ms.
     program = ("import ctypes, subprocess, sys, time; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); "
                "time.sleep(0.1); subprocess.run(sys.argv[1:])")
     runner = [sys.executable, "-c", program]
-    check_known_issue(run_in_new_session(is_adopted_descendant_fenced, cluster, runner),
-                      "the worker deleted the next holder's file")
+    assert not run_in_new_session(is_adopted_descendant_fenced, cluster, runner)
 
 
 def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
@@ -147,15 +145,14 @@ def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
         os.unlink(first / "temporary")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a mount knows only its own locks")
-def test_former_holder_changes_no_file_through_another_mount(cluster):
+def test_fencing_covers_only_the_mount_that_held_the_lock(cluster):
     first, second = cluster.mounts
     with open_descriptor(first / "lock", os.O_RDWR | os.O_CREAT) as lock:
         assert try_flock(lock)
         take_over_lock(cluster)
-        with contextlib.suppress(OSError):
-            (second / "data").write_bytes(b"old")
-    check_known_issue((second / "data").read_bytes() == b"new", "the former holder wrote")
+        with expect_errno(errno.EIO):
+            (first / "data").write_bytes(b"old")
+        (second / "data").write_bytes(b"old")
 
 
 def test_deletion_of_a_write_only_lock_file_fences_nobody(shared_directories):

@@ -1,0 +1,75 @@
+#include "fuse/writes/request_gathering.h"
+
+#include <sys/syscall.h>
+
+namespace quorumfs {
+namespace {
+
+// Per request. The submission can be waiting for a page fault, or for other writes.
+constexpr Duration kSubmissionTimeout = 10s;
+
+Buffer concatenate_parts(const std::vector<Buffer>& parts, size_t length) {
+  if (parts.size() == 1) return parts.front();
+  Buffer data = Buffer::allocate(length);
+  char* end = data.get_mutable_data();
+  for (const Buffer& part : parts) end = std::ranges::copy(part.get_view(), end).out;
+  return data;
+}
+
+// Returns whether `next` can be committed together with the `length` bytes before it.
+Task<bool> continues_write(CallerInspector& inspector, pid_t thread_id, const WriteMatch& match,
+                           uint64_t length, const TransferRequest& next) {
+  if (match.kind != WriteKind::kOverwrite) co_return length != match.call_length;
+  // An overwrite does not block its thread, whose next call can be an append.
+  if (!next.is_at_possible_size) co_return true;
+  const SystemCall call = co_await inspector.read_system_call(thread_id);
+  const Result<WriteMatch> next_match = co_await classify_write(inspector, call, next);
+  co_return next_match.has_value() && next_match->kind == WriteKind::kOverwrite;
+}
+
+}  // namespace
+
+Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer::Ticket& ticket,
+                                     SystemCall call, TransferRequest first,
+                                     Result<WriteMatch> match,
+                                     std::shared_ptr<WriteSequencer::Group> group) {
+  const bool may_be_submitting =
+      match && (call.number == SYS_io_submit || call.is_running_io_uring());
+  std::vector<Buffer> parts{first.data};
+  TransferRequest last = first;
+  const auto get_length = [&] { return last.get_end_offset() - first.offset; };
+  uint64_t call_end_offset = first.offset + (match ? match->min_remaining_length : 0);
+  while (true) {
+    for (const auto& entry : ticket.find_adjacent_entries(last.get_end_offset())) {
+      if (match) {
+        const bool is_continuation =
+            co_await continues_write(inspector, call.thread_id, *match, get_length(), entry->write);
+        if (!is_continuation) co_return concatenate_parts(parts, get_length());
+      }
+      ticket.add_to_group(entry, group);
+      last = entry->write;
+      parts.push_back(last.data);
+    }
+    if (!may_be_submitting) break;
+    // The requests of adjacent overwrites look like those of one.
+    if (match->kind == WriteKind::kOverwrite && parts.size() > 1 &&
+        last.get_end_offset() > call_end_offset) {
+      const Result<WriteMatch> last_match = co_await classify_write(inspector, call, last);
+      if (last_match) call_end_offset = last.offset + last_match->min_remaining_length;
+    }
+    if (last.get_end_offset() >= call_end_offset ||
+        call_end_offset - first.offset > kMaxWriteLength)
+      break;
+    const bool has_arrived = co_await ticket.wait_for_adjacent_entry(
+        last.get_end_offset(), Runtime::get_current().get_time() + kSubmissionTimeout);
+    if (!has_arrived) {
+      ticket.add_late_requests_to_group(last.get_end_offset(), call_end_offset, group);
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the kernel has submitted only {} of the write's {} bytes", get_length(),
+                           call_end_offset - first.offset);
+    }
+  }
+  co_return concatenate_parts(parts, get_length());
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "fuse/writes/write_sequencer.h"
+
+namespace quorumfs {
+
+// Returns the data of `first` and of the requests that continue it, which join `group`. It waits
+// for those that `call` is known to be still submitting.
+// Errors: kUnavailable if they do not arrive. They then join `group` later.
+Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer::Ticket& ticket,
+                                     SystemCall call, TransferRequest first,
+                                     Result<WriteMatch> match,
+                                     std::shared_ptr<WriteSequencer::Group> group);
+
+}  // namespace quorumfs
