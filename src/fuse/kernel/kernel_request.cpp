@@ -165,7 +165,7 @@ bool KernelRequest::should_retry(const Error& error) {
 void KernelRequest::reply_error(const Error& error) {
   if (raw_request_ == nullptr) return;
   if (opcode_ == FUSE_WRITE) {
-    context_.nodes.get_node(node_id_)->truncation_filter.record_failed_write(caller_.pid);
+    context_.nodes.get_node(node_id_)->writes.truncation_filter.record_failed_write(caller_.pid);
   }
   if (opcode_ == FUSE_WRITE || write_origin_) {
     context_.failed_write_log.record_failure(get_origin(), error);

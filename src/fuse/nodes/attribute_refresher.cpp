@@ -271,7 +271,7 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
       node.node_id, node.mapping.accesses, zeroed_ranges);
   const PossibleSizes& sizes = node.kernel_attributes.get_possible_sizes();
   // An asynchronous write whose submission overlaps a change of the size may have to be refused.
-  if (node.has_asynchronous_writes && node.writer_count > 0 && sizes.has_several_sizes()) {
+  if (node.writes.has_asynchronous_writes && node.writer_count > 0 && sizes.has_several_sizes()) {
     const std::shared_ptr<WriteBarrier> barrier = find_or_start_barrier(refresh->node);
     co_await barrier->locked.wait(loop_.get_time() + kBarrierLockTimeout);
   }

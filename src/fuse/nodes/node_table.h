@@ -14,6 +14,7 @@
 #include "fuse/pages/page_access_queue.h"
 #include "fuse/pages/shared_pages.h"
 #include "fuse/writes/write_buffer.h"
+#include "fuse/writes/write_plan.h"
 #include "fuse/writes/write_sequencer.h"
 
 namespace quorumfs {
@@ -27,19 +28,20 @@ struct MappingState {
   std::optional<TimePoint> unaligned_copy_time;
 };
 
+// What the mount knows about the calls that write a file.
+struct WriteState {
+  // A write has come from AIO or io_uring.
+  bool has_asynchronous_writes = false;
+  // Empty while the file is not open.
+  TruncationFilter truncation_filter;
+  // Present while the file is open.
+  std::shared_ptr<WriteSequencer> sequencer;
+  std::optional<LastAppend> last_append;
+};
+
 // One generation of an inode that the kernel knows. A new generation gets a new node id, because
 // the kernel would otherwise turn the old handles' errors into EIO.
 struct MountNode {
-  // The kernel lets one call at a time append to a file. Its next part starts at `end_offset`.
-  struct LastAppend {
-    pid_t thread_id = 0;
-    uint64_t end_offset = 0;
-    // Of the whole call. UINT64_MAX if unknown.
-    uint64_t call_end_offset = 0;
-    bool allows_next_part = false;
-    bool is_ambiguous = false;
-  };
-
   fuse_ino_t node_id = 0;
   FileHandle handle;
   uint64_t lookup_count = 0;
@@ -58,16 +60,10 @@ struct MountNode {
   std::optional<pid_t> creator_thread_id;
   // For each (owner, is_flock) that may hold locks, the open file through which it last locked.
   std::map<std::pair<uint64_t, bool>, uint64_t> lock_owners;
-  // A write has come from AIO or io_uring.
-  bool has_asynchronous_writes = false;
   MappingState mapping;
   // Present while the file is open for buffered writes.
   std::weak_ptr<WriteBuffer> write_buffer;
-  // Empty while the file is not open.
-  TruncationFilter truncation_filter;
-  // Present while the file is open.
-  std::shared_ptr<WriteSequencer> write_sequencer;
-  std::optional<LastAppend> last_append;
+  WriteState writes;
 };
 
 // The nodes that the kernel holds references to.

@@ -136,10 +136,10 @@ void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* status,
                     fuse_file_info* file) {
   MountNode& node = *KernelSession::get_context(request).nodes.get_node(node_id);
   const bool follows_removal =
-      node.truncation_filter.take_capability_removal(fuse_req_ctx(request)->pid);
+      node.writes.truncation_filter.take_capability_removal(fuse_req_ctx(request)->pid);
   if (file != nullptr && fields == FUSE_SET_ATTR_SIZE && !follows_removal) {
     // The failed call has no further parts.
-    node.last_append.reset();
+    node.writes.last_append.reset();
     // Its parts that succeeded have not raised the kernel's size.
     node.kernel_attributes.add_possible_size(status->st_size);
     fuse_reply_err(request, EIO);
@@ -331,7 +331,7 @@ void handle_removexattr(fuse_req_t request, fuse_ino_t node_id, const char* name
   if (name == kCapabilityAttributeName) {
     KernelSession::get_context(request)
         .nodes.get_node(node_id)
-        ->truncation_filter.record_capability_removal(fuse_req_ctx(request)->pid);
+        ->writes.truncation_filter.record_capability_removal(fuse_req_ctx(request)->pid);
     // The kernel ignores this error of its own removal.
     fuse_reply_err(request, EOPNOTSUPP);
     return;

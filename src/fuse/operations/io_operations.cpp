@@ -5,7 +5,6 @@
 #include <sys/syscall.h>
 
 #include "client/lock_manager.h"
-#include "common/end_of_file_offset.h"
 #include "fuse/caller/request_matching.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
@@ -192,10 +191,8 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   const TimePoint start_time = context.get_time();
   const SystemCall& call = split.call;
   const uint64_t position = transfer.offset - split.start_offset;
-  std::optional<MountNode::LastAppend>& last_append = node->last_append;
-  const bool follows_append = last_append && last_append->thread_id == call.thread_id &&
-                              last_append->end_offset == transfer.offset &&
-                              transfer.offset < last_append->call_end_offset;
+  std::optional<LastAppend>& last_append = node->writes.last_append;
+  const bool follows_append = is_next_part(last_append, call.thread_id, transfer.offset);
   transfer.follows_append = follows_append || position > 0;
   transfer.follows_ambiguous_write = follows_append && last_append && last_append->is_ambiguous;
   if (!call.is_plain_write(transfer.data.size()))
@@ -206,7 +203,7 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   const Result<WriteMatch> match =
       co_await classify_write(context.caller_inspector, call, transfer);
   const bool is_overwrite = match && match->kind == WriteKind::kOverwrite;
-  if (match && match->is_asynchronous) node->has_asynchronous_writes = true;
+  if (match && match->is_asynchronous) node->writes.has_asynchronous_writes = true;
 
   std::optional<CallData> call_data;
   if (match && !match->is_asynchronous) {
@@ -229,41 +226,23 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   const uint64_t end_offset = transfer.offset + write.data.size();
   write.data = write.data.get_slice(split.written_offset - transfer.offset,
                                     end_offset - split.written_offset);
-  // The kernel's offset of an append is the size that it last saw, so the partition assigns it.
-  write.offset = is_overwrite ? split.written_offset : kAppendOffset;
+  MatchedWrite matched{.thread_id = call.thread_id,
+                       .is_synchronous = call.is_synchronous_write(),
+                       .request = transfer,
+                       .match = *match,
+                       .follows_append = follows_append,
+                       .range = {split.written_offset, end_offset}};
+  if (call_data) matched.call_end_offset = split.end_offset;
+  const WritePlan plan = plan_write(matched, last_append);
+  last_append = plan.last_append;
+  if (plan.follows_failed_part) {
+    co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
+  }
+  write.offset = plan.offset;
+  write.may_be_buffered &= plan.may_be_buffered;
   if (!is_overwrite) write.kernel_offset = split.written_offset;
-  if (match->kind == WriteKind::kAmbiguous) {
-    write.offset = split.written_offset | kEndOfFileOffsetFlag;
-    write.may_be_buffered = false;
-  }
   // An append holds its ticket across the attempts.
-  if (is_overwrite) {
-    ticket.reset();
-    // The thread waits for a write that extends the file, so its earlier append has no more parts.
-    if (!transfer.may_be_within_size && last_append && last_append->thread_id == call.thread_id) {
-      last_append.reset();
-    }
-  } else {
-    const bool follows_failed_part = follows_append && last_append &&
-                                     !last_append->allows_next_part && !call.is_synchronous_write();
-    uint64_t call_end_offset = end_offset;
-    if (call_data) {
-      call_end_offset = split.end_offset;
-    } else if (match->call_length) {
-      call_end_offset = transfer.offset + *match->call_length;
-    } else if (match->kind == WriteKind::kAmbiguous && transfer.may_be_within_size) {
-      call_end_offset = transfer.get_end_offset() + transfer.later_length;
-    } else if (may_have_next_part(transfer, UIO_MAXIOV)) {
-      call_end_offset = UINT64_MAX;
-    }
-    last_append = {.thread_id = call.thread_id,
-                   .end_offset = end_offset,
-                   .call_end_offset = call_end_offset,
-                   .is_ambiguous = match->kind == WriteKind::kAmbiguous};
-    if (follows_failed_part) {
-      co_return make_error(ErrorCode::kAborted, "an earlier part of the append has failed");
-    }
-  }
+  if (is_overwrite) ticket.reset();
   const uint64_t open_handle = write.open_handle;
   if (match->may_use_file_offset)
     context.open_files.at(open_handle).unadvanced_offset = transfer.offset;
@@ -285,7 +264,7 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
 Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write, int file_flags) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
-  const std::shared_ptr<WriteSequencer> sequencer = node->write_sequencer;
+  const std::shared_ptr<WriteSequencer> sequencer = node->writes.sequencer;
   const pid_t thread_id = request.get_caller().pid;
   const PossibleSizes& sizes = node->kernel_attributes.get_possible_sizes();
   const TransferRequest transfer{

@@ -46,7 +46,7 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
           });
     }
   }
-  if (node->open_count++ == 0) node->write_sequencer = std::make_shared<WriteSequencer>();
+  if (node->open_count++ == 0) node->writes.sequencer = std::make_shared<WriteSequencer>();
   node->dentry.recent_lookup.reset();
   // The page cache would split writes and serve reads without validation.
   file.direct_io = 1;
@@ -60,9 +60,9 @@ void remove_open_file(MountContext& context, uint64_t open_handle) {
   const std::shared_ptr<MountNode> node = context.open_files.extract(open_handle).mapped().node;
   if (--node->open_count > 0) return;
   node->creator_thread_id.reset();
-  node->truncation_filter = {};
-  node->write_sequencer.reset();
-  node->last_append.reset();
+  node->writes.truncation_filter = {};
+  node->writes.sequencer.reset();
+  node->writes.last_append.reset();
 }
 
 Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle handle) {
