@@ -62,7 +62,7 @@ class AdminRecoverCommand final : public ClusterCommand {
       } else if (const auto other_id = co_await find_unrecovered_partition(cluster, group_id)) {
         fmt::print(stderr,
                    "Partition {} has no leader either. Its recovery corrects the link counts; if "
-                   "its members return instead, repeat this command. Until then, removals, renames "
+                   "its members return instead, the controller does. Until then, removals, renames "
                    "and hard links are refused.\n",
                    *other_id);
       } else {
@@ -78,8 +78,8 @@ class AdminRecoverCommand final : public ClusterCommand {
     if (repaired) co_return {};
     co_return make_error(ErrorCode::kUnavailable,
                          "the link counts are not corrected: {}. Removals, renames and hard links "
-                         "may be refused until you repeat "
-                         "`quorumfs admin recover {} --yes` once all partitions are writable",
+                         "may be refused until all partitions are writable and the controller or "
+                         "`quorumfs admin recover {} --yes` has corrected them",
                          repaired.error().message, partition_id);
   }
 
