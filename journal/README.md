@@ -1,0 +1,314 @@
+# Journal
+
+An entry describes the code at the time of its writing. The manual in `docs/` describes the present.
+`tools/index_journal.py` writes this page.
+
+## Decisions
+
+The options for a design, their measurements, and the choice.
+
+- [Replacing the overload heuristics](decisions/admission-control.md)
+- [Backfill: how debt is found, ordered and moved](decisions/backfill-scheduling.md)
+- [The priority of background work](decisions/background-priority.md)
+- [The block cache follows the live data](decisions/block-cache.md)
+- [Getting the cluster map to 4,000 processes](decisions/cluster-map-distribution.md)
+- [Compaction: when to rewrite, and in what units](decisions/compaction-policy.md)
+- [Connection setup: DNS, handshake floods and TCP timeouts](decisions/connection-setup.md)
+- [The client's data path](decisions/data-path.md)
+- [Datagrams for small shards](decisions/datagrams.md)
+- [The [experiment] section](decisions/experiment-section.md)
+- [Speed of the file commands and the Python module](decisions/file-commands-and-libraries.md)
+- [`fsck` by sequential scans](decisions/fsck-scans.md)
+- [Restarting on a full file system](decisions/full-file-system.md)
+- [The history checker](decisions/history-checker.md)
+- [Isolating a hung disk](decisions/hung-disks.md)
+- [Pacing the storage journal](decisions/journal-pacing.md)
+- [Large transfers and small-file reads](decisions/large-transfers.md)
+- [The pipeline of a large write](decisions/large-write-pipeline.md)
+- [Removal of write leases and of read leases on files](decisions/lease-removal.md)
+- [Checking locks in the log](decisions/lock-fencing.md)
+- [What a metadata backup must contain, and what a restore must undo](decisions/metadata-backup.md)
+- [Cache misses off the Raft loop](decisions/metadata-cache-misses.md)
+- [An extent map with bounded work per command](decisions/metadata-extent-map.md)
+- [One transaction mechanism for the namespace](decisions/metadata-transactions.md)
+- [Rules for the mount's callers](decisions/mount-caller-rules.md)
+- [Killing the users of a mount during an outage](decisions/mount-killability.md)
+- [Repeating writes on the mount](decisions/mount-retries.md)
+- [Kernel round trips and metadata requests on the mount](decisions/mount-round-trips.md)
+- [System calls other than read and write on the mount](decisions/mount-system-calls.md)
+- [One path for mutations, and one service per partition](decisions/mutation-path.md)
+- [Nodes that are not what they claim](decisions/node-identity.md)
+- [Keeping deleted files for their readers](decisions/open-file-claims.md)
+- [Overload, bulk deletes and the client's CPU](decisions/overload.md)
+- [Keeping repair from spreading corruption](decisions/parity-verification.md)
+- [Only proof may discard data](decisions/proof-before-deletion.md)
+- [Restarting a replica whose disk may be old](decisions/raft-restart-rule.md)
+- [Replacing a slow leader](decisions/raft-slow-leader.md)
+- [Read leases](decisions/read-leases.md)
+- [The cost of validating every read](decisions/read-validation.md)
+- [Rebalancing, writable space and low-space reclamation](decisions/rebalancing.md)
+- [Marking without all partitions](decisions/referring-partitions.md)
+- [Copying the replica of a large, busy partition](decisions/replica-copies.md)
+- [Reported redundancy](decisions/reported-redundancy.md)
+- [A backup retains only the segments that it refers to](decisions/retention-scopes.md)
+- [Runtime, cancellation and RPC](decisions/runtime-and-rpc.md)
+- [The small-write path](decisions/small-write-path.md)
+- [Large shards: journal and copy, or write once](decisions/storage-large-shards.md)
+- [Storage layout: write-once pages, partial blocks in the index](decisions/storage-layout.md)
+- [Stragglers: quorum, avoidance and hedging](decisions/stragglers.md)
+- [One tree copy for `put`, `get` and the restore of a path](decisions/tree-copy.md)
+- [The version gate](decisions/version-gate.md)
+- [Dividing the write deadline](decisions/write-deadline.md)
+- [Write leases](decisions/write-leases.md)
+- [Writeback on the mount](decisions/writeback.md)
+
+## Experiments
+
+Measurements and prototypes, including those that failed.
+
+- [The baseline](experiments/baseline.md)
+- [How the benchmarks generate and verify load](experiments/benchmark-method.md)
+- [First runs of `bench cleanup` and `bench backfill`](experiments/cleanup-and-backfill-runs.md)
+- [The cost of a client](experiments/client-count.md)
+- [A tool for the fleet procedure](experiments/fleet-procedure.md)
+- [Runs at fleet size](experiments/fleet-runs.md)
+- [Results of the history checker for 0.4.0 and 0.5.0](experiments/history-checker-results.md)
+- [Small operations through one mount](experiments/mount-throughput.md)
+- [Overlapping the commit with the shards](experiments/overlapped-commit.md)
+- [What a commit costs on nine replicas](experiments/raft-commit-cost.md)
+- [Reclamation and write latency](experiments/reclamation-latency.md)
+- [Model-checking write leases](experiments/write-lease-model.md)
+- [Timelines of one write](experiments/write-timeline.md)
+
+## Reviews
+
+Model-labelled reviews of designs and tests.
+
+- [Review of the changed tests, 3b7592b to 482ba17](reviews/changed-tests-review.md)
+- [Safety review](reviews/safety-review.md)
+- [Review of write leases, read leases and datagrams](reviews/write-lease-review.md)
+
+## Bugs
+
+The cause of each fault, its fix, and the rejected fixes.
+
+- [A node without one of its disks answered "no data"](bugs/absent-disk-drops-appends.md)
+- [A lock holder's adopted descendant was not fenced](bugs/adopted-descendant-not-fenced.md)
+- [After a restore, a node without one of its disks counted as fully listed](bugs/adoption-trusts-partial-listing.md)
+- [A plain AIO write to a growing file can be refused (not fixed)](bugs/aio-overwrite-refused.md)
+- [Anomalies of old load runs (not reproduced)](bugs/anomalies-of-old-load-runs.md)
+- [An AIO append overwrote data after another mount's truncation](bugs/append-after-overlapping-truncation.md)
+- [Backfill did not finish with 14 live nodes](bugs/backfill-beyond-ten-minutes.md)
+- [Backfill does not finish in one rebalancing simulation (open)](bugs/backfill-fails-during-rebalancing.md)
+- [A lasting backlog of requests delays backfill beyond 10 minutes](bugs/backlog-delays-backfill.md)
+- [A backup after `admin recover` lost its data with an earlier one](bugs/backup-after-recovery.md)
+- [Backups failed with 256 partitions on 9 nodes](bugs/backup-fails-with-many-partitions.md)
+- [A backup had a frame's marker but not its contents](bugs/backup-is-not-one-instant.md)
+- [One bad sector at a restart failed a whole disk](bugs/bad-sector-fails-disk.md)
+- [Locks on mapped files failed on a bind mount](bugs/bind-mount-locks.md)
+- [A bootstrap that had failed on a bad disk could not be repeated](bugs/bootstrap-not-repeatable.md)
+- [`rm -r '[a,b]'` deleted `a` and `b`](bugs/bracket-arguments.md)
+- [Some synchronous writes were buffered and then lost](bugs/buffered-synchronous-writes.md)
+- [Buffered writes were committed after the loss or release of a lock on another file](bugs/buffered-writes-outlast-locks.md)
+- [The checker took an unknown outcome for a refusal](bugs/checker-unbuffered-timeout.md)
+- [A circuit breaker stayed open, and hid deletions](bugs/circuit-breaker-stays-open.md)
+- [`ls` and `rm` differed from their namesakes](bugs/cli-namesake-differences.md)
+- [Commands exited with 0, or aborted, when their output failed](bugs/cli-output-errors.md)
+- [Writes failed while a client could not use its leader](bugs/client-cut-off-from-leader.md)
+- [A bit that flips in a client before encoding is stored (no fix is possible)](bugs/client-memory-errors.md)
+- [Compaction filled the cluster while a backup was retained](bugs/compaction-under-backups.md)
+- [Most of a burst of directory moves failed](bugs/concurrent-directory-moves.md)
+- [Concurrent opens of a moved file failed](bugs/contended-transactions.md)
+- [`copy_file_range` dropped stores to the rest of a page](bugs/copy-drops-stores.md)
+- [A recursive copy into its own source never ended](bugs/copy-into-source.md)
+- [Datagram nonces repeated after a virtual machine was cloned](bugs/datagram-nonces-after-cloning.md)
+- [`put` and `mv` replaced a destination after a failed lookup](bugs/destination-lookup-error.md)
+- [Two mounts lock one directory exclusively (not fixed)](bugs/directory-lock-is-local.md)
+- [`tar` failed on a tree that its mount had just finished](bugs/directory-size-fails-tar.md)
+- [A drain after a restore ended without copying anything](bugs/drain-after-restore.md)
+- [A drain waited for another node that was down](bugs/drain-waits-for-down-node.md)
+- [Damage reports beyond 1,024 were dropped](bugs/dropped-damage-reports.md)
+- [A signal, an exit or another request's timeout dropped dirty pages](bugs/dropped-page-writes.md)
+- [Intact replicas diverged from a rolled-back group without a report](bugs/equal-terms-after-rollback.md)
+- [The expiry of old locks released a new one](bugs/expiry-releases-new-lock.md)
+- [Extended attribute calls by path gave `ESTALE` during recreations](bugs/extended-attributes-during-recreation.md)
+- [A failed AIO write truncated other clients' appends](bugs/failed-aio-truncation.md)
+- [One failed disk blocked a file without a time limit](bugs/failed-disk-blocks-lease-recovery.md)
+- [A disk that returned EIO was not counted as failed](bugs/failed-disk-not-rebuilt.md)
+- [`getcwd` may fail after a lookup has failed in an outage (not reproduced)](bugs/failed-lookup-breaks-getcwd.md)
+- [A transaction with a failed partition blocked a healthy one](bugs/failed-partition-blocks-healthy-one.md)
+- [A test aborted its nodes during the first hour after a boot](bugs/faketime-aborts-event-loop.md)
+- [The fence of a fragment with many gaps timed out](bugs/fence-of-many-ranges.md)
+- [A finished io_uring append made an AIO overwrite fail](bugs/finished-append-refuses-overwrite.md)
+- [A data disk of another cluster replaced genuine fragments](bugs/foreign-data-disk.md)
+- [The child of a `fork()` hung in its first connection](bugs/fork-deadlock.md)
+- [A former owner could change the mode, and some changes kept a setuid bit](bugs/former-owner-changes-mode.md)
+- [`fsck` reported no problem for unreadable files during a cleanup](bugs/fsck-misses-unreadable-files.md)
+- [The check for an unmounted disk missed a path with a symbolic link](bugs/fstab-symlink.md)
+- [ftruncate beside an AIO write gave EIO](bugs/ftruncate-beside-aio.md)
+- [One full disk refused writes while its node had space](bugs/full-disk-of-a-node.md)
+- [A full log pipe hung a mount or node](bugs/full-log-pipe.md)
+- [One full file system stopped a partition, backups and restores](bugs/full-voter.md)
+- [`gc run` fails while leaders keep changing](bugs/gc-run-fails-under-load.md)
+- [`gc run` did not end while leaders changed](bugs/gc-run-without-end.md)
+- [`get -r` cut files at an old size](bugs/get-stale-size.md)
+- [`get` truncated its destination first](bugs/get-truncates-destination.md)
+- [A test of the host resolver hangs](bugs/host-resolver-test-hangs.md)
+- [One HTTP request grew a node's memory without a limit](bugs/http-unbounded-buffer.md)
+- [Deleting a replica on a hung disk hung the node](bugs/hung-disk-blocks-event-loop.md)
+- [The test of an idle client depended on where the first leaders were elected](bugs/idle-client-test-depended-on-balancing.md)
+- [Some fatal signals did not end a call on a hard mount](bugs/ignored-fatal-signals.md)
+- [One unreadable fragment file stopped its disk's other work](bugs/inaccessible-fragment-file.md)
+- [The scrub read the index from a cache](bugs/index-not-scrubbed.md)
+- [Inspecting a caller during its execve could deadlock the mount](bugs/inspection-during-execve.md)
+- [RWF_APPEND and offset -1 of io_uring overwrote acknowledged records](bugs/io-uring-appends-and-offsets.md)
+- [The documented key replacement dropped the options of `cluster init`](bugs/key-replacement.md)
+- [Inode numbers exceed 32 bits after a restore](bugs/large-inode-numbers-after-restore.md)
+- [A write that is too large for its link fails later writes (open)](bugs/large-write-on-slow-link.md)
+- [A delayed deletion could remove a shard after a restore](bugs/late-deletion-after-restore.md)
+- [A rename that timed out applied later](bugs/late-rename.md)
+- [A write that timed out applied after a truncation](bugs/late-write.md)
+- [Recovering one writer's leases overloaded the cluster](bugs/lease-recovery-of-many-files.md)
+- [Appends to leased files got `outcome_unknown`](bugs/leased-append-unknown.md)
+- [The library exhausted its descriptors on a large cluster](bugs/library-descriptors.md)
+- [The library crashed its application at exit and at resource limits](bugs/library-ends-application.md)
+- [The library's calls by path gave `ESTALE` during a replacement](bugs/library-path-calls-estale.md)
+- [A crashed restore target with a fast clock undid later writes](bugs/lineage-from-wall-clock.md)
+- [A failed link count repair stalled, exited with 0 and could not be repeated](bugs/link-count-repair-failure.md)
+- [`admin recover` beside renames left wrong link counts](bugs/link-counts-beside-renames.md)
+- [`link` of a live file gave `ENOENT`](bugs/link-of-live-file-enoent.md)
+- [A listing through an NFS server omitted files during a cleanup](bugs/listing-offsets.md)
+- [A listing brought back a file that the same mount had deleted](bugs/listing-restores-deleted-file.md)
+- [Jobs wrote to the local directory under the mount point](bugs/local-directory-at-boot.md)
+- [A local writer hid other mounts' appends and mode changes](bugs/local-writer-hides-remote-changes.md)
+- [Many lock waiters failed their own calls and other files' writes](bugs/lock-queues.md)
+- [Two tests of lost locks depended on the ancestors of pytest](bugs/lock-tests-depend-on-ancestors.md)
+- [A killed holder kept its lock, or released its successor's](bugs/locks-of-killed-holders.md)
+- [One long retention applied to all later backups](bugs/long-retention-never-ends.md)
+- [A former lock holder renamed, deleted and overwrote files](bugs/lost-lock-allows-changes.md)
+- [`makedirs` created the target of a dangling symlink](bugs/makedirs-through-symlink.md)
+- [Thousands of locks made a job's writes fail](bugs/many-locks-fail-writes.md)
+- [A lock call on a mapped file broke the caller's kernel lease](bugs/mapped-lock-breaks-kernel-lease.md)
+- [A former lock holder overwrote its successor's data through a mapping](bugs/mapped-stores-after-lost-lock.md)
+- [A store to a mapping undid another mount's write, although both used locks](bugs/mappings-under-locks.md)
+- [Metadata filled the disks of all voters at once](bugs/metadata-fills-its-disks.md)
+- [Nothing scrubbed the store of the replicas](bugs/metadata-store-not-scrubbed.md)
+- [An asynchronous write was given the flags of another call](bugs/misattributed-asynchronous-writes.md)
+- [`mmap` during a large overwrite deadlocked its process](bugs/mmap-during-large-write.md)
+- [Live files gave `ESTALE` after another mount had moved their directory](bugs/moved-directory-estale.md)
+- [`..` named the old parent of a moved directory](bugs/moved-directory-stale-parent.md)
+- [`node --check` skipped the directories of a running node](bugs/node-check-of-running-node.md)
+- [`node --check` accepted what the start refused](bugs/node-check.md)
+- [An old descriptor changed a recreated file's extended attributes](bugs/old-handle-sets-attribute.md)
+- [An open during the mount's own append left a short size](bugs/open-during-append.md)
+- [An open kept a writable mapping's stale pages after a change of leader](bugs/open-keeps-stale-pages.md)
+- [`status` and the dashboard were better than the truth](bugs/optimistic-health-reports.md)
+- [The abort of an orphaned branch deleted a directory that was in use](bugs/orphaned-branch-deletes-used-inode.md)
+- [A short network outage lost a deleted open file](bugs/outage-loses-deleted-file.md)
+- [Overlapping restores corrupted the namespace](bugs/overlapping-restores.md)
+- [Overload gives unknown outcomes and starves clients (reduced, open)](bugs/overload.md)
+- [An io_uring write was taken for the next part of an append](bugs/overwrite-taken-for-part-of-append.md)
+- [The installation did not apply the `net.core` settings](bugs/package-socket-buffers.md)
+- [Page writes landed after an open with O_TRUNC](bugs/page-writes-after-truncating-open.md)
+- [Four differences from POSIX in the commands and libraries](bugs/path-differences.md)
+- [After a power loss, a leased file could not be read or deleted](bugs/power-loss-blocks-file.md)
+- [A node whose connections failed counted as healthy](bugs/probe-by-datagram.md)
+- [A failed `put` deleted another client's file, or left its own unreported](bugs/put-failure.md)
+- [A `put` with an unknown outcome can have replaced the old file](bugs/put-unknown-rename.md)
+- [Python applied writes twice](bugs/python-repeated-writes.md)
+- [Threads that shared a Python file overwrote each other](bugs/python-shared-position.md)
+- [Concurrent appends to one file miss the deadline](bugs/queued-appends.md)
+- [A rack kept up to five fragments of a segment](bugs/rack-imbalance.md)
+- [Nothing scrubbed the journal of the replicas](bugs/raft-journal-not-scrubbed.md)
+- [Reads fail just after a lossy recovery (open)](bugs/read-fails-after-recovery.md)
+- [`read` into a shared mapping lost pages](bugs/read-into-mapping.md)
+- [Overwrites starved reads](bugs/read-starved-by-overwrites.md)
+- [Reads failed with one hung disk or two paused nodes](bugs/reads-with-stalled-disks.md)
+- [Copies and asynchronous reads ended early, and `sendfile` returned old bytes (fixed, except during faults)](bugs/reads-without-a-request.md)
+- [A recovered partition stayed read-only although enough nodes ran](bugs/recovered-group-waits-for-down-nodes.md)
+- [Lease recovery commits a write with 10 or 11 shards](bugs/recovery-commits-ten-shards.md)
+- [A recovery led to the deletion of a retained backup's data](bugs/recovery-deletes-backup-data.md)
+- [`admin recover` erased intact replicas before they had a copy](bugs/recovery-erases-intact-replicas.md)
+- [`admin recover` skipped and erased the most complete member](bugs/recovery-ignores-slow-member.md)
+- [Prepared branches kept their locks after `admin recover`](bugs/recovery-leaves-branch-locks.md)
+- [`admin recover` undid one half of a transaction](bugs/recovery-undoes-half-a-transaction.md)
+- [`tail -F` stays with the old contents of a recreated file (not fixed)](bugs/recreation-keeps-inode-number.md)
+- [Redirected connections and repeated datagrams](bugs/redirection-and-replay.md)
+- [Writes are refused just after a network outage (open)](bugs/refusals-after-outage.md)
+- [A pending repair fails creations beside a refused removal (open)](bugs/refused-removal-blocks-creation.md)
+- [Fragments were relocated while nothing could be copied](bugs/relocation-without-sources.md)
+- [Replacing a dead mount exposed the local directory](bugs/remount-exposes-local-directory.md)
+- [A removed node rejoined after `admin recover controller`](bugs/removed-node-rejoins.md)
+- [A removed FIFO, directory or symlink gave `ESTALE`](bugs/removed-special-file-estale.md)
+- [A rename of a file gave its directory a second kernel inode](bugs/rename-detaches-directory.md)
+- [Reordered disks blocked a cold start](bugs/reordered-disks-block-cold-start.md)
+- [Repair used up the reserve, after which deletions freed nothing](bugs/repair-exhausts-reserve.md)
+- [Replaced voters and three old disks undid a write and a delete](bugs/replaced-voters-elect-leader.md)
+- [A restore accepted a backup whose data was gone](bugs/restore-accepts-unusable-backup.md)
+- [One slow disk left all partitions suspended](bugs/restore-blocked-by-slow-disk.md)
+- [After a restore, a leased write to a discarded file gave `ETIMEDOUT`](bugs/restore-leased-write-errno.md)
+- [`admin restore-path` made unbuffered logs buffered](bugs/restore-path-changes-buffering.md)
+- [`admin restore-path` split a hard link that was being created](bugs/restore-path-splits-hard-link.md)
+- [One voter acknowledged writes after a restore or recovery](bugs/restore-serves-with-one-voter.md)
+- [Nodes that returned after their repair stayed empty](bugs/returned-nodes-stay-empty.md)
+- [The rollback of a node's memory could drop a leased append](bugs/revived-fence-token.md)
+- [`rm -r` emptied a directory that had moved out of the tree](bugs/rm-moved-directory.md)
+- [One flipped bit truncated new replicas and backups](bugs/scans-omitted-records.md)
+- [A scrub pass repaired only the first unreadable region of a fragment](bugs/scrub-stops-at-first-bad-sector.md)
+- [A seal omitted ranges of files and backups](bugs/seal-omits-ranges.md)
+- [`status` reported 0 B missing for sealed data on failed nodes](bugs/sealed-data-on-failed-nodes-not-reported.md)
+- [A second signal killed a node that was exiting](bugs/second-signal-kills-exiting-node.md)
+- [A node could start only once on a full file system](bugs/second-start-on-full-disk.md)
+- [A client kept a segment on a hung disk](bugs/segment-on-hung-disk.md)
+- [`setxattr` by path gave `ESTALE` while the file was being replaced](bugs/setxattr-during-replacement.md)
+- [A pause of 8 s lost a lock](bugs/short-pause-loses-lock.md)
+- [SIGTERM failed the lock calls on mapped files](bugs/sigterm-during-mapped-locks.md)
+- [SIGTERM to a mount gave lock waiters errno 512](bugs/sigterm-lock-waiter-errno.md)
+- [After SIGTERM, a committed append returned a short count](bugs/sigterm-shortens-large-write.md)
+- [Backfill of a large file onto a slow disk exceeded 10 minutes](bugs/slow-disk-exceeds-backfill-deadline.md)
+- [Three slow disks failed most writes](bugs/slow-disks-fail-writes.md)
+- [Suspected growth of CPU time and memory at a constant load](bugs/slow-growth.md)
+- [One slow disk stopped backfill after a relocation](bugs/slow-node-blocks-backfill.md)
+- [Writes are unknown while five voters need over 1 s per sync (reduced, open)](bugs/slow-quorum-leaves-writes-unknown.md)
+- [One slow voter prevented every election](bugs/slow-voter-prevents-election.md)
+- [A busy mount's kernel kept old sizes, for ever after a lost notification](bugs/slow-watcher-skipped.md)
+- [Sockets to the wrong node were kept](bugs/sockets-to-wrong-node.md)
+- [copy_file_range between two mounts copied overwritten bytes](bugs/stale-copy-between-mounts.md)
+- [A mount kept a directory's old times](bugs/stale-directory-times.md)
+- [`fstat` of an `O_PATH` descriptor could be 10 ms old](bugs/stale-fstat-of-o-path.md)
+- [`lseek(SEEK_END)` returned an old size, and locked appends overwrote each other](bugs/stale-kernel-size.md)
+- [Truncating opens from outside the mount's PID namespace gave ESTALE](bugs/stale-opens-across-pid-namespaces.md)
+- [An abandoned `replication` directory rolled the metadata back](bugs/stale-replica-directory.md)
+- [A start waited for a disk that began to hang during its recovery](bugs/start-waits-for-hung-disk.md)
+- [`status` was healthy before a voter replacement had ended](bugs/status-healthy-during-voter-replacement.md)
+- [`status` showed 14 shards for a write that had 12](bugs/status-misses-latest-writes.md)
+- [A reader whose clock stopped returned old contents](bugs/stopped-clock-stale-read.md)
+- [A store that refilled a punched record was lost](bugs/store-after-hole-punch.md)
+- [A store to a mapping overwrites the other bytes of its page](bugs/store-overwrites-page.md)
+- [A store to the bytes of an unfinished write was lost](bugs/store-to-unfinished-write.md)
+- [A store undid a hole punch in its page](bugs/store-undoes-hole-punch.md)
+- [A store to a mapping undid the same mount's write](bugs/store-undoes-own-write.md)
+- [A full file system, or a minute without descriptors, failed disks until a restart](bugs/stores-fail-on-exhaustion.md)
+- [syncfs succeeds although buffered writes are lost](bugs/syncfs.md)
+- [SIGTERM to an old mount process unmounted its successor](bugs/termination-unmounts-successor.md)
+- [Cluster tests raced with their set-up](bugs/tests-race-with-set-up.md)
+- [A mount exits when it cannot create a thread (open)](bugs/thread-limit.md)
+- [One name's timeout failed other calls in its directory](bugs/timeout-fails-other-names.md)
+- [`get` and `cluster init` could leave an empty file after a power loss](bugs/tools-rename-without-sync.md)
+- [Calls that the kernel splits were torn, or failed after applying a part](bugs/torn-large-writes.md)
+- [The libraries ignored a trailing slash, and took an empty path for the root](bugs/trailing-slash.md)
+- [With `attribute_timeout_ms`, truncating opens gave `ESTALE` during replacements](bugs/truncating-open-with-cached-entries.md)
+- [Two mounts' renames of one source both succeeded](bugs/two-renames-both-succeed.md)
+- [A replica copy restarts, and one query can stall a partition](bugs/unbounded-replica-work.md)
+- [Leader changes stopped the compaction of a full cluster](bugs/unfinished-deletions.md)
+- [A failed unlock was applied, and a successful one was not](bugs/unlock-results.md)
+- [A new node that accepted no connections stopped the replacement of voters](bugs/unreachable-node-blocks-voter-repair.md)
+- [Bad sectors accumulated in the data of backups](bugs/unreadable-sectors-of-backups.md)
+- [A creation gave `EIO` and was applied; a `chmod` succeeded and was not](bugs/untrue-create-and-chmod-results.md)
+- [Updates of dirty mappings delayed other files](bugs/updates-write-single-pages.md)
+- [Backups of 0.4.0 were checked by wall clocks, and gave false loss reports](bugs/version-1-backups.md)
+- [`backfill wait` succeeded for a file without any shard](bugs/wait-misses-lost-range.md)
+- [`backfill wait` ignored the data of backups](bugs/wait-skips-backup-data.md)
+- [`status` showed writable space while writes gave `no_space`](bugs/writable-space-too-early.md)
+- [The default write depended on lease recovery](bugs/write-lease-default.md)
+- [Wrong shards stayed in backups and after unverified rebuilds](bugs/wrong-shards-not-corrected.md)
