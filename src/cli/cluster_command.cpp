@@ -9,21 +9,27 @@
 namespace quorumfs {
 namespace {
 
-constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kConfirmationTimeout = 1s;
 
 Task<Result<void>> run_after_first_map(MapSubscriber& subscriber, ClusterConnection& cluster,
-                                       const ConnectedFunction& function) {
-  const Deadline deadline = cluster.get_deadline(kConnectTimeout);
-  if (!co_await subscriber.wait_for_map(cluster.get_deadline(kConfirmationTimeout))) {
-    subscriber.accept_unconfirmed_map();
+                                       MapWait map_wait, const ConnectedFunction& function) {
+  constexpr Duration kConnectTimeout = 5s;
+  while (true) {
+    const Deadline deadline = cluster.get_deadline(kConnectTimeout);
+    if (!co_await subscriber.wait_for_map(cluster.get_deadline(kConfirmationTimeout))) {
+      subscriber.accept_unconfirmed_map();
+    }
+    const Result<void> result = co_await subscriber.wait_for_map(deadline);
+    if (result) break;
+    if (map_wait == MapWait::kLimited || !has_error(result, ErrorCode::kUnavailable))
+      co_return result;
+    fmt::print(stderr, "Waiting for the cluster: {}\n", result.error().message);
   }
-  QFS_CO_RETURN_IF_ERROR(co_await subscriber.wait_for_map(deadline));
   co_return co_await function(cluster);
 }
 
-Result<void> connect_and_run(const std::string& config_path, Access access, bool waits_for_map,
-                             const ConnectedFunction& function) {
+Result<void> connect_and_run(const std::string& config_path, Access access,
+                             std::optional<MapWait> map_wait, const ConnectedFunction& function) {
   QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
   if (access == Access::kNode) {
     config.key_file = config.admin_key_file;
@@ -46,20 +52,20 @@ Result<void> connect_and_run(const std::string& config_path, Access access, bool
   const auto print_progress = [](std::string_view message) { fmt::print(stderr, "{}\n", message); };
   ClusterConnection cluster{
       {loop, rpc_client, view, group_client, print_progress}, config, loop, *network};
-  return loop.run_task(waits_for_map ? run_after_first_map(subscriber, cluster, function)
-                                     : function(cluster));
+  return loop.run_task(map_wait ? run_after_first_map(subscriber, cluster, *map_wait, function)
+                                : function(cluster));
 }
 
 }  // namespace
 
 Result<void> run_with_connection(const std::string& config_path, Access access,
-                                 const ConnectedFunction& function) {
-  return connect_and_run(config_path, access, true, function);
+                                 const ConnectedFunction& function, MapWait map_wait) {
+  return connect_and_run(config_path, access, map_wait, function);
 }
 
 Result<void> run_without_map(const std::string& config_path, Access access,
                              const ConnectedFunction& function) {
-  return connect_and_run(config_path, access, false, function);
+  return connect_and_run(config_path, access, std::nullopt, function);
 }
 
 Result<proto::NodeRecord> resolve_node(const proto::ClusterMap& map, const std::string& text,

@@ -18,10 +18,14 @@ struct ClusterConnection : AdminContext {
 
 using ConnectedFunction = std::function<Task<Result<void>>(ClusterConnection&)>;
 
+// Whether a command fails if no node returns a cluster map within a few seconds.
+enum class MapWait { kLimited, kUnlimited };
+
 // Loads the configuration, fetches the cluster map and runs `function` on a new event loop.
 // Access::kNode selects admin_key_file.
 Result<void> run_with_connection(const std::string& config_path, Access access,
-                                 const ConnectedFunction& function);
+                                 const ConnectedFunction& function,
+                                 MapWait map_wait = MapWait::kLimited);
 
 // The same without waiting for a map, for a cluster that may not have been bootstrapped yet.
 Result<void> run_without_map(const std::string& config_path, Access access,
@@ -37,12 +41,13 @@ class ClusterCommand : public Command {
   Result<void> run() final {
     return run_with_connection(
         config_path_, get_required_access(),
-        [this](ClusterConnection& cluster) { return run_on_cluster(cluster); });
+        [this](ClusterConnection& cluster) { return run_on_cluster(cluster); }, get_map_wait());
   }
 
  protected:
   virtual void add_command_options(CLI::App& app) = 0;
   virtual Access get_required_access() const { return Access::kClient; }
+  virtual MapWait get_map_wait() const { return MapWait::kLimited; }
   virtual Task<Result<void>> run_on_cluster(ClusterConnection& cluster) = 0;
   const std::string& get_config_path() const { return config_path_; }
 

@@ -68,6 +68,8 @@ Json describe_node(const proto::NodeRecord& node, const NodeObservation& observa
           {"is_full", node.is_full()},
           {"round_trip_ms", to_milliseconds(observation.round_trip)},
           {"disk_latency_ms", to_milliseconds(observation.disk_latency)},
+          {"is_disk_latency_exact",
+           std::ranges::none_of(status.disks(), &proto::DiskStatus::is_probe_running)},
           {"failed_disk_count", failed_disk_count},
           {"disks", describe_disks(status)},
           {"capacity_bytes", node.capacity_bytes()},
@@ -132,6 +134,9 @@ Json sum_capacity(const Json& nodes, const ClusterSpace& space) {
     }
   }
   capacity["writable_bytes"] = space.writable_bytes;
+  capacity["silent_node_count"] = std::ranges::count_if(nodes, [](const Json& node) {
+    return !node["is_responding"] && node["capacity_bytes"] != 0;
+  });
   return capacity;
 }
 

@@ -59,7 +59,7 @@ Task<Result<WriteResult>> Client::write_file(FileHandle handle, uint64_t offset,
       co_await client.writer.write_file(handle, offset, std::move(data), options);
   if (result) {
     client.activity_reporter.record_write(byte_count, client.runtime.get_time() - start_time);
-  } else {
+  } else if (result.error().code != ErrorCode::kFileGone) {
     client.activity_reporter.record_failed_write();
   }
   co_return result;

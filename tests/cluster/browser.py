@@ -33,9 +33,15 @@ class Page:
         message, self.received_bytes = self.received_bytes.split(b"\0", 1)
         return json.loads(message)
 
+    def evaluate_script(self, expression):
+        return self.call_method("Runtime.evaluate", expression=expression)["result"].get("value")
+
     def get_document(self):
-        expression = "document.documentElement?.outerHTML ?? ''"
-        return self.call_method("Runtime.evaluate", expression=expression)["result"]["value"]
+        return self.evaluate_script("document.documentElement?.outerHTML ?? ''")
+
+    def set_viewport(self, width, height):
+        self.call_method("Emulation.setDeviceMetricsOverride", width=width, height=height,
+                         deviceScaleFactor=1, mobile=False)
 
 
 @contextlib.contextmanager

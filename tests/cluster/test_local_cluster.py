@@ -152,3 +152,10 @@ def test_nodes_reserve_their_descriptor_table(shared_cluster):
     status = Path(f"/proc/{shared_cluster.get_pid(0)}/status").read_text()
     table_size = int(re.search(r"FDSize:\s+(\d+)", status)[1])
     assert table_size >= min(16384, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+
+
+def test_cluster_up_refuses_another_partition_count(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 2])
+    result = cluster.run_command("cluster", "up", cluster.directory, "--partitions", 3, check=False)
+    assert result.returncode == 1 and "--partitions is 3, but the cluster has 2" in result.stderr
+    cluster.run_command("cluster", "up", cluster.directory)

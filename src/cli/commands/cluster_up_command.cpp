@@ -19,9 +19,9 @@ class ClusterUpCommand final : public Command {
         ->check(CLI::Range(kShardCount, kMaxLocalNodeCount));
     app.add_option("--mounts", mount_count_, "Default: 1, or as many as DIR has")
         ->check(CLI::Range(0, kMaxLocalMountCount));
-    app.add_option("--partitions", partition_count_, "Metadata partitions of a new cluster")
-        ->check(CLI::Range(1U, 256U))
-        ->capture_default_str();
+    app.add_option("--partitions", partition_count_,
+                   "Metadata partitions. Default: 4, or as many as DIR has")
+        ->check(CLI::Range(1U, 256U));
     app.add_option("--racks", settings_.rack_count, "Label new nodes with this many racks")
         ->check(CLI::Range(1, kMaxLocalNodeCount));
     app.add_option("--disks", settings_.disk_count, "Directories of each new node")
@@ -65,7 +65,7 @@ class ClusterUpCommand final : public Command {
   std::string directory_;
   LocalClusterSettings settings_;
   std::optional<int> mount_count_;
-  uint32_t partition_count_ = 4;
+  std::optional<uint32_t> partition_count_;
 };
 
 const CommandRegistration<ClusterUpCommand> kRegistration{

@@ -66,6 +66,8 @@ class DashboardCommand final : public ClusterCommand {
         ->capture_default_str();
   }
 
+  MapWait get_map_wait() const override { return MapWait::kUnlimited; }
+
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
     PublishedState state{std::make_shared<const Sample>()};
     QFS_CO_ASSIGN_OR_RETURN(const auto server,

@@ -35,8 +35,9 @@ std::string format_node_state(const Json& node) {
 
 std::string format_capacity(const Json& capacity) {
   if (capacity["capacity_bytes"] == 0) return "unknown";
-  return fmt::format("{} used of {} raw; room for {} of file data",
+  return fmt::format("{} used of {} raw{}; room for {} of file data",
                      format_bytes(capacity["used_bytes"]), format_bytes(capacity["capacity_bytes"]),
+                     capacity["silent_node_count"] == 0 ? "" : " on the responding nodes",
                      format_bytes(capacity["writable_bytes"]));
 }
 
@@ -117,10 +118,12 @@ void print_nodes(const Json& nodes, bool shows_all) {
   for (const Json& node : nodes) {
     const std::string state = format_node_state(node);
     if (state == "up" && nodes.size() > kMaxFullTableLength && !shows_all) continue;
-    rows.push_back({node["name"], node["id"], node["address"], format_cell(node["rack"]), state,
-                    format_bytes(node["used_bytes"]), format_cell(node["round_trip_ms"]),
-                    format_cell(node["disk_latency_ms"]), format_cell(node["replica_count"]),
-                    format_cell(node["leader_count"]), format_program_version(node["version"])});
+    rows.push_back(
+        {node["name"], node["id"], node["address"], format_cell(node["rack"]), state,
+         format_bytes(node["used_bytes"]), format_cell(node["round_trip_ms"]),
+         (node["is_disk_latency_exact"] ? "" : ">") + format_cell(node["disk_latency_ms"]),
+         format_cell(node["replica_count"]), format_cell(node["leader_count"]),
+         format_program_version(node["version"])});
   }
   print_rows(rows, nodes.size(), "nodes");
 }

@@ -79,18 +79,21 @@ Task<Json> collect_activity_summary(ClusterConnection& cluster) {
     for (const auto& activity : list->clients()) activities[activity.client_id()] = &activity;
   }
   Rates total;
-  std::vector<Json> clients;
+  // The clients of one process have one name.
+  std::map<std::string, Rates> rates_by_name;
   for (const auto& [client_id, activity] : activities) {
     total.add_activity(*activity);
-    Rates rates;
-    rates.add_activity(*activity);
+    rates_by_name[activity->name()].add_activity(*activity);
+  }
+  std::vector<Json> clients;
+  for (const auto& [name, rates] : rates_by_name) {
     clients.push_back(rates.to_json());
-    clients.back()["name"] = activity->name();
+    clients.back()["name"] = name;
   }
   Json summary = total.to_json();
   summary["silent_node_count"] =
       std::ranges::count_if(lists, [](const auto& list) { return !list; });
-  summary["active_client_count"] = clients.size();
+  summary["active_client_count"] = activities.size();
   summary["busiest_clients"] = select_busiest_clients(clients, [](const Json& client) {
     return std::pair(client["writes_per_second"].get<double>(), sum_byte_rates(client));
   });

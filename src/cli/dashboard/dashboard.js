@@ -41,14 +41,28 @@ const createElement = (tag, attributes, ...children) =>
 const createShape = (tag, attributes, ...children) =>
     fillElement(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 
+// Keeps the unchanged children, and with them a selection of their text.
+function updateChildren(id, children) {
+  const element = getElement(id);
+  children.forEach((child, index) => {
+    const previous = element.childNodes[index];
+    if (!previous) {
+      element.append(child);
+    } else if (!previous.isEqualNode(child)) {
+      previous.replaceWith(child);
+    }
+  });
+  while (element.childNodes.length > children.length) element.lastChild.remove();
+}
+
 function renderFigure(id, figure = 'unknown', detail = '', isWarning = false) {
-  getElement(id).textContent = figure;
+  updateChildren(id, [document.createTextNode(figure)]);
   getElement(id).classList.toggle('warning', isWarning);
-  getElement(`${id}-detail`).textContent = detail;
+  updateChildren(`${id}-detail`, [document.createTextNode(detail)]);
 }
 
 function renderHealth(text, isWarning) {
-  getElement('health').textContent = text;
+  updateChildren('health', [document.createTextNode(text)]);
   getElement('health').className = isWarning ? 'warning' : 'detail';
 }
 
@@ -75,18 +89,19 @@ function renderNodes(nodes) {
   const labels = shortenNames(nodes.map((node) => node.name));
   const areAllLabelled = nodes.length <= MAX_LABELLED_NODE_COUNT;
   getElement('nodes').style.setProperty('--cell-width', areAllLabelled ? '96px' : '20px');
-  getElement('nodes').replaceChildren(...nodes.map((node, index) => {
+  updateChildren('nodes', nodes.map((node, index) => {
     const style = classifyNode(node);
     const causes = style === 'slow' ? ` (${node.slow_causes.join(', ')})` : '';
     const title = [
       `${node.name} (${node.address}): ${NODE_STYLES[style].label}${causes}`,
-      `round trip ${formatMilliseconds(node.round_trip_ms)}, disk ${formatMilliseconds(node.disk_latency_ms)}`,
+      `round trip ${formatMilliseconds(node.round_trip_ms)}, ` +
+          `disk ${formatLowerBound(formatMilliseconds(node.disk_latency_ms), node.is_disk_latency_exact)}`,
       `${node.used_bytes === null ? 'unknown use' : formatBytes(node.used_bytes)} of ${formatBytes(node.capacity_bytes)}`,
     ].join('\n');
     return createElement('div', {class: `node ${style}`, title},
         areAllLabelled || style !== 'up' ? `${NODE_STYLES[style].symbol} ${labels[index]}${causes}` : '');
   }));
-  getElement('legend').replaceChildren(...Object.entries(NODE_STYLES).map(([style, {symbol, label}]) => {
+  updateChildren('legend', Object.entries(NODE_STYLES).map(([style, {symbol, label}]) => {
     const count = nodes.filter((node) => classifyNode(node) === style).length;
     return createElement('span', {}, createElement('span', {class: `node ${style}`}, symbol), `${count} ${label}`);
   }));
@@ -114,11 +129,11 @@ function renderChart(id, history, series, formatValue) {
     shapes.push(createShape('path', {d: steps.join(''), stroke: color, fill: 'none', 'stroke-width': 2}),
         createShape('text', {x: left + 56 * seriesIndex, y: 10, fill: color}, label));
   });
-  getElement(id).replaceChildren(...shapes);
+  updateChildren(id, shapes);
 }
 
 function renderClients(id, clients) {
-  getElement(id).replaceChildren(...clients.map((client) => createElement('tr', {}, ...[
+  updateChildren(id, clients.map((client) => createElement('tr', {}, ...[
     client.name,
     formatNumber(client.writes_per_second),
     formatBytes(client.written_bytes_per_second),
@@ -145,7 +160,7 @@ function renderBackfill(backfill) {
         `${formatCount(backfill[`${id}_segment_count`], 'segment')}\n` +
         `oldest ${formatSeconds(backfill[`oldest_${id}_age_seconds`])}`);
   }
-  if (!backfill.is_redundancy_known) return;
+  if (!backfill.is_redundancy_known) return renderFigure('redundancy');
   const spareShardCount = backfill.lowest_shard_count - 10;
   const lossText = `some data ${backfill.unavailable_segment_count > 0 ? 'is' : 'may be'} unavailable`;
   renderFigure('redundancy', formatLowerBound(`${backfill.lowest_shard_count} of 14`, backfill.is_shard_count_exact),
@@ -160,21 +175,35 @@ function renderUnknown(reason) {
   document.body.className = 'stale';
 }
 
+function formatVerdict(status) {
+  const faults = [];
+  if (status.backfill.unavailable_segment_count > 0) faults.push('Data unreadable');
+  if (!status.is_writable) faults.push('Writes fail');
+  return faults.join('. ') || (status.is_healthy ? 'Healthy' : 'Degraded');
+}
+
 function renderState({status, activity, history}) {
   const {backfill, capacity, problems} = status;
-  renderUnknown('no node answers');
-  document.body.className = '';
   if (status.nodes.some((node) => node.is_responding)) {
     const sampleTime = new Date(history.at(-1).time_ms).toLocaleTimeString('en-GB');
-    const verdict = status.is_healthy ? 'Healthy' : status.is_writable ? 'Degraded' : 'Writes fail';
-    renderHealth(`${verdict} at ${sampleTime}`, !status.is_healthy);
+    renderHealth(`${formatVerdict(status)} at ${sampleTime}`, !status.is_healthy);
     renderActivity(activity);
+  } else {
+    renderUnknown('no node answers');
   }
-  if (backfill.unknown_partition_count < status.partitions.length) renderBackfill(backfill);
-  if (capacity.capacity_bytes > 0) {
+  document.body.className = problems.length > 0 ? 'has-problems' : '';
+  if (backfill.unknown_partition_count < status.partitions.length) {
+    renderBackfill(backfill);
+  } else {
+    for (const id of ['redundancy', 'debt', 'repair']) renderFigure(id);
+  }
+  if (capacity.capacity_bytes === 0) {
+    renderFigure('capacity');
+  } else {
     renderFigure('capacity', `${formatNumber(100 * capacity.used_bytes / capacity.capacity_bytes)}% used`,
         `${formatBytes(capacity.used_bytes)} of ${formatBytes(capacity.capacity_bytes)}; ` +
-        `room for ${formatBytes(capacity.writable_bytes)} of file data`);
+        `room for ${formatBytes(capacity.writable_bytes)} of file data` +
+        (capacity.silent_node_count > 0 ? `\nwithout ${formatCount(capacity.silent_node_count, 'silent node')}` : ''));
   }
   renderNodes(status.nodes);
   renderChart('latency-chart', history,
@@ -187,7 +216,7 @@ function renderState({status, activity, history}) {
   renderClients('clients-by-bytes', activity.busiest_clients_by_bytes);
   const lines = problems.length === 0 ? ['None'] : problems.slice(0, MAX_PROBLEM_COUNT);
   if (problems.length > MAX_PROBLEM_COUNT) lines.push(`and ${problems.length - MAX_PROBLEM_COUNT} more`);
-  getElement('problems').replaceChildren(...lines.map((line) => createElement('li', {}, line)));
+  updateChildren('problems', lines.map((line) => createElement('li', {}, line)));
 }
 
 async function refreshPage() {

@@ -1,6 +1,7 @@
 // Starts and stops the processes of a configured local cluster.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,8 +11,10 @@ namespace quorumfs {
 
 // Starts the nodes that do not run, bootstraps the cluster if it is new, and returns once it is
 // writable and every node that is not paused has caught up. `addresses` has one entry per node.
+// Errors: kInvalidArgument if an existing cluster has another `partition_count`.
 Result<void> start_nodes(const LocalClusterLayout& layout,
-                         const std::vector<std::string>& addresses, uint32_t partition_count);
+                         const std::vector<std::string>& addresses,
+                         std::optional<uint32_t> partition_count);
 
 // Starts those of the first `mount_count` mounts that do not run.
 // Errors: kNotSupported if FUSE is unavailable.

@@ -15,11 +15,12 @@ constexpr Duration kPollInterval = 25ms;
 // A node that was killed just now may hold its lock and port for a moment longer.
 constexpr Duration kRestartRetryPeriod = 2s;
 constexpr Duration kRestartRetryDelay = 100ms;
+constexpr uint32_t kDefaultPartitionCount = 4;
 
 class NodeStarter {
  public:
   NodeStarter(const LocalClusterLayout& layout, const std::vector<std::string>& addresses,
-              uint32_t partition_count)
+              std::optional<uint32_t> partition_count)
       : layout_(layout), addresses_(addresses), partition_count_(partition_count) {}
 
   Task<Result<void>> run(ClusterConnection& cluster) {
@@ -38,7 +39,12 @@ class NodeStarter {
       const bool may_retry = cluster.loop.get_time() < start_time + kRestartRetryPeriod;
       QFS_CO_RETURN_IF_ERROR(check_processes(may_retry));
     }
-    co_return *result;
+    QFS_CO_RETURN_IF_ERROR(*result);
+    const uint32_t actual_count = cluster.view.get_map()->partition_count();
+    if (partition_count_.value_or(actual_count) == actual_count) co_return {};
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "--partitions is {}, but the cluster has {}; its nodes are running",
+                         *partition_count_, actual_count);
   }
 
  private:
@@ -93,8 +99,9 @@ class NodeStarter {
   }
 
   Task<Result<void>> wait_until_ready(ClusterConnection& cluster, Deadline deadline) {
-    QFS_CO_RETURN_IF_ERROR(co_await bootstrap_cluster(cluster.rpc_client, get_unpaused_addresses(),
-                                                      partition_count_, deadline));
+    QFS_CO_RETURN_IF_ERROR(
+        co_await bootstrap_cluster(cluster.rpc_client, get_unpaused_addresses(),
+                                   partition_count_.value_or(kDefaultPartitionCount), deadline));
     while (true) {
       const Result<void> readiness = co_await check_readiness(cluster, get_unpaused_addresses());
       if (readiness || cluster.loop.get_time() >= deadline) co_return readiness;
@@ -104,14 +111,15 @@ class NodeStarter {
 
   const LocalClusterLayout& layout_;
   const std::vector<std::string>& addresses_;
-  const uint32_t partition_count_;
+  const std::optional<uint32_t> partition_count_;
   std::vector<NodeProcess> nodes_;
 };
 
 }  // namespace
 
 Result<void> start_nodes(const LocalClusterLayout& layout,
-                         const std::vector<std::string>& addresses, uint32_t partition_count) {
+                         const std::vector<std::string>& addresses,
+                         std::optional<uint32_t> partition_count) {
   NodeStarter starter(layout, addresses, partition_count);
   return run_without_map(layout.get_client_config_path(), Access::kNode,
                          [&](ClusterConnection& cluster) { return starter.run(cluster); });
