@@ -27,6 +27,7 @@ The options for a design, their measurements, and the choice.
 - [The pipeline of a large write](decisions/large-write-pipeline.md)
 - [Removal of write leases and of read leases on files](decisions/lease-removal.md)
 - [Checking locks in the log](decisions/lock-fencing.md)
+- [Two rules for mapped pages](decisions/mapped-pages.md)
 - [What a metadata backup must contain, and what a restore must undo](decisions/metadata-backup.md)
 - [Cache misses off the Raft loop](decisions/metadata-cache-misses.md)
 - [An extent map with bounded work per command](decisions/metadata-extent-map.md)
@@ -48,8 +49,10 @@ The options for a design, their measurements, and the choice.
 - [The cost of validating every read](decisions/read-validation.md)
 - [Rebalancing, writable space and low-space reclamation](decisions/rebalancing.md)
 - [Marking without all partitions](decisions/referring-partitions.md)
+- [Reserve space for backfill and repair](decisions/repair-reserve.md)
 - [Copying the replica of a large, busy partition](decisions/replica-copies.md)
 - [Reported redundancy](decisions/reported-redundancy.md)
+- [The controller resumes an interrupted namespace repair](decisions/resuming-the-namespace-repair.md)
 - [A backup retains only the segments that it refers to](decisions/retention-scopes.md)
 - [Runtime, cancellation and RPC](decisions/runtime-and-rpc.md)
 - [The small-write path](decisions/small-write-path.md)
@@ -85,6 +88,7 @@ Measurements and prototypes, including those that failed.
 Model-labelled reviews of designs and tests.
 
 - [Review of the changed tests, 3b7592b to 482ba17](reviews/changed-tests-review.md)
+- [Review of the changes for 0.6.0](reviews/review-of-0.6.0.md)
 - [Safety review](reviews/safety-review.md)
 - [Review of write leases, read leases and datagrams](reviews/write-lease-review.md)
 
@@ -99,7 +103,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Anomalies of old load runs (not reproduced)](bugs/anomalies-of-old-load-runs.md)
 - [An AIO append overwrote data after another mount's truncation](bugs/append-after-overlapping-truncation.md)
 - [Backfill did not finish with 14 live nodes](bugs/backfill-beyond-ten-minutes.md)
-- [Backfill does not finish in one rebalancing simulation (open)](bugs/backfill-fails-during-rebalancing.md)
+- [Repair and `gc run` fail in the rebalancing simulation](bugs/backfill-fails-during-rebalancing.md)
 - [A lasting backlog of requests delays backfill beyond 10 minutes](bugs/backlog-delays-backfill.md)
 - [A backup after `admin recover` lost its data with an earlier one](bugs/backup-after-recovery.md)
 - [Backups failed with 256 partitions on 9 nodes](bugs/backup-fails-with-many-partitions.md)
@@ -185,6 +189,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Two tests of lost locks depended on the ancestors of pytest](bugs/lock-tests-depend-on-ancestors.md)
 - [A killed holder kept its lock, or released its successor's](bugs/locks-of-killed-holders.md)
 - [One long retention applied to all later backups](bugs/long-retention-never-ends.md)
+- [A loss of committed entries was not reported after 256 terms](bugs/loss-unreported-after-256-terms.md)
 - [A former lock holder renamed, deleted and overwrote files](bugs/lost-lock-allows-changes.md)
 - [`makedirs` created the target of a dangling symlink](bugs/makedirs-through-symlink.md)
 - [Thousands of locks made a job's writes fail](bugs/many-locks-fail-writes.md)
@@ -220,6 +225,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Concurrent appends to one file miss the deadline](bugs/queued-appends.md)
 - [A rack kept up to five fragments of a segment](bugs/rack-imbalance.md)
 - [Nothing scrubbed the journal of the replicas](bugs/raft-journal-not-scrubbed.md)
+- [A group had no leader for seconds after its faults had ended](bugs/raft-votes-are-not-repeated.md)
 - [Reads fail just after a lossy recovery (open)](bugs/read-fails-after-recovery.md)
 - [`read` into a shared mapping lost pages](bugs/read-into-mapping.md)
 - [Overwrites starved reads](bugs/read-starved-by-overwrites.md)
@@ -231,13 +237,16 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`admin recover` erased intact replicas before they had a copy](bugs/recovery-erases-intact-replicas.md)
 - [`admin recover` skipped and erased the most complete member](bugs/recovery-ignores-slow-member.md)
 - [Prepared branches kept their locks after `admin recover`](bugs/recovery-leaves-branch-locks.md)
+- [Files of a healthy partition were unreadable for 20 s after a recovery](bugs/recovery-loses-segment-records.md)
 - [`admin recover` undid one half of a transaction](bugs/recovery-undoes-half-a-transaction.md)
+- [A lossy recovery destroyed files that nobody had changed](bugs/recovery-undoes-swaps.md)
 - [`tail -F` stays with the old contents of a recreated file (not fixed)](bugs/recreation-keeps-inode-number.md)
 - [Redirected connections and repeated datagrams](bugs/redirection-and-replay.md)
 - [Writes are refused just after a network outage (open)](bugs/refusals-after-outage.md)
 - [A pending repair fails creations beside a refused removal (open)](bugs/refused-removal-blocks-creation.md)
 - [Fragments were relocated while nothing could be copied](bugs/relocation-without-sources.md)
 - [Replacing a dead mount exposed the local directory](bugs/remount-exposes-local-directory.md)
+- [`rm` of one link deleted a file with two names](bugs/removal-with-an-old-map-after-recovery.md)
 - [A removed node rejoined after `admin recover controller`](bugs/removed-node-rejoins.md)
 - [A removed FIFO, directory or symlink gave `ESTALE`](bugs/removed-special-file-estale.md)
 - [A rename of a file gave its directory a second kernel inode](bugs/rename-detaches-directory.md)
