@@ -134,10 +134,11 @@ def write_archive(cluster, extra_names, output_path):
 
 
 @contextlib.contextmanager
-def run_small_cluster():
+def run_small_cluster(partition_count=2):
     with tempfile.TemporaryDirectory() as temporary_directory:
         new_cluster = LocalCluster(
-            Path(temporary_directory) / "cluster", CLUSTER_SIZE, arguments=["--partitions", 2],
+            Path(temporary_directory) / "cluster", CLUSTER_SIZE,
+            arguments=["--partitions", partition_count],
             settings={
                 "storage.journal_bytes": JOURNAL_BYTES,
                 "storage.capacity_bytes": 4 << 30,

@@ -10,6 +10,7 @@ from leased_cluster import APPEND_LENGTHS, UNACKNOWLEDGED_RECORD, make_records
 from library_support import quorumfs
 from stored_cluster import CLUSTER_SIZE
 from test_group_diagnosis import run_nodes, wait_for_problem
+from test_stored_formats import assert_replicas_equal
 from test_stored_formats import cluster as stored_cluster  # noqa: F401
 
 pytestmark = pytest.mark.parametrize("stored_cluster", ["0.5.0-leases.tar.xz"], indirect=True)
@@ -45,13 +46,14 @@ def assert_contents(client, expected_contents):
         assert client.open(path, "rb").read() == expected, path
 
 
-def test_acknowledged_appends_are_committed_and_survive_four_losses(cluster):
+def test_acknowledged_appends_are_committed_and_survive_four_losses(cluster, tmp_path):
     cluster.start()
     assert_contents(quorumfs.FileSystem(cluster.config_path), EXPECTED_CONTENTS)
     logs = "".join(map(cluster.read_log, range(CLUSTER_SIZE)))
     assert sum(map(int, re.findall(r"with (\d+) uncommitted writes", logs))) > 200
     for command in [("backfill", "wait"), ("fsck",), ("gc", "run")]:
         cluster.run_command(*command)
+    assert_replicas_equal(cluster, tmp_path / "backup")
     cluster.kill_nodes(range(4))
     cluster.get_leader_indexes()
     assert_contents(quorumfs.FileSystem(cluster.config_path), EXPECTED_CONTENTS)
@@ -95,5 +97,5 @@ def test_only_the_file_that_depends_on_a_stopped_node_waits_for_it(cluster, tmp_
             cluster.run_command("backfill", "wait")
             assert_contents(client, other_contents if is_deleted else EXPECTED_CONTENTS)
             assert ("nine_shards" in client.listdir("/a")) != is_deleted
-            cluster.run_command("admin", "backup", tmp_path / "backup")
+            assert_replicas_equal(cluster, tmp_path / "backup")
             cluster.run_command("fsck")

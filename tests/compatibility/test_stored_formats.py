@@ -13,6 +13,7 @@ import pytest
 
 from checksum import compute_crc32c
 from local_cluster import LocalCluster, run_quorumfs, wait_until
+from partly_flushed_cluster import LEASED_PATHS, LEASED_RECORDS
 from restored_cluster import store_name
 from stored_cluster import CLUSTER_SIZE, MOVED_NAMES, OPEN_LOG_LINES, describe_tree, write_files
 from test_recovery_faults import start_restore
@@ -32,13 +33,20 @@ def cluster(request, tmp_path):
         cluster.stop()
 
 
+def assert_replicas_equal(cluster, backup_path):
+    """A replica that had flushed before the upgrade must equal one that replays its log."""
+    cluster.run_command("backfill", "wait")
+    cluster.run_command("admin", "verify-replicas")
+    cluster.run_command("admin", "backup", backup_path)
+
+
 def try_move(source_paths, target_path):
     for source_path in source_paths:
         with contextlib.suppress(FileNotFoundError):
             return source_path.rename(target_path)
 
 
-def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster):
+def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster, tmp_path):
     expected_entries = json.loads((cluster.directory / "manifest.json").read_text())
     cluster.start()
     (mount,) = cluster.mounts
@@ -47,6 +55,7 @@ def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster):
     backup_path = cluster.directory / "backup"
     result = cluster.run_command("admin", "restore", backup_path, "--allow-expired", check=False)
     assert "is intact" in result.stderr
+    assert_replicas_equal(cluster, tmp_path / "backup")
 
     # Without 4 nodes and without a cache, reads decode the stored parity.
     cluster.kill_mount(0)
@@ -75,6 +84,14 @@ def test_interrupted_appends_and_renames_are_recovered(cluster):
         assert (directory / name).read_text() == name
     assert not list(directory.glob("*/*"))
     cluster.run_command("fsck")
+
+
+@pytest.mark.parametrize("cluster", ["0.5.0-partly-flushed.tar.xz"], indirect=True)
+def test_replicas_that_replay_write_leases_equal_those_that_had_flushed(cluster, tmp_path):
+    cluster.start()
+    assert_replicas_equal(cluster, tmp_path / "backup")
+    for path in LEASED_PATHS:
+        assert cluster.run_command("get", path, "-").stdout.encode() == b"".join(LEASED_RECORDS)
 
 
 def test_stored_backup_is_restored(cluster):

@@ -37,9 +37,9 @@ bool has_closed_segment(PartitionTables& tables, const proto::WriteLease& lease)
 
 }  // namespace
 
-void replay_lease_grant(PartitionTables& tables, const proto::MutationRequest& request,
+bool replay_lease_grant(PartitionTables& tables, const proto::MutationRequest& request,
                         InodeId inode_id) {
-  if (!request.has_requested_lease()) return;
+  if (!request.has_requested_lease()) return false;
   proto::InodeRecord buffer;
   const proto::InodeRecord& inode = *tables.inodes.find_inode(inode_id, buffer);
   // A prepared transaction commits without another check.
@@ -48,35 +48,75 @@ void replay_lease_grant(PartitionTables& tables, const proto::MutationRequest& r
       (inode.attributes().mode() & (S_IFMT | S_ISUID | S_ISGID)) != S_IFREG ||
       has_closed_segment(tables, request.requested_lease()) ||
       tables.write_leases.get_leases().size() >= kMaxLeaseCount) {
-    return;
+    return false;
   }
   proto::WriteLeaseRecord record;
   *record.mutable_lease() = request.requested_lease();
   record.set_inode_id(inode_id);
+  record.set_grant_log_index(tables.extents.get_log_index());
+  record.set_session_epoch(request.session().epoch());
   tables.write_leases.put_record(std::move(record));
+  return true;
 }
 
-void commit_leased_writes(PartitionTables& tables, const proto::CommitLeasedWritesRequest& request,
-                          int64_t time_ns) {
+void replay_lease_grant_after_write(PartitionTables& tables, const proto::MutationRequest& request,
+                                    proto::MutationResponse& response) {
+  const InodeId inode_id = request.commit_write().inode_id();
+  if (!replay_lease_grant(tables, request, inode_id)) return;
+  *response.mutable_attributes() = export_attributes(InodeUpdate(tables, inode_id).get_record());
+  response.mutable_attributes()->set_write_lease_id(request.requested_lease().lease_id());
+}
+
+proto::CommitLeasedWritesResponse commit_leased_writes(
+    PartitionTables& tables, const proto::CommitLeasedWritesRequest& request, int64_t time_ns) {
   WriteLeaseTable& leases = tables.write_leases;
+  proto::CommitLeasedWritesResponse response;
   const proto::WriteLeaseRecord* current =
       leases.find_lease(request.inode_id(), request.lease_id());
-  if (current == nullptr) return;
+  if (current == nullptr) {
+    if (const auto* ended = leases.find_ended_lease(request.inode_id(), request.lease_id())) {
+      response.set_final_size(ended->final_size());
+      if (ended->has_incomplete_offset())
+        response.set_incomplete_offset(ended->incomplete_offset());
+    } else {
+      proto::InodeRecord buffer;
+      response.set_is_inode_absent(tables.inodes.find_inode(request.inode_id(), buffer) == nullptr);
+    }
+    return response;
+  }
   if (!request.ends_lease() &&
       (current->is_revoked() || request.renewal_sequence() < current->renewal_sequence())) {
-    return;
+    return response;
   }
 
   const uint64_t size = append_extents(tables, current->lease(), request,
                                        request.mtime_ns() != 0 ? request.mtime_ns() : time_ns);
-  if (request.ends_lease()) return leases.erase_lease(request.inode_id());
   proto::WriteLeaseRecord record = *current;
-  *record.mutable_lease()->mutable_segments() = request.segments();
-  record.set_renewal_sequence(request.renewal_sequence());
-  const bool is_extent_refused =
-      !request.extents().empty() && size <= request.extents().rbegin()->file_offset();
-  if (is_extent_refused || has_closed_segment(tables, record.lease())) return;
+  // A lease can outlast the sessions of the epoch of its grant.
+  for (const proto::LeasedSegment& segment : current->lease().segments()) {
+    record.set_session_epoch(
+        std::max(record.session_epoch(), get_segment_epoch(segment.segment_id())));
+  }
+  if (request.ends_lease()) {
+    leases.erase_lease(request.inode_id());
+    // With the final size of a deleted file, the holder would acknowledge a write to it.
+    const InodeUpdate file(tables, request.inode_id());
+    if (file.exists() && file.get_attributes().link_count() == 0) return response;
+    response.set_final_size(size);
+    if (!request.keeps_final_size()) return response;
+    record.mutable_lease()->clear_segments();
+    record.set_final_size(size);
+    if (request.has_incomplete_offset()) record.set_incomplete_offset(request.incomplete_offset());
+  } else {
+    *record.mutable_lease()->mutable_segments() = request.segments();
+    record.set_renewal_sequence(request.renewal_sequence());
+    const bool is_extent_refused =
+        !request.extents().empty() && size <= request.extents().rbegin()->file_offset();
+    if (is_extent_refused || has_closed_segment(tables, record.lease())) return response;
+    response.set_is_renewed(true);
+  }
   leases.put_record(std::move(record));
+  return response;
 }
 
 void revoke_write_lease(PartitionTables& tables, const proto::WriteLeaseId& id) {

@@ -23,14 +23,10 @@ Epoch get_lowest_epoch(const proto::WriteLease& lease) {
 
 WriteLeaseTable::WriteLeaseTable(GroupStore& store) : store_(store) {
   store_.scan(keys::get_tag_begin(keys::kWriteLeaseTag), keys::get_tag_end(keys::kWriteLeaseTag),
-              [&](std::string_view key, std::string_view value) {
+              [&](std::string_view, std::string_view value) {
                 proto::WriteLeaseRecord record;
                 QFS_CHECK(record.ParseFromArray(value.data(), value.size()));
-                if (record.has_final_size()) {
-                  ended_lease_keys_.emplace_back(key);
-                } else {
-                  leases_[record.inode_id()] = record;
-                }
+                index_record(std::move(record));
                 return true;
               });
 }
@@ -46,23 +42,39 @@ const proto::WriteLeaseRecord* WriteLeaseTable::find_lease(InodeId inode_id,
   return record != nullptr && record->lease().lease_id() == lease_id ? record : nullptr;
 }
 
+const proto::WriteLeaseRecord* WriteLeaseTable::find_ended_lease(InodeId inode_id,
+                                                                 uint64_t lease_id) const {
+  const auto found = ended_leases_.find({inode_id, lease_id});
+  return found == ended_leases_.end() ? nullptr : &found->second;
+}
+
 void WriteLeaseTable::put_record(proto::WriteLeaseRecord record) {
   store_.put_record(make_key(record), record);
-  const InodeId inode_id = record.inode_id();
-  leases_[inode_id] = std::move(record);
+  index_record(std::move(record));
+}
+
+void WriteLeaseTable::index_record(proto::WriteLeaseRecord record) {
+  proto::WriteLeaseRecord& entry =
+      record.has_final_size() ? ended_leases_[{record.inode_id(), record.lease().lease_id()}]
+                              : leases_[record.inode_id()];
+  entry = std::move(record);
 }
 
 void WriteLeaseTable::erase_lease(InodeId inode_id) {
   if (const auto lease = leases_.extract(inode_id)) store_.erase(make_key(lease.mapped()));
 }
 
-void WriteLeaseTable::erase_ended_leases() {
-  for (const std::string& key : std::exchange(ended_lease_keys_, {})) store_.erase(key);
+void WriteLeaseTable::erase_ended_leases(Epoch session_watermark) {
+  std::erase_if(ended_leases_, [&](const auto& entry) {
+    if (entry.second.session_epoch() >= session_watermark) return false;
+    store_.erase(make_key(entry.second));
+    return true;
+  });
 }
 
 void WriteLeaseTable::erase_all_records() {
   while (!leases_.empty()) erase_lease(leases_.begin()->first);
-  erase_ended_leases();
+  erase_ended_leases(std::numeric_limits<Epoch>::max());
 }
 
 Result<void> WriteLeaseTable::check_not_leased(InodeId inode_id) const {

@@ -1,8 +1,7 @@
 #pragma once
 
 #include <map>
-#include <string>
-#include <vector>
+#include <utility>
 
 #include "common/ids.h"
 #include "common/result.h"
@@ -21,6 +20,7 @@ class WriteLeaseTable {
   // These return null if there is no such lease.
   const proto::WriteLeaseRecord* find_lease(InodeId inode_id) const;
   const proto::WriteLeaseRecord* find_lease(InodeId inode_id, uint64_t lease_id) const;
+  const proto::WriteLeaseRecord* find_ended_lease(InodeId inode_id, uint64_t lease_id) const;
   bool has_blocked_lease(InodeId inode_id) const;
   // Errors: kConflict.
   Result<void> check_not_leased(InodeId inode_id) const;
@@ -30,14 +30,18 @@ class WriteLeaseTable {
   // Adds or replaces a record.
   void put_record(proto::WriteLeaseRecord record);
   void erase_lease(InodeId inode_id);
-  // Erases the records that those versions kept after the end of a lease.
-  void erase_ended_leases();
+  // Erases the records that those versions kept after the end of a lease, if their `session_epoch`
+  // is below `session_watermark`.
+  void erase_ended_leases(Epoch session_watermark);
   void erase_all_records();
 
  private:
+  void index_record(proto::WriteLeaseRecord record);
+
   GroupStore& store_;
   std::map<InodeId, proto::WriteLeaseRecord> leases_;
-  std::vector<std::string> ended_lease_keys_;
+  // By inode id and lease id.
+  std::map<std::pair<InodeId, uint64_t>, proto::WriteLeaseRecord> ended_leases_;
 };
 
 // Returns the lowest epoch of the lease's segments.

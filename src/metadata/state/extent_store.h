@@ -33,6 +33,7 @@ class ExtentStore {
 
   // Stamps the segment hints of later removals.
   void set_log_index(uint64_t log_index) { log_index_ = log_index; }
+  uint64_t get_log_index() const { return log_index_; }
 
   // `extent` must not overlap another one of the layer.
   void insert_extent(ExtentLayer layer, const FileExtent& extent);

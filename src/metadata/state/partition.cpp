@@ -101,8 +101,8 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kMutation:
       return apply_mutation(command);
     case Command::kCommitLeasedWrites:
-      commit_leased_writes(tables, command.commit_leased_writes(), command.time_ns());
-      return encode_empty_success();
+      return encode_success(
+          commit_leased_writes(tables, command.commit_leased_writes(), command.time_ns()));
     case Command::kRevokeWriteLease:
       revoke_write_lease(tables, command.revoke_write_lease());
       return encode_empty_success();
@@ -110,7 +110,7 @@ std::string Partition::apply_partition_command(const Command& command) {
       tables.read_leases.update_inodes(command.update_read_leases());
       return encode_empty_success();
     case Command::kExpireSessions:
-      tables.write_leases.erase_ended_leases();
+      tables.write_leases.erase_ended_leases(command.expire_sessions().watermark());
       return encode_success(tables.sessions.expire_sessions(command.expire_sessions()));
     case Command::kDeleteRetainedBeforeNs:
       delete_files_retained_before(tables, command.delete_retained_before_ns());
@@ -208,7 +208,7 @@ std::string Partition::apply_mutation(const Command& command) {
   const MutationTargets targets = list_targets(request);
   if (needs_transaction(tables, request, targets)) return begin_transaction(command);
 
-  const Result<proto::MutationResponse> response = apply_to_inode(
+  Result<proto::MutationResponse> response = apply_to_inode(
       tables, {request, command.principal(), command.time_ns(), tables.log_revision}, targets);
   if (has_error(response, ErrorCode::kConflict)) {
     tables.sessions.erase_result(request.session());
@@ -216,7 +216,7 @@ std::string Partition::apply_mutation(const Command& command) {
   }
   if (request.has_commit_write()) {
     ++applied_commit_count_;
-    if (response) replay_lease_grant(tables, request, request.commit_write().inode_id());
+    if (response) replay_lease_grant_after_write(tables, request, *response);
   } else if (response && request.has_set_file_lock()) {
     const proto::SetFileLock& change = request.set_file_lock();
     file_locks_changed_.notify_range(change.inode_id(),

@@ -85,7 +85,9 @@ Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
   if (step.kind() == Step::NEW_INODE) {
     step.set_inode_id(InodeUpdate::create_inode(tables, step.attributes()).get_inode_id());
     step.mutable_attributes()->set_inode_id(step.inode_id());
-    replay_lease_grant(tables, mutation.request, step.inode_id());
+    if (replay_lease_grant(tables, mutation.request, step.inode_id())) {
+      step.mutable_attributes()->set_write_lease_id(mutation.request.requested_lease().lease_id());
+    }
     return {};
   }
   if (tables.key_locks.find_lock(get_step_key(step)) != nullptr)

@@ -29,22 +29,24 @@ class ReleasedLogGenerator {
   }
 
   void apply_random_commands(int count) {
+    for (int i = 0; i < count; ++i) apply_random_command();
+    record_rows(/*includes_sessions=*/false);
+  }
+
+  // Also requests write leases, and adds the commands that interact with them. A replica can have
+  // flushed after any entry, so this checksums all rows after each step, including the sessions.
+  void apply_commands_with_leases(int count) {
+    requests_leases_ = true;
     for (int i = 0; i < count; ++i) {
       const uint64_t choice = draw_below(10);
-      if (choice < 4) {
-        apply_mutation(draw_below(2) == 0 ? draw_entry_mutation() : draw_inode_mutation());
-      } else if (choice < 9) {
-        continue_transaction(draw_below(kPartitionCount));
+      if (choice == 0) {
+        apply_maintenance_command(draw_inode());
+      } else if (choice < 3 && !lease_grants_.empty()) {
+        apply_write_lease_command();
       } else {
-        apply_leader_command(draw_inode().inode_id());
+        apply_random_command();
       }
-    }
-    for (PartitionId id = 0; id < kPartitionCount; ++id) {
-      partitions_[id].flush_to_store();
-      for (const auto& [key, value] : stores_[id].get_records()) {
-        // Sessions have error messages, which may change.
-        if (key[0] != keys::kSessionTag) add_to_checksum(key + value);
-      }
+      record_rows(/*includes_sessions=*/true);
     }
   }
 
@@ -60,19 +62,47 @@ class ReleasedLogGenerator {
     // The boolean field 30.
     if (minor_version_ >= 4) command.MergeFromString("\xf0\x01\x01");
     if (minor_version_ >= 5) command.mutable_namespace_repair();
+    if (requests_leases_) command.set_discards_write_leases(draw_below(2) == 0);
     apply_command(partition_id, command);
   }
 
  private:
   uint64_t draw_below(uint64_t limit) { return random_engine_() % limit; }
   std::string draw_name() { return std::to_string(draw_below(4)); }
-  // These prefer recent results, whose inodes are more often alive.
-  const proto::InodeAttributes& draw_inode() {
-    return inodes_.rbegin()[draw_below(std::min<size_t>(inodes_.size(), 8))];
+  // Returns one of the last `max_count` results, whose inodes are more often alive.
+  template <typename Value>
+  const Value& draw_recent(const std::vector<Value>& results, size_t max_count) {
+    return results.rbegin()[draw_below(std::min(results.size(), max_count))];
   }
+  const proto::InodeAttributes& draw_inode() { return draw_recent(inodes_, 8); }
   InodeId draw_directory() {
     if (directory_ids_.empty() || draw_below(4) == 0) return kRootInodeId;
-    return directory_ids_.rbegin()[draw_below(std::min<size_t>(directory_ids_.size(), 4))];
+    return draw_recent(directory_ids_, 4);
+  }
+
+  SegmentId draw_segment_id() {
+    const Epoch epoch = epoch_ - 1 + draw_below(3);
+    return make_segment_id(0, epoch, 1 + draw_below(2));
+  }
+
+  proto::LeasedSegment draw_leased_segment() {
+    proto::LeasedSegment segment;
+    segment.set_segment_id(draw_segment_id());
+    segment.set_start_offset(fragment_offset_);
+    segment.add_node_ids(1);
+    segment.add_incarnations(2);
+    return segment;
+  }
+
+  void apply_random_command() {
+    const uint64_t choice = draw_below(10);
+    if (choice < 4) {
+      apply_mutation(draw_below(2) == 0 ? draw_entry_mutation() : draw_inode_mutation());
+    } else if (choice < 9) {
+      continue_transaction(draw_below(kPartitionCount));
+    } else {
+      apply_leader_command(draw_inode().inode_id());
+    }
   }
 
   proto::MutationRequest draw_entry_mutation() {
@@ -147,6 +177,7 @@ class ReleasedLogGenerator {
   void apply_mutation(proto::MutationRequest request) {
     const PartitionId partition_id = get_mutation_partition(request);
     request = add_session(std::move(request), 1 + draw_below(2), ++sequence_, 1, epoch_);
+    if (requests_leases_) add_lease_request(request);
     // The boolean fields 16, 50 and 51.
     const bool changes_entries = !find_mutated_handle(request);
     if (minor_version_ >= 4 && changes_entries) request.MergeFromString("\x80\x01\x01");
@@ -162,6 +193,97 @@ class ReleasedLogGenerator {
       apply_command<proto::MutationResponse>(partition_id, command);
     }
     record_session_result(partition_id, request.session());
+  }
+
+  void add_lease_request(proto::MutationRequest& request) {
+    if (request.has_commit_write()) {
+      request.mutable_commit_write()->mutable_extents(0)->set_segment_id(draw_segment_id());
+    } else if (!request.has_create_inode()) {
+      return;
+    } else if (draw_below(8) != 0) {
+      // A file with a set-id bit gets no lease.
+      request.mutable_create_inode()->set_mode(request.create_inode().mode() &
+                                               ~(S_ISUID | S_ISGID));
+    }
+    if (draw_below(3) == 0) return;
+    request.mutable_requested_lease()->set_lease_id(sequence_);
+    *request.mutable_requested_lease()->add_segments() = draw_leased_segment();
+  }
+
+  // Revokes, renews or ends a recent lease, which may have ended before.
+  void apply_write_lease_command() {
+    const proto::InodeAttributes& file = draw_recent(lease_grants_, 3);
+    const PartitionId partition_id = get_inode_partition(file.inode_id());
+    Command command;
+    if (draw_below(4) == 0) {
+      command.mutable_revoke_write_lease()->set_inode_id(file.inode_id());
+      command.mutable_revoke_write_lease()->set_lease_id(file.write_lease_id());
+      command.mutable_revoke_write_lease()->set_is_blocked(draw_below(4) != 0);
+      apply_command(partition_id, command);
+      return;
+    }
+    proto::CommitLeasedWritesRequest& request = *command.mutable_commit_leased_writes();
+    request.set_inode_id(file.inode_id());
+    request.set_lease_id(file.write_lease_id());
+    const uint64_t extent_count = draw_below(8);
+    for (uint64_t i = draw_below(2); i < extent_count; ++i) {
+      *request.add_extents() =
+          make_extent(10, ++fragment_offset_, draw_segment_id(), file.size() + 10 * i);
+    }
+    request.set_mtime_ns(draw_below(2));
+    request.set_ends_lease(draw_below(5) == 0);
+    if (request.ends_lease()) {
+      request.set_keeps_final_size(draw_below(4) != 0);
+      if (draw_below(2) == 0) request.set_incomplete_offset(file.size());
+    } else {
+      request.set_renewal_sequence(draw_below(4));
+      *request.add_segments() = draw_leased_segment();
+    }
+    apply_command(partition_id, command);
+  }
+
+  void apply_maintenance_command(const proto::InodeAttributes& inode) {
+    const PartitionId partition_id = get_inode_partition(inode.inode_id());
+    Command command;
+    switch (draw_below(8)) {
+      case 0:
+        command.mutable_expire_sessions()->set_watermark(epoch_ - draw_below(2));
+        break;
+      case 1:
+        command.set_raise_commit_watermark(epoch_ - draw_below(2));
+        break;
+      case 2: {
+        command.mutable_update_claims()->set_holder_id(1 + draw_below(2));
+        command.mutable_update_claims()->set_sequence(1 + draw_below(2));
+        proto::ClaimChange& change = *command.mutable_update_claims()->add_changes();
+        change.set_inode_id(inode.inode_id());
+        change.set_generation(inode.generation());
+        change.set_is_claimed(true);
+        break;
+      }
+      case 3:
+        command.set_release_claims_holder_id(1 + draw_below(2));
+        break;
+      default:
+        *command.mutable_swap_extents() = draw_extent_swap(inode.inode_id());
+    }
+    apply_command(partition_id, command);
+  }
+
+  proto::SwapExtentsRequest draw_extent_swap(InodeId inode_id) {
+    proto::SwapExtentsRequest request;
+    request.set_inode_id(inode_id);
+    const PartitionTables& tables = partitions_[get_inode_partition(inode_id)].get_tables();
+    proto::InodeRecord buffer;
+    const proto::InodeRecord* inode = tables.inodes.find_inode(inode_id, buffer);
+    if (inode == nullptr) return request;
+    tables.extent_map.scan_range(*inode, {0, UINT64_MAX}, [&](const FileExtent& extent) {
+      extent.copy_to_proto(*request.add_expected_extents());
+      *request.add_replacement_extents() =
+          make_extent(extent.length, ++fragment_offset_, draw_segment_id(), extent.file_offset);
+      return false;
+    });
+    return request;
   }
 
   void continue_transaction(PartitionId partition_id) {
@@ -238,7 +360,11 @@ class ReleasedLogGenerator {
         command.mutable_clear_hints()->add_files()->set_inode_id(inode_id);
         break;
       case 5:
-        command.mutable_update_read_leases()->add_added_file_ids(inode_id);
+        if (requests_leases_ && std::ranges::count(directory_ids_, inode_id) > 0) {
+          command.mutable_update_read_leases()->add_added_directory_ids(inode_id);
+        } else {
+          command.mutable_update_read_leases()->add_added_file_ids(inode_id);
+        }
         break;
       default:
         command.mutable_update_read_leases();
@@ -264,6 +390,7 @@ class ReleasedLogGenerator {
     const auto response = record_result<proto::MutationResponse>(**result);
     if (!response || !response->has_attributes()) return;
     inodes_.push_back(response->attributes());
+    if (inodes_.back().write_lease_id() != 0) lease_grants_.push_back(inodes_.back());
     if (response->is_created() && S_ISDIR(inodes_.back().mode()))
       directory_ids_.push_back(inodes_.back().inode_id());
   }
@@ -273,6 +400,15 @@ class ReleasedLogGenerator {
     Result<Response> response = decode_result<Response>(result);
     add_to_checksum(response ? result : std::to_string(static_cast<int>(response.error().code)));
     return response;
+  }
+
+  void record_rows(bool includes_sessions) {
+    for (PartitionId id = 0; id < kPartitionCount; ++id) {
+      partitions_[id].flush_to_store();
+      for (const auto& [key, value] : stores_[id].get_records()) {
+        if (includes_sessions || key[0] != keys::kSessionTag) add_to_checksum(key + value);
+      }
+    }
   }
 
   void add_to_checksum(const std::string& bytes) {
@@ -286,6 +422,8 @@ class ReleasedLogGenerator {
   std::deque<Partition> partitions_;
   std::vector<proto::InodeAttributes> inodes_;
   std::vector<InodeId> directory_ids_;
+  std::vector<proto::InodeAttributes> lease_grants_;
+  bool requests_leases_ = false;
   int64_t log_index_ = 0;
   uint64_t sequence_ = 0;
   Epoch epoch_ = 1;
@@ -313,6 +451,18 @@ uint32_t compute_checksum_with_recoveries(int minor_version) {
   return checksum.checksum();
 }
 
+uint32_t compute_checksum_with_leases(int minor_version) {
+  boost::crc_32_type checksum;
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    ReleasedLogGenerator generator(minor_version, seed, checksum);
+    for (int round = 0; round < 5; ++round) {
+      generator.apply_commands_with_leases(150);
+      generator.apply_commands_and_recover_partition(10);
+    }
+  }
+  return checksum.checksum();
+}
+
 TEST(ReleasedLogTest, LogOfVersion03GivesTheReleasedState) {
   EXPECT_EQ(compute_replay_checksum(3), 2026778967U);
 }
@@ -329,6 +479,11 @@ TEST(ReleasedLogTest, LogsWithRecoveriesGiveTheReleasedState) {
   EXPECT_EQ(compute_checksum_with_recoveries(3), 636517387U);
   EXPECT_EQ(compute_checksum_with_recoveries(4), 198794904U);
   EXPECT_EQ(compute_checksum_with_recoveries(5), 4151210317U);
+}
+
+TEST(ReleasedLogTest, LogsWithLeasesGiveTheReleasedState) {
+  EXPECT_EQ(compute_checksum_with_leases(4), 3553704613U);
+  EXPECT_EQ(compute_checksum_with_leases(5), 562355433U);
 }
 
 }  // namespace

@@ -120,6 +120,7 @@ TEST_F(WriteLeaseTableTest, RevokedLeaseAcceptsOnlyItsFirstSettlement) {
 TEST_F(WriteLeaseTableTest, RecordOfAnEndedLeaseBlocksNothingAndIsErasedWithSessions) {
   proto::WriteLeaseRecord record;
   record.set_inode_id(file.inode_id());
+  record.mutable_lease()->set_lease_id(kLeaseId);
   record.set_final_size(0);
   store.put_record(keys::FixedKey(keys::kWriteLeaseTag, file.inode_id(), kLeaseId), record);
   restart();
