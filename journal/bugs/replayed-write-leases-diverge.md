@@ -28,7 +28,8 @@ never compared replicas, and the archive `0.5.0-leases` passes that comparison e
 
 `LogsWithLeasesGiveTheReleasedState` checksums every result, and every row after each step. Its expected values come from
 the same source file, compiled against the libraries of `77e9cc0`. To locate a mismatch, print the argument of
-`add_to_checksum` in both builds and compare the output.
+`add_to_checksum` in both builds and compare the output. The test failed under each of 12 planted deviations, among them each
+restored field of the records, and an ignored read lease on a file.
 
 The first mismatch after the fix was blamed on a changed `kConflict` message. That was wrong: such a result is never stored.
 The generator had leased one inode both as a file and as a directory, which no leader does.

@@ -30,6 +30,11 @@ def get_lacking_indexes(cluster):
     return json.loads((cluster.directory / "lacking_nodes.json").read_text())
 
 
+def get_complete_indexes(cluster):
+    """Return the nodes that have a shard of every write."""
+    return sorted(set(range(CLUSTER_SIZE)) - set(get_lacking_indexes(cluster)))
+
+
 def create_keys(cluster, temporary_directory):
     """`cluster up` would create them too, but starts every node."""
     (temporary_directory / "hosts").write_text(
@@ -60,7 +65,7 @@ def test_acknowledged_appends_are_committed_and_survive_four_losses(cluster, tmp
 
 
 def test_new_appends_follow_the_leased_ones_after_the_loss_of_two_nodes(cluster):
-    lost_indexes = sorted(set(range(CLUSTER_SIZE)) - set(get_lacking_indexes(cluster)))[-2:]
+    lost_indexes = get_complete_indexes(cluster)[-2:]
     for index in lost_indexes:
         shutil.rmtree(cluster.directory / f"node.{index}")
     cluster.start()
@@ -99,3 +104,34 @@ def test_only_the_file_that_depends_on_a_stopped_node_waits_for_it(cluster, tmp_
             assert ("nine_shards" in client.listdir("/a")) != is_deleted
             assert_replicas_equal(cluster, tmp_path / "backup")
             cluster.run_command("fsck")
+
+
+def test_write_on_unavailable_disks_is_committed_by_a_later_leader(cluster, tmp_path):
+    blocked_path = "/a/eleven_shards"
+    failed_indexes = get_complete_indexes(cluster)[-2:]
+    storage_paths = [cluster.directory / f"node.{index}/storage" for index in failed_indexes]
+    for index, storage_path in zip(failed_indexes, storage_paths):
+        # With a second disk, the node answers queries although its first one cannot be opened.
+        (cluster.directory / f"added_disk.{index}").mkdir()
+        config_path = cluster.directory / f"config/node.{index}.toml"
+        config_path.write_text(config_path.read_text().replace(
+            f'"../node.{index}"', f'"../node.{index}", "../added_disk.{index}"'))
+        storage_path.rename(storage_path.with_suffix(".saved"))
+        storage_path.touch()
+    cluster.start()
+    wait_for_problem(cluster, "the file with inode")
+    cluster.kill_nodes(cluster.get_leader_indexes())
+    cluster.get_leader_indexes()
+    cluster.start()
+    client = quorumfs.FileSystem(cluster.config_path, {"client.operation_timeout_ms": 3000})
+    assert "eleven_shards" in client.listdir("/a")
+    with pytest.raises(quorumfs.UnavailableError):
+        client.stat(blocked_path)
+
+    cluster.kill_nodes(failed_indexes)
+    for storage_path in storage_paths:
+        storage_path.unlink()
+        storage_path.with_suffix(".saved").rename(storage_path)
+    cluster.start()
+    assert_contents(quorumfs.FileSystem(cluster.config_path), EXPECTED_CONTENTS)
+    assert_replicas_equal(cluster, tmp_path / "backup")
