@@ -253,6 +253,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Reordered disks blocked a cold start](bugs/reordered-disks-block-cold-start.md)
 - [Repair used up the reserve, after which deletions freed nothing](bugs/repair-exhausts-reserve.md)
 - [Replaced voters and three old disks undid a write and a delete](bugs/replaced-voters-elect-leader.md)
+- [Replicas diverged in the replay of write leases](bugs/replayed-write-leases-diverge.md)
 - [A restore accepted a backup whose data was gone](bugs/restore-accepts-unusable-backup.md)
 - [One slow disk left all partitions suspended](bugs/restore-blocked-by-slow-disk.md)
 - [After a restore, a leased write to a discarded file gave `ETIMEDOUT`](bugs/restore-leased-write-errno.md)
@@ -306,6 +307,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`get` and `cluster init` could leave an empty file after a power loss](bugs/tools-rename-without-sync.md)
 - [Calls that the kernel splits were torn, or failed after applying a part](bugs/torn-large-writes.md)
 - [The libraries ignored a trailing slash, and took an empty path for the root](bugs/trailing-slash.md)
+- [`admin restore` accepted the worst truncated backups](bugs/truncated-backups-accepted.md)
 - [With `attribute_timeout_ms`, truncating opens gave `ESTALE` during replacements](bugs/truncating-open-with-cached-entries.md)
 - [Two mounts' renames of one source both succeeded](bugs/two-renames-both-succeed.md)
 - [A replica copy restarts, and one query can stall a partition](bugs/unbounded-replica-work.md)

@@ -1,5 +1,7 @@
 #include "cli/output.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <array>
@@ -33,5 +35,18 @@ std::string format_byte_count(uint64_t byte_count) {
 }
 
 std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
+
+std::string escape_name(std::string_view name) {
+  std::string text = absl::StrReplaceAll(absl::Utf8SafeCHexEscape(std::string(name)),
+                                         {{"\\'", "'"}, {"\\\"", "\""}, {"\\\\", "\\\\"}});
+  // In UTF-8, the control characters U+0080 to U+009F are 0xc2 and a byte of the same value.
+  for (size_t index = 0; index + 1 < text.size(); ++index) {
+    const auto next_byte = static_cast<uint8_t>(text[index + 1]);
+    if (text[index] == '\xc2' && next_byte >= 0x80 && next_byte <= 0x9f) {
+      text.replace(index, 2, fmt::format("\\xc2\\x{:02x}", next_byte));
+    }
+  }
+  return text;
+}
 
 }  // namespace quorumfs

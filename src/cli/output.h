@@ -19,5 +19,7 @@ void print_table(const std::vector<std::vector<std::string>>& rows);
 std::string format_byte_count(uint64_t byte_count);
 // Returns 16 hexadecimal digits. JSON numbers cannot hold every 64-bit id.
 std::string format_id(uint64_t id);
+// Escapes control characters and backslashes for a terminal.
+std::string escape_name(std::string_view name);
 
 }  // namespace quorumfs

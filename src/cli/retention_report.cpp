@@ -23,7 +23,7 @@ Json describe_creation_time(const proto::RetainedBackup& backup) {
 }
 
 std::string format_optional_text(const Json& text) {
-  return text.is_null() ? "-" : text.get<std::string>();
+  return text.is_null() ? "-" : escape_name(text.get<std::string>());
 }
 
 }  // namespace

@@ -9,6 +9,16 @@ namespace {
 
 constexpr size_t kMaxBackupNameLength = 40;
 
+// Returns at most kMaxBackupNameLength bytes, and splits no UTF-8 character.
+std::string truncate_backup_name(const std::string& name) {
+  if (name.size() <= kMaxBackupNameLength) return name;
+  constexpr std::string_view kEllipsis = "...";
+  constexpr int kMaxContinuationByteCount = 3;
+  size_t length = kMaxBackupNameLength - kEllipsis.size();
+  for (int i = 0; i < kMaxContinuationByteCount && (name[length] & 0xc0) == 0x80; ++i) --length;
+  return name.substr(0, length).append(kEllipsis);
+}
+
 proto::BackupRetention& plan_retained_backups(const proto::ClusterMap& map,
                                               const std::vector<proto::RetainedBackup>& backups,
                                               proto::MapChange& change) {
@@ -62,7 +72,7 @@ Result<void> plan_retention(const proto::ClusterMap& map, const proto::RetainDat
   // A segment may be opened one epoch ahead, and the epoch may advance before the snapshots.
   backup->set_epoch(map.epoch() + 2);
   backup->set_duration_seconds(duration_seconds);
-  backup->set_name(request.name().substr(0, kMaxBackupNameLength));
+  backup->set_name(truncate_backup_name(request.name()));
   backup->set_creation_time_ns(request.creation_time_ns());
   backup->set_expiry_clock_ms(current.clock_ms() + get_max_retention_clock_lag(current) / 1ms +
                               duration_seconds * 1000);

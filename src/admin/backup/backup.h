@@ -8,7 +8,7 @@ namespace quorumfs {
 
 struct BackupOptions {
   uint64_t retention_seconds = 0;
-  // Skips BackupRowCounts::check_counts().
+  // Skips BackupCompleteness::check_complete().
   bool allows_incomplete = false;
   // Shown by `status`.
   std::string name;

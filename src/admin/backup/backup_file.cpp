@@ -5,7 +5,7 @@
 
 #include <filesystem>
 
-#include "admin/backup/backup_row_counts.h"
+#include "admin/backup/backup_completeness.h"
 #include "common/checksum.h"
 #include "common/ids.h"
 #include "common/key_encoding.h"
@@ -137,13 +137,13 @@ Result<void> BackupReader::read_record(google::protobuf::MessageLite& record) {
 
 Result<proto::BackupHeader> verify_backup_file(const std::string& path, bool allows_incomplete) {
   QFS_ASSIGN_OR_RETURN(BackupReader reader, BackupReader::open(path));
-  BackupRowCounts row_counts;
+  BackupCompleteness completeness;
   while (true) {
     QFS_ASSIGN_OR_RETURN(const std::optional<proto::BackupPage> page, reader.read_page());
     if (!page) break;
-    row_counts.add_page(*page);
+    completeness.add_page(*page);
   }
-  if (!allows_incomplete) QFS_RETURN_IF_ERROR(row_counts.check_counts());
+  if (!allows_incomplete) QFS_RETURN_IF_ERROR(completeness.check_complete());
   return reader.get_header();
 }
 

@@ -64,7 +64,7 @@ class BackupReader {
 };
 
 // Reads the whole file, and returns its header if it is intact. Unless `allows_incomplete`, it must
-// also pass BackupRowCounts::check_counts().
+// also pass BackupCompleteness::check_complete().
 Result<proto::BackupHeader> verify_backup_file(const std::string& path, bool allows_incomplete);
 
 }  // namespace quorumfs

@@ -129,7 +129,7 @@ Result<void> BackupNamespace::index_pages() {
     QFS_ASSIGN_OR_RETURN(const std::optional<proto::BackupPage> page, reader_.read_page());
     if (!page) return {};
     stores_[page->partition_id()]->add_page(*page, offset);
-    row_counts_.add_page(*page);
+    completeness_.add_page(*page);
   }
 }
 

@@ -3,8 +3,8 @@
 #include <memory>
 #include <vector>
 
+#include "admin/backup/backup_completeness.h"
 #include "admin/backup/backup_file.h"
-#include "admin/backup/backup_row_counts.h"
 #include "metadata/state/partition_tables.h"
 
 namespace quorumfs {
@@ -19,7 +19,7 @@ class BackupNamespace {
   ~BackupNamespace();
 
   const proto::BackupHeader& get_header() const { return reader_.get_header(); }
-  const BackupRowCounts& get_row_counts() const { return row_counts_; }
+  const BackupCompleteness& get_completeness() const { return completeness_; }
 
   // Returns the Result of `query(tables)` for the partition of `inode_id`, unless a read of the
   // file has failed. The tables include the entries and new links of transactions that were decided
@@ -38,7 +38,7 @@ class BackupNamespace {
   void finish_decided_transactions(PartitionId coordinator_id);
 
   BackupReader reader_;
-  BackupRowCounts row_counts_;
+  BackupCompleteness completeness_;
   Result<void> read_result_;
   std::vector<std::unique_ptr<PartitionStore>> stores_;
   std::vector<std::unique_ptr<PartitionTables>> tables_;

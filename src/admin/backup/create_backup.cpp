@@ -1,6 +1,6 @@
 #include "admin/backup/backup.h"
+#include "admin/backup/backup_completeness.h"
 #include "admin/backup/backup_file.h"
-#include "admin/backup/backup_row_counts.h"
 #include "admin/group_replicas.h"
 #include "admin/replica_snapshot.h"
 #include "cluster/backup_retention.h"
@@ -65,7 +65,7 @@ class BackupCreation {
     QFS_CO_RETURN_IF_ERROR(check_no_later_repair(completed_repair_id));
     // A snapshot expires when it is not read, so all are read at the same time.
     QFS_CO_RETURN_IF_ERROR(co_await run_step(&BackupCreation::copy_partition));
-    if (!options_.allows_incomplete) QFS_CO_RETURN_IF_ERROR(row_counts_.check_counts());
+    if (!options_.allows_incomplete) QFS_CO_RETURN_IF_ERROR(completeness_.check_complete());
     QFS_CO_RETURN_IF_ERROR(references_.check_references());
     QFS_CO_RETURN_IF_ERROR(co_await run_step(&BackupCreation::narrow_retention));
     QFS_CO_ASSIGN_OR_RETURN(const proto::DeletionConstraints constraints,
@@ -184,7 +184,7 @@ class BackupCreation {
       page.set_is_last(response.next_key().empty());
       page.set_last_index(response.metadata().last_index());
       QFS_CO_RETURN_IF_ERROR(writer_.write_record(page));
-      row_counts_.add_page(page);
+      completeness_.add_page(page);
       for (const proto::KeyValueRecord& record : page.records())
         add_record_to_digest(record.key(), record.value(), written_digest);
       if (page.is_last()) co_return {};
@@ -209,7 +209,7 @@ class BackupCreation {
   // one voter.
   std::vector<std::vector<ReplicaSnapshot>> snapshots_;
   BackupReferences references_;
-  BackupRowCounts row_counts_;
+  BackupCompleteness completeness_;
   const uint64_t backup_id_ = cluster_.runtime.get_random() | 1;
   bool has_retention_ = false;
 };

@@ -35,7 +35,7 @@ class AdminRestorePathCommand final : public FileCommand {
     QFS_CO_ASSIGN_OR_RETURN(const auto backup, co_await pool.run_call(open_backup));
     QFS_CO_RETURN_IF_ERROR(check_backup_usable(loop, client.get_cluster_view(),
                                                backup->get_header(), allows_expired_));
-    if (!allows_incomplete_) QFS_CO_RETURN_IF_ERROR(backup->get_row_counts().check_counts());
+    if (!allows_incomplete_) QFS_CO_RETURN_IF_ERROR(backup->get_completeness().check_complete());
     BackupSource source(*backup, client);
     QFS_CO_ASSIGN_OR_RETURN(const SourceEntry root, source.find_entry(source_path_));
 

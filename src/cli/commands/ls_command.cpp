@@ -1,5 +1,6 @@
 #include "cli/files/attribute_format.h"
 #include "cli/files/file_command.h"
+#include "cli/output.h"
 #include "client/directory_reader.h"
 #include "client/path_resolution.h"
 #include "io/runtime/concurrent_loop.h"

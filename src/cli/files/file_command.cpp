@@ -1,9 +1,8 @@
 #include "cli/files/file_command.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_replace.h>
 #include <unistd.h>
 
+#include "cli/output.h"
 #include "client/path_resolution.h"
 #include "config/client_config.h"
 
@@ -85,19 +84,6 @@ Task<Result<void>> process_all_paths(
 
 void print_entry_error(const Error& error) {
   fmt::print(stderr, "quorumfs: {}\n", escape_name(format_error(error)));
-}
-
-std::string escape_name(std::string_view name) {
-  std::string text = absl::StrReplaceAll(absl::Utf8SafeCHexEscape(std::string(name)),
-                                         {{"\\'", "'"}, {"\\\"", "\""}, {"\\\\", "\\\\"}});
-  // In UTF-8, the control characters U+0080 to U+009F are 0xc2 and a byte of the same value.
-  for (size_t index = 0; index + 1 < text.size(); ++index) {
-    const auto next_byte = static_cast<uint8_t>(text[index + 1]);
-    if (text[index] == '\xc2' && next_byte >= 0x80 && next_byte <= 0x9f) {
-      text.replace(index, 2, fmt::format("\\xc2\\x{:02x}", next_byte));
-    }
-  }
-  return text;
 }
 
 }  // namespace quorumfs

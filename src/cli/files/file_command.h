@@ -49,8 +49,6 @@ Task<Result<void>> process_all_paths(
 
 // Prints an error that does not end the command.
 void print_entry_error(const Error& error);
-// Escapes control characters and backslashes for a terminal.
-std::string escape_name(std::string_view name);
 
 // Puts `path` before the message of an error.
 template <typename T>

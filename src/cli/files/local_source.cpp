@@ -7,6 +7,7 @@
 #include "cli/files/file_command.h"
 #include "cli/files/local_file.h"
 #include "cli/files/local_tree.h"
+#include "cli/output.h"
 
 namespace quorumfs {
 namespace {

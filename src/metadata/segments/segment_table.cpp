@@ -11,11 +11,11 @@ namespace quorumfs {
 namespace {
 
 // Keys are a tag and big-endian integers.
+using keys::kFragmentTag;
+using keys::kNodeTag;
+using keys::kPendingTag;
 using keys::kSegmentTag;
 constexpr char kHeaderTag = keys::kSegmentHeaderTag;
-constexpr char kNodeTag = 'n';       // node id -> StorageNodeRecord
-constexpr char kFragmentTag = 'f';   // node id, segment id -> empty
-constexpr char kPendingTag = 'p';    // segment id -> empty
 constexpr char kMarkTag = 'm';       // segment id -> log index of the request
 constexpr char kCandidateTag = 'c';  // segment id -> empty
 

@@ -1,5 +1,7 @@
 """Which data a backup retains, how `status` reports it, and the release of one backup."""
 
+import os
+
 from administration import read_file, write_file
 from local_cluster import wait_until
 
@@ -78,3 +80,19 @@ def test_status_names_the_backups_and_one_is_released_alone(start_cluster, tmp_p
     restore_and_check(cluster, tmp_path / "first", {"/shared": contents})
     cluster.run_command("admin", "backup", "--release", tmp_path / "first")
     wait_until(lambda: not cluster.get_report("status")["retention"]["backups"])
+
+
+def test_status_escapes_backup_names_and_truncates_them_between_characters(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    expected_names = {
+        "line\nbreak\x1b[31m": r"line\nbreak\x1b[31m",
+        "a" * 38 + "é": "a" * 38 + "é",
+        "b" * 39 + "é": "b" * 37 + "...",
+        "c" * 34 + "\U0001f3ac" * 2: "c" * 34 + "...",
+        os.fsdecode(b"latin\xe9\x9b"): r"latin\xe9\x9b",
+    }
+    for name in expected_names:
+        cluster.run_command("admin", "backup", tmp_path / name)
+    wait_until(lambda: len(cluster.get_report("status")["retention"]["backups"])
+               == len(expected_names))
+    assert set(expected_names.values()) <= set(cluster.run_command("status").stdout.split())
