@@ -38,6 +38,19 @@ void abort_orphaned_steps(PartitionTables& tables, const StepList& steps) {
   abort_steps(tables, aborted_steps);
 }
 
+// A recovery that undoes a preparation can also undo earlier changes of its entries. The
+// directory's size and link count are adjusted by `old_entry`, so that must be the entry which is
+// replaced.
+void reload_old_entries(const PartitionTables& tables, StepList& steps) {
+  for (proto::TransactionStep& step : steps) {
+    if (step.changes_entry() &&
+        !tables.store.get_record(keys::make_entry_key(step.inode_id(), step.name()),
+                                 *step.mutable_old_entry())) {
+      step.clear_old_entry();
+    }
+  }
+}
+
 }  // namespace
 
 TransactionParticipant::TransactionParticipant(PartitionTables& tables) : tables_(tables) {
@@ -99,6 +112,8 @@ proto::BranchResponse TransactionParticipant::finish_branch(
     *record.mutable_steps() = request.transaction().steps();
   } else if (request.is_committed()) {
     proto::Transaction transaction = request.transaction();
+    if (tables_.log_revision >= LogRevision::kCurrent && !is_prepared)
+      reload_old_entries(tables_, *transaction.mutable_steps());
     commit_steps(tables_, transaction);
     *record.mutable_steps() = std::move(*transaction.mutable_steps());
   } else {

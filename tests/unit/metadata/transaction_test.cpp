@@ -126,6 +126,22 @@ TEST_F(TransactionTest, RepeatedPrepareAndFinishApplyOnce) {
   repeat_messages();
 }
 
+TEST_F(TransactionTest, DirectorySizeIsExactAfterARecoveryUndoesThePreparation) {
+  const InodeId directory_id = run_transaction(make_mkdir(kRootInodeId, "remote")).inode_id();
+  participant.mutate_inode(make_create(directory_id, "target"));
+  participant.restart();
+  const MemoryGroupStore::Records surviving_records = participant.store.contents.get_records();
+  participant.mutate_inode(make_remove(directory_id, "target"));
+  deliver_prepare(begin(make_rename(kRootInodeId, "file", directory_id, "target")));
+
+  TestPartition recovered(1);
+  for (const auto& [key, value] : surviving_records) recovered.store.put(key, value);
+  recovered.restart();
+  get_value(recovered.apply<proto::BranchResponse>(make_finish()));
+  EXPECT_EQ(get_value(recovered.look_up(directory_id, "target")).inode_id(), file.inode_id());
+  EXPECT_EQ(recovered.get_inode(directory_id).size(), 1);
+}
+
 TEST_F(TransactionTest, AbortDeletesAPreparedInode) {
   get_value(participant.apply<proto::BranchResponse>(begin(make_mkdir(kRootInodeId, "remote"))));
   EXPECT_TRUE(is_error(abort_mutation(), ErrorCode::kAborted));
