@@ -1,1 +1,1 @@
-add_quorumfs_module(bench quorumfs_config nlohmann_json::nlohmann_json)
+add_quorumfs_module(bench quorumfs_config quorumfs_mount_table nlohmann_json::nlohmann_json)

@@ -1,15 +1,14 @@
 #include "bench/posix_target.h"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
-#include <fstream>
 
 #include "io/runtime/blocking_pool.h"
+#include "mount_table/mount_table.h"
 
 namespace quorumfs::bench {
 namespace {
@@ -35,15 +34,9 @@ Result<void> check_call(int return_value, std::string_view call, const std::stri
 }
 
 bool is_quorumfs_device(dev_t device) {
-  const std::string device_field = fmt::format("{}:{}", major(device), minor(device));
-  std::ifstream mount_table("/proc/self/mountinfo");
-  for (std::string line; std::getline(mount_table, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (fields.size() > 2 && fields[2] == device_field) {
-      return line.find(" - fuse.quorumfs ") != std::string::npos;
-    }
-  }
-  return false;
+  return std::ranges::any_of(read_mount_table(), [&](const MountTableEntry& entry) {
+    return entry.device_number == device && entry.file_system_type == kFileSystemType;
+  });
 }
 
 struct OpenDescriptor {

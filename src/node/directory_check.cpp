@@ -1,14 +1,12 @@
 #include "node/directory_check.h"
 
 #include <fcntl.h>
-#include <mntent.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
-#include <memory>
 
+#include "mount_table/mount_table.h"
 #include "node/node_identity.h"
 
 namespace quorumfs {
@@ -17,21 +15,17 @@ namespace {
 namespace fs = std::filesystem;
 
 Result<void> check_fstab(const fs::path& directory, const std::string& fstab_path) {
-  const std::unique_ptr<FILE, decltype(&endmntent)> file(setmntent(fstab_path.c_str(), "r"),
-                                                         endmntent);
-  mntent entry{};
-  std::array<char, 4096> buffer{};
-  while (file && getmntent_r(file.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
-    if (*entry.mnt_dir != '/') continue;
+  for (const MountTableEntry& entry : read_mount_table(fstab_path)) {
+    if (!entry.mount_point.starts_with('/')) continue;
     // Resolving the mount point itself could wait for a network file system.
     std::error_code ignored;
-    fs::path mount_point = fs::path(entry.mnt_dir).lexically_normal();
+    fs::path mount_point = fs::path(entry.mount_point).lexically_normal();
     if (!mount_point.has_filename()) mount_point = mount_point.parent_path();
     mount_point = fs::weakly_canonical(mount_point.parent_path(), ignored) / mount_point.filename();
     const bool is_ancestor = (directory / "").native().starts_with((mount_point / "").native());
     if (is_ancestor && !is_mount_point(mount_point)) {
       return make_error(ErrorCode::kNotFound, "the disk of {} is not mounted: {} lists {}",
-                        directory.native(), fstab_path, entry.mnt_dir);
+                        directory.native(), fstab_path, entry.mount_point);
     }
   }
   return {};

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <mntent.h>
 #include <spawn.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -11,16 +10,18 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <cstring>
 #include <filesystem>
 #include <map>
 
+#include "mount_table/mount_table.h"
+
 namespace quorumfs {
 namespace {
 
-constexpr std::string_view kFileSystemType = "fuse.quorumfs";
 // MOVE_MOUNT_BENEATH of Linux 6.5.
 constexpr unsigned kMoveMountBeneathFlag = 0x200;
 
@@ -108,14 +109,9 @@ std::string normalize_mount_point(const std::string& path) {
 
 bool is_mounted(const std::string& path) {
   const std::string mount_point = normalize_mount_point(path);
-  const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "re"),
-                                                          endmntent);
-  mntent entry{};
-  std::array<char, 3 * PATH_MAX> line{};
-  while (table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
-    if (entry.mnt_dir == mount_point && entry.mnt_type == kFileSystemType) return true;
-  }
-  return false;
+  return std::ranges::any_of(read_mount_table(), [&](const MountTableEntry& entry) {
+    return entry.mount_point == mount_point && entry.file_system_type == kFileSystemType;
+  });
 }
 
 Result<void> detach_mount(const std::string& path) {

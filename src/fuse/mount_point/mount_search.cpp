@@ -1,16 +1,14 @@
 #include "fuse/mount_point/mount_search.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <filesystem>
-#include <fstream>
 #include <vector>
 
 #include "common/ids.h"
+#include "mount_table/mount_table.h"
 
 namespace quorumfs {
 namespace {
@@ -19,18 +17,10 @@ namespace {
 // because a refresh creates a file.
 void append_mount_points(dev_t device_number, const std::string& process_path,
                          std::vector<std::string>& paths) {
-  constexpr size_t kDeviceField = 2;
-  constexpr size_t kMountPointField = 4;
-  constexpr size_t kOptionsField = 5;
-  const std::string device = fmt::format("{}:{}", major(device_number), minor(device_number));
   std::set<std::pair<bool, std::string>> mount_points;
-  std::ifstream table(process_path + "/mountinfo");
-  for (std::string line, path; std::getline(table, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (fields.size() > kOptionsField && fields[kDeviceField] == device &&
-        absl::CUnescape(fields[kMountPointField], &path)) {
-      mount_points.emplace(fields[kOptionsField].starts_with("ro"), path);
-    }
+  for (const MountTableEntry& entry : read_mount_table(process_path + "/mountinfo")) {
+    if (entry.device_number == device_number)
+      mount_points.emplace(entry.is_read_only, entry.mount_point);
   }
   for (const auto& [is_read_only, path] : mount_points)
     paths.push_back(fmt::format("{}/root{}", process_path, path));

@@ -1,0 +1,1 @@
+add_quorumfs_module(mount_table quorumfs_common PkgConfig::mount)

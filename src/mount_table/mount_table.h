@@ -1,0 +1,25 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace quorumfs {
+
+inline constexpr std::string_view kFileSystemType = "fuse.quorumfs";
+
+struct MountTableEntry {
+  std::string mount_point;
+  std::string file_system_type;
+  // 0 in an fstab.
+  dev_t device_number = 0;
+  bool is_read_only = false;
+};
+
+// Parses a mountinfo or fstab file without accessing its mount points. The result is empty if the
+// file cannot be read.
+std::vector<MountTableEntry> read_mount_table(const std::string& path = "/proc/self/mountinfo");
+
+}  // namespace quorumfs
