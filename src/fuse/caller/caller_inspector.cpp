@@ -93,7 +93,10 @@ CallerInspector::CallerInspector(EventLoop& loop)
     : loop_(loop),
       has_ptrace_capability_(has_ptrace_capability()),
       file_readers_(loop, kMaxReaderCount),
-      memory_readers_(loop, kMaxReaderCount) {}
+      memory_readers_(loop, kMaxReaderCount) {
+  file_readers_.start_first_thread();
+  memory_readers_.start_first_thread();
+}
 
 Task<Result<void>> CallerInspector::verify_caller(pid_t thread_id) {
   if (thread_id == 0 || !has_own_process_directory()) co_return make_inspection_error(thread_id);

@@ -17,7 +17,14 @@ auto run_without_descriptors(Call call) {
     close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
     return call();
   };
-  return std::async(std::launch::async, close_descriptors_and_call).get();
+  std::future<std::invoke_result_t<Call>> result;
+  try {
+    result = std::async(std::launch::async, close_descriptors_and_call);
+  } catch (const std::system_error&) {
+    // At the process's limit of threads, only the ConnectionWatchdog ends such a wait.
+    return call();
+  }
+  return result.get();
 }
 
 }  // namespace quorumfs

@@ -27,7 +27,9 @@ class MountAccessor {
   using Opener = decltype(&find_mount_root);
 
   MountAccessor(EventLoop& loop, MountContext& context, Opener opener)
-      : context_(context), opener_(opener), threads_(loop, kMaxCallCount) {}
+      : context_(context), opener_(opener), threads_(loop, kMaxCallCount) {
+    threads_.start_first_thread();
+  }
 
   // Cancel it only when the mount stops. Errors: those of `call` and of the Opener.
   Task<Result<void>> run_call(fuse_ino_t node_id, Call call);

@@ -15,7 +15,9 @@ constexpr size_t kMaxSearchCount = 8;
 }  // namespace
 
 MountClone::MountClone(EventLoop& loop, const MountIdentity& mount)
-    : runtime_(loop), mount_(mount), search_threads_(loop, kMaxSearchCount) {}
+    : runtime_(loop), mount_(mount), search_threads_(loop, kMaxSearchCount) {
+  search_threads_.start_first_thread();
+}
 
 Task<std::shared_ptr<void>> MountClone::acquire_reference(pid_t thread_id) {
   if (!directory_.expired()) co_return directory_.lock();

@@ -48,8 +48,7 @@ ssize_t write_size(int descriptor, fuse_ino_t node_id, uint64_t size) {
 
 PageInvalidator::PageInvalidator(EventLoop& loop, KernelSession& session)
     : loop_(loop), session_(session), threads_(loop, kMaxThreadCount) {
-  // A pool that cannot create its first thread would run a notification on the loop, and deadlock.
-  threads_.submit([] {});
+  threads_.start_first_thread();
 }
 
 Task<Result<void>> PageInvalidator::invalidate_pages(fuse_ino_t node_id,

@@ -28,6 +28,11 @@ class BlockingPool {
     });
   }
   void submit(std::function<void()> call);
+  // A pool that cannot create its first thread runs a call on the loop. Use this early if its calls
+  // can wait for the loop.
+  void start_first_thread() {
+    submit([] {});
+  }
 
  private:
   void run_calls();
