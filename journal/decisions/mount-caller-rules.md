@@ -51,4 +51,15 @@ Three wrong answers remained. Offset -1 in a reused entry overwrote the previous
 
 Wrong guess: that any unmatched request of a process with a ring could be treated as the ring's. That refused the plain AIO overwrites of a process that had both, so `O_DIRECT` requests of such a process are exempt.
 
-What stays: `fuse_direct_io` marks no request as a call's last one, so a write with an unreadable entry still tears if its submission waits. And the first read at offset -1 is not refused, because that would need an inspection of every read.
+The first version of the wait had two faults. With 600 threads, incomplete writes held all 256 background requests and waited for each other, so the limit is now 4,096.
+And its error was `unavailable`, which a hard mount repeats for each part separately.
+
+`fuse_direct_io` marks no request as a call's last one. So a write with an unreadable entry is refused if its last request is full.
+
+What stays is a choice, because each refusal would hit ordinary programs:
+
+| Wrong answer | Its removal would |
+|---|---|
+| A vector of over 128 buffers with an unreadable entry tears if its submission waits | Refuse every such write of 256 bytes or more |
+| Offset -1 with `O_DIRECT` and an unreadable entry, in a process with AIO | Refuse that process's repeated AIO writes at offset 0 |
+| The first read at offset -1 does not advance | Inspect every read |

@@ -112,11 +112,8 @@ bool takes_asynchronous_path(const TransferRequest& request) {
 bool may_be_ring_transfer_at_file_offset(const SystemCall& call, const TransferRequest& request) {
   const AsynchronousQueues queues = find_asynchronous_queues(call.thread_id);
   // Most AIO requests match none either, and have O_DIRECT.
-  if (queues.has_aio && (request.file_flags & O_DIRECT) != 0 &&
-      call.number != SystemCall::kRingWorker) {
-    return false;
-  }
-  return (call.is_running_io_uring() || queues.has_ring) &&
+  const bool may_be_aio = queues.has_aio && (request.file_flags & O_DIRECT) != 0;
+  return (call.is_running_io_uring() || (queues.has_ring && !may_be_aio)) &&
          has_descriptor(call.thread_id, {request.inode_id, request.offset});
 }
 

@@ -24,7 +24,10 @@ constexpr size_t kSharedWriteDivisor = 4;
 // Network input gets its turn after this many requests, which take about a third of a shard round.
 // With a larger count, all writers end up in one batch, and its stages no longer overlap.
 constexpr int kMaxRequestsPerWakeup = 24;
-constexpr unsigned kMaxBackgroundRequestCount = 256;
+// The parts of an asynchronous write wait for its last one, so they must not use up this limit.
+constexpr unsigned kMaxBackgroundRequestCount = 4096;
+// Beyond this count of background requests, the kernel defers the writeback of pages.
+constexpr unsigned kCongestionThreshold = 192;
 // Bounds the wait for a queue that other callers keep filling. A wakeup receives at least one
 // request.
 constexpr int kMaxQueuePollCount = 128;
@@ -142,6 +145,7 @@ void KernelSession::reply_with_data(fuse_req_t request, Buffer data) {
 void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connection) {
   auto& self = *static_cast<KernelSession*>(session);
   connection->max_background = kMaxBackgroundRequestCount;
+  connection->congestion_threshold = kCongestionThreshold;
   connection->want |= connection->capable & FUSE_CAP_CACHE_SYMLINKS;
   // A new size or mtime then drops no pages. PageInvalidator drops those that have changed.
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;

@@ -57,6 +57,13 @@ Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer:
       const Result<WriteMatch> last_match = co_await classify_write(inspector, call, last);
       if (last_match) call_end_offset = last.offset + last_match->min_remaining_length;
     }
+    if (call.is_running_io_uring() && match->is_asynchronous &&
+        last.get_end_offset() > call_end_offset && get_length() != match->call_length &&
+        may_have_next_part(last, 1)) {
+      ticket.add_late_requests_to_group(last.get_end_offset(), std::nullopt, group);
+      co_return make_error(ErrorCode::kNotSupported,
+                           "the io_uring entry of a write that may be incomplete is unreadable");
+    }
     if (last.get_end_offset() >= call_end_offset ||
         call_end_offset - first.offset > kMaxWriteLength)
       break;
@@ -64,7 +71,7 @@ Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer:
         last.get_end_offset(), Runtime::get_current().get_time() + kSubmissionTimeout);
     if (!has_arrived) {
       ticket.add_late_requests_to_group(last.get_end_offset(), call_end_offset, group);
-      co_return make_error(ErrorCode::kUnavailable,
+      co_return make_error(ErrorCode::kAborted,
                            "the kernel has submitted only {} of the write's {} bytes", get_length(),
                            call_end_offset - first.offset);
     }

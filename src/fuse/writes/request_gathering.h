@@ -6,7 +6,9 @@ namespace quorumfs {
 
 // Returns the data of `first` and of the requests that continue it, which join `group`. It waits
 // for those that `call` is known to be still submitting.
-// Errors: kUnavailable if they do not arrive. They then join `group` later.
+// Errors: kAborted if they do not arrive; kNotSupported if the end of the call is unknown. Later
+// parts then join `group` too. A hard mount must not repeat these, because it would do so part by
+// part.
 Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer::Ticket& ticket,
                                      SystemCall call, TransferRequest first,
                                      Result<WriteMatch> match,

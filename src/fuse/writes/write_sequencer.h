@@ -89,8 +89,9 @@ class WriteSequencer {
       sequencer_.remove_entry(entry);
     }
 
-    // The same for the thread's next requests, if they cover this range in order.
-    void add_late_requests_to_group(uint64_t offset, uint64_t end_offset,
+    // The same for the thread's next requests, if they cover this range in order. Without
+    // `end_offset`, it ends with the first request that is not full.
+    void add_late_requests_to_group(uint64_t offset, std::optional<uint64_t> end_offset,
                                     std::shared_ptr<Group> group) {
       sequencer_.late_requests_[entry_->thread_id] = {entry_->open_handle, offset, end_offset,
                                                       std::move(group)};
@@ -105,7 +106,7 @@ class WriteSequencer {
   struct LateRequests {
     uint64_t open_handle = 0;
     uint64_t next_offset = 0;
-    uint64_t end_offset = 0;
+    std::optional<uint64_t> end_offset;
     std::shared_ptr<Group> group;
   };
 
@@ -115,8 +116,11 @@ class WriteSequencer {
         late.mapped().next_offset == entry.write.offset) {
       entry.group = late.mapped().group;
       late.mapped().next_offset = entry.write.get_end_offset();
-      if (late.mapped().next_offset < late.mapped().end_offset)
+      const std::optional<uint64_t> end_offset = late.mapped().end_offset;
+      if (end_offset ? entry.write.get_end_offset() < *end_offset
+                     : may_have_next_part(entry.write, 1)) {
         late_requests_.insert(std::move(late));
+      }
       return std::make_shared<Entry>(std::move(entry));
     }
     entries_changed_.notify_all();

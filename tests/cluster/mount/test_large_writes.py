@@ -15,7 +15,6 @@ from pathlib import Path
 import pytest
 
 from history_checker import system_calls
-from known_issue import KnownIssue, check_known_issue
 from local_cluster import detach_unless_root, kill_process, wait_until
 from mount_support import add_mount, expect_errno, join_processes, open_descriptor, start_process
 from mount_variants import mount_directory
@@ -131,23 +130,50 @@ def test_write_whose_submission_waits_is_not_torn(
 
 
 @requires_io_uring
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="no request marks the end of a call")
 def test_waiting_io_uring_write_whose_entry_is_reused_is_not_torn(
     shared_cluster, shared_directories
 ):
     def submit_and_clear_entry(descriptor, buffer):
         return issue_before_inspection(shared_cluster, descriptor, 0, 0, clear_entry, buffer)
 
-    with block_submission(shared_cluster, shared_directories[0], submit_and_clear_entry, 0):
-        deadline, new_byte_count = time.monotonic() + 30, 0
-        while new_byte_count == 0 and time.monotonic() < deadline:
-            new_byte_count = (shared_directories[1] / "file").read_bytes().count(b"b")
-    check_known_issue(new_byte_count == 0, f"{new_byte_count} bytes were committed early")
+    directory = shared_directories[0]
+    with block_submission(shared_cluster, directory, submit_and_clear_entry, 0) as write:
+        time.sleep(1)
+        assert (shared_directories[1] / "file").read_bytes().count(b"b") == 0
+    assert write.exception().errno == errno.EOPNOTSUPP
+    assert (shared_directories[1] / "file").read_bytes().count(b"b") == 0
+
+
+def test_split_writes_of_many_threads_do_not_block_each_other(shared_cluster, shared_directories):
+    thread_count, buffer_count, pwritev_opcode = 600, 1024, 8
+    byte = ctypes.create_string_buffer(b"b")
+    buffers = (ctypes.c_size_t * 2 * buffer_count)(*[(ctypes.addressof(byte), 1)] * buffer_count)
+    barrier = threading.Barrier(thread_count + 1, timeout=60)
+
+    def write_buffers(index):
+        with open_descriptor(path, os.O_WRONLY) as descriptor:
+            barrier.wait()
+            barrier.wait()
+            requests = [(buffers, index * buffer_count, 0)]
+            return system_calls.run_aio(pwritev_opcode, descriptor, requests)
+
+    (shared_directories[1] / "file").write_bytes(bytes(thread_count * buffer_count))
+    with add_mount(shared_cluster, "-o", "hard") as (mount_point, pid), \
+            ThreadPoolExecutor(thread_count) as executor:
+        path = mount_point / shared_directories[0].name / "file"
+        results = executor.map(write_buffers, range(thread_count))
+        barrier.wait()
+        os.kill(pid, signal.SIGSTOP)
+        threading.Timer(1, os.kill, [pid, signal.SIGCONT]).start()
+        barrier.wait()
+        assert list(results) == [[buffer_count]] * thread_count
 
 
 def test_write_whose_submission_times_out_applies_nothing(shared_cluster, shared_directories):
-    with block_submission(shared_cluster, shared_directories[0], submit_with_aio, 0) as write:
-        wait_until(lambda: "has submitted only" in shared_cluster.read_log(0, "client"), 30)
+    with mount_directory(shared_cluster, shared_directories[0], "hard") as directory, \
+            block_submission(shared_cluster, directory, submit_with_aio, 0) as write:
+        log_path = shared_cluster.directory / "log" / f"{directory.parent.name}.log"
+        wait_until(lambda: "has submitted only" in log_path.read_text(), 30)
     assert write.exception().errno == errno.EIO
     assert (shared_directories[1] / "file").read_bytes().count(b"b") == 0
 
