@@ -49,17 +49,19 @@ Three wrong answers remained. Offset -1 in a reused entry overwrote the previous
 | An unreadable entry on an `O_APPEND` descriptor, since 6.9 | Commit it only at the true end of the file |
 | A split read at offset -1 | Its parts hid the repetition, so it returned the same bytes forever. The parts now count as one read |
 
-Wrong guess: that any unmatched request of a process with a ring could be treated as the ring's. That refused the plain AIO overwrites of a process that had both, so `O_DIRECT` requests of such a process are exempt.
+Wrong guess: that any unmatched request of a process with a ring could be treated as the ring's. That refused the plain AIO overwrites of a process that had both. Exempting that process lost its writes at offset -1. Now the ring's counters must show an unfinished entry.
 
 The first version of the wait had two faults. With 600 threads, incomplete writes held all 256 background requests and waited for each other, so the limit is now 4,096.
 And its error was `unavailable`, which a hard mount repeats for each part separately.
 
 `fuse_direct_io` marks no request as a call's last one. So a write with an unreadable entry is refused if its last request is full.
+So are adjacent writes of over 64 MiB in all, because the limit of one commit could cut one of them.
+
+A plain `read` into a mapping was not copied there if its process had any queue, because the request might be an earlier, asynchronous one. A thread's next request now waits for the copy, which makes that confusion harmless.
 
 What stays is a choice, because each refusal would hit ordinary programs:
 
 | Wrong answer | Its removal would |
 |---|---|
 | A vector of over 128 buffers with an unreadable entry tears if its submission waits | Refuse every such write of 256 bytes or more |
-| Offset -1 with `O_DIRECT` and an unreadable entry, in a process with AIO | Refuse that process's repeated AIO writes at offset 0 |
 | The first read at offset -1 does not advance | Inspect every read |

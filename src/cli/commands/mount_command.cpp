@@ -42,6 +42,8 @@ Result<int> fork_daemon() {
   if (length > 0) _exit(0);
   int status = 0;
   waitpid(child_id, &status, 0);
+  if (WEXITSTATUS(status) == 0)
+    fmt::print(stderr, "quorumfs: the mount was stopped before the cluster answered\n");
   _exit(WIFEXITED(status) && WEXITSTATUS(status) != 0 ? WEXITSTATUS(status) : 1);
 }
 

@@ -26,6 +26,20 @@ std::vector<io_uring_sqe> read_submission_entries(pid_t thread_id) {
   return entries;
 }
 
+// Returns whether the ring at `address` has posted as many completions as it has consumed entries.
+bool is_ring_idle(pid_t thread_id, uint64_t address) {
+  // The offsets of these counters are the same in every ring of a kernel.
+  static const std::optional<io_uring_params> layout = [] {
+    io_uring_params parameters{};
+    const Descriptor ring(static_cast<int>(syscall(SYS_io_uring_setup, 1, &parameters)));
+    return ring.get_number() >= 0 ? std::optional(parameters) : std::nullopt;
+  }();
+  if (!layout) return false;
+  const auto completion_count = read_array<uint32_t>(thread_id, address + layout->cq_off.tail, 1);
+  return !completion_count.empty() &&
+         completion_count == read_array<uint32_t>(thread_id, address + layout->sq_off.head, 1);
+}
+
 // Reads an array of pointers or of size_t.
 std::vector<uint64_t> read_words(pid_t thread_id, bool is_32_bit, uint64_t address,
                                  size_t word_count) {
@@ -88,18 +102,21 @@ std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection dir
   return transfers;
 }
 
-AsynchronousQueues find_asynchronous_queues(pid_t thread_id) {
-  AsynchronousQueues queues;
-  for (const SharedMapping& mapping : read_shared_mappings(thread_id)) {
-    queues.has_aio |= mapping.path.starts_with("/[aio]");
-    queues.has_ring |= mapping.path == kRingMappingName;
-  }
-  return queues;
+bool has_asynchronous_queue(pid_t thread_id) {
+  return std::ranges::any_of(read_shared_mappings(thread_id), [](const SharedMapping& mapping) {
+    return mapping.path.starts_with("/[aio]") || mapping.path == kRingMappingName;
+  });
 }
 
-bool has_asynchronous_queue(pid_t thread_id) {
-  const AsynchronousQueues queues = find_asynchronous_queues(thread_id);
-  return queues.has_aio || queues.has_ring;
+bool may_have_unfinished_ring_entry(pid_t thread_id) {
+  bool has_mapped_ring = false;
+  for (const SharedMapping& mapping : read_shared_mappings(thread_id)) {
+    if (mapping.path != kRingMappingName || mapping.file_offset != IORING_OFF_SQ_RING) continue;
+    if (!is_ring_idle(thread_id, mapping.begin)) return true;
+    has_mapped_ring = true;
+  }
+  // IORING_SETUP_NO_MMAP.
+  return !has_mapped_ring && !list_descriptors(thread_id, kRingMappingName).empty();
 }
 
 void filter_by_inode(pid_t thread_id, InodeId inode_id, std::vector<Transfer>& transfers) {

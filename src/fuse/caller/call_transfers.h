@@ -35,14 +35,9 @@ std::vector<Transfer> read_aio_writes(const SystemCall& call);
 // Returns the entries in the submission queues of all io_uring instances of the thread's process.
 // They include finished entries, and lack those in progress whose slot has been reused.
 std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection direction);
-
-struct AsynchronousQueues {
-  bool has_aio = false;
-  bool has_ring = false;
-};
-// Returns the kinds of queue that the thread's process maps.
-AsynchronousQueues find_asynchronous_queues(pid_t thread_id);
+// Returns whether the thread's process maps a queue of AIO or io_uring.
 bool has_asynchronous_queue(pid_t thread_id);
+bool may_have_unfinished_ring_entry(pid_t thread_id);
 
 // Removes the transfers whose descriptor names another inode.
 void filter_by_inode(pid_t thread_id, InodeId inode_id, std::vector<Transfer>& transfers);

@@ -110,11 +110,12 @@ bool takes_asynchronous_path(const TransferRequest& request) {
 
 // For a request that matches no transfer.
 bool may_be_ring_transfer_at_file_offset(const SystemCall& call, const TransferRequest& request) {
-  const AsynchronousQueues queues = find_asynchronous_queues(call.thread_id);
-  // Most AIO requests match none either, and have O_DIRECT.
-  const bool may_be_aio = queues.has_aio && (request.file_flags & O_DIRECT) != 0;
-  return (call.is_running_io_uring() || (queues.has_ring && !may_be_aio)) &&
-         has_descriptor(call.thread_id, {request.inode_id, request.offset});
+  if (!call.is_running_io_uring() && !may_have_unfinished_ring_entry(call.thread_id)) return false;
+  // Only files, because the fdinfo of a ring waits for a submission in progress.
+  return std::ranges::any_of(list_descriptors(call.thread_id, "/"), [&](uint32_t descriptor) {
+    return read_descriptor_state(call.thread_id, descriptor) ==
+           DescriptorState{request.inode_id, request.offset};
+  });
 }
 
 Result<void> check_ring_advances_offset(const TransferRequest& request) {

@@ -56,17 +56,16 @@ DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor) {
   return {.inode_id = parse_field(text, "\nino:"), .offset = parse_field(text, "pos:")};
 }
 
-bool has_descriptor(pid_t thread_id, DescriptorState state) {
+std::vector<uint32_t> list_descriptors(pid_t thread_id, std::string_view path_prefix) {
+  std::vector<uint32_t> descriptors;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
        entry != end; entry.increment(error)) {
-    // The fdinfo of a ring waits for a submission in progress.
-    if (std::filesystem::read_symlink(entry->path(), error).is_absolute() &&
-        read_descriptor_state(thread_id, std::stoi(entry->path().filename())) == state) {
-      return true;
+    if (std::filesystem::read_symlink(entry->path(), error).native().starts_with(path_prefix)) {
+      descriptors.push_back(std::stoi(entry->path().filename()));
     }
   }
-  return false;
+  return descriptors;
 }
 
 std::vector<SharedMapping> read_shared_mappings(pid_t thread_id) {

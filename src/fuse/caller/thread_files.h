@@ -36,7 +36,7 @@ struct DescriptorState {
   uint64_t offset = 0;
 };
 DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor);
-bool has_descriptor(pid_t thread_id, DescriptorState state);
+std::vector<uint32_t> list_descriptors(pid_t thread_id, std::string_view path_prefix);
 
 struct SharedMapping {
   uint64_t begin = 0;

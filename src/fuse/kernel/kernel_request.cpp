@@ -96,6 +96,9 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
   if (opcode_ == FUSE_LOOKUP) {
     name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1);
     entry_.emplace(node_id_, name_);
+  } else if (opcode_ == FUSE_GETXATTR) {
+    name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1) +
+            sizeof(fuse_getxattr_in);
   }
   link_.request = this;
   context_.pending_requests.push_back(link_);
@@ -238,7 +241,10 @@ Task<void> KernelRequest::run_handler(Handler handler) {
     result = co_await context_.caller_inspector.verify_caller(caller_.pid);
     if (!result) context_.failed_request_log.record_failure(get_origin(), result.error());
   }
-  if (result && !context_.is_connected) result = co_await wait_for_connection(context_);
+  // See is_dead_mount().
+  const bool needs_cluster = opcode_ != FUSE_GETXATTR || !name_.starts_with("system.");
+  if (result && needs_cluster && !context_.is_connected)
+    result = co_await wait_for_connection(context_);
   if (result) result = co_await handler;
   record_mutation(context_, opcode_);
   if (should_poll(opcode_)) context_.poller.start_polling();

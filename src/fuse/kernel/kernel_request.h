@@ -96,8 +96,9 @@ class KernelRequest final : private WorkItem {
   const uint32_t opcode_;
   const fuse_ino_t node_id_;
   const bool belongs_to_caller_;
-  // Of a lookup.
+  // Of a lookup or getxattr.
   std::string name_;
+  // Of a lookup.
   std::optional<EntryKey> entry_;
   std::optional<RequestOrigin> write_origin_;
   uint64_t end_offset_ = 0;

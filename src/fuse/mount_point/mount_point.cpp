@@ -5,9 +5,9 @@
 #include <spawn.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -120,8 +120,9 @@ Result<void> detach_mount(const std::string& path) {
 }
 
 bool is_dead_mount(const std::string& path) {
-  struct statvfs usage{};
-  return is_mounted(path) && statvfs(path.c_str(), &usage) != 0 && errno == ENOTCONN;
+  // A live mount answers this without the cluster, and the kernel checks no permission for it.
+  return is_mounted(path) && getxattr(path.c_str(), "system.quorumfs", nullptr, 0) < 0 &&
+         errno == ENOTCONN;
 }
 
 Result<void> detach_dead_mounts(const std::string& path) {

@@ -38,7 +38,7 @@ Result<void> detach_mount(const std::string& path);
 Result<Descriptor> create_detached_mount(const Descriptor& device,
                                          std::vector<std::string> options);
 
-// The functions below call statvfs(2) on `path`.
+// The functions below call getxattr(2) on `path`.
 
 // Returns whether `path` leads to a quorumfs mount whose process has ended.
 bool is_dead_mount(const std::string& path);

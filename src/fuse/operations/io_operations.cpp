@@ -35,6 +35,7 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   std::optional<PageAccessQueue::Access> page_read;
+  std::optional<MappedBufferWriter> buffer_writer;
   // Only a read into the page cache has no lock owner. Some kernels serve sendfile(2) and splice(2)
   // from there, without another request. EINVAL makes programs fall back to read(2).
   if (file.lock_owner == 0) {
@@ -50,7 +51,11 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
       co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
     }
     co_await page_read->wait_for_predecessors();
-  } else if (context.open_files.at(file.fh).last_read.record_request(offset, length)) {
+  } else {
+    co_await buffer_writer.emplace(context.reading_threads, request.get_caller().pid)
+        .wait_for_earlier_copy();
+  }
+  if (!page_read && context.open_files.at(file.fh).last_read.record_request(offset, length)) {
     // io_uring with offset -1 reads the same bytes again and again.
     const SystemCall call =
         co_await context.caller_inspector.read_system_call(request.get_caller().pid);
@@ -66,11 +71,10 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
       node->kernel_attributes.add_possible_size(offset + data.size());
       node->mapping.accesses.record_end_of_file(offset + data.size());
     }
-  } else if (!context.writable_mapping_node_ids.empty() && !data.empty()) {
+  } else if (buffer_writer && !context.writable_mapping_node_ids.empty() && !data.empty()) {
     const TransferRequest read{node->handle.inode_id, static_cast<uint64_t>(offset), file.flags,
                                data};
-    QFS_CO_RETURN_IF_ERROR(
-        co_await copy_to_mapped_buffers(context.caller_inspector, request.get_caller().pid, read));
+    QFS_CO_RETURN_IF_ERROR(co_await buffer_writer->copy_data(context.caller_inspector, read));
   }
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};

@@ -63,8 +63,7 @@ Result<void> copy_to_call_buffers(const SystemCall& call, const TransferRequest&
   const std::vector<PageCopy> copies =
       list_page_copies(mappings, read_buffer_list(call.thread_id, transfer),
                        read.offset - call_offset, read.data.get_view());
-  // The call could return during the copy for an earlier, asynchronous read.
-  if (copies.empty() || has_asynchronous_queue(call.thread_id)) return {};
+  if (copies.empty()) return {};
   // Once the request is aborted, the thread id can name another program. This file keeps the
   // address space from the time of its open, unlike process_vm_writev(2).
   const Result<Descriptor> memory = open_thread_file(call.thread_id, "mem", O_RDWR);
@@ -77,15 +76,30 @@ Result<void> copy_to_call_buffers(const SystemCall& call, const TransferRequest&
 
 }  // namespace
 
-Task<Result<void>> copy_to_mapped_buffers(CallerInspector& inspector, pid_t thread_id,
-                                          TransferRequest read) {
-  const SystemCall call = co_await inspector.read_system_call(thread_id);
-  if (!call.is_synchronous_read()) co_return Result<void>{};
+MappedBufferWriter::MappedBufferWriter(ThreadStates& threads, pid_t thread_id)
+    : threads_(threads), thread_id_(thread_id), thread_(threads[thread_id].lock()) {
+  if (!thread_) threads[thread_id] = thread_ = std::make_shared<ThreadState>();
+  request_number_ = ++thread_->request_count;
+}
+
+MappedBufferWriter::~MappedBufferWriter() {
+  if (thread_.use_count() == 1) threads_.erase(thread_id_);
+}
+
+Task<void> MappedBufferWriter::wait_for_earlier_copy() {
+  const std::optional<Semaphore::Permit> permit = co_await thread_->copy_lock.acquire();
+}
+
+Task<Result<void>> MappedBufferWriter::copy_data(CallerInspector& inspector, TransferRequest read) {
+  const SystemCall call = co_await inspector.read_system_call(thread_id_);
+  const std::optional<Semaphore::Permit> permit = co_await thread_->copy_lock.acquire();
+  if (!call.is_synchronous_read() || request_number_ != thread_->request_count)
+    co_return Result<void>{};
   const auto pending_request = std::make_shared<bool>();
-  const auto copy_data = [call, read, request = std::weak_ptr<void>(pending_request)] {
+  const auto copy_to_buffers = [call, read, request = std::weak_ptr<void>(pending_request)] {
     return copy_to_call_buffers(call, read, request);
   };
-  co_return co_await inspector.run_memory_reader(copy_data);
+  co_return co_await inspector.run_memory_reader(copy_to_buffers);
 }
 
 }  // namespace quorumfs

@@ -50,7 +50,21 @@ Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer:
       last = entry->write;
       parts.push_back(last.data);
     }
-    if (!may_be_submitting) break;
+    const bool is_long_call = match && match->min_remaining_length > kMaxWriteLength;
+    if (match && match->is_asynchronous && !is_long_call &&
+        (last.get_end_offset() < call_end_offset ||
+         (get_length() != match->call_length && may_have_next_part(last, 1)))) {
+      const auto excess_entries = ticket.find_adjacent_entries(last.get_end_offset(), UINT64_MAX);
+      for (const auto& entry : excess_entries) ticket.add_to_group(entry, group);
+      if (!excess_entries.empty()) {
+        ticket.add_late_requests_to_group(excess_entries.back()->write.get_end_offset(),
+                                          std::nullopt, group);
+        co_return make_error(ErrorCode::kNotSupported,
+                             "a thread's adjacent writes in progress exceed {} bytes",
+                             kMaxWriteLength);
+      }
+    }
+    if (!may_be_submitting || is_long_call) break;
     // The requests of adjacent overwrites look like those of one.
     if (match->kind == WriteKind::kOverwrite && parts.size() > 1 &&
         last.get_end_offset() > call_end_offset) {
@@ -64,9 +78,7 @@ Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer:
       co_return make_error(ErrorCode::kNotSupported,
                            "the io_uring entry of a write that may be incomplete is unreadable");
     }
-    if (last.get_end_offset() >= call_end_offset ||
-        call_end_offset - first.offset > kMaxWriteLength)
-      break;
+    if (last.get_end_offset() >= call_end_offset) break;
     const bool has_arrived = co_await ticket.wait_for_adjacent_entry(
         last.get_end_offset(), Runtime::get_current().get_time() + kSubmissionTimeout);
     if (!has_arrived) {

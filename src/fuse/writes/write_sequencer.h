@@ -65,14 +65,15 @@ class WriteSequencer {
     }
 
     // Returns the thread's later requests that continue this one from `end_offset`, up to
-    // kMaxWriteLength in all.
-    std::vector<std::shared_ptr<Entry>> find_adjacent_entries(uint64_t end_offset) const {
+    // `max_length` in all.
+    std::vector<std::shared_ptr<Entry>> find_adjacent_entries(
+        uint64_t end_offset, uint64_t max_length = kMaxWriteLength) const {
       std::vector<std::shared_ptr<Entry>> entries;
       for (const std::shared_ptr<Entry>& entry : sequencer_.entries_) {
         if (entry->thread_id == entry_->thread_id && entry->open_handle == entry_->open_handle &&
             entry->write.file_flags == entry_->write.file_flags &&
             entry->write.offset == end_offset &&
-            entry->write.get_end_offset() - entry_->write.offset <= kMaxWriteLength) {
+            entry->write.get_end_offset() - entry_->write.offset <= max_length) {
           end_offset = entries.emplace_back(entry)->write.get_end_offset();
         }
       }
@@ -81,7 +82,7 @@ class WriteSequencer {
 
     Task<bool> wait_for_adjacent_entry(uint64_t end_offset, Deadline deadline) {
       co_return co_await sequencer_.entries_changed_.wait_until(
-          [&] { return !find_adjacent_entries(end_offset).empty(); }, deadline);
+          [&] { return !find_adjacent_entries(end_offset, UINT64_MAX).empty(); }, deadline);
     }
 
     void add_to_group(const std::shared_ptr<Entry>& entry, std::shared_ptr<Group> group) {

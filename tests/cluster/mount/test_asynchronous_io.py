@@ -262,14 +262,13 @@ def test_io_uring_writes_at_the_file_offset_whose_entries_are_reused(
 
 
 @requires_io_uring
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the requests equal those of AIO")
 def test_direct_io_uring_writes_at_the_file_offset_in_a_process_with_aio(shared_cluster, paths):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_DIRECT) as descriptor:
         system_calls.write_with_aio(descriptor, b"....", 0)
         for data in (b"ab", b"cd"):
             with contextlib.suppress(OSError):
                 issue_before_inspection(shared_cluster, descriptor, -1, 0, clear_entry, data)
-    check_known_issue(paths[1].read_bytes().startswith(b"ab"), "the first write was overwritten")
+    assert paths[1].read_bytes().startswith(b"ab")
 
 
 @requires_io_uring

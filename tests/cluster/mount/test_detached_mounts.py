@@ -8,6 +8,7 @@ import os
 import struct
 import subprocess
 import termios
+import time
 
 import pytest
 
@@ -105,6 +106,8 @@ def test_parent_in_a_hidden_mount_follows_a_move(hide_mount, shared_directories,
         stack.callback(os.close, directory := hide_mount())
         stack.callback(os.close, job := os.open("old/job", os.O_PATH, dir_fd=directory))
         (remote / "old/job").rename(remote / "new/job")
-        for _ in range(2):
+        # The kernel caches attributes only under a lease, which a move suspends for 2 s.
+        deadline = time.monotonic() + (3 if is_refused else 0.1)
+        while time.monotonic() < deadline:
             with expect_errno(errno.ENOTCONN) if is_refused else contextlib.nullcontext():
                 assert os.readlink("../state", dir_fd=job) == "new"

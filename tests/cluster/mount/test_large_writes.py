@@ -18,7 +18,7 @@ from history_checker import system_calls
 from local_cluster import detach_unless_root, kill_process, wait_until
 from mount_support import add_mount, expect_errno, join_processes, open_descriptor, start_process
 from mount_variants import mount_directory
-from test_asynchronous_io import clear_entry, issue_before_inspection
+from test_asynchronous_io import clear_entry, issue_before_inspection, pause_mount_briefly
 from test_system_calls import ASYNCHRONOUS_WRITES, requires_io_uring
 
 LENGTH = (4 << 20) + 100
@@ -167,6 +167,18 @@ def test_split_writes_of_many_threads_do_not_block_each_other(shared_cluster, sh
         threading.Timer(1, os.kill, [pid, signal.SIGCONT]).start()
         barrier.wait()
         assert list(results) == [[buffer_count]] * thread_count
+
+
+def test_adjacent_aio_writes_above_the_atomic_limit_are_refused(shared_cluster, shared_directories):
+    length = 22 << 20
+    buffer = ctypes.create_string_buffer(b"b" * length, length)
+    with open_descriptor(shared_directories[0] / "file", CREATE_FLAGS) as descriptor:
+        os.ftruncate(descriptor, 3 * length)
+        pause_mount_briefly(shared_cluster)
+        requests = [(buffer, index * length, 0) for index in range(3)]
+        results = system_calls.run_aio(system_calls.IOCB_CMD_PWRITE, descriptor, requests)
+        assert results == [-errno.EOPNOTSUPP] * 3
+        assert os.fstat(descriptor).st_blocks == 0
 
 
 def test_write_whose_submission_times_out_applies_nothing(shared_cluster, shared_directories):

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
@@ -27,9 +28,11 @@ from test_page_writes import (  # noqa: F401
 
 SYNC_FILE_RANGE_WRITE = 2
 
-# A new program has no queue of AIO or io_uring, which another test may have left in this process.
+IO_SETUP_EXPRESSION = (
+    f"ctypes.CDLL(None).syscall({system_calls._IO_SETUP}, 1, ctypes.byref(ctypes.c_ulong()))"
+)
 FILL_PROGRAM = """
-import mmap, os, sys
+import ctypes, mmap, os, sys
 source, target = open(sys.argv[1], "rb", 0), open(sys.argv[2], "r+b")
 mapping = mmap.mmap(target.fileno(), 0)
 for offset in range(0, 1 << 19, 1 << 17):
@@ -75,7 +78,8 @@ def count_lost_bytes(directories, read_expression, call, mount_index=0):
 @pytest.mark.parametrize("read_expression, call, mount_index", [
     (PLAIN_READ, map_again, 0), (VECTORED_READ, lock_file, 0),
     (VECTORED_READ, extend_file, 0), (PLAIN_READ, extend_file, 1),
-], ids=["mmap", "lock", "resize", "remote_resize"])
+    (f"{IO_SETUP_EXPRESSION} == 0 and {PLAIN_READ}", map_again, 0),
+], ids=["mmap", "lock", "resize", "remote_resize", "mmap_with_aio_queue"])
 def test_read_into_a_mapping_is_stored_beside_another_call(
     shared_directories, read_expression, call, mount_index
 ):

@@ -84,6 +84,8 @@ def test_mount_covers_its_directory_before_the_cluster_answers(start_cluster):
         with expect_errno(errno.EIO):
             (soft_path / "frame").write_bytes(b"data")
         assert waiter.is_alive()
+        result = cluster.run_command("mount", hard_path, check=False, timeout=30)
+        assert "is mounted already" in result.stderr
         cluster.start()
         join_processes(waiter)
         wait_until(lambda: os.path.isdir(soft_path / "show"))
