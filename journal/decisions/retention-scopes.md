@@ -22,6 +22,15 @@ A scope only narrows the record in the controller. An absent scope means the old
 recovery that loses the row need no code. A restore imports the backup's own scope, because the backup has the records of segments that the scope has freed since.
 Without it, `fsck` and `backfill wait` would report them as lost data of the backup.
 
+## A lost scope
+
+"Needs no code" was wrong for one case. A recovery, or the restore of a concurrent backup, can lose a scope and return the records of segments that
+it has freed. They counted as lost backup data, which blocked `backfill wait` until the backup's release. Only the backup's file could rebuild the scope.
+
+Such a backup now follows the rule of [version 1 backups](../bugs/version-1-backups.md): a segment counts as reclaimed if ten shard indexes are proven empty.
+The cost is that a real loss of ten whole fragments on running nodes is not reported for that backup. `fsck` does not know which backups have a scope,
+so it reports the segment until a reclamation deletes the record. `LostScopeTest` builds the resulting state directly.
+
 ## Snapshots
 
 `RetentionScope` and `RetentionUsage` name a holder id, and nothing in them is specific to backups. Marking, compaction, repair and `fsck` all ask

@@ -3,10 +3,12 @@
 
 #include "maintenance/repair/fragment_prober.h"
 #include "protocol/controller_methods.h"
+#include "protocol/segment_methods.h"
 #include "protocol/storage_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "support/disk_faults.h"
 #include "support/fragment_faults.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -24,6 +26,16 @@ class BackupRepairTest : public MaintenanceFixture {
     remove_file("file");
     get_value(run_reclamation());
     return nodes;
+  }
+
+  void delete_fragments(const std::vector<int>& nodes) {
+    for (uint8_t i = 0; i < kShardCount; ++i) {
+      proto::DeleteFragmentsRequest request;
+      *request.add_fragments() = make_fragment_id(segment_id_, i);
+      get_value(run_as_administrator(administrator_->get_rpc_client().call(
+          *get_view().find_peer(get_node_id(nodes[i])), kDeleteFragments, request,
+          simulator_.get_time() + 10s)));
+    }
   }
 
   SegmentId segment_id_ = 0;
@@ -132,16 +144,67 @@ TEST_F(BackupRepairTest, ReclaimedSegmentIsNoLossOfAVersion1Backup) {
   const std::vector<int> nodes = start_with_retained_segment(kShardCount);
   simulator_.run_for(30s);
   const uint64_t segment_count = count_segments(nodes[0]);
-  for (uint8_t i = 0; i < kShardCount; ++i) {
-    proto::DeleteFragmentsRequest request;
-    *request.add_fragments() = make_fragment_id(segment_id_, i);
-    get_value(run_as_administrator(administrator_->get_rpc_client().call(
-        *get_view().find_peer(get_node_id(nodes[i])), kDeleteFragments, request,
-        simulator_.get_time() + 10s)));
-  }
+  delete_fragments(nodes);
   EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
   EXPECT_TRUE(is_ok(wait_for_backfill(2min)));
   EXPECT_TRUE(wait_until([&] { return count_segments(nodes[0]) < segment_count; }, 2min));
+}
+
+// A restore or a recovery can lose a backup's scope, and return the records of the segments that
+// the scope has freed.
+class LostScopeTest : public BackupRepairTest {
+ protected:
+  void delete_retained_fragments(bool has_scope, int64_t creation_time_ns = 1) {
+    start_cluster(kShardCount);
+    append_to_file("file", 200'000);
+    get_value(wait_for_backfill(1min));
+    const std::vector<int> nodes = get_shard_nodes("file");
+    segment_id_ = get_inspection("file").extents[0].segment_id();
+    proto::RetainDataRequest request;
+    request.set_backup_id(1);
+    request.set_duration_seconds(24h / 1s);
+    request.set_creation_time_ns(creation_time_ns);
+    call_group(kControllerGroupId, kRetainData, request);
+    proto::RetentionScope scope;
+    scope.set_holder_id(request.backup_id());
+    scope.add_first_segment_ids(segment_id_);
+    scope.add_last_segment_ids(segment_id_);
+    if (has_scope) call_group(get_segment_owner(segment_id_), kSetRetentionScope, scope);
+    remove_file("file");
+    get_value(run_reclamation());
+    simulator_.run_for(30s);
+    delete_fragments(nodes);
+  }
+
+  void expect_loss_reported() {
+    const Result<void> result = wait_for_backfill(30s);
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, testing::HasSubstr("retained backup"));
+  }
+};
+
+TEST_F(LostScopeTest, FreedSegmentIsNoLossOfABackupWithoutItsScope) {
+  delete_retained_fragments(/*has_scope=*/false);
+  EXPECT_TRUE(is_ok(wait_for_backfill(2min)));
+  get_value(run_reclamation());
+  EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+}
+
+TEST_F(LostScopeTest, CheckAcceptsAFreedSegmentBeforeTheNextReclamation) {
+  delete_retained_fragments(/*has_scope=*/false);
+  const size_t problem_count = check_consistency().problems.size();
+  check_known_issue(problem_count == 0, "fsck reports a freed segment as lost backup data",
+                    problem_count);
+}
+
+TEST_F(LostScopeTest, LossWithinAScopeIsReported) {
+  delete_retained_fragments(/*has_scope=*/true);
+  expect_loss_reported();
+}
+
+TEST_F(LostScopeTest, LossOfABackupOfRelease05IsReported) {
+  delete_retained_fragments(/*has_scope=*/false, /*creation_time_ns=*/0);
+  expect_loss_reported();
 }
 
 class ExpiredBackupTest : public BackupRepairTest, public testing::WithParamInterface<bool> {};
