@@ -73,6 +73,7 @@ Measurements and prototypes, including those that failed.
 - [How the benchmarks generate and verify load](experiments/benchmark-method.md)
 - [First runs of `bench cleanup` and `bench backfill`](experiments/cleanup-and-backfill-runs.md)
 - [The cost of a client](experiments/client-count.md)
+- [What the fixes and the restructuring of 0.6.0 cost a write](experiments/cost-of-the-0.6.0-restructuring.md)
 - [A tool for the fleet procedure](experiments/fleet-procedure.md)
 - [Runs at fleet size](experiments/fleet-runs.md)
 - [Results of the history checker for 0.4.0 and 0.5.0](experiments/history-checker-results.md)
@@ -81,6 +82,7 @@ Measurements and prototypes, including those that failed.
 - [What a commit costs on nine replicas](experiments/raft-commit-cost.md)
 - [Reclamation and write latency](experiments/reclamation-latency.md)
 - [Model-checking write leases](experiments/write-lease-model.md)
+- [Write performance of 0.3.0 to 0.5.0 on one machine, with and without write leases](experiments/write-performance-0.4.0.md)
 - [Timelines of one write](experiments/write-timeline.md)
 
 ## Reviews

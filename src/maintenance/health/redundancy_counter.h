@@ -5,7 +5,7 @@
 
 namespace quorumfs {
 
-// Computes a lower bound on the shards of every segment without probing any (B2): those of its last
+// Computes a lower bound on the shards of every segment without probing any: those of its last
 // check, less those on nodes that have failed or changed their incarnation since.
 class RedundancyCounter {
  public:

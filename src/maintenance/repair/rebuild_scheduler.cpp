@@ -149,7 +149,7 @@ Task<Result<void>> RebuildScheduler::add_location(const proto::SegmentRecord& re
                                                   const RebuildJob& job) {
   const NodeId node_id = job.target.node_id();
   const uint32_t shard_index = job.target.shard_index();
-  // The node must not keep a retired fragment of another shard index (B1).
+  // The node must not keep a retired fragment of another shard index.
   std::vector<proto::FragmentId> retired_fragments;
   for (const proto::FragmentLocation& location : record.retired_locations()) {
     if (location.node_id() == node_id) {

@@ -51,7 +51,7 @@ Task<proto::SegmentLayout> find_locations(const LeaderContext& context, SegmentI
   co_return layout;
 }
 
-// A node keeps its recorded location if it lists that fragment, because it may have only one (B1).
+// A node keeps its recorded location if it lists that fragment, because it may have only one.
 std::vector<proto::SegmentUpdate> plan_adoptions(const SegmentTable& table, NodeId node_id,
                                                  const proto::ListFragmentsResponse& page) {
   std::map<SegmentId, LocationList> listed_locations;

@@ -463,7 +463,7 @@ Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& 
   const Result<SegmentReferences> references =
       co_await reference_batcher_.submit_item(0, segment_id).take_answer();
   if (!references) {
-    // Unknown counts as missing (B2).
+    // Unknown counts as missing.
     RangeSet unknown_ranges =
         assessment.undecided_ranges.get_difference(health.unreferenced_ranges);
     unknown_ranges.add(health.found_ranges.get_difference(assessment.recoverable_ranges));

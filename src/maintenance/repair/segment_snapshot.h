@@ -11,7 +11,7 @@ namespace quorumfs {
 // What one location reported.
 struct FragmentState {
   proto::FragmentLocation location;
-  // Absent if the node did not answer, which counts as holding nothing (B2).
+  // Absent if the node did not answer, which counts as holding nothing.
   std::optional<RangeSet> ranges;
   // The node answered much later than a healthy one does.
   bool is_slow = false;

@@ -40,7 +40,7 @@ inline NodeId get_primary_node(const proto::SegmentLayout& layout, uint32_t shar
   return node_id;
 }
 
-// Returns false if `location` was retired, or its node holds another shard index (B1).
+// Returns false if `location` was retired, or its node holds another shard index.
 inline bool is_location_allowed(const proto::SegmentRecord& record,
                                 const proto::FragmentLocation& location) {
   if (contains_location(record.layout().locations(), location)) return true;
