@@ -155,7 +155,7 @@ Json describe_maintenance(const MaintenanceSummary& summary, bool covers_latest_
       {"repair_bytes", total.repair_bytes()},
       {"repair_segment_count", total.repair_segment_count()},
       {"oldest_repair_age_seconds", total.oldest_repair_age_ms() / 1000.0},
-      {"unavailable_bytes", total.unavailable_bytes()},
+      {"unavailable_bytes", total.unavailable_bytes() * kDataShardCount},
       {"unavailable_segment_count", total.unavailable_segment_count()},
       {"is_redundancy_known", total.is_redundancy_known()},
       {"lowest_shard_count", shard_count},

@@ -5,6 +5,9 @@
 
 namespace quorumfs {
 
+// A node scales the delays of background work by 1 - urgency.
+inline constexpr double kFullUrgency = 1;
+
 inline constexpr Method<proto::WriteShardRequest, proto::Empty> kWriteShard{
     .id = 200,
     .name = "write_shard",

@@ -4,14 +4,12 @@
 
 #include "common/token_bucket.h"
 #include "io/runtime/sync.h"
+#include "protocol/storage_methods.h"
 
 namespace quorumfs {
 
 // Rebalancing counts as kRepair, and merging as kCompaction.
 enum class BackgroundClass { kBackfill, kRepair, kCompaction, kScrub };
-
-// Scales the pacer's delays by 1 - urgency.
-inline constexpr double kFullUrgency = 1;
 
 // Gives the background work that a storage node starts its low priority. Its rate is inversely
 // proportional to the mean number of client writes in progress per disk, down to a floor. Busy

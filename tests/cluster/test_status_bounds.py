@@ -1,5 +1,6 @@
 """`status` marks the figures that it knows only as lower bounds."""
 
+import itertools
 import os
 import re
 import time
@@ -69,3 +70,28 @@ def test_failure_that_the_controller_has_not_seen_is_a_lower_bound(start_cluster
     backfill = cluster.get_report("status")["backfill"]
     assert backfill[f"{kind}_bytes"] == pytest.approx(lost_bytes, rel=0.1)
     assert re.search(r"Repair\W+at least", cluster.run_command("status").stdout)
+
+
+def test_unreadable_data_on_dead_nodes_is_reported(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1],
+                            settings={"controller.dead_timeout_ms": 5_000})
+    (tmp_path / "input").write_bytes(os.urandom(30 << 20))
+    cluster.run_command("put", tmp_path / "input", "/file")
+    cluster.run_command("gc", "run")
+    status = cluster.get_report("status")
+    # Both groups keep their majority.
+    nodes = next(nodes for nodes in itertools.combinations(status["nodes"], 5)
+                 if all(any(node["name"] not in group["members"] for node in nodes)
+                        for group in [status["controller"], *status["partitions"]]))
+    cluster.kill_nodes([status["nodes"].index(node) for node in nodes])
+
+    def find_checked_report():
+        report = cluster.get_report("status")
+        dead_count = [node["state"] for node in report["nodes"]].count("dead")
+        backfill = report["backfill"]
+        return dead_count == 5 and backfill["is_shard_count_exact"] and backfill
+
+    backfill = wait_until(find_checked_report)
+    lost_bytes = sum(node["used_bytes"] for node in nodes)
+    assert backfill["repair_bytes"] == pytest.approx(lost_bytes, rel=0.1)
+    assert backfill["unavailable_bytes"] == pytest.approx(30 << 20, rel=0.1)

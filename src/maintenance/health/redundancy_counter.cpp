@@ -102,7 +102,8 @@ void RedundancyCounter::add_unreachable_fragments(const std::set<NodeId>& node_i
     fragment_count += (entry.nodes & unreachable_nodes).count();
     const NodeMask lost_nodes = entry.primary_nodes & unreachable_nodes;
     if (lost_nodes.none()) continue;
-    NodeMask uncounted_nodes = lost_nodes;
+    // Those that the segment's check has reported. It omits the ranges that cannot be rebuilt.
+    uint64_t counted_bytes = 0;
     MissingData missing{
         .is_sealed = true, .byte_count = entry.sealed_fragment_bytes, .segment_count = 1};
     if (const auto tracked = tracked_segments.find(segment_id); tracked != tracked_segments.end()) {
@@ -111,14 +112,17 @@ void RedundancyCounter::add_unreachable_fragments(const std::set<NodeId>& node_i
       missing.byte_count = std::max(missing.byte_count, health.recoverable_bytes);
       if (!health.move_target) {
         for (const auto& [shard_index, fragment] : health.incomplete_fragments) {
-          uncounted_nodes &= ~index_.get_node_mask(fragment.node_id);
+          if ((lost_nodes & index_.get_node_mask(fragment.node_id)).any()) {
+            counted_bytes +=
+                std::min(missing.byte_count, fragment.debt.get_missing_ranges().get_total_length());
+          }
           missing.segment_count = 0;
         }
       }
     }
     if (missing.byte_count == 0) continue;
     (missing.is_sealed ? sealed_nodes : unsealed_nodes) |= lost_nodes;
-    missing.byte_count *= uncounted_nodes.count();
+    missing.byte_count = missing.byte_count * lost_nodes.count() - counted_bytes;
     add_missing_data(missing, status);
   }
   status.set_unreachable_fragment_count(fragment_count);

@@ -6,7 +6,6 @@
 #include "protocol/file_extent.h"
 #include "protocol/segment_methods.h"
 #include "protocol/storage_methods.h"
-#include "storage/background_pacer.h"
 
 namespace quorumfs {
 namespace {

@@ -138,8 +138,8 @@ TEST(AvailabilityTest, FailoverWithScaledTimeoutsRarelyExceedsTheCommitReserve) 
     late_failover_count += cluster.simulator.get_time() - start_time >= 900ms;
   }
   EXPECT_LE(late_failover_count, kSeedCount / 50);
-  check_intermittent_issue(late_failover_count == 0, "failovers on a slow network exceed the reserve",
-                    late_failover_count);
+  check_intermittent_issue(late_failover_count == 0,
+                           "failovers on a slow network exceed the reserve", late_failover_count);
 }
 
 // An idle group has the same election timeout as a saturated one.
