@@ -185,7 +185,7 @@ Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id, bool is_wait
     if (interval == kMaxSleepPollInterval) {
       const std::optional<uint64_t> tick_count = co_await run_file_reader(read_tick_count);
       if (!tick_count) co_return call;
-      if (!first_tick_count) first_tick_count = *tick_count;
+      if (!first_tick_count) first_tick_count = tick_count;
       if (*tick_count >= *first_tick_count + kMaxRunningTickCount) co_return call;
     }
     co_await loop_.sleep_for(interval);

@@ -50,6 +50,8 @@ Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer:
       last = entry->write;
       parts.push_back(last.data);
     }
+    // More requests can arrive during an inspection.
+    if (!ticket.find_adjacent_entries(last.get_end_offset()).empty()) continue;
     const bool is_long_call = match && match->min_remaining_length > kMaxWriteLength;
     if (match && match->is_asynchronous && !is_long_call &&
         (last.get_end_offset() < call_end_offset ||
@@ -70,6 +72,7 @@ Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer:
         last.get_end_offset() > call_end_offset) {
       const Result<WriteMatch> last_match = co_await classify_write(inspector, call, last);
       if (last_match) call_end_offset = last.offset + last_match->min_remaining_length;
+      if (!ticket.find_adjacent_entries(last.get_end_offset()).empty()) continue;
     }
     if (call.is_running_io_uring() && match->is_asynchronous &&
         last.get_end_offset() > call_end_offset && get_length() != match->call_length &&
