@@ -32,7 +32,6 @@ constexpr std::pair<std::string_view, std::string_view> kUpgradeSteps[] = {
     {"controller.replica_balancing", kMoved},
     {"maintenance.admission_control", kMoved},
     {"maintenance.backfill", kMoved},
-    {"maintenance.compaction", kMoved},
     {"maintenance.reclamation", kMoved},
     {"maintenance.relocation", kMoved},
     {"replication.leader_balancing", kMoved},

@@ -46,6 +46,7 @@ struct MaintenanceOptions {
     visit("commit_grace_period_ms", commit_grace_period);
     visit("reclamation_interval_ms", reclamation_interval);
     visit("sweep_period_ms", sweep_period);
+    visit("compaction", is_compaction_enabled);
     visit("compaction_delay_ms", compaction_delay);
     visit("compaction_garbage_percent", compaction_garbage_percent);
     visit("compaction_bytes_per_second", compaction_bytes_per_second);
@@ -57,7 +58,6 @@ struct MaintenanceOptions {
     visit("relocation", is_relocation_enabled);
     visit("admission_control", is_admission_control_enabled);
     visit("reclamation", is_reclamation_enabled);
-    visit("compaction", is_compaction_enabled);
   }
 };
 

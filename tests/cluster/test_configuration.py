@@ -22,7 +22,7 @@ def test_removed_key_is_reported_with_its_upgrade_step(tmp_path, key, expected_s
 
 def test_status_reports_the_experiments_of_nodes_and_of_its_client(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0, settings={
-        "experiment.backfill": False, "experiment.compaction": True,
+        "experiment.backfill": False, "experiment.reclamation": True,
         "experiment.use_avoidance": False})
     experiments = cluster.get_report("status")["experiments"]
     assert {key: set(names) for key, names in experiments.items()} == {

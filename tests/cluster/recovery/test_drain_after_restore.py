@@ -3,7 +3,7 @@
 from administration import assert_files_equal, find_node, run_node, write_file, write_tree
 from local_cluster import run_quorumfs, wait_until
 
-SETTINGS = {"maintenance.reclamation_interval_ms": 1000, "experiment.compaction": False,
+SETTINGS = {"maintenance.reclamation_interval_ms": 1000, "maintenance.compaction": False,
             "maintenance.commit_grace_period_ms": 2000, "maintenance.check_interval_ms": 500}
 
 
