@@ -64,3 +64,12 @@ The rows are those under "Lost data or a wrong answer" in the README of 77e9cc0.
 | Rename | `handle_rename`, `MetadataSession`, `MutationHandler`, `TransactionCoordinator`, `rename_entry.cpp`, `transaction_steps.cpp`, `TransactionDriver` | **Little.** `rename_entry.cpp` calls up into `Partition` for the move queue. A rename between two links of one inode applies `create_inode.cpp`'s function, which changes nothing only because `create_inode` is empty |
 
 `docs/architecture.md` names every module, and the includes follow its order.
+
+## Second reading, up to f90c077
+
+| Finding | State |
+|---|---|
+| Completeness of backups | Fixed in 98ee7cd. In a run, all seven truncated backups were refused |
+| Replay of write leases | Fixed in 5de8f64, which has the logic of 0.5.0 |
+| Tests of the lease migration | 9d56255 adds unavailable disks and a leader change |
+| Rows 1, 2 and 9 | Narrowed by bd33c05 and e7edc81. A first io_uring read at offset -1 still does not advance it. A write of over 128 buffers with an unreadable entry can still tear |
