@@ -81,7 +81,7 @@ No watch timed out, and those appends took at most 83 ms. So this is not a silen
 
 - A change of the size makes `fuse_change_attributes` write the dirty pages, so a mount acknowledges while it writes them. Waiting if the change is no page write was not tried.
 - A paused or cut-off mount's kernel still answers, so a write could only be exact by missing its deadline.
-- A leader whose machine fails closes no connection, and a file has no claim in its first 2 s. Renewals every 100 ms and a log entry per open would cover them, and were not tried.
+- A leader whose machine fails closes no connection, and a file has no claim in its first 2 s. Renewals every 100 ms and a log entry per open would cover them. [Watcher records](../decisions/watcher-records.md) later did.
 - Of two concurrent resizing calls, one returns first. The other's kernel then has `FUSE_I_SIZE_UNSTABLE` set, with which `fuse_change_attributes` and `fuse_read_update_size` store nothing (6.12.124).
   Only `fuse_notify_store` changes the size regardless. It cannot lower it, and it waits for a page lock while it holds `/dev/fuse` open, so it was not used.
 

@@ -64,7 +64,7 @@ That test failed before, both during a truncation and during page writes. It doe
 | Case | Kernel function | Class |
 |---|---|---|
 | A silent mount's AIO and io_uring reads, copies and `sendfile` | `fuse_direct_IO`, `generic_copy_file_checks` and `filemap_splice_read` send no request | Limit of FUSE: the writer could only wait beyond its 2 s |
-| The same after some changes of leader | The same | **A trade-off, not only a limit.** A new leader could [hold all writes for 300 ms](../bugs/reads-without-a-request.md#further-attempts), or each open could commit a log entry. Untried: commit one only for recently changed files, and hold only the writes to other files |
+| The same after some changes of leader | The same | **A trade-off, not only a limit.** A new leader could [hold all writes for 300 ms](../bugs/reads-without-a-request.md#further-attempts), or each open could commit a log entry. [Watcher records](watcher-records.md) later fixed it |
 | `sendfile` of a page that a mapping has dirtied | `filemap_splice_read`; `fuse_launder_folio` must write the page before it can be dropped | Limit of FUSE: two mounts would wait for each other |
 | Old bytes in a mapping; `FIONREAD` | | Scope. POSIX leaves the synchronization of mappings with other calls to the application, and `FIONREAD` reads no data |
 | A store to the range of a punch or copy that has not returned | `fuse_file_fallocate` and `__fuse_copy_file_range` truncate pages after the reply | Limit of FUSE. Delaying the page read until the call returns would deadlock, because the truncation waits for that page's lock |

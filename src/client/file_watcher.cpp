@@ -1,5 +1,6 @@
 #include "client/file_watcher.h"
 
+#include "client/client.h"
 #include "protocol/file_watch_methods.h"
 
 namespace quorumfs {
@@ -9,6 +10,8 @@ namespace {
 constexpr Duration kRemovalInterval = 1s;
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kRetryDelay = 100ms;
+// For a registration at the end of an outage, from when the partition answers a query.
+constexpr Duration kRecoveryTimeout = 500ms;
 // Well below metadata.watch_timeout_ms, for which a new leader waits for registrations.
 constexpr Duration kLeaderCheckInterval = 50ms;
 
@@ -17,17 +20,20 @@ Task<void> set_after_task(Task<void> task, std::shared_ptr<Event> finished) {
   finished->set();
 }
 
+Task<void> wait_for_event(std::shared_ptr<Event> event) { co_await event->wait(); }
+
 }  // namespace
 
-FileWatcher::FileWatcher(RpcClient& rpc_client, MetadataSession& session)
-    : rpc_client_(rpc_client),
-      runtime_(rpc_client.get_runtime()),
-      session_(session),
-      subscription_(rpc_client.subscribe_to_notifications(
+FileWatcher::FileWatcher(Client& client)
+    : client_(client),
+      rpc_client_(client.get_rpc_client()),
+      runtime_(client.get_runtime()),
+      session_(client.get_metadata_session()),
+      subscription_(rpc_client_.subscribe_to_notifications(
           kNotifyWatcher, std::bind_front(&FileWatcher::handle_notification, this))),
       tasks_(runtime_) {}
 
-Task<void> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Observer> observer) {
+Task<Result<void>> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Observer> observer) {
   const PartitionId partition_id = get_inode_partition(handle.inode_id);
   PartitionState& partition = partitions_[partition_id];
   const auto [position, is_new] = partition.watches.try_emplace(handle);
@@ -39,7 +45,12 @@ Task<void> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Observer> ob
   }
   watch.observer = std::move(observer);
   const std::shared_ptr<Event> registered = watch.registered;
-  co_await registered->wait(runtime_.get_time() + kRequestTimeout);
+  if (co_await registered->wait(runtime_.get_time() + kRequestTimeout)) co_return {};
+  // The next leader would not know of this watch. But a read-only partition must stay readable.
+  Result<FileAttributes> attributes = co_await client_.get_attributes(handle);
+  if (is_transient_failure(attributes)) co_return Failure(std::move(attributes.error()));
+  co_await registered->wait(runtime_.get_time() + kRecoveryTimeout);
+  co_return {};
 }
 
 Task<Result<proto::WatchedFileState>> FileWatcher::fetch_file_state(FileHandle handle) {
@@ -120,7 +131,7 @@ Task<void> FileWatcher::send_updates(PartitionId partition_id) {
           co_await send_request(partition_id, request);
       if (response) {
         partition.leader_id = session_.find_connected_leader(partition_id, rpc_client_);
-        record_response(partition, request, *response);
+        record_response(partition_id, request, *response);
         break;
       }
       co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
@@ -155,10 +166,35 @@ proto::UpdateWatchesRequest FileWatcher::collect_updates(PartitionState& partiti
   return request;
 }
 
-void FileWatcher::record_response(PartitionState& partition,
+// The commit is awaited by a separate request, so that it delays no acknowledgement.
+Task<void> FileWatcher::finish_registrations(PartitionId partition_id, uint64_t session_id,
+                                             uint64_t record_sequence,
+                                             std::vector<Registration> registrations) {
+  PartitionState& partition = partitions_.at(partition_id);
+  proto::UpdateWatchesRequest request;
+  request.set_client_id(session_.get_client_id());
+  request.set_awaited_record_sequence(record_sequence);
+  while (record_sequence != 0) {
+    const auto response = co_await send_request(partition_id, request);
+    if (response && response->session_id() == session_id) break;
+    if (response || partition.session_id != session_id) {
+      // send_updates() registers the files in the new session.
+      partition.renewal_time = {};
+      co_return partition.has_work.notify_all();
+    }
+    co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+  }
+  for (const auto& [handled, registered] : registrations) {
+    tasks_.spawn(set_after_task(wait_for_event(handled), registered));
+  }
+}
+
+void FileWatcher::record_response(PartitionId partition_id,
                                   const proto::UpdateWatchesRequest& request,
                                   const proto::UpdateWatchesResponse& response) {
+  PartitionState& partition = partitions_.at(partition_id);
   absl::btree_set<FileHandle> added_handles;
+  std::vector<Registration> registrations;
   for (int index = 0; index < request.added_files_size(); ++index) {
     const FileHandle handle = decode_watched_file(request.added_files(index));
     // The next request registers a later observer.
@@ -166,9 +202,14 @@ void FileWatcher::record_response(PartitionState& partition,
     added_handles.insert(handle);
     const Watch& watch = partition.watches.at(handle);
     if (const std::shared_ptr<Observer> observer = watch.observer.lock()) {
-      tasks_.spawn(
-          set_after_task(observer->handle_registration(response.states(index)), watch.registered));
+      const auto handled = std::make_shared<Event>();
+      tasks_.spawn(set_after_task(observer->handle_registration(response.states(index)), handled));
+      registrations.push_back({handled, watch.registered});
     }
+  }
+  if (!registrations.empty()) {
+    tasks_.spawn(finish_registrations(partition_id, response.session_id(),
+                                      response.record_sequence(), std::move(registrations)));
   }
   if (std::exchange(partition.session_id, response.session_id()) == response.session_id()) return;
   for (auto& [handle, watch] : partition.watches) {

@@ -7,6 +7,8 @@
 
 namespace quorumfs {
 
+class Client;
+
 // Registers watches with the partitions' leaders, and acknowledges their notifications. It must not
 // outlive its Client. See docs/design/file-watches.md.
 class FileWatcher {
@@ -21,11 +23,12 @@ class FileWatcher {
     virtual Task<void> handle_change(const proto::WatchNotification& notification) = 0;
   };
 
-  FileWatcher(RpcClient& rpc_client, MetadataSession& session);
+  explicit FileWatcher(Client& client);
 
   // Watches the file while `observer` exists. A file has one observer at a time. Waits until the
-  // observer has handled the registration, which continues in the background after 2 s.
-  Task<void> watch_file(FileHandle handle, std::weak_ptr<Observer> observer);
+  // watch is recorded and the observer has handled the registration. If the partition answers only
+  // queries, that continues in the background after 2.5 s. Errors: the transient ones of a query.
+  Task<Result<void>> watch_file(FileHandle handle, std::weak_ptr<Observer> observer);
   // Asks the leader for the state of a file that is watched. Errors: those of a query, after 2 s.
   Task<Result<proto::WatchedFileState>> fetch_file_state(FileHandle handle);
 
@@ -35,6 +38,12 @@ class FileWatcher {
     std::shared_ptr<Event> registered = std::make_shared<Event>();
     // A later observer needs no registration of its own, because the file has not changed.
     bool is_reusable = true;
+  };
+  struct Registration {
+    // Set once the observer has handled the registration.
+    std::shared_ptr<Event> handled;
+    // Watch::registered.
+    std::shared_ptr<Event> registered;
   };
   struct PartitionState {
     uint64_t session_id = 0;
@@ -57,9 +66,13 @@ class FileWatcher {
   void start_updates(PartitionId partition_id);
   Task<void> send_updates(PartitionId partition_id);
   proto::UpdateWatchesRequest collect_updates(PartitionState& partition) const;
-  void record_response(PartitionState& partition, const proto::UpdateWatchesRequest& request,
+  Task<void> finish_registrations(PartitionId partition_id, uint64_t session_id,
+                                  uint64_t record_sequence,
+                                  std::vector<Registration> registrations);
+  void record_response(PartitionId partition_id, const proto::UpdateWatchesRequest& request,
                        const proto::UpdateWatchesResponse& response);
 
+  Client& client_;
   RpcClient& rpc_client_;
   Runtime& runtime_;
   MetadataSession& session_;

@@ -40,13 +40,19 @@ Task<Result<proto::BranchResponse>> handle_finish_branch(Replica& replica,
                                                          RequestContext request_context) {
   QFS_CO_RETURN_IF_ERROR(co_await raise_format_version(
       replica, partition, request.header().format_version(), request_context.deadline));
-  const proto::SessionHeader session = request.transaction().request().session();
+  FileChange change(request.transaction().request());
+  for (const proto::TransactionStep& step : request.transaction().steps()) {
+    if (get_inode_partition(step.inode_id()) == replica.get_group_id()) {
+      change.inode_id = step.inode_id();
+    }
+  }
   proto::PartitionCommand command;
   *command.mutable_finish_branch() = std::move(request);
   add_repair_state(*partition.get_context().cluster_view.get_map(), command);
   Result<proto::BranchResponse> response = co_await propose_command<proto::BranchResponse>(
       replica, std::move(command), request_context.deadline);
-  co_await partition.wait_for_watchers(session, request_context.deadline);
+  if (!response) co_return response;
+  QFS_CO_RETURN_IF_ERROR(co_await partition.wait_for_watchers(change, request_context.deadline));
   co_return response;
 }
 
@@ -141,9 +147,16 @@ Task<Result<proto::UpdateWatchesResponse>> handle_update_watches(
   for (const proto::WatchedFile& file : request.added_files()) {
     QFS_CO_RETURN_IF_ERROR(validate_partition(file.inode_id(), replica.get_group_id()));
   }
-  PartitionLeader* leader = partition.find_leader();
-  if (leader == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
-  co_return leader->get_file_watch_table().update_watches(request, request_context.connection_id);
+  while (PartitionLeader* leader = partition.find_leader()) {
+    FileWatchTable& table = leader->get_file_watch_table();
+    const auto batch = table.get_recorder().find_pending_batch(request.awaited_record_sequence());
+    if (!batch) co_return table.update_watches(request, request_context.connection_id);
+    if (!co_await batch->wait(request_context.deadline)) {
+      co_return make_error(ErrorCode::kUnavailable, "awaited_record_sequence={} is not committed",
+                           request.awaited_record_sequence());
+    }
+  }
+  co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
 }
 
 Task<Result<proto::Empty>> handle_release_read_leases(Replica&, PartitionService& partition,

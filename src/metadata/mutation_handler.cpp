@@ -74,10 +74,12 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
     proto::MutationRequest request, RequestContext context) {
   QFS_CO_ASSIGN_OR_RETURN(const Deadline deadline,
                           get_caller_deadline(context, runtime_.get_time()));
-  const proto::SessionHeader session = request.session();
+  FileChange change(request);
   Result<proto::MutationResponse> response =
       co_await execute_mutation(std::move(request), context.principal, deadline);
-  co_await partition_.wait_for_watchers(session, deadline);
+  if (!response) co_return response;
+  change.set_result(*response);
+  QFS_CO_RETURN_IF_ERROR(co_await partition_.wait_for_watchers(change, deadline));
   co_return response;
 }
 

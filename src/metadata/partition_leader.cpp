@@ -29,7 +29,7 @@ PartitionLeader::PartitionLeader(PartitionService& partition, RpcServer& rpc_ser
       spill_policy_(runtime_, partition, context_.group_client, context_.cluster_view,
                     context_.options.spill_commit_rate),
       transaction_driver_(partition),
-      file_watch_table_(runtime_, partition, rpc_server, context_.options.watch_timeout),
+      file_watch_table_(replica_, partition, rpc_server, context_.options.watch_timeout),
       read_lease_grantor_(replica_, partition, rpc_server, context_.options.directory_lease) {}
 
 Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
@@ -48,7 +48,7 @@ Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
   tasks.spawn(expire_holders(
       "claims", [this]() -> auto& { return partition_.get_tables().claims.get_holders(); },
       claim_renewal_times_, kClaimTimeout, &proto::PartitionCommand::set_release_claims_holder_id));
-  tasks.spawn(file_watch_table_.expire_sessions());
+  tasks.spawn(file_watch_table_.run_background_work());
   tasks.spawn(read_lease_grantor_.run_background_work());
   tasks.spawn(migrate_write_leases(partition_, rpc_client));
   while (true) {

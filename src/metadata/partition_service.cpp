@@ -66,12 +66,22 @@ Task<void> PartitionService::recall_read_leases(const proto::PartitionCommand& c
   }
 }
 
-Task<void> PartitionService::wait_for_watchers(const proto::SessionHeader& mutation,
-                                               Deadline deadline) {
-  if (leader_ == nullptr) co_return;
-  if (const auto finished = leader_->get_file_watch_table().find_pending_change(mutation)) {
-    co_await finished->wait(deadline - kWatcherWaitMargin);
+Task<Result<void>> PartitionService::wait_for_watchers(const FileChange& change,
+                                                       Deadline deadline) {
+  if (!change.may_change_file) co_return {};
+  const Deadline wait_deadline = deadline - kWatcherWaitMargin;
+  bool is_interrupted = false;
+  if (leader_ == nullptr) {
+    is_interrupted =
+        get_tables().watcher_records.has_other_watcher(change.inode_id, change.client_id);
+  } else if (const auto pending = leader_->get_file_watch_table().ensure_notification(change)) {
+    co_await pending->finished.wait(wait_deadline);
+    is_interrupted = pending->is_interrupted;
   }
+  if (!is_interrupted || get_runtime().get_time() >= wait_deadline) co_return {};
+  co_return make_error(ErrorCode::kOutcomeUnknown,
+                       "the term ended before the watchers of inode_id={} acknowledged the change",
+                       change.inode_id);
 }
 
 Epoch PartitionService::update_session_watermark() {

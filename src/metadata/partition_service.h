@@ -3,6 +3,7 @@
 #include "cluster/cluster_view.h"
 #include "metadata/mutation_handler.h"
 #include "metadata/options.h"
+#include "metadata/sessions/file_change.h"
 #include "metadata/state/partition.h"
 #include "protocol/routing/group_client.h"
 #include "replication/replica.h"
@@ -38,9 +39,10 @@ class PartitionService final : public Partition {
   // Recalls the read leases that `command` would probably conflict with, and waits until it can be
   // proposed or `deadline` passes. That only saves an attempt: the state machine checks the leases.
   Task<void> recall_read_leases(const proto::PartitionCommand& command, Deadline deadline);
-  // Waits until the watchers have acknowledged the change that `mutation` has made. It ends early
+  // Waits until the watchers have acknowledged `change`, which has been applied. It ends early
   // enough for a response to arrive before `deadline`.
-  Task<void> wait_for_watchers(const proto::SessionHeader& mutation, Deadline deadline);
+  // Errors: kOutcomeUnknown if the term has ended, so that the caller asks the next leader.
+  Task<Result<void>> wait_for_watchers(const FileChange& change, Deadline deadline);
 
   // Returns an epoch below which all ended at least MetadataOptions::session_retention ago. It
   // advances only by being called, also across changes of leadership.

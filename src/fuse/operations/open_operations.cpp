@@ -96,7 +96,7 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   std::shared_ptr<void> watch;
   if (is_readable(file.flags)) {
     FileAttributes attributes = node->kernel_attributes.get_latest();
-    watch = co_await context.open_file_updater.watch_file(attributes);
+    QFS_CO_ASSIGN_OR_RETURN(watch, co_await context.open_file_updater.watch_file(attributes));
     // The watch does not report the changes that a lookup has recorded since the getattr.
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
   }
@@ -165,7 +165,10 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
                                                        name, mode, file.flags));
   std::shared_ptr<void> watch;
   if (is_readable(file.flags)) {
-    watch = co_await context.open_file_updater.watch_file(attributes);
+    auto watched = co_await context.open_file_updater.watch_file(attributes);
+    // The creation has been applied, so the error must not be a definite one.
+    if (!watched) watched.error().code = ErrorCode::kOutcomeUnknown;
+    QFS_CO_ASSIGN_OR_RETURN(watch, std::move(watched));
   }
   const fuse_entry_param entry =
       make_created_entry(request, {parent, name}, attributes, request_time);

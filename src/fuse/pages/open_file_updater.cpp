@@ -80,8 +80,7 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
 
 OpenFileUpdater::OpenFileUpdater(MountContext& context)
     : context_(context),
-      watcher_(std::make_unique<FileWatcher>(context.client.get_rpc_client(),
-                                             context.client.get_metadata_session())),
+      watcher_(std::make_unique<FileWatcher>(context.client)),
       tasks_(context.client.get_runtime()) {}
 
 // The watches refer to this object.
@@ -89,10 +88,10 @@ OpenFileUpdater::~OpenFileUpdater() {
   for (auto& [open_handle, file] : context_.open_files) file.watch.reset();
 }
 
-Task<std::shared_ptr<void>> OpenFileUpdater::watch_file(FileAttributes& attributes) {
+Task<Result<std::shared_ptr<void>>> OpenFileUpdater::watch_file(FileAttributes& attributes) {
   std::shared_ptr<Watch> watch = watches_[attributes.handle].lock();
   if (!watch) watches_[attributes.handle] = watch = std::make_shared<Watch>(*this, attributes);
-  co_await watcher_->watch_file(attributes.handle, watch);
+  QFS_CO_RETURN_IF_ERROR(co_await watcher_->watch_file(attributes.handle, watch));
   const FileAttributes& updated = watch->get_file().attributes;
   if (std::tie(updated.version, updated.ctime_ns) >
       std::tie(attributes.version, attributes.ctime_ns))

@@ -30,28 +30,22 @@ uint64_t get_begin_offset(const proto::MutationRequest& request, uint64_t size) 
   return size - get_total_length(request.commit_write().extents());
 }
 
-uint64_t get_end_offset(const proto::MutationRequest& request) {
-  if (request.has_allocate_range()) {
-    return request.allocate_range().offset() + request.allocate_range().length();
-  }
-  if (!request.has_commit_write() || request.commit_write().is_append()) return UINT64_MAX;
-  return request.commit_write().offset() + get_total_length(request.commit_write().extents());
-}
-
 }  // namespace
 
-FileWatchTable::FileWatchTable(Runtime& runtime, Partition& partition, RpcServer& rpc_server,
+FileWatchTable::FileWatchTable(Replica& replica, Partition& partition, RpcServer& rpc_server,
                                Duration timeout)
-    : runtime_(runtime),
+    : runtime_(replica.get_runtime()),
       partition_(partition),
       partition_id_(partition.get_tables().partition_id),
       rpc_server_(rpc_server),
       timeout_(timeout),
-      registration_deadline_(runtime.get_time() + timeout),
-      timeout_counter_(runtime.get_metrics().get_counter(
+      registration_deadline_(runtime_.get_time() + timeout),
+      timeout_counter_(runtime_.get_metrics().get_counter(
           "metadata_watch_timeouts_total",
           "Times that a mount did not acknowledge the change of an open file in time")),
-      tasks_(runtime) {
+      recorder_(replica, partition, registration_deadline_,
+                std::bind_front(&FileWatchTable::list_watchers, this)),
+      tasks_(runtime_) {
   partition_.set_file_change_handler(std::bind_front(&FileWatchTable::handle_file_change, this));
 }
 
@@ -59,10 +53,14 @@ FileWatchTable::~FileWatchTable() {
   partition_.set_file_change_handler(nullptr);
   tasks_.cancel_all();
   while (!sessions_.empty()) end_session(sessions_.begin()->first);
-  for (const auto& [mutation_id, finished] : pending_changes_) finished->set();
+  for (const auto& [mutation_id, change] : pending_changes_) {
+    change->is_interrupted = true;
+    change->finished.set();
+  }
 }
 
-Task<void> FileWatchTable::expire_sessions() {
+Task<void> FileWatchTable::run_background_work() {
+  tasks_.spawn(recorder_.run_background_work());
   while (true) {
     co_await runtime_.sleep_for(kWatchRenewalInterval);
     for (const auto& [client_id, session] : Sessions(sessions_)) {
@@ -85,7 +83,7 @@ Result<proto::UpdateWatchesResponse> FileWatchTable::update_watches(
   session.acknowledged.notify_all();
   for (const proto::WatchedFile& file : request.removed_files()) {
     session.handles.erase(decode_watched_file(file));
-    watches_.erase({decode_watched_file(file), client_id});
+    remove_watch(decode_watched_file(file), client_id);
   }
   if (watches_.size() + request.added_files_size() > kMaxWatchCount) {
     return make_error(ErrorCode::kOverloaded, "partition {} has its limit of {} file watches",
@@ -101,29 +99,42 @@ Result<proto::UpdateWatchesResponse> FileWatchTable::update_watches(
     const Watch& watch =
         watches_.try_emplace({handle, client_id}, Watch{state.version()}).first->second;
     state.set_last_remote_version(watch.last_remote_version);
+    response.set_record_sequence(
+        std::max(response.record_sequence(), recorder_.add_watcher(handle, client_id)));
   }
-  if (!request.added_files().empty()) watch_added_.notify_all();
+  if (!request.added_files().empty()) watches_changed_.notify_all();
   return response;
 }
 
-std::vector<std::pair<FileHandle, uint64_t>> FileWatchTable::list_affected_watches(
-    InodeId inode_id, const proto::MutationRequest& request) const {
-  std::vector<std::pair<FileHandle, uint64_t>> keys;
-  const uint64_t generation = find_mutated_handle(request).value_or(FileHandle()).generation;
-  for (auto watch = watches_.lower_bound({{inode_id, generation}, 0});
-       watch != watches_.end() && watch->first.first.inode_id == inode_id; ++watch) {
-    if (watch->first.second != request.session().client_id() ||
-        (request.commit_write().is_append() &&
-         runtime_.get_time() < watch->second.append_overlap_end_time)) {
-      keys.push_back(watch->first);
-    }
+WatcherIds FileWatchTable::list_watchers(FileHandle handle) const {
+  WatcherIds client_ids;
+  for (auto watch = watches_.lower_bound({handle, 0});
+       watch != watches_.end() && watch->first.first == handle &&
+       client_ids.size() <= WatcherRecorder::kMaxNamedWatcherCount;
+       ++watch) {
+    client_ids.push_back(watch->first.second);
   }
-  return keys;
+  return client_ids;
 }
 
-std::shared_ptr<Event> FileWatchTable::find_pending_change(
-    const proto::SessionHeader& mutation) const {
-  const auto found = pending_changes_.find({mutation.client_id(), mutation.sequence()});
+void FileWatchTable::remove_watch(FileHandle handle, uint64_t client_id) {
+  watches_.erase({handle, client_id});
+  recorder_.remove_watcher(handle, client_id);
+  watches_changed_.notify_all();
+}
+
+std::shared_ptr<FileWatchTable::PendingChange> FileWatchTable::ensure_notification(
+    const FileChange& change) {
+  const MutationId mutation_id{change.client_id, change.sequence};
+  if (!pending_changes_.contains(mutation_id) &&
+      partition_.get_tables().watcher_records.has_other_watcher(change.inode_id,
+                                                                change.client_id)) {
+    proto::InodeRecord buffer;
+    if (const auto* inode = partition_.get_tables().inodes.find_inode(change.inode_id, buffer)) {
+      start_notification({change.inode_id, inode->attributes().generation()}, change);
+    }
+  }
+  const auto found = pending_changes_.find(mutation_id);
   return found == pending_changes_.end() ? nullptr : found->second;
 }
 
@@ -133,50 +144,60 @@ void FileWatchTable::handle_file_change(InodeId inode_id, const proto::MutationR
   if (inode == nullptr) return;
   const proto::InodeAttributes& attributes = inode->attributes();
   const FileHandle handle{inode_id, attributes.generation()};
-  const uint64_t client_id = request.session().client_id();
+  FileChange change(request);
+  change.begin_offset = get_begin_offset(request, attributes.size());
   for (auto watch = watches_.lower_bound({handle, 0});
        watch != watches_.end() && watch->first.first == handle; ++watch) {
-    if (watch->first.second != client_id) watch->second.last_remote_version = attributes.version();
+    if (watch->first.second != change.client_id) {
+      watch->second.last_remote_version = attributes.version();
+    }
   }
-  if (!may_lack_watches(handle)) {
-    return notify_watchers(handle.inode_id, request, get_begin_offset(request, attributes.size()));
+  start_notification(handle, change);
+}
+
+void FileWatchTable::start_notification(FileHandle handle, const FileChange& change) {
+  if (!recorder_.may_lack_watches(handle, change.client_id)) return notify_watchers(handle, change);
+  pending_changes_.try_emplace({change.client_id, change.sequence},
+                               std::make_shared<PendingChange>());
+  tasks_.spawn(notify_after_registrations(handle, change));
+}
+
+Task<void> FileWatchTable::notify_after_registrations(FileHandle handle, FileChange change) {
+  co_await watches_changed_.wait_until(
+      [&] { return !recorder_.may_lack_watches(handle, change.client_id); },
+      registration_deadline_);
+  change.begin_offset = 0;
+  notify_watchers(handle, change);
+}
+
+std::vector<uint64_t> FileWatchTable::list_affected_clients(FileHandle handle,
+                                                            const FileChange& change) const {
+  std::vector<uint64_t> client_ids;
+  for (auto watch = watches_.lower_bound({handle, 0});
+       watch != watches_.end() && watch->first.first == handle; ++watch) {
+    if (watch->first.second != change.client_id ||
+        (change.is_append && runtime_.get_time() < watch->second.append_overlap_end_time)) {
+      client_ids.push_back(watch->first.second);
+    }
   }
-  pending_changes_.try_emplace({client_id, request.session().sequence()},
-                               std::make_shared<Event>());
-  tasks_.spawn(notify_after_registrations(handle, request));
+  return client_ids;
 }
 
-// Claims are replicated, but do not name their client.
-bool FileWatchTable::may_lack_watches(FileHandle handle) const {
-  return runtime_.get_time() < registration_deadline_ &&
-         std::cmp_less(std::distance(watches_.lower_bound({handle, 0}),
-                                     watches_.upper_bound({handle, UINT64_MAX})),
-                       partition_.get_tables().retained_files.get_claim_count(handle));
-}
-
-Task<void> FileWatchTable::notify_after_registrations(FileHandle handle,
-                                                      proto::MutationRequest request) {
-  co_await watch_added_.wait_until([&] { return !may_lack_watches(handle); },
-                                   registration_deadline_);
-  notify_watchers(handle.inode_id, request, 0);
-}
-
-void FileWatchTable::notify_watchers(InodeId inode_id, const proto::MutationRequest& request,
-                                     uint64_t begin_offset) {
-  const auto keys = list_affected_watches(inode_id, request);
-  const MutationId mutation_id{request.session().client_id(), request.session().sequence()};
-  if (keys.empty()) return finish_change(mutation_id);
+void FileWatchTable::notify_watchers(FileHandle handle, const FileChange& change) {
+  const std::vector<uint64_t> client_ids = list_affected_clients(handle, change);
+  const MutationId mutation_id{change.client_id, change.sequence};
+  if (client_ids.empty()) return finish_change(mutation_id);
   proto::WatchNotification notification;
   notification.set_partition_id(partition_id_);
+  *notification.mutable_changed_file() = encode_watched_file(handle);
   notification.set_change_id(runtime_.get_random());
-  notification.set_is_truncation(request.set_attributes().has_size() || request.has_create_inode());
-  notification.set_begin_offset(begin_offset);
-  notification.set_end_offset(get_end_offset(request));
+  notification.set_is_truncation(change.is_truncation);
+  notification.set_begin_offset(change.begin_offset);
+  notification.set_end_offset(change.end_offset);
   Sessions notified_sessions;
-  for (const auto& [handle, client_id] : keys) {
+  for (const uint64_t client_id : client_ids) {
     const auto session = sessions_.find(client_id);
     if (session == sessions_.end()) continue;
-    *notification.mutable_changed_file() = encode_watched_file(handle);
     if (!rpc_server_.send_notification(session->second->connection_id, kNotifyWatcher,
                                        notification)) {
       end_session(client_id);
@@ -189,7 +210,7 @@ void FileWatchTable::notify_watchers(InodeId inode_id, const proto::MutationRequ
     session->second->unacknowledged_change_ids.insert(notification.change_id());
     notified_sessions.insert(*session);
   }
-  pending_changes_.try_emplace(mutation_id, std::make_shared<Event>());
+  pending_changes_.try_emplace(mutation_id, std::make_shared<PendingChange>());
   tasks_.spawn(wait_for_acknowledgements(mutation_id, notification.change_id(),
                                          std::move(notified_sessions)));
 }
@@ -208,12 +229,12 @@ Task<void> FileWatchTable::wait_for_acknowledgements(MutationId mutation_id, uin
 }
 
 void FileWatchTable::finish_change(MutationId mutation_id) {
-  if (const auto change = pending_changes_.extract(mutation_id)) change.mapped()->set();
+  if (const auto change = pending_changes_.extract(mutation_id)) change.mapped()->finished.set();
 }
 
 void FileWatchTable::end_session(uint64_t client_id) {
   const std::shared_ptr<Session> session = sessions_.extract(client_id).mapped();
-  for (const FileHandle handle : session->handles) watches_.erase({handle, client_id});
+  for (const FileHandle handle : session->handles) remove_watch(handle, client_id);
   session->unacknowledged_change_ids.clear();
   session->acknowledged.notify_all();
   if (session->handles.empty()) return;

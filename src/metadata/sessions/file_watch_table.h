@@ -6,7 +6,8 @@
 #include <map>
 
 #include "io/runtime/task_scope.h"
-#include "metadata/state/partition.h"
+#include "metadata/sessions/file_change.h"
+#include "metadata/sessions/watcher_recorder.h"
 #include "protocol/file_watch_methods.h"
 #include "rpc/rpc_server.h"
 
@@ -16,22 +17,27 @@ namespace quorumfs {
 // change that the partition applies.
 class FileWatchTable {
  public:
+  struct PendingChange {
+    // Set once no watcher is awaited, or the term ends.
+    Event finished;
+    bool is_interrupted = false;
+  };
+
   // A client that has not acknowledged a notification after `timeout` loses its session.
-  FileWatchTable(Runtime& runtime, Partition& partition, RpcServer& rpc_server, Duration timeout);
+  FileWatchTable(Replica& replica, Partition& partition, RpcServer& rpc_server, Duration timeout);
   FileWatchTable(const FileWatchTable&) = delete;
   ~FileWatchTable();
 
-  // Ends the sessions that are not renewed, until it is cancelled.
-  Task<void> expire_sessions();
+  // Records the watchers and ends the sessions that are not renewed, until it is cancelled.
+  Task<void> run_background_work();
+  const WatcherRecorder& get_recorder() const { return recorder_; }
 
   // Later notifications go to `connection_id`. Errors: kOverloaded.
   Result<proto::UpdateWatchesResponse> update_watches(const proto::UpdateWatchesRequest& request,
                                                       uint64_t connection_id);
-  // Returns the watches that would be notified if `request` changed the inode.
-  std::vector<std::pair<FileHandle, uint64_t>> list_affected_watches(
-      InodeId inode_id, const proto::MutationRequest& request) const;
-  // Returns an event that is set once no watcher is awaited for the mutation, or null if none is.
-  std::shared_ptr<Event> find_pending_change(const proto::SessionHeader& mutation) const;
+  // For a `change` that has been applied, in any term. Notifies the watchers unless that is in
+  // progress. Returns null if no watcher is awaited.
+  std::shared_ptr<PendingChange> ensure_notification(const FileChange& change);
 
  private:
   // The client id and sequence.
@@ -55,13 +61,14 @@ class FileWatchTable {
     TimePoint append_overlap_end_time;
   };
 
+  WatcherIds list_watchers(FileHandle handle) const;
+  void remove_watch(FileHandle handle, uint64_t client_id);
   void handle_file_change(InodeId inode_id, const proto::MutationRequest& request);
-  // Returns whether a client that had a watch at the previous leader may be about to register it.
-  bool may_lack_watches(FileHandle handle) const;
-  Task<void> notify_after_registrations(FileHandle handle, proto::MutationRequest request);
+  void start_notification(FileHandle handle, const FileChange& change);
+  Task<void> notify_after_registrations(FileHandle handle, FileChange change);
   void finish_change(MutationId mutation_id);
-  void notify_watchers(InodeId inode_id, const proto::MutationRequest& request,
-                       uint64_t begin_offset);
+  std::vector<uint64_t> list_affected_clients(FileHandle handle, const FileChange& change) const;
+  void notify_watchers(FileHandle handle, const FileChange& change);
   Task<void> wait_for_acknowledgements(MutationId mutation_id, uint64_t change_id,
                                        Sessions sessions);
   void end_session(uint64_t client_id);
@@ -71,14 +78,15 @@ class FileWatchTable {
   const PartitionId partition_id_;
   RpcServer& rpc_server_;
   const Duration timeout_;
-  // Until then, the change of a claimed file waits for the watches of the previous leader.
+  // Until then, a change waits for the recorded watchers of its file to register.
   const Deadline registration_deadline_;
-  WaitQueue watch_added_;
+  WaitQueue watches_changed_;
   prometheus::Counter& timeout_counter_;
   Sessions sessions_;
   // By file and client id.
   absl::btree_map<std::pair<FileHandle, uint64_t>, Watch> watches_;
-  std::map<MutationId, std::shared_ptr<Event>> pending_changes_;
+  std::map<MutationId, std::shared_ptr<PendingChange>> pending_changes_;
+  WatcherRecorder recorder_;
   TaskScope tasks_;
 };
 

@@ -23,6 +23,7 @@ inline constexpr char kInodeTag = 'I';
 inline constexpr char kClaimHolderTag = 'J';
 inline constexpr char kClaimTag = 'K';
 inline constexpr char kFileLocksTag = 'L';
+inline constexpr char kWatcherTag = 'M';
 inline constexpr char kLockHolderTag = 'O';
 inline constexpr char kHeaderTag = 'P';
 inline constexpr char kReadLeaseTag = 'Q';

@@ -109,6 +109,9 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kUpdateReadLeases:
       tables.read_leases.update_inodes(command.update_read_leases());
       return encode_empty_success();
+    case Command::kUpdateWatcherRecords:
+      tables.watcher_records.update_records(command.update_watcher_records());
+      return encode_empty_success();
     case Command::kExpireSessions:
       tables.write_leases.erase_ended_leases(command.expire_sessions().watermark());
       return encode_success(tables.sessions.expire_sessions(command.expire_sessions()));
@@ -217,6 +220,12 @@ std::string Partition::apply_mutation(const Command& command) {
   if (request.has_commit_write()) {
     ++applied_commit_count_;
     if (response) replay_lease_grant_after_write(tables, request, *response);
+    const InodeId inode_id = request.commit_write().inode_id();
+    // An abort, which names no file, can fetch this result from a later leader.
+    if (response &&
+        tables.watcher_records.has_other_watcher(inode_id, request.session().client_id())) {
+      response->mutable_attributes()->set_inode_id(inode_id);
+    }
   } else if (response && request.has_set_file_lock()) {
     const proto::SetFileLock& change = request.set_file_lock();
     file_locks_changed_.notify_range(change.inode_id(),

@@ -8,6 +8,7 @@
 #include "metadata/sessions/file_lock_table.h"
 #include "metadata/sessions/read_lease_table.h"
 #include "metadata/sessions/session_table.h"
+#include "metadata/sessions/watcher_record_table.h"
 #include "metadata/state/extent_map.h"
 #include "metadata/state/inode_table.h"
 #include "metadata/state/log_revision.h"
@@ -53,6 +54,7 @@ struct PartitionTables {
   RetainedFileTable retained_files;
   ClaimTable claims;
   ReadLeaseTable read_leases{store};
+  WatcherRecordTable watcher_records{store};
   WriteLeaseTable write_leases{store};
   // Empty except on the leader.
   FileChangeHandler file_change_handler;

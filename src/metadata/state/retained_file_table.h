@@ -34,10 +34,6 @@ class RetainedFileTable {
   // Count the claims on `handle`, which need not have ended yet.
   void add_claim(FileHandle handle);
   void remove_claim(FileHandle handle);
-  size_t get_claim_count(FileHandle handle) const {
-    const auto found = claim_counts_.find(handle);
-    return found == claim_counts_.end() ? 0 : found->second;
-  }
 
  private:
   struct File {

@@ -26,6 +26,7 @@ void LeaderLocator::record_leadership(const Leadership& leadership) {
   routing_header_ = encode_routing_header({group_id_, leadership.term});
   failure_counts_.clear();
   next_query_time_ = {};
+  next_monitoring_time_ = {};
   route_.restore_direct_route();
   notify_subscribers();
 }
@@ -49,17 +50,21 @@ TimePoint LeaderLocator::continue_search() {
 }
 
 void LeaderLocator::monitor_leader() {
-  const TimePoint now = runtime_.get_time();
-  if (!queried_ids_.empty() || now < next_monitoring_time_) return;
-  next_monitoring_time_ = now + kMinMonitoringInterval;
-  std::optional<Peer> follower =
-      selector_.select_member(group_id_, [this](const Peer& peer) -> std::optional<int> {
-        if (peer.node_id == leadership_.leader_id) return std::nullopt;
-        return !rpc_client_.is_connected(peer, Lane::kLatency);
-      });
-  if (!follower) return;
-  queried_ids_.push_back(follower->node_id);
-  queries_.spawn(run_query(std::move(*follower)));
+  if (runtime_.get_time() < next_monitoring_time_) return;
+  // Every majority without the leader includes one of this many followers.
+  while (queried_ids_.size() < kVoterCount / 2) {
+    std::optional<Peer> follower =
+        selector_.select_member(group_id_, [this](const Peer& peer) -> std::optional<int> {
+          if (peer.node_id == leadership_.leader_id ||
+              std::ranges::count(queried_ids_, peer.node_id) > 0) {
+            return std::nullopt;
+          }
+          return !rpc_client_.is_connected(peer, Lane::kLatency);
+        });
+    if (!follower) return;
+    queried_ids_.push_back(follower->node_id);
+    queries_.spawn(run_query(std::move(*follower)));
+  }
 }
 
 void LeaderLocator::start_query(bool may_ask_suspected_member) {
@@ -77,6 +82,7 @@ void LeaderLocator::start_query(bool may_ask_suspected_member) {
 
 Task<void> LeaderLocator::run_query(Peer peer) {
   const Leadership known_leadership = leadership_;
+  const TimePoint start_time = runtime_.get_time();
   proto::ReplicaTerm known_term;
   known_term.set_lineage(leadership_.lineage);
   known_term.set_term(leadership_.term);
@@ -91,6 +97,7 @@ Task<void> LeaderLocator::run_query(Peer peer) {
     co_return record_leadership(reported);
   }
   ++failure_counts_[peer.node_id];
+  next_monitoring_time_ = std::max(next_monitoring_time_, start_time + kMinMonitoringInterval);
   if (response) co_return;
   selector_.suspect_node(peer.node_id);
   if (!subscriptions_.empty()) start_query(/*may_ask_suspected_member=*/false);

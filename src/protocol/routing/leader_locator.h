@@ -45,7 +45,7 @@ class LeaderLocator {
   // Asks one more member for a later leader, at most once per kQueryInterval. Returns the time from
   // which it will ask the next.
   TimePoint continue_search();
-  // Asks a follower for a later leader, unless a query is outstanding.
+  // Keeps queries for a later leader outstanding at enough followers that one of them answers.
   void monitor_leader();
 
  private:

@@ -462,15 +462,12 @@ def test_concurrent_appends_beside_a_slow_reader_meet_the_deadline(open_file_in_
     check_known_issue(seconds <= 2, f"an append took {seconds:.2f} s")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a new leader has no watches")
 @pytest.mark.parametrize("fault", ["kill_nodes", "pause_nodes"])
 def test_size_is_current_after_a_leader_failure(open_file_in_private_cluster, fault):
     cluster, reader, writer = open_file_in_private_cluster
     getattr(cluster, fault)(cluster.get_leader_indexes()[:1])
     write_until_acknowledged(writer, b"data")
-    first_size = count_readable_bytes(reader)
-    wait_until(lambda: count_readable_bytes(reader) == 4, MAX_UPDATE_SECONDS)
-    check_known_issue(first_size == 4, "the kernel had the old size")
+    assert count_readable_bytes(reader) == 4
 
 
 def test_open_refreshes_a_writable_mapping_after_a_leader_failure(open_file_in_private_cluster):
@@ -511,14 +508,11 @@ def test_mount_that_has_timed_out_loses_its_next_session_too(start_cluster):
     assert sum_counter(cluster, "metadata_watch_timeouts_total") >= 3
 
 
-def test_size_of_a_claimed_file_is_current_after_the_leader_exits(start_cluster):
+def test_size_is_current_after_the_leader_exits(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1],
                             settings=LONG_TIMEOUT_SETTINGS)
     with open_descriptor(cluster.mounts[1] / "file", os.O_WRONLY | os.O_CREAT) as writer, \
             open_descriptor(cluster.mounts[0] / "file", os.O_RDONLY) as reader:
-        wait_until(lambda: sum_counter(cluster, "metadata_claim_updates_total"))
-        # This commits the claim too.
-        os.fchmod(writer, 0o600)
         for size, signal_number in enumerate([signal.SIGKILL, signal.SIGTERM], 1):
             process_id = cluster.get_pid(cluster.get_leader_indexes()[0])
             os.kill(process_id, signal_number)
@@ -527,7 +521,7 @@ def test_size_of_a_claimed_file_is_current_after_the_leader_exits(start_cluster)
             assert count_readable_bytes(reader) == size
 
 
-def test_size_of_a_claimed_file_is_current_after_the_leader_is_paused(start_cluster):
+def test_size_is_current_after_the_leader_is_paused(start_cluster):
     # The election and the new leader's wait for watches end before the reader's next renewal.
     settings = LONG_TIMEOUT_SETTINGS | {"metadata.watch_timeout_ms": 2500,
                                         "replication.election_timeout_ms": 1000}
@@ -535,9 +529,8 @@ def test_size_of_a_claimed_file_is_current_after_the_leader_is_paused(start_clus
                             settings=settings)
     with open_descriptor(cluster.mounts[1] / "file", os.O_WRONLY | os.O_CREAT) as writer, \
             open_descriptor(cluster.mounts[0] / "file", os.O_RDONLY) as reader:
-        wait_until(lambda: sum_counter(cluster, "metadata_claim_updates_total"))
         leader_indexes = cluster.get_leader_indexes()[:1]
-        # This commits the claim, and the reader's acknowledgement renews its session.
+        # The reader's acknowledgement renews its session.
         os.fchmod(writer, 0o600)
         cluster.pause_nodes(leader_indexes)
         write_until_acknowledged(writer, b"data")

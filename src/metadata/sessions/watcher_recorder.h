@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <functional>
+
+#include "metadata/state/partition.h"
+#include "replication/replica.h"
+
+namespace quorumfs {
+
+// Keeps a partition's WatcherRecordTable up to date with the watches of its leader, for one term.
+class WatcherRecorder {
+ public:
+  // A file with more watchers is recorded with kAnyWatcherId, so further ones need no log entry.
+  static constexpr size_t kMaxNamedWatcherCount = 16;
+  // Returns the clients with a watch at this leader. It may stop at kMaxNamedWatcherCount + 1.
+  using ListWatchers = std::function<WatcherIds(FileHandle)>;
+
+  // The watchers of earlier terms stay recorded until `registration_deadline`.
+  WatcherRecorder(Replica& replica, const Partition& partition, Deadline registration_deadline,
+                  ListWatchers list_watchers);
+  WatcherRecorder(const WatcherRecorder&) = delete;
+  ~WatcherRecorder() { batch_finished_->set(); }
+
+  // Runs until it is cancelled.
+  Task<void> run_background_work();
+
+  // Returns the sequence for find_pending_batch(), or 0 if the watch is recorded already.
+  uint64_t add_watcher(FileHandle handle, uint64_t client_id);
+  void remove_watcher(FileHandle handle, uint64_t client_id);
+  // Returns an event that is set when `sequence` may have been recorded, or this object is
+  // destroyed. Returns null if `sequence` is not pending.
+  std::shared_ptr<Event> find_pending_batch(uint64_t sequence) const;
+  // Returns whether a client other than `writer_id` may still register a watch of an earlier term.
+  bool may_lack_watches(FileHandle handle, uint64_t writer_id) const;
+
+ private:
+  const WatcherRecordTable& get_table() const { return partition_.get_tables().watcher_records; }
+  WatcherIds list_unregistered_watchers(FileHandle handle) const;
+  WatcherIds compute_record(FileHandle handle) const;
+  uint64_t enqueue_file(FileHandle handle);
+  Task<void> commit_batch();
+  Task<void> remove_obsolete_records();
+
+  Replica& replica_;
+  Runtime& runtime_;
+  const Partition& partition_;
+  const Deadline registration_deadline_;
+  const ListWatchers list_watchers_;
+  // The watches that have ended before `registration_deadline_`.
+  absl::btree_set<std::pair<FileHandle, uint64_t>> removed_watches_;
+  // The clients that have registered each file in the current kPopularityInterval.
+  absl::btree_map<FileHandle, absl::btree_set<uint64_t>> recent_watcher_ids_;
+  // The files to record with kAnyWatcherId, even while they have no watch.
+  absl::btree_set<FileHandle> popular_handles_;
+  // The files whose record may have to change. The last one has `last_sequence_`.
+  std::deque<FileHandle> queued_handles_;
+  uint64_t last_sequence_ = 0;
+  uint64_t recorded_sequence_ = 0;
+  absl::btree_map<FileHandle, WatcherIds> proposed_records_;
+  WaitQueue file_queued_;
+  std::shared_ptr<Event> batch_finished_ = std::make_shared<Event>();
+};
+
+}  // namespace quorumfs

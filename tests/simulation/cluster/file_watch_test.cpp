@@ -1,0 +1,302 @@
+// A change is acknowledged only after its watchers know it, also across changes of the leader.
+#include <gtest/gtest.h>
+
+#include "client/file_watcher.h"
+#include "metadata/sessions/watcher_recorder.h"
+#include "support/result_assertions.h"
+#include "support/simulated_cluster.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kWatchTimeout = MetadataOptions().watch_timeout;
+
+// Like a mount, it fetches the size only when its FileWatcher reports a change.
+struct SizeObserver final : FileWatcher::Observer, std::enable_shared_from_this<SizeObserver> {
+  SizeObserver(Client& owner, FileHandle file) : client(owner), handle(file) {}
+
+  static Task<void> update_size(std::shared_ptr<SizeObserver> self, bool has_changed = true) {
+    if (!has_changed) co_return;
+    co_await self->client.get_runtime().sleep_for(self->update_delay);
+    const auto attributes = co_await self->client.get_attributes(self->handle);
+    if (attributes && attributes->version >= self->version) {
+      self->version = attributes->version;
+      self->size = attributes->size;
+    }
+  }
+  Task<void> handle_registration(const proto::WatchedFileState& state) override {
+    return update_size(shared_from_this(), state.version() != version);
+  }
+  Task<void> handle_change(const proto::WatchNotification&) override {
+    ++notification_count;
+    return update_size(shared_from_this());
+  }
+
+  Client& client;
+  const FileHandle handle;
+  Duration update_delay = 30ms;
+  int notification_count = 0;
+  uint64_t version = 0;
+  uint64_t size = 0;
+};
+
+struct WatchingClient {
+  std::unique_ptr<Client> client;
+  FileWatcher watcher{*client};
+};
+
+enum class LeaderFault { kHandOver, kCrash, kPause };
+
+class FileWatchTest : public testing::TestWithParam<LeaderFault> {
+ protected:
+  static SimulatedCluster::Options make_options() {
+    SimulatedCluster::Options options{.partition_count = 2};
+    options.node.replication.is_leader_balancing_enabled = false;
+    return options;
+  }
+
+  template <typename T>
+  T run_task(Client& client, Task<T> task) {
+    return simulator.run_task(static_cast<SimulatedHost&>(client.get_runtime()), std::move(task));
+  }
+
+  WatchingClient& add_client() {
+    return clients.emplace_back(cluster.connect_client(fmt::format("client.{}", clients.size())));
+  }
+
+  FileHandle create_file(const std::string& name, InodeId directory_id = kRootInodeId) {
+    const FileHandle handle =
+        get_value(run_task(writer, writer.create_file(directory_id, name, CreateMode::kExclusive)))
+            .handle;
+    get_value(run_task(writer, write_byte(handle, 0)));
+    return handle;
+  }
+
+  Task<Result<WriteResult>> write_byte(FileHandle handle, uint64_t offset) {
+    return writer.write_file(handle, offset, Buffer::copy_from("x"));
+  }
+
+  std::shared_ptr<SizeObserver> watch_file(WatchingClient& client, FileHandle handle) {
+    auto observer = std::make_shared<SizeObserver>(*client.client, handle);
+    get_value(run_task(*client.client, client.watcher.watch_file(handle, observer)));
+    return observer;
+  }
+
+  // Of the partition of `file`.
+  std::shared_ptr<Replica> find_replica(int index) {
+    Node* node = cluster.find_node(index);
+    if (node == nullptr) return nullptr;
+    return node->find_group_host()->find_replica(get_inode_partition(file.inode_id));
+  }
+
+  int wait_for_leader(uint64_t min_term = 0) {
+    int index = 0;
+    const auto find_leader = [&] {
+      for (index = 0; index < cluster.get_node_count(); ++index) {
+        const auto replica = find_replica(index);
+        if (replica && replica->is_leader() && replica->get_term() >= min_term) return true;
+      }
+      return false;
+    };
+    QFS_CHECK(simulator.run_until(find_leader, 30s));
+    return index;
+  }
+
+  // Returns at the start of the next leader's term.
+  void replace_leader() {
+    const int index = wait_for_leader();
+    const uint64_t term = find_replica(index)->get_term();
+    TaskScope scope(cluster.get_host(index));
+    if (GetParam() == LeaderFault::kHandOver) {
+      scope.spawn(hand_over(*cluster.find_node(index)->find_group_host()));
+    } else if (GetParam() == LeaderFault::kCrash) {
+      cluster.crash_node(index);
+    } else {
+      cluster.get_host(index).set_paused(true);
+    }
+    leader_index = wait_for_leader(term + 1);
+  }
+
+  static Task<void> hand_over(GroupHost& host) { co_await host.hand_over_leaderships(kNoDeadline); }
+
+  // Replaces the leader while it awaits the acknowledgement of `change` by `observer`.
+  template <typename T>
+  void interrupt_change(SizeObserver& observer, Task<Result<T>> change) {
+    std::optional<Result<T>> result;
+    TaskScope scope(writer.get_runtime());
+    const Duration update_delay = std::exchange(observer.update_delay, 1min);
+    scope.spawn(detail::store_result(std::move(change), result));
+    ASSERT_TRUE(simulator.run_until([&] { return observer.notification_count > 0; }, 5s));
+    simulator.run_for(1ms);
+    observer.update_delay = update_delay;
+    replace_leader();
+    ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 30s));
+    get_value(*result);
+  }
+
+  size_t count_records() {
+    return static_cast<Partition&>(find_replica(leader_index)->get_state_machine())
+        .get_tables()
+        .watcher_records.get_records()
+        .size();
+  }
+
+  // Unlike a write, a truncation does not wait for the shards of a failed node.
+  Duration measure_truncation(FileHandle handle) {
+    const TimePoint start_time = simulator.get_time();
+    get_value(run_task(writer, writer.set_attributes(handle, {.size = 7})));
+    return simulator.get_time() - start_time;
+  }
+
+  Simulator simulator{1};
+  SimulatedCluster cluster{simulator, make_options()};
+  std::deque<WatchingClient> clients;
+  const std::unique_ptr<Client> writer_client = cluster.connect_client("writer");
+  Client& writer = *writer_client;
+  FileHandle file = create_file("file");
+  int leader_index = wait_for_leader();
+};
+
+TEST_P(FileWatchTest, NewLeaderAwaitsARecentWatcherOnlyUntilItRegisters) {
+  const auto observer = watch_file(add_client(), file);
+  replace_leader();
+  EXPECT_LT(measure_truncation(file), kWatchTimeout);
+  EXPECT_EQ(observer->size, 7);
+}
+
+TEST_P(FileWatchTest, WatchIsNotConfirmedBeforeItsRecordIsCommitted) {
+  WatchingClient& reader = add_client();
+  const auto earlier_observer = watch_file(reader, create_file("earlier"));
+  simulator.run_for(1s);
+  const auto set_followers_paused = [&](bool is_paused) {
+    for (int index = 0; index < cluster.get_node_count(); ++index) {
+      if (index != leader_index) cluster.get_host(index).set_paused(is_paused);
+    }
+  };
+  set_followers_paused(true);
+  auto observer = std::make_shared<SizeObserver>(*reader.client, file);
+  // Both files have this version, so the observer sends no query.
+  observer->version = earlier_observer->version;
+  EXPECT_TRUE(
+      is_transient_failure(run_task(*reader.client, reader.watcher.watch_file(file, observer))));
+  observer.reset();
+  set_followers_paused(false);
+  observer = watch_file(reader, file);
+  replace_leader();
+  measure_truncation(file);
+  EXPECT_EQ(observer->size, 7);
+}
+
+TEST_P(FileWatchTest, RepeatedWriteAwaitsTheWatcher) {
+  const auto observer = watch_file(add_client(), file);
+  interrupt_change(*observer, write_byte(file, 9));
+  EXPECT_EQ(observer->size, 10);
+}
+
+TEST_P(FileWatchTest, RepeatedTruncatingCreationAwaitsTheWatcher) {
+  const auto observer = watch_file(add_client(), file);
+  interrupt_change(*observer, writer.create_file(kRootInodeId, "file", CreateMode::kTruncate));
+  EXPECT_EQ(observer->size, 0);
+}
+
+TEST_P(FileWatchTest, RepeatedTransactionBranchAwaitsTheWatcher) {
+  for (int index = 0; get_inode_partition(file.inode_id) == 0; ++index) {
+    const InodeId directory_id =
+        get_value(run_task(writer, writer.create_directory(kRootInodeId, std::to_string(index))))
+            .handle.inode_id;
+    file = create_file("file", directory_id);
+    get_value(run_task(writer, writer.rename_entry(directory_id, "file", kRootInodeId, "file")));
+  }
+  const auto observer = watch_file(add_client(), file);
+  interrupt_change(*observer, writer.create_file(kRootInodeId, "file", CreateMode::kTruncate));
+  EXPECT_EQ(observer->size, 0);
+}
+
+TEST_P(FileWatchTest, AbortThatReturnsTheResultOfAWriteAwaitsTheWatcher) {
+  const auto observer = watch_file(add_client(), file);
+  get_value(run_task(writer, write_byte(file, 9)));
+  replace_leader();
+  proto::MutationRequest abort;
+  abort.mutable_abort_mutation();
+  proto::SessionHeader& session = *abort.mutable_session();
+  session.set_client_id(writer.get_metadata_session().get_client_id());
+  // create_file() has used two sequences.
+  session.set_sequence(3);
+  session.set_lowest_unresolved_sequence(3);
+  session.set_epoch(writer.get_cluster_view().get_map()->epoch());
+  GroupClient group_client(writer.get_rpc_client(), writer.get_cluster_view());
+  const auto result =
+      run_task(writer, group_client.call(0, kAbort, abort, simulator.get_time() + 5s));
+  EXPECT_EQ(get_value(result).size(), 10);
+  EXPECT_EQ(observer->notification_count, 2);
+}
+
+TEST_P(FileWatchTest, WatchersFindTheLeaderAlthoughThreeFollowersAreSilent) {
+  std::vector<std::shared_ptr<SizeObserver>> observers(12);
+  for (auto& observer : observers) observer = watch_file(add_client(), file);
+  simulator.run_for(3s);
+  for (int index = 0, paused_count = 0; paused_count < 3; ++index) {
+    if (index == leader_index || !find_replica(index)) continue;
+    cluster.get_host(index).set_paused(true);
+    ++paused_count;
+  }
+  replace_leader();
+  measure_truncation(file);
+  for (const auto& observer : observers) EXPECT_EQ(observer->size, 7);
+}
+
+TEST_P(FileWatchTest, FilesWithoutAnotherWatcherDoNotWaitForTheTimeout) {
+  const FileClaim claim = writer.claim_file(create_file("claimed"));
+  const FileHandle own_file = create_file("own");
+  const FileHandle closed_file = create_file("closed");
+  // The writer does not register this watch again.
+  const auto own_observer = std::make_shared<SizeObserver>(writer, own_file);
+  get_value(run_task(writer, FileWatcher(writer).watch_file(own_file, own_observer)));
+  const auto observer = watch_file(add_client(), file);
+  watch_file(clients.back(), closed_file);
+  simulator.run_for(3s);
+  simulator.get_host("client.0").set_paused(true);
+  replace_leader();
+  EXPECT_EQ(count_records(), 2);
+  const TimePoint timeout_time = simulator.get_time() + kWatchTimeout;
+  for (const FileHandle handle : {*claim, own_file, closed_file}) measure_truncation(handle);
+  EXPECT_LT(simulator.get_time(), timeout_time);
+  measure_truncation(file);
+  EXPECT_GE(simulator.get_time(), timeout_time);
+  simulator.run_for(1s);
+  EXPECT_EQ(count_records(), 0);
+}
+
+TEST_P(FileWatchTest, FurtherWatchersOfAPopularFileNeedNoLogEntry) {
+  std::vector<std::shared_ptr<SizeObserver>> observers(WatcherRecorder::kMaxNamedWatcherCount + 1);
+  for (auto& observer : observers) observer = watch_file(add_client(), file);
+  const uint64_t last_index = find_replica(leader_index)->get_status().last_index();
+  for (int index = 0; index < 20; ++index) observers.push_back(watch_file(add_client(), file));
+  // Maintenance can append a few entries.
+  EXPECT_LT(find_replica(leader_index)->get_status().last_index(), last_index + 5);
+  simulator.run_for(11s);
+  replace_leader();
+  measure_truncation(file);
+  for (const auto& observer : observers) EXPECT_EQ(observer->size, 7);
+  observers.clear();
+  EXPECT_TRUE(simulator.run_until([&] { return count_records() == 0; }, 12s));
+}
+
+TEST_P(FileWatchTest, RecordsAreLoadedFromTheStore) {
+  const auto observer = watch_file(add_client(), file);
+  watch_file(add_client(), file);
+  simulator.run_for(3s);
+  replace_leader();
+  const auto load_watcher_ids = [&]() -> Task<WatcherIds> {
+    co_return WatcherRecordTable(find_replica(leader_index)->get_store()).get_watcher_ids(file);
+  };
+  EXPECT_EQ(simulator.run_task(cluster.get_host(leader_index), load_watcher_ids()),
+            WatcherIds{observer->client.get_metadata_session().get_client_id()});
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, FileWatchTest,
+                         testing::Values(LeaderFault::kHandOver, LeaderFault::kCrash,
+                                         LeaderFault::kPause));
+
+}  // namespace
+}  // namespace quorumfs
