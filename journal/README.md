@@ -28,7 +28,6 @@ The options for a design, their measurements, and the choice.
 - [Removal of write leases and of read leases on files](decisions/lease-removal.md)
 - [Checking locks in the log](decisions/lock-fencing.md)
 - [Two rules for mapped pages](decisions/mapped-pages.md)
-- [Watcher records](decisions/watcher-records.md)
 - [What a metadata backup must contain, and what a restore must undo](decisions/metadata-backup.md)
 - [Cache misses off the Raft loop](decisions/metadata-cache-misses.md)
 - [An extent map with bounded work per command](decisions/metadata-extent-map.md)
@@ -62,6 +61,7 @@ The options for a design, their measurements, and the choice.
 - [Stragglers: quorum, avoidance and hedging](decisions/stragglers.md)
 - [One tree copy for `put`, `get` and the restore of a path](decisions/tree-copy.md)
 - [The version gate](decisions/version-gate.md)
+- [Watcher records](decisions/watcher-records.md)
 - [Dividing the write deadline](decisions/write-deadline.md)
 - [Write leases](decisions/write-leases.md)
 - [Writeback on the mount](decisions/writeback.md)
