@@ -108,6 +108,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Backfill did not finish with 14 live nodes](bugs/backfill-beyond-ten-minutes.md)
 - [Repair and `gc run` fail in the rebalancing simulation](bugs/backfill-fails-during-rebalancing.md)
 - [A lasting backlog of requests delays backfill beyond 10 minutes](bugs/backlog-delays-backfill.md)
+- [Segment checks take a busy leader's processor, and writes are refused at 90% load](bugs/unbatched-segment-probes.md)
 - [A backup after `admin recover` lost its data with an earlier one](bugs/backup-after-recovery.md)
 - [Backups failed with 256 partitions on 9 nodes](bugs/backup-fails-with-many-partitions.md)
 - [A backup had a frame's marker but not its contents](bugs/backup-is-not-one-instant.md)

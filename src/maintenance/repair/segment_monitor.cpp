@@ -14,6 +14,9 @@ namespace quorumfs {
 
 namespace {
 constexpr std::array<size_t, 2> kMaxRunningChecks = {1024, 128};
+// The checks that start in one turn share their probe requests. With a turn for each check, a busy
+// leader would send one request per fragment.
+constexpr int kChecksPerTurn = 32;
 constexpr size_t kMaxReferenceBatchLength = 256;
 constexpr Duration kReferenceBatchDelay = 20ms;
 constexpr Duration kImmediateDelay = 20ms;
@@ -279,22 +282,33 @@ Task<void> SegmentMonitor::dispatch_checks() {
   while (true) {
     const TimePoint now = context_.runtime.get_time();
     waits_.remove_expired_waits(now);
-    Deadline wakeup_time = kNoDeadline;
-    for (size_t i = 0; i < queues_.size(); ++i) {
-      CheckQueue& queue = queues_[i];
-      while (!queue.due_checks.empty() && queue.running_count < kMaxRunningChecks[i]) {
-        const auto [due_time, segment_id] = *queue.due_checks.begin();
-        if (due_time > now) {
-          wakeup_time = std::min(wakeup_time, due_time);
-          break;
-        }
-        queue.due_checks.erase(queue.due_checks.begin());
-        ++queue.running_count;
-        segments_.at(segment_id).is_checking = true;
-        tasks_.spawn(run_check(segment_id, queue));
-      }
+    const Deadline start_time = std::min(get_next_start_time(0), get_next_start_time(1));
+    if (start_time > now) {
+      co_await queues_changed_.wait(start_time);
+      continue;
     }
-    co_await queues_changed_.wait(wakeup_time);
+    co_await wait_for_turn();
+    for (size_t i = 0; i < queues_.size(); ++i) start_due_checks(i);
+  }
+}
+
+Deadline SegmentMonitor::get_next_start_time(size_t queue_index) const {
+  const CheckQueue& queue = queues_[queue_index];
+  if (queue.due_checks.empty() || queue.running_count >= kMaxRunningChecks[queue_index])
+    return kNoDeadline;
+  return queue.due_checks.begin()->first;
+}
+
+void SegmentMonitor::start_due_checks(size_t queue_index) {
+  CheckQueue& queue = queues_[queue_index];
+  const TimePoint now = context_.runtime.get_time();
+  for (int i = 0; i < kChecksPerTurn && get_next_start_time(queue_index) <= now; ++i) {
+    const SegmentId segment_id = queue.due_checks.begin()->second;
+    queue.due_checks.erase(queue.due_checks.begin());
+    ++queue.running_count;
+    segments_.at(segment_id).is_checking = true;
+    // The start then counts towards the time slice of the admission queue.
+    tasks_.spawn_immediately(run_check(segment_id, queue));
   }
 }
 
@@ -328,7 +342,6 @@ AdmissionQueue::TurnAwaiter SegmentMonitor::wait_for_turn() {
 }
 
 Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {
-  co_await wait_for_turn();
   TrackedSegment& segment = segments_.at(segment_id);
   segment.is_check_requested = false;
   segment.due_time = kNoDeadline;

@@ -75,6 +75,9 @@ class SegmentMonitor {
 
   Task<void> load_pending_segments();
   Task<void> dispatch_checks();
+  // Returns kNoDeadline if the queue is empty or at its limit of running checks.
+  Deadline get_next_start_time(size_t queue_index) const;
+  void start_due_checks(size_t queue_index);
   Task<void> check_closed_segments();
   Task<void> start_wait(uint64_t wait_id);
 

@@ -1,6 +1,7 @@
 // What a cluster promises near and beyond its capacity, for each kind of bottleneck.
 #include <gtest/gtest.h>
 
+#include "common/stripe_geometry.h"
 #include "simulation/load/hardware.h"
 #include "support/known_issue.h"
 #include "support/result_assertions.h"
@@ -134,6 +135,21 @@ TEST_P(FailoverTest, KilledLeaderInAnOverloadStarvesNoClient) {
 
 TEST_P(FailoverTest, PausedLeaderInAnOverloadStarvesNoClient) {
   expect_answers_without_starvation(run_overload_with_failures(/*kills_nodes=*/false));
+}
+
+// Each client has an open segment, which its leader checks every 5 s.
+TEST(BackgroundLoadTest, BusyLeadersBatchTheProbesOfOpenSegments) {
+  LoadedCluster load(kSlowMetadataProcessors, get_test_seeds(1).front());
+  load.start_night(load.add_clients(kClientCount), /*writes_per_second=*/750, 8s);
+  load.run_for(8s);
+
+  double probe_request_count = 0;
+  for (int i = 0; i < load.cluster.get_node_count(); ++i) {
+    auto values = load.cluster.get_host(i).get_metrics().get_values();
+    probe_request_count += values[R"(rpc_requests_total{method="get_durable_ranges"})"];
+  }
+  EXPECT_GE(probe_request_count, kShardCount);
+  EXPECT_LT(probe_request_count, kClientCount * kShardCount / 3);
 }
 
 // One turn of all writers takes 0.9 s.
