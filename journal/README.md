@@ -284,6 +284,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Suspected growth of CPU time and memory at a constant load](bugs/slow-growth.md)
 - [One slow disk stopped backfill after a relocation](bugs/slow-node-blocks-backfill.md)
 - [Writes are unknown while five voters need over 1 s per sync (reduced, open)](bugs/slow-quorum-leaves-writes-unknown.md)
+- [A slow sync of another group leaves writes unknown (reduced, open)](bugs/sync-of-another-group-leaves-writes-unknown.md)
 - [One slow voter prevented every election](bugs/slow-voter-prevents-election.md)
 - [A busy mount's kernel kept old sizes, for ever after a lost notification](bugs/slow-watcher-skipped.md)
 - [Sockets to the wrong node were kept](bugs/sockets-to-wrong-node.md)

@@ -16,7 +16,7 @@ A model testing this fix found that it starved hard mounts: with syncs of 2 s be
 
 **Cost.** When the disks recover, commits can be delayed or refused for 1 s after the last slow round, unless another entry shows the recovery first.
 
-**What remains.** Nothing predicts the first slow rounds. By reading, a leader does not see other partitions' syncs on its followers either.
+**What remains.** Nothing predicts the first slow rounds. The syncs of other groups have [their own entry](sync-of-another-group-leaves-writes-unknown.md).
 A write that needs two such syncs cannot succeed within 2 s.
 With write leases and syncs of 2 s, a hard mount's append waits until the fault ends, as it did before this fix. The probable cause is the fixed timeout of 2 s for a lease's release. No fix was tried.
 

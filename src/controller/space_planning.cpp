@@ -103,8 +103,7 @@ proto::SpaceLimits plan_space_limits(const ClusterUsage& usage, const proto::Spa
   if (writable_bytes == 0) permille = std::max(permille, base_permille);
   const uint32_t current_permille = current.repair_reserve_permille();
   if (permille > current_permille ||
-      (usage.is_complete &&
-       (permille == 0 || permille + kReserveHysteresisPermille < current_permille))) {
+      (usage.is_complete && permille + kReserveHysteresisPermille < current_permille)) {
     limits.set_repair_reserve_permille(permille);
   }
   return limits;

@@ -9,6 +9,13 @@
 
 namespace quorumfs {
 
+// The round that would commit a new entry. Both fields are 0 if rounds are not slow.
+struct RoundPrediction {
+  // The remaining time of the running round.
+  Duration start_delay{0};
+  Duration round_duration{0};
+};
+
 // Predicts when a slow group would commit a new entry. A round lasts until the commit index
 // advances. A follower syncs one batch at a time, so a new entry first waits for the running round.
 class CommitTimeEstimator {
@@ -27,12 +34,18 @@ class CommitTimeEstimator {
     if (last_index > commit_index && !round_start_time_) round_start_time_ = now;
   }
 
-  // Returns `now` unless the last two rounds were slow and the last one is recent.
-  TimePoint estimate_commit_time(TimePoint now) const {
-    if (round_duration_ < kMinSlowRoundDuration) return now;
+  // Predicts a delay only if the last two rounds were slow and the last one is recent.
+  RoundPrediction predict_round(TimePoint now) const {
+    if (round_duration_ < kMinSlowRoundDuration) return {};
     if (round_start_time_)
-      return std::max(*round_start_time_ + round_duration_, now) + round_duration_;
-    return now < round_end_time_ + kMaxIdleDuration ? now + round_duration_ : now;
+      return {std::max(*round_start_time_ + round_duration_, now) - now, round_duration_};
+    if (now >= round_end_time_ + kMaxIdleDuration) return {};
+    return {.round_duration = round_duration_};
+  }
+
+  TimePoint estimate_commit_time(TimePoint now) const {
+    const RoundPrediction prediction = predict_round(now);
+    return now + prediction.start_delay + prediction.round_duration;
   }
 
  private:

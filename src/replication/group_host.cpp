@@ -19,9 +19,11 @@ class GroupHost::State {
         ClusterView& cluster_view, NodeId node_id, ReplicationOptions options,
         StateMachineFactory state_machine_factory)
       : storage(runtime, disk, [this] { environment.runtime.schedule(stop_callback); }),
-        batcher(rpc_client, rpc_server, cluster_view, node_id),
-        environment{runtime, rpc_client, cluster_view, storage,
-                    batcher, node_id,    options,      std::move(state_machine_factory)},
+        slow_journals(node_id, options.heartbeat_interval),
+        batcher(rpc_client, rpc_server, cluster_view, node_id, slow_journals.get_local_estimator()),
+        environment{runtime, rpc_client, cluster_view,
+                    storage, batcher,    slow_journals,
+                    node_id, options,    std::move(state_machine_factory)},
         replicas(environment),
         listener_probe(rpc_client, rpc_server, cluster_view, node_id),
         snapshot_server(runtime, storage),
@@ -30,10 +32,12 @@ class GroupHost::State {
   void register_handlers(RpcServer& rpc_server);
   std::vector<proto::ReplicaStatus> get_statuses() const;
   Task<void> run_housekeeping();
+  Task<void> monitor_journal_syncs();
 
   // Declared first, because the destructors of replicas use the disk and can detect an error.
   Callback stop_callback{[this] { replicas.stop_replicas(); }};
   ReplicaStorage storage;
+  SlowJournalTable slow_journals;
   MessageBatcher batcher;
   ReplicaEnvironment environment;
   ReplicaSet replicas;
@@ -45,6 +49,7 @@ class GroupHost::State {
   void deliver_batch(const proto::RaftBatch& batch);
   Task<Result<Envelope<proto::Empty>>> wait_for_later_leader(proto::ReplicaTerm known_term,
                                                              RequestContext context);
+  void send_batches_to_leaders();
   void balance_leaders();
   void update_gauges();
 
@@ -103,6 +108,9 @@ void GroupHost::State::register_handlers(RpcServer& rpc_server) {
 void GroupHost::State::deliver_batch(const proto::RaftBatch& batch) {
   if (environment.cluster_view.find_node(batch.sender_id()) != nullptr) {
     leader_counts_[batch.sender_id()] = batch.leader_count();
+    slow_journals.record_report(batch.sender_id(),
+                                {batch.remaining_sync_ms() * 1ms, batch.sync_duration_ms() * 1ms},
+                                environment.runtime.get_time());
   }
   for (const proto::RaftMessage& message : batch.messages()) {
     replicas.deliver_message(batch.sender_id(), message);
@@ -133,7 +141,32 @@ Task<void> GroupHost::State::run_housekeeping() {
     update_gauges();
     co_await runtime.sleep_for(runtime.add_jitter(kHousekeepingInterval));
     snapshot_server.drop_expired_snapshots();
+    slow_journals.erase_expired_reports(runtime.get_time());
     if (environment.options.is_leader_balancing_enabled) balance_leaders();
+  }
+}
+
+Task<void> GroupHost::State::monitor_journal_syncs() {
+  const Journal& journal = storage.get_journal();
+  CommitTimeEstimator& estimator = slow_journals.get_local_estimator();
+  while (true) {
+    if (!storage.has_pending_write()) {
+      co_await storage.wait_for_pending_write();
+    } else if (!co_await storage.wait_until_durable(journal.get_durable_sequence() + 1)) {
+      co_return;
+    }
+    const TimePoint now = environment.runtime.get_time();
+    const TimePoint old_estimate = estimator.estimate_commit_time(now);
+    estimator.record_indexes(journal.get_durable_sequence(), journal.get_last_sequence(), now);
+    // Otherwise leaders would use `old_estimate` until their next heartbeat.
+    if (estimator.estimate_commit_time(now) != old_estimate) send_batches_to_leaders();
+  }
+}
+
+void GroupHost::State::send_batches_to_leaders() {
+  for (const auto& [group_id, replica] : replicas.get_replicas()) {
+    const NodeId leader_id = replica->get_leader_id();
+    if (leader_id != 0 && leader_id != environment.node_id) batcher.schedule_batch(leader_id);
   }
 }
 
@@ -224,6 +257,7 @@ Task<Result<void>> GroupHost::start() {
   QFS_CO_RETURN_IF_ERROR(validate_replication_options(state_->environment.options));
   QFS_CO_RETURN_IF_ERROR(state_->replicas.open());
   state_->tasks.spawn(state_->run_housekeeping());
+  state_->tasks.spawn(state_->monitor_journal_syncs());
   state_->tasks.spawn(state_->listener_probe.run([this] {
     const ReplicaEnvironment& environment = state_->environment;
     state_->replicas.avoid_leadership_until(environment.runtime.get_time() +

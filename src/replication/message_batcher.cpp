@@ -9,11 +9,13 @@ constexpr size_t kMaxBatchEntryBytes = 1 << 20;
 }  // namespace
 
 MessageBatcher::MessageBatcher(RpcClient& rpc_client, RpcServer& rpc_server,
-                               ClusterView& cluster_view, NodeId node_id)
+                               ClusterView& cluster_view, NodeId node_id,
+                               const CommitTimeEstimator& sync_estimator)
     : rpc_client_(rpc_client),
       rpc_server_(rpc_server),
       cluster_view_(cluster_view),
       node_id_(node_id),
+      sync_estimator_(sync_estimator),
       batch_counter_(rpc_client.get_runtime().get_metrics().get_counter(
           "raft_sent_batches_total", "Batches of Raft messages sent to other nodes")) {}
 
@@ -25,6 +27,11 @@ void MessageBatcher::send_message(NodeId destination, proto::RaftMessage message
     send_batch(destination, pending);
     pending_batches_.erase(destination);
   }
+  rpc_client_.get_runtime().schedule_when_idle(send_callback_);
+}
+
+void MessageBatcher::schedule_batch(NodeId destination) {
+  pending_batches_.try_emplace(destination);
   rpc_client_.get_runtime().schedule_when_idle(send_callback_);
 }
 
@@ -47,6 +54,10 @@ void MessageBatcher::send_batch(NodeId destination, PendingBatch& pending) {
   if (!peer) return cluster_view_.request_refresh();
   pending.batch.set_sender_id(node_id_);
   pending.batch.set_leader_count(leader_count_);
+  const RoundPrediction sync = sync_estimator_.predict_round(rpc_client_.get_runtime().get_time());
+  pending.batch.set_sync_duration_ms(sync.round_duration / 1ms);
+  pending.batch.set_remaining_sync_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(sync.start_delay).count());
   batch_counter_.Increment();
   if (const auto inbound = inbound_connection_ids_.find(destination);
       inbound != inbound_connection_ids_.end()) {

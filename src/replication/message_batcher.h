@@ -5,6 +5,7 @@
 
 #include "cluster/cluster_view.h"
 #include "proto/raft.pb.h"
+#include "replication/commit_time_estimator.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 
@@ -17,8 +18,9 @@ namespace quorumfs {
 // acknowledgements then travel with the replies, which halves the packets.
 class MessageBatcher {
  public:
+  // Every batch reports the prediction of `sync_estimator`.
   MessageBatcher(RpcClient& rpc_client, RpcServer& rpc_server, ClusterView& cluster_view,
-                 NodeId node_id);
+                 NodeId node_id, const CommitTimeEstimator& sync_estimator);
 
   void send_message(NodeId destination, proto::RaftMessage message);
   // Reports that a batch of `sender_id` arrived on an accepted connection.
@@ -29,6 +31,8 @@ class MessageBatcher {
   // The number of groups that this node leads. Every batch reports it.
   uint32_t get_leader_count() const { return leader_count_; }
   void adjust_leader_count(int difference) { leader_count_ += difference; }
+  // Sends a batch to `destination` even if there is no message for it.
+  void schedule_batch(NodeId destination);
 
  private:
   struct PendingBatch {
@@ -43,6 +47,7 @@ class MessageBatcher {
   RpcServer& rpc_server_;
   ClusterView& cluster_view_;
   const NodeId node_id_;
+  const CommitTimeEstimator& sync_estimator_;
   uint32_t leader_count_ = 0;
   absl::btree_map<NodeId, PendingBatch> pending_batches_;
   absl::flat_hash_map<NodeId, uint64_t> inbound_connection_ids_;

@@ -190,6 +190,21 @@ void RaftReplica::advance() {
   }
 }
 
+TimePoint RaftReplica::estimate_commit_time() const {
+  const TimePoint now = runtime_.get_time();
+  const TimePoint commit_time = commit_time_estimator_.estimate_commit_time(now);
+  const raft::Leader* leader = consensus_.get_leader();
+  if (leader == nullptr || !environment_.slow_journals.has_slow_peer()) return commit_time;
+  const raft::Membership& membership = consensus_.get_log().get_membership();
+  std::vector<NodeId> responsive_ids;
+  for (const NodeId node_id : membership.voter_ids()) {
+    if (leader->get_silent_time(node_id) <= environment_.options.election_timeout)
+      responsive_ids.push_back(node_id);
+  }
+  return std::max(commit_time, environment_.slow_journals.estimate_quorum_time(
+                                   responsive_ids, raft::get_quorum_size(membership), now));
+}
+
 void RaftReplica::send_messages() {
   consensus_.take_messages(outgoing_messages_);
   // Until then, a restart would forget even the lineage.

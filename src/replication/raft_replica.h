@@ -7,6 +7,7 @@
 #include "replication/commit_time_estimator.h"
 #include "replication/group_host.h"
 #include "replication/message_batcher.h"
+#include "replication/slow_journal_table.h"
 
 namespace quorumfs {
 
@@ -17,6 +18,7 @@ struct ReplicaEnvironment {
   ClusterView& cluster_view;
   ReplicaStorage& storage;
   MessageBatcher& batcher;
+  const SlowJournalTable& slow_journals;
   NodeId node_id;
   ReplicationOptions options;
   GroupHost::StateMachineFactory state_machine_factory;
@@ -51,9 +53,7 @@ class RaftReplica final : public Replica {
   StateMachine& get_state_machine() override { return *state_machine_; }
   Task<Result<std::string>> propose(std::string command, Deadline deadline,
                                     Priority priority) override;
-  TimePoint estimate_commit_time() const override {
-    return commit_time_estimator_.estimate_commit_time(runtime_.get_time());
-  }
+  TimePoint estimate_commit_time() const override;
   Task<Result<void>> wait_for_read_barrier(Deadline deadline) override;
   bool is_leader() const override { return leadership_term_ != 0; }
   NodeId get_leader_id() const override { return consensus_.get_leader_id(); }

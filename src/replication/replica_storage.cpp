@@ -170,6 +170,7 @@ Result<void> ReplicaStorage::erase_unreferenced_data(const ReplicasByInstance& r
 
 uint64_t ReplicaStorage::append_write(uint64_t instance_id, uint64_t write_number,
                                       const proto::RaftWrite& write) {
+  write_appended_.notify_all();
   write.SerializeToString(&write_buffer_);
   std::string_view remaining = write_buffer_;
   const size_t max_part_bytes = journal_->get_max_record_bytes() - kRecordHeaderBytes;
@@ -185,6 +186,10 @@ uint64_t ReplicaStorage::append_write(uint64_t instance_id, uint64_t write_numbe
 
 Task<Result<void>> ReplicaStorage::wait_until_durable(uint64_t sequence) {
   co_return check_result(co_await journal_->wait_until_durable(sequence));
+}
+
+Task<void> ReplicaStorage::wait_for_pending_write() {
+  while (!has_pending_write()) co_await write_appended_.wait();
 }
 
 Task<Result<void>> ReplicaStorage::run_store_call(std::function<Result<void>()> function) {

@@ -44,6 +44,11 @@ class ReplicaStorage {
   // Returns the sequence number for wait_until_durable().
   uint64_t append_write(uint64_t instance_id, uint64_t write_number, const proto::RaftWrite& write);
   Task<Result<void>> wait_until_durable(uint64_t sequence);
+  // Returns once the journal has a record that is not durable.
+  Task<void> wait_for_pending_write();
+  bool has_pending_write() const {
+    return journal_->get_last_sequence() > journal_->get_durable_sequence();
+  }
   Journal& get_journal() { return *journal_; }
 
   KeyValueStore& get_store() { return *store_; }
@@ -91,6 +96,7 @@ class ReplicaStorage {
   Semaphore descriptor_mutex_{1};
   Semaphore write_mutex_{1};
   std::string write_buffer_;
+  WaitQueue write_appended_;
   std::optional<Error> failure_;
   std::optional<Error> space_error_;
   TaskScope store_calls_{runtime_};

@@ -23,12 +23,12 @@ class SlowCommitTest : public ClientFixture {
     }
   }
 
-  // The append of `second` starts 200 ms after that of `first`.
-  void run_overlapping_appends() {
+  // The append of `second` starts 200 ms after that of `first` to `first_file`.
+  void run_overlapping_appends(FileHandle first_file) {
     std::optional<Result<WriteResult>> first_result;
     TaskScope tasks(first->get_runtime());
-    tasks.spawn(detail::store_result(first->write_file(file, kAppendOffset, Buffer::copy_from("b")),
-                                     first_result));
+    tasks.spawn(detail::store_result(
+        first->write_file(first_file, kAppendOffset, Buffer::copy_from("b")), first_result));
     simulator.run_for(200ms);
     results.push_back(append_text(*second, "b"));
     ASSERT_TRUE(simulator.run_until([&] { return first_result.has_value(); }, 2s));
@@ -43,7 +43,7 @@ TEST_F(SlowCommitTest, WriteBehindARunningSyncIsRefusedInsteadOfUnknown) {
   // The leader measures these two rounds.
   create_file("other1");
   create_file("other2");
-  for (int i = 0; i < 20; ++i) run_overlapping_appends();
+  for (int i = 0; i < 20; ++i) run_overlapping_appends(file);
   size_t success_count = 0;
   for (const Result<WriteResult>& result : results) {
     success_count += result.has_value();
@@ -52,6 +52,21 @@ TEST_F(SlowCommitTest, WriteBehindARunningSyncIsRefusedInsteadOfUnknown) {
   EXPECT_GE(success_count, 10);
   set_follower_disk_delay(0s);
   EXPECT_EQ(read_text(*first), "aa" + std::string(success_count, 'b'));
+}
+
+TEST_F(SlowCommitTest, WriteDuringASyncOfAnotherPartitionIsRefusedInsteadOfUnknown) {
+  const FileHandle other_file = create_file_in_other_partition();
+  get_value(run(*first, first->write_file(other_file, kAppendOffset, Buffer::copy_from("a"))));
+  set_follower_disk_delay(1150ms);
+  create_file("other1");
+  create_file("other2");
+  run_overlapping_appends(other_file);
+  EXPECT_TRUE(has_error(results.at(0), ErrorCode::kOverloaded));
+  EXPECT_TRUE(is_ok(results.at(1)));
+  set_follower_disk_delay(0s);
+  EXPECT_EQ(read_text(*first), "aa");
+  simulator.run_for(1s);
+  EXPECT_TRUE(is_ok(append_text(*second, "c")));
 }
 
 TEST_F(SlowCommitTest, WriteThatWaitsForItsSettlementIsNotRefused) {

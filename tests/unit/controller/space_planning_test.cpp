@@ -85,6 +85,16 @@ TEST_F(SpacePlanningTest, EvenGrowthNeedsNoNewLimits) {
   EXPECT_LE(change_count, 1);
 }
 
+TEST_F(SpacePlanningTest, SmallChangesOfDebtNeedNoNewLimitsAtAReserveOfZero) {
+  add_nodes(14, 0);
+  ASSERT_EQ(update_limits().repair_reserve_permille(), 0);
+  ClusterUsage usage = tracker_.collect_usage(map_);
+  usage.nodes[0].missing_bytes = 4096;
+  *map_.mutable_space_limits() = plan_space_limits(usage, map_.space_limits());
+  ASSERT_EQ(map_.space_limits().repair_reserve_permille(), 1);
+  EXPECT_EQ(update_limits().repair_reserve_permille(), 1);
+}
+
 TEST_F(SpacePlanningTest, LimitsAreKeptUntilTheFragmentsOfDeadNodesAreCounted) {
   add_nodes(21, 88);
   set_node_states(3, proto::NODE_STATE_DOWN);
