@@ -32,12 +32,15 @@ test: check
 	$(PYTHON) -m pytest tests --ignore $(OVERLOAD_TEST) --numprocesses $(CLUSTER_TEST_JOBS) \
 		--junitxml build/release/pytest.xml
 
+test-asan: TEST_LAYERS := unit simulation
+# A simulation has one thread, so it cannot have a data race.
+test-tsan: TEST_LAYERS := unit
 test-tsan: export TSAN_OPTIONS := suppressions=$(CURDIR)/tests/tsan_suppressions.txt
 test-asan test-tsan: export QUORUMFS_SEED_COUNT ?= 1
 test-asan test-tsan: test-%: install-packages install-test-packages
 	cmake --preset $* --log-level=WARNING
-	cmake --build build/$* --target tests/all
-	$(call RUN_CTEST,$*) --timeout 7200
+	cmake --build build/$* --target $(TEST_LAYERS:=_tests)
+	$(call RUN_CTEST,$*) --timeout 7200 --label-regex "$$(echo $(TEST_LAYERS) | tr ' ' '|')"
 
 lint: build install-test-packages
 	clang-format-19 --dry-run --Werror $(CPP_FILES)

@@ -1,5 +1,6 @@
-"""In CI, a skipped test fails unless EXPECTED_SKIP_PATTERNS has its reason.
+"""Rules for a whole test run.
 
+In CI, a skipped test fails unless EXPECTED_SKIP_PATTERNS has its reason.
 Otherwise a runner without FUSE, root or namespaces would pass without running those tests.
 """
 
@@ -29,3 +30,12 @@ def pytest_runtest_makereport():
 @pytest.hookimpl(hookwrapper=True)
 def pytest_make_collect_report():
     fail_unexpected_skip((yield).get_result())
+
+
+def pytest_collection_modifyitems(items):
+    """Spread the long compatibility tests, because each worker gets consecutive tests."""
+    long_items = [item for item in items if item.path.parent.name == "compatibility"]
+    items[:] = [item for item in items if item not in long_items]
+    stride = len(items) * 3 // 4 // (len(long_items) + 1) + 1
+    for index, item in enumerate(long_items):
+        items.insert(index * stride, item)

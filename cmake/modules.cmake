@@ -23,5 +23,10 @@ function(add_quorumfs_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_options(${name}_test PRIVATE ${quorumfs_warnings} -Wno-sign-compare)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  # The layer is "unit" or "simulation".
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH layer_directory)
+  cmake_path(GET layer_directory FILENAME layer)
+  add_dependencies(${layer}_tests ${name}_test)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS ${layer})
 endfunction()

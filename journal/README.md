@@ -108,7 +108,6 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Backfill did not finish with 14 live nodes](bugs/backfill-beyond-ten-minutes.md)
 - [Repair and `gc run` fail in the rebalancing simulation](bugs/backfill-fails-during-rebalancing.md)
 - [A lasting backlog of requests delays backfill beyond 10 minutes](bugs/backlog-delays-backfill.md)
-- [Segment checks take a busy leader's processor, and writes are refused at 90% load](bugs/unbatched-segment-probes.md)
 - [A backup after `admin recover` lost its data with an earlier one](bugs/backup-after-recovery.md)
 - [Backups failed with 256 partitions on 9 nodes](bugs/backup-fails-with-many-partitions.md)
 - [A backup had a frame's marker but not its contents](bugs/backup-is-not-one-instant.md)
@@ -284,7 +283,6 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Suspected growth of CPU time and memory at a constant load](bugs/slow-growth.md)
 - [One slow disk stopped backfill after a relocation](bugs/slow-node-blocks-backfill.md)
 - [Writes are unknown while five voters need over 1 s per sync (reduced, open)](bugs/slow-quorum-leaves-writes-unknown.md)
-- [A slow sync of another group leaves writes unknown (reduced, open)](bugs/sync-of-another-group-leaves-writes-unknown.md)
 - [One slow voter prevented every election](bugs/slow-voter-prevents-election.md)
 - [A busy mount's kernel kept old sizes, for ever after a lost notification](bugs/slow-watcher-skipped.md)
 - [Sockets to the wrong node were kept](bugs/sockets-to-wrong-node.md)
@@ -304,6 +302,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A store undid a hole punch in its page](bugs/store-undoes-hole-punch.md)
 - [A store to a mapping undid the same mount's write](bugs/store-undoes-own-write.md)
 - [A full file system, or a minute without descriptors, failed disks until a restart](bugs/stores-fail-on-exhaustion.md)
+- [A slow sync of another group leaves writes unknown (reduced, open)](bugs/sync-of-another-group-leaves-writes-unknown.md)
 - [syncfs succeeds although buffered writes are lost](bugs/syncfs.md)
 - [SIGTERM to an old mount process unmounted its successor](bugs/termination-unmounts-successor.md)
 - [Cluster tests raced with their set-up](bugs/tests-race-with-set-up.md)
@@ -315,6 +314,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`admin restore` accepted the worst truncated backups](bugs/truncated-backups-accepted.md)
 - [With `attribute_timeout_ms`, truncating opens gave `ESTALE` during replacements](bugs/truncating-open-with-cached-entries.md)
 - [Two mounts' renames of one source both succeeded](bugs/two-renames-both-succeed.md)
+- [Segment checks take a busy leader's processor, and writes are refused at 90% load](bugs/unbatched-segment-probes.md)
 - [A replica copy restarts, and one query can stall a partition](bugs/unbounded-replica-work.md)
 - [Leader changes stopped the compaction of a full cluster](bugs/unfinished-deletions.md)
 - [A failed unlock was applied, and a successful one was not](bugs/unlock-results.md)

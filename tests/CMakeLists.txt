@@ -1,6 +1,8 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 enable_testing()
+add_custom_target(unit_tests)
+add_custom_target(simulation_tests)
 
 file(GLOB test_lists CONFIGURE_DEPENDS unit/*/CMakeLists.txt simulation/*/CMakeLists.txt
      support/CMakeLists.txt benchmarks/CMakeLists.txt fuzz/CMakeLists.txt checker/CMakeLists.txt)
